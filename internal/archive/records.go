@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sort"
+	"sync"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -19,9 +20,10 @@ type Records struct {
 	sources func(crawl string) Source
 
 	// busy is held while the store is read. A mutex would stop a simulated clock meanwhile.
-	busy     chan struct{}
-	archives map[string]*located // by crawl
-	last     *located            // whose Reader was used last
+	busy chan struct{}
+	last *located // whose Reader was used last
+
+	archives sync.Map // by crawl: a *locating
 }
 
 // A located archive has a Reader, and all its files at hand.
@@ -31,9 +33,16 @@ type located struct {
 	unsealed []*wire.Span // as they lay at first
 }
 
+// A locating is the one try at an archive that all its readers wait for. Those of other archives do not.
+type locating struct {
+	done chan struct{}
+	*located
+	err error
+}
+
 // NewRecords returns Records that are bound to ctx, which must end once they are no longer needed.
 func NewRecords(ctx context.Context, s store.Store, sources func(crawl string) Source) *Records {
-	return &Records{ctx: ctx, store: s, sources: sources, busy: make(chan struct{}, 1), archives: map[string]*located{}}
+	return &Records{ctx: ctx, store: s, sources: sources, busy: make(chan struct{}, 1)}
 }
 
 // Read fills data with the bytes of a record, from one of them on.
@@ -81,11 +90,19 @@ func (r recordAt) ReadAt(data []byte, from int64) (int, error) {
 }
 
 func (r *Records) locate(crawl string) (*located, error) {
-	r.busy <- struct{}{}
-	defer func() { <-r.busy }()
-	if a := r.archives[crawl]; a != nil {
-		return a, nil
+	entry, begun := r.archives.LoadOrStore(crawl, &locating{done: make(chan struct{})})
+	l := entry.(*locating)
+	if !begun {
+		if l.located, l.err = r.open(crawl); l.err != nil {
+			r.archives.Delete(crawl)
+		}
+		close(l.done)
 	}
+	<-l.done
+	return l.located, l.err
+}
+
+func (r *Records) open(crawl string) (*located, error) {
 	reader, err := Open(r.ctx, r.store, r.sources(crawl))
 	if err != nil {
 		return nil, err
@@ -94,9 +111,7 @@ func (r *Records) locate(crawl string) (*located, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &located{reader, files, reader.tail}
-	r.archives[crawl] = a
-	return a, nil
+	return &located{reader, files, reader.tail}, nil
 }
 
 // readAlone reads no more than one record, where a Reader would read a whole span for the

@@ -242,7 +242,7 @@ func stateCommand(verb, short string, change func(*client.Client, context.Contex
 }
 
 func deleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "delete ID", Short: "Delete a crawl that has ended, and its archive. Its retries keep its pages", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "delete ID", Short: "Delete a crawl that has ended, and its archive. Later crawls keep the pages that they need", Args: cobra.ExactArgs(1)}
 	return removing(cmd, (*client.Client).DeleteCrawl, "%s is deleted")
 }
 

@@ -13,17 +13,19 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
-// A curator crawls one site again and again, each time against an earlier crawl, while a colleague tries to delete that.
+// A curator crawls one site again and again, each time against an earlier crawl, while a colleague deletes that.
 type curator struct {
 	*run
 	caller server.Caller
 	site   *site
+	made   []string
 	kept   []string // the crawls that have not been deleted, oldest first
 }
 
@@ -60,6 +62,14 @@ func TestNoRevisitLosesItsOriginalAmidDeletionsAndFaults(t *testing.T) {
 		for _, l := range curators {
 			l.judge()
 		}
+		r.sleep(time.Minute)
+		for _, l := range curators {
+			for _, id := range l.made {
+				for object := range r.objects.Store.List(context.Background(), archive.Folder(id), "") {
+					l.breach("%s is left", object.Name)
+				}
+			}
+		}
 		r.judgeGarbage()
 		r.finished = nil // The usual judges know only users' crawls.
 	})
@@ -76,25 +86,29 @@ func (l *curator) work(d *dice) {
 		if n := len(l.kept); n > 0 {
 			spec.DedupAgainst = l.kept[pick(d, n-1, n-1, d.below(n))]
 			after := d.between(0, pick(d, 5*ms, 100*ms))
-			if week > 5 || d.chance(0.3) {
-				after = 5 * second // so that chains grow
+			if d.chance(0.5) {
+				after = d.between(0, 10*second) // while the crawl runs, or after it
 			}
-			colleague.Go(func() { deleted = l.sleep(after) && l.delete(spec.DedupAgainst) })
+			if week <= 5 && d.chance(0.7) { // Otherwise the chain grows.
+				colleague.Go(func() { deleted = l.sleep(after) && l.delete(spec.DedupAgainst) })
+			}
 		}
 		l.sleep(d.between(0, 5*ms))
 		made, err := insist(l.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 			defer b.Confirm(ctx)
 			return b.CreateCrawl(ctx, l.caller, spec, fmt.Sprint(week))
 		})
-		if colleague.Wait(); deleted == (err == nil) || err != nil && server.Status(err) != http.StatusUnprocessableEntity {
+		if colleague.Wait(); err != nil && (!deleted || server.Status(err) != http.StatusUnprocessableEntity) {
 			l.breach("%s is deleted: %v, and a crawl against it was answered with %v", spec.DedupAgainst, deleted, err)
 			return
 		}
 		if deleted {
 			l.kept = slices.DeleteFunc(l.kept, func(id string) bool { return id == spec.DedupAgainst })
+		}
+		if err != nil {
 			continue
 		}
-		l.kept = append(l.kept, made.ID)
+		l.made, l.kept = append(l.made, made.ID), append(l.kept, made.ID)
 		l.await(made.ID)
 		l.sleep(d.between(0, 10*second))
 	}
@@ -122,18 +136,22 @@ func (l *curator) await(id string) {
 	}
 }
 
-// judge finds each revisit's original by the standard's fields alone, and then deletes the crawls, newest first.
+// judge finds each revisit's original by the standard's fields alone, and then deletes the crawls, oldest first.
 func (l *curator) judge() {
 	log, bodies, revisits := l.web.requests(), map[string][]byte{}, 0
-	for _, id := range l.kept {
+	for _, id := range l.made {
 		data, err := insist(l.cluster, func(ctx context.Context, b *server.Server) ([]byte, error) {
-			archive, err := b.OpenArchive(ctx, l.caller, id)
+			archive, err := archive.Open(ctx, l.objects.Store, b.NeededManifests(l.caller, id))
 			if err != nil {
 				return nil, err
 			}
 			defer archive.Close()
 			return io.ReadAll(archive)
 		})
+		isKept := slices.Contains(l.kept, id)
+		if !isKept && errors.Is(err, ledger.ErrNotFound) {
+			continue
+		}
 		records, unreadable := readRecords(data)
 		if err := errors.Join(err, unreadable); err != nil {
 			l.breach("%s cannot be downloaded: %v", id, err)
@@ -141,6 +159,9 @@ func (l *curator) judge() {
 		u, outcomes := &user{id: id}, map[string]int{}
 		for _, r := range records {
 			switch {
+			case r.header.Get("WARC-Type") == "revisit" && !isKept: // Its originals may be gone.
+				outcomes[r.url()]++
+				continue
 			case r.header.Get("WARC-Type") == "revisit":
 				r.block = slices.Concat(r.block, bodies[r.header.Get("WARC-Refers-To-Target-URI")+r.header.Get("WARC-Refers-To-Date")])
 				revisits++
@@ -163,9 +184,9 @@ func (l *curator) judge() {
 	if revisits == 0 {
 		l.breach("no crawl of %s has a revisit", l.caller.Tenant)
 	}
-	for _, id := range slices.Backward(l.kept) {
+	for _, id := range l.kept {
 		if !l.delete(id) {
-			l.breach("%s cannot be deleted, although nothing rests on it", id)
+			l.breach("%s cannot be deleted", id)
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
 }
 
 // Delete forgets a crawl that has ended, and notes that its objects are to be removed. If the crawl
-// has retired, checkStore must fail if the store has a crawl that is deduplicated against it.
+// has retired, checkStore must fail unless it is sure that no retired crawl follows it in its chain.
 //
 // A crawl whose finish is not shown yet counts as running, unless the store is full. That
 // cannot take the finish until it has room, and deleting crawls is how it gets room.
@@ -102,28 +102,24 @@ func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) e
 	}
 	w := l.witness.Load()
 	full := w != nil && (*w).StoreIsFull()
-	for {
-		var retired bool
-		asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
-			_, err := s.Crawl(c.ID)
-			retired = errors.Is(err, ErrRetired)
-			return s.LastRetirement(), nil
-		})
-		if err == nil && retired {
-			err = checkStore()
-		}
-		if err == nil {
-			err = l.update(ctx, l.control, func(t *rules.Tx) error {
-				if !full && !t.StopIsShown(c.ID) {
-					return fmt.Errorf("%w: the crawl has not ended", ErrConflict)
-				}
-				return t.Delete(c, asked)
-			})
-		}
-		if !errors.Is(err, rules.ErrRetiredSince) {
-			return err
-		}
+	var retired bool
+	asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
+		_, err := s.Crawl(c.ID)
+		retired = errors.Is(err, ErrRetired)
+		return s.LastRetirement(), nil
+	})
+	if err != nil {
+		return err
 	}
+	if retired && checkStore() != nil {
+		asked = -1
+	}
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		if !full && !t.StopIsShown(c.ID) {
+			return fmt.Errorf("%w: the crawl has not ended", ErrConflict)
+		}
+		return t.Delete(c, asked)
+	})
 }
 
 // IsDeleted reports whether a crawl has been deleted so lately that the store may still have its record.

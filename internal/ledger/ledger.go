@@ -33,6 +33,7 @@ type (
 	BoundError = rules.BoundError
 	Cluster    = rules.Cluster
 	Crawl      = rules.Crawl
+	Kept       = rules.Kept
 	News       = rules.News
 	Progress   = rules.Progress
 	Query      = rules.Query

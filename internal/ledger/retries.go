@@ -1,9 +1,11 @@
 package ledger
 
-// This file has the calls about retries, and about the deleted crawls that are kept for them.
+// This file has the calls about retries, and about the deleted crawls that are kept for others.
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
@@ -13,27 +15,33 @@ func (l *Ledger) Retries(id string) []string {
 	return view(l, func(s *rules.State) []string { return s.Retries(id) })
 }
 
-// IsKept reports whether a crawl has been deleted, and exists only for its retries.
+// IsKept reports whether a crawl has been deleted, and exists only for others.
 func (l *Ledger) IsKept(id string) bool {
 	return view(l, func(s *rules.State) bool { return s.IsKept(id) })
 }
 
-// DeleteUnneeded completes the deletion of the kept crawls whose last retry is gone.
-func (term *Term) DeleteUnneeded(ctx context.Context) error {
-	return updateEach(ctx, term, view(term.ledger, (*rules.State).Unneeded), 1, (*rules.Tx).DeleteUnneeded)
+// Kept is rules.State.Kept.
+func (l *Ledger) Kept(passOver func(id, tenant string) bool) Kept {
+	return view(l, func(s *rules.State) Kept { return s.Kept(passOver) })
 }
 
-// Unreviewed reports whether the crawls that older releases have retired may have unknown retries, and headers in the clear.
-func (l *Ledger) Unreviewed() (retries, headers bool) {
-	return view2(l, func(s *rules.State) (bool, bool) { return s.NeedsReview(), s.NeedsEncryption() })
+// Examined records what has been found of some kept crawls.
+func (term *Term) Examined(ctx context.Context, kept Kept, unneeded, needed []string) error {
+	return errors.Join(
+		updateEach(ctx, term, slices.Collect(slices.Chunk(unneeded, rules.HeadsPerTxn)), 1, (*rules.Tx).EraseKept),
+		updateEach(ctx, term, needed, rules.HeadsPerTxn, func(t *rules.Tx, id string) { t.NoteNeeded(id, kept) }))
 }
+
+// NeedsReview reports whether the crawls that older releases have retired may have unknown retries.
+func (l *Ledger) NeedsReview() bool { return view(l, (*rules.State).NeedsReview) }
 
 // NoteRetry records which crawls one retries that an older release has retired.
 func (term *Term) NoteRetry(ctx context.Context, c Crawl) error {
 	return term.update(ctx, func(t *rules.Tx) { t.NoteRetry(c.ID, c.Record.Tenant, c.Spec.Retry.Of) })
 }
 
-// NoteReviewed says that NoteRetry has been called for all of those, and whether all their headers are encrypted.
-func (term *Term) NoteReviewed(ctx context.Context, encrypted bool) error {
-	return term.update(ctx, func(t *rules.Tx) { t.NoteReviewed(encrypted) })
+// NoteReviewed says that NoteRetry has been called for all of those.
+func (term *Term) NoteReviewed(ctx context.Context) error {
+	return errors.Join(term.update(ctx, (*rules.Tx).NoteReviewed),
+		updateEach(ctx, term, view(term.ledger, (*rules.State).LeftoverMarks), rules.KeysPerTxn, (*rules.Tx).Drop))
 }

@@ -39,16 +39,3 @@ func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error)
 		}
 	}
 }
-
-// WhileRewriting calls rewrite, which stores a retired crawl's record again, unless the crawl has been deleted.
-// A deletion that comes meanwhile is remembered for as long as the record can still land.
-func (term *Term) WhileRewriting(ctx context.Context, id string, rewrite func() error) error {
-	var exists bool
-	if err := term.update(ctx, func(t *rules.Tx) { exists = t.BeginRewriting(id, term.Term) }); err != nil || !exists {
-		return err
-	}
-	if err := rewrite(); err != nil {
-		return err
-	}
-	return term.update(ctx, func(t *rules.Tx) { t.EndRetiring(id, term.Term) })
-}

@@ -2,9 +2,8 @@ package ledger
 
 import (
 	"context"
-	"maps"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -54,43 +53,40 @@ func (term *Term) DropLogs(ctx context.Context, ids []string) error {
 }
 
 // Retirable returns the crawls whose records are due to move to the store: see rules.State.Retirable.
-func (l *Ledger) Retirable(ctx context.Context, before time.Time, keep, limit int) (map[string]*wire.RetiredCrawl, error) {
-	return read(ctx, l, func(s *rules.State) (map[string]*wire.RetiredCrawl, error) {
-		return s.Retirable(before, keep, limit), nil
-	})
+func (l *Ledger) Retirable(ctx context.Context, r rules.Retention, limit int) ([]*wire.RetiredCrawl, error) {
+	return read(ctx, l, func(s *rules.State) ([]*wire.RetiredCrawl, error) { return s.Retirable(time.Now(), r, limit), nil })
 }
 
-// Retire forgets crawls that Retirable returned, once the store has their records.
+// Retire forgets crawls that Retirable returned, once the catalog has their records.
 func (term *Term) Retire(ctx context.Context, ids []string) error {
-	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, func(t *rules.Tx, ids []string) {
-		t.Retire(ids)
-		for _, id := range ids {
-			t.EndRetiring(id, term.Term)
-		}
-	})
+	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, (*rules.Tx).Retire)
 }
 
-// BeginRetiring must come before the records of due crawls are stored. It takes out those that have left the ledger meanwhile.
-func (term *Term) BeginRetiring(ctx context.Context, due map[string]*wire.RetiredCrawl) error {
-	var gone sync.Map
-	err := updateEach(ctx, term, slices.Collect(maps.Keys(due)), rules.HeadsPerTxn, func(t *rules.Tx, id string) {
-		if !t.BeginRetiring(id, term.Term) {
-			gone.Store(id, true)
-		}
-	})
-	for id := range gone.Range {
-		delete(due, id.(string))
+// HasRetired reports whether any crawl has.
+func (l *Ledger) HasRetired() bool { return view(l, (*rules.State).HasRetired) }
+
+// HasCrawl reports whether a crawl is in the ledger.
+func (l *Ledger) HasCrawl(id string) bool {
+	return view(l, func(s *rules.State) bool { return s.HasCrawl(id) })
+}
+
+// Catalog returns where the retired crawls are. It is nil until its first change.
+func (l *Ledger) Catalog() *wire.Catalog { return view(l, (*rules.State).Catalog) }
+
+// UnappliedDeletions returns the catalog, and the deleted crawls that it may still list.
+func (l *Ledger) UnappliedDeletions() (*wire.Catalog, []string) {
+	return view2(l, (*rules.State).UnappliedDeletions)
+}
+
+// ChangeCatalog makes the next version of the catalog count.
+func (term *Term) ChangeCatalog(ctx context.Context, next *wire.Catalog, applied rules.Applied) error {
+	var changed bool
+	err := term.update(ctx, func(t *rules.Tx) { changed = t.ChangeCatalog(next, applied) })
+	if err == nil && !changed {
+		return errors.New("an earlier change of the catalog has landed late")
 	}
 	return err
 }
-
-// MayComeBack reports whether some leader may yet store a crawl's record, so that its deletion must be remembered.
-func (l *Ledger) MayComeBack(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.MayComeBack(id) })
-}
-
-// MarkedSince tells which retired crawls can be found by time: see rules.State.MarkedSince.
-func (l *Ledger) MarkedSince() int64 { return view(l, (*rules.State).MarkedSince) }
 
 // DropFiles deletes the keys of files whose crawls have left the ledger.
 func (term *Term) DropFiles(ctx context.Context) error {

@@ -1319,10 +1319,8 @@ func (x *Embedder) GetSeenUnix() int64 {
 // Retirement spares readers the store for crawls that cannot be there.
 type Retirement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Newest        string                 `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`                               // the largest id of any crawl whose record has moved to the store
-	MarkedSince   int64                  `protobuf:"varint,2,opt,name=marked_since,json=markedSince,proto3" json:"marked_since,omitempty"` // in Unix seconds: the crawls that have retired since then are listed by when they were sealed, too
-	Reviewed      bool                   `protobuf:"varint,3,opt,name=reviewed,proto3" json:"reviewed,omitempty"`                          // every retired retry has its RetiredRetry, which older releases did not write
-	Encrypted     bool                   `protobuf:"varint,4,opt,name=encrypted,proto3" json:"encrypted,omitempty"`                        // no retired crawl has headers in the clear, as those of older releases had
+	Newest        string                 `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`      // the largest id of any crawl whose record has moved to the store
+	Reviewed      bool                   `protobuf:"varint,3,opt,name=reviewed,proto3" json:"reviewed,omitempty"` // every retired retry has its RetiredRetry, which older releases did not write
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,23 +1362,9 @@ func (x *Retirement) GetNewest() string {
 	return ""
 }
 
-func (x *Retirement) GetMarkedSince() int64 {
-	if x != nil {
-		return x.MarkedSince
-	}
-	return 0
-}
-
 func (x *Retirement) GetReviewed() bool {
 	if x != nil {
 		return x.Reviewed
-	}
-	return false
-}
-
-func (x *Retirement) GetEncrypted() bool {
-	if x != nil {
-		return x.Encrypted
 	}
 	return false
 }
@@ -1438,11 +1422,13 @@ func (x *RetiredRetry) GetOf() []string {
 	return nil
 }
 
-// KeptCrawl marks a crawl that has been deleted, but whose pages a retry needs.
+// KeptCrawl marks a crawl that has been deleted, but whose pages another crawl may need.
 type KeptCrawl struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // that its tenant is charged for it, once it has retired
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`   // that its tenant is charged for it, once it has retired
+	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"` // the catalog has it in no list
+	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"` // by a later crawl of its chain that users have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1489,6 +1475,20 @@ func (x *KeptCrawl) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *KeptCrawl) GetHidden() bool {
+	if x != nil {
+		return x.Hidden
+	}
+	return false
+}
+
+func (x *KeptCrawl) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
 }
 
 // RetiredBytes is the size of the archives of one tenant's crawls whose records have moved to the store.
@@ -1541,6 +1541,7 @@ type Deletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"` // from the catalog
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1587,6 +1588,13 @@ func (x *Deletion) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Deletion) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // RetiredCrawl is all that the ledger held of an ended crawl. It lies in the store.
@@ -2250,24 +2258,25 @@ const file_records_proto_rawDesc = "" +
 	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\aR\x06tenant\x12\x18\n" +
 	"\afetched\x18\x03 \x01(\bR\afetched\x12\x1b\n" +
-	"\tseen_unix\x18\x04 \x01(\x03R\bseenUnix\"\x81\x01\n" +
+	"\tseen_unix\x18\x04 \x01(\x03R\bseenUnix\"L\n" +
 	"\n" +
 	"Retirement\x12\x16\n" +
-	"\x06newest\x18\x01 \x01(\tR\x06newest\x12!\n" +
-	"\fmarked_since\x18\x02 \x01(\x03R\vmarkedSince\x12\x1a\n" +
-	"\breviewed\x18\x03 \x01(\bR\breviewed\x12\x1c\n" +
-	"\tencrypted\x18\x04 \x01(\bR\tencrypted\"6\n" +
+	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x1a\n" +
+	"\breviewed\x18\x03 \x01(\bR\breviewedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02of\x18\x02 \x03(\tR\x02of\"9\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"i\n" +
 	"\tKeptCrawl\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"$\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
+	"\x06hidden\x18\x03 \x01(\bR\x06hidden\x12\x16\n" +
+	"\x06needed\x18\x04 \x01(\bR\x06needed\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"2\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"L\n" +
 	"\bDeletion\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xa6\x01\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"\xa6\x01\n" +
 	"\fRetiredCrawl\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.fairshare.CrawlRecordR\x06record\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +

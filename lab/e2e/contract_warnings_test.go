@@ -54,7 +54,9 @@ func warningsInTheAPI(s shell) {
 		})
 	}
 	check()
-	eventually(s.T, "they are retired", func() bool { return len(objects(s.dir, "store/ended")) >= 3 })
+	eventually(s.T, "they are retired", func() bool {
+		return strings.Contains(string(u.call(200, "GET", "/metrics", "").body), "\nfairshare_crawls{state=\"finished\"} 0\n")
+	})
 	time.Sleep(takesEffect) // and have left the ledger
 	u.kill(u.Nodes...)
 	u.awaitHealth()

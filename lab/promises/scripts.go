@@ -169,6 +169,14 @@ func (s *scene) dedup() {
 		ids, last = append(ids, id), pages
 		week.Add(1)
 	}
+	stands := func(id string) { // the latest
+		alone, _ := s.download(id, "?originals=true")
+		for url, rec := range last {
+			if original := originals[rec.RefersTo]; original != nil {
+				s.check(65, slices.ContainsFunc(alone, func(r *Rec) bool { return r.Type == "response" && r.Sum == original.Sum }), "crawl %s: after a deletion, its download lacks the original of %s", id, url)
+			}
+		}
+	}
 	next := func() fields {
 		if len(ids) == 0 {
 			return spec(nil, site+"/p0")
@@ -180,9 +188,9 @@ func (s *scene) dedup() {
 		judge(s.submit(64, next()))
 		retire()
 	}
-	for _, id := range ids[:2] {
-		s.want(65, s.api("DELETE", "/v1/crawls/"+id, nil), 409)
-	}
+	s.remove(65, "/v1/crawls/"+ids[s.IntN(2)])
+	retire()
+	stands(ids[2])
 
 	var race sync.WaitGroup
 	deleted, base, lead := &exchange{}, ids[2], s.between(-0.02, 0.02)
@@ -190,16 +198,14 @@ func (s *scene) dedup() {
 	sleep(-lead)
 	made := s.create(s.request("POST", "/v1/crawls", next()))
 	race.Wait()
-	s.must(65, made.Status == 201 == (deleted.Status == 409), "the DELETE of %s got %d, and a crawl against it got %d: %s", base, deleted.Status, made.Status, made.Text)
+	s.must(65, made.Status == 201 || made.Status == 422, "a crawl against %s, whose DELETE got %d, got %d: %s", base, deleted.Status, made.Status, made.Text)
+	s.want(65, deleted, 204, 404)
 	if made.Status == 201 {
-		judge(made.status().ID)
+		judge(made.status().ID) // Its originals lie in crawls that have been deleted.
 		retire()
-		s.want(65, s.api("DELETE", "/v1/crawls/"+base, nil), 409)
+		stands(ids[3])
 	}
-	for _, id := range slices.Backward(ids) {
-		if id != base || made.Status == 201 {
-			s.download(id, "?originals=true")
-		}
+	for _, id := range ids {
 		s.remove(65, "/v1/crawls/"+id)
 	}
 }

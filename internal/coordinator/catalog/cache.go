@@ -8,13 +8,17 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // bytesPerEntry is what a cached crawl costs apart from its encoding.
-const bytesPerEntry = 220
+const bytesPerEntry = 320
+
+// nodeBytes is for the segments and the nodes of the index that were read last.
+const nodeBytes = 64 << 20
 
 // A Cache holds the crawls that this coordinator has lately seen retire, so that it needs no
 // store to list or read them. It is the ledger's RetirementListener.
@@ -24,6 +28,7 @@ const bytesPerEntry = 220
 // list which it lacks has an id at or below the floor.
 type Cache struct {
 	limitBytes int64
+	nodes      *tree.Cache // what has been read from the store
 
 	mu        sync.RWMutex
 	usedBytes int64
@@ -48,13 +53,21 @@ type listKey struct {
 type entry struct {
 	id string
 	listKey
+	label
 	data []byte // a wire.RetiredCrawl; encoded, it is small, and Go's collector does not look inside
 }
 
 // NewCache returns a Cache of about limitBytes.
 func NewCache(limitBytes int64) *Cache {
-	c := &Cache{limitBytes: limitBytes}
+	c := &Cache{limitBytes: limitBytes, nodes: tree.NewCache(min(nodeBytes, 16*limitBytes))}
 	c.Loaded("")
+	return c
+}
+
+// Unheard returns a Cache that listens to no ledger, and so leaves all retired crawls to the store.
+func Unheard() *Cache {
+	c := &Cache{nodes: tree.NewCache(nodeBytes)}
+	c.Loaded(strings.Repeat("z", idLength))
 	return c
 }
 
@@ -67,9 +80,10 @@ func (c *Cache) Loaded(newestRetired string) {
 }
 
 // Retired adds a crawl, and if it must evicts those that retired longest ago, of the tenants that take most.
-func (c *Cache) Retired(id string, retired *wire.RetiredCrawl) {
-	data, err := proto.Marshal(retired)
-	e := &entry{id, listKey{retired.Record.Tenant, crawl.State(retired.Record.State)}, data}
+func (c *Cache) Retired(retired ledger.Crawl) {
+	id, record := retired.ID, retired.Record
+	data, err := proto.Marshal(&wire.RetiredCrawl{Record: record, Seeds: retired.Spec.Seeds, Head: retired.Head, Files: retired.Files})
+	e := &entry{id, listKey{record.Tenant, crawl.State(record.State)}, labelOf(retired), data}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil { // the store has it, in any case
@@ -77,7 +91,7 @@ func (c *Cache) Retired(id string, retired *wire.RetiredCrawl) {
 		return
 	}
 	for _, tenant := range []string{"", e.tenant} {
-		i, _ := search(c.byTenant[tenant], id)
+		i, _ := position(c.byTenant[tenant], id)
 		c.byTenant[tenant] = slices.Insert(c.byTenant[tenant], i, e)
 	}
 	own := cmp.Or(c.parts[e.tenant], &part{})
@@ -88,7 +102,7 @@ func (c *Cache) Retired(id string, retired *wire.RetiredCrawl) {
 	}
 }
 
-func (e *entry) bytes() int64 { return bytesPerEntry + int64(cap(e.data)) }
+func (e *entry) bytes() int64 { return bytesPerEntry + int64(cap(e.data)+len(e.name)) }
 
 func (c *Cache) evict() {
 	var largest *part
@@ -115,17 +129,17 @@ func (c *Cache) Deleted(id string) {
 	c.remove(id)
 }
 
-func search(entries []*entry, id string) (index int, found bool) {
+func position(entries []*entry, id string) (index int, found bool) {
 	return slices.BinarySearchFunc(entries, id, func(e *entry, id string) int { return strings.Compare(e.id, id) })
 }
 
 func (c *Cache) remove(id string) (found bool) {
-	i, found := search(c.byTenant[""], id)
+	i, found := position(c.byTenant[""], id)
 	if !found {
 		return false
 	}
 	for _, tenant := range []string{c.byTenant[""][i].tenant, ""} {
-		i, _ := search(c.byTenant[tenant], id)
+		i, _ := position(c.byTenant[tenant], id)
 		c.byTenant[tenant] = slices.Delete(c.byTenant[tenant], i, i+1)
 	}
 	return true
@@ -142,7 +156,7 @@ func (c *Cache) raiseFloors(e *entry) {
 func (c *Cache) get(id string) (data []byte, askStore bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if i, found := search(c.byTenant[""], id); found {
+	if i, found := position(c.byTenant[""], id); found {
 		return c.byTenant[""][i].data, false
 	}
 	return nil, id <= max(c.unseen, c.evicted[listKey{}])
@@ -150,7 +164,7 @@ func (c *Cache) get(id string) (data []byte, askStore bool) {
 
 // page returns, by id, the encoded records of the newest crawls that match: one more than
 // a page of them. The floor is empty if no other retired crawl can match.
-func (c *Cache) page(query ledger.Query) (records map[string][]byte, floor string) {
+func (c *Cache) page(query ledger.Query, matches func(*label) bool) (records map[string][]byte, floor string) {
 	if query.State != "" && !query.State.Ended() {
 		return nil, ""
 	}
@@ -158,7 +172,7 @@ func (c *Cache) page(query ledger.Query) (records map[string][]byte, floor strin
 	defer c.mu.RUnlock()
 	entries := c.byTenant[query.Tenant]
 	if query.Before != "" {
-		end, _ := search(entries, query.Before)
+		end, _ := position(entries, query.Before)
 		entries = entries[:end]
 	}
 	records = map[string][]byte{}
@@ -166,7 +180,7 @@ func (c *Cache) page(query ledger.Query) (records map[string][]byte, floor strin
 		if len(records) > query.Limit {
 			break
 		}
-		if query.State == "" || query.State == e.state {
+		if (query.State == "" || query.State == e.state) && matches(&e.label) {
 			records[e.id] = e.data
 		}
 	}

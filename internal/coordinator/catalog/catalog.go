@@ -1,26 +1,27 @@
-// Package catalog keeps the ledger from growing with the cluster's age. The leader moves
-// the records of ended crawls to the store (package upkeep), and every coordinator finds
-// a crawl in whichever of the two places it is (catalog.go). Each also keeps the
-// latest records in memory (cache.go).
+// Package catalog keeps the ledger from growing with the cluster's age. The leader retires ended
+// crawls to the store, and every coordinator finds a crawl in whichever of the two places it is.
+//
+// The records of crawls that retire together share a segment, an object under ended/segments/. An index
+// under catalog/ (rows.go, and package tree) has each crawl's entry, and its places in the lists of crawls
+// (search.go), of files (files.go) and of chains (chains.go). The ledger names the index's roots, so
+// a change counts only once the leader's fenced transaction has landed (editor.go), and a reader sees one version.
+// Each coordinator also keeps the latest records in memory (cache.go). Formats before 8 had objects for each crawl (old.go).
 //
 // Its tests are in package upkeep, since a crawl retires only once upkeep has sealed it.
 package catalog
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
@@ -28,15 +29,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// A Catalog finds crawls wherever their records are: in the ledger, or retired to
-// the store. It asks the store only about ids so old that its Cache may lack them.
-//
-// A retired crawl is two objects, whose names list newest first:
-//
-//	ended/all/STATE/KEY            wire.RetiredCrawl, and its CRC-32C
-//	ended/tenant/DIGEST/STATE/KEY  empty
-//
-// Each has a spare (twice.go). A third, which is empty, keeps the crawl in the list of all (everyone.go).
+// A Catalog finds crawls wherever their records are. It asks the store only about ids so old that its Cache may lack them.
 type Catalog struct {
 	Ledger *ledger.Ledger
 	Cache  *Cache // which must listen to that Ledger
@@ -46,125 +39,12 @@ type Catalog struct {
 const (
 	idAlphabet = "0123456789abcdefghijklmnopqrstuvwxyz"
 	idLength   = 21
-	// The first shardLength characters of an id change every 17 minutes. A slash
-	// after them keeps a folder store's directories small.
-	shardLength = 5
 
-	tenantsPrefix = "ended/tenant/"
+	indexPrefix, segmentsPrefix = "catalog/", "ended/segments/"
 )
-
-func endedStates() []crawl.State { return []crawl.State{crawl.Finished, crawl.Cancelled} }
-
-// listPrefix begins the names of a tenant's crawls in one state, or of everyone's.
-func listPrefix(tenant string, state crawl.State) string {
-	if tenant == "" {
-		return fmt.Sprintf("%s%s/", recordsPrefix, state)
-	}
-	return fmt.Sprintf("%s%s/%s/", tenantsPrefix, tenantDigest(tenant), state)
-}
-
-// tenantDigest stands for a tenant's name, which may be too long for a file's.
-func tenantDigest(tenant string) string {
-	digest := sha256.Sum256([]byte(tenant))
-	return hex.EncodeToString(digest[:16])
-}
 
 // IsID reports whether a text has the form of a crawl's id.
 func IsID(id string) bool { return len(id) == idLength && strings.Trim(id, idAlphabet) == "" }
-
-// invert reverses the order of ids. It is its own inverse.
-func invert(id string) string {
-	return strings.Map(func(r rune) rune { return rune(idAlphabet[len(idAlphabet)-1-strings.IndexRune(idAlphabet, r)]) }, id)
-}
-
-func keyOf(id string) string { return invert(id[:shardLength]) + "/" + invert(id[shardLength:]) }
-
-// PutRecord stores the record of a crawl that is about to leave the ledger.
-func PutRecord(ctx context.Context, s store.Store, id string, retired *wire.RetiredCrawl) error {
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(retired) // a name has one content
-	if err != nil {
-		return err
-	}
-	found, err := decode(id, data)
-	if err != nil {
-		return err
-	}
-	state, data := crawl.State(retired.Record.State), pack.AppendChecksum(data)
-	if err := eachCopy([]string{listPrefix("", state) + keyOf(id)}, func(name string) error { return store.Write(ctx, s, name, data) }); err != nil {
-		return err
-	}
-	marks := append(marksOf(found), listPrefix(retired.Record.Tenant, state)+keyOf(id))
-	var calls errgroup.Group
-	calls.Go(func() error { return store.Write(ctx, s, everyonesPrefix(state)+keyOf(id), nil) })
-	err = eachCopy(marks, func(name string) error { return store.Write(ctx, s, name, nil) })
-	return errors.Join(err, calls.Wait())
-}
-
-// marksOf names the empty objects by which a retired crawl is found, other than in a list.
-func marksOf(c ledger.Crawl) (marks []string) {
-	if mark := sealedMark(c.ID, c.Record.GetTenant(), c.Files); mark != "" {
-		marks = append(marks, mark)
-	}
-	if base := c.Spec.DedupAgainst; base != "" {
-		marks = append(marks, dependentsOf(base)+c.ID)
-	}
-	return marks
-}
-
-// DeleteRecord removes what PutRecord stored, if it ever did. The record goes last, or its crawl would look damaged.
-func DeleteRecord(ctx context.Context, s store.Store, id, tenant string) error {
-	remove := func(name string) error { return s.Delete(ctx, name) }
-	for _, state := range endedStates() {
-		// Only the record tells the names of the marks. One that stays because that is damaged does no harm.
-		found, err := readRecord(ctx, s, id, state)
-		if err != nil && !errors.Is(err, ledger.ErrNoCrawl) && !errors.Is(err, pack.ErrDamaged) {
-			return err
-		}
-		if err := eachCopy(append(marksOf(found), listPrefix(tenant, state)+keyOf(id)), remove); err != nil {
-			return err
-		}
-		if err := remove(everyonesPrefix(state) + keyOf(id)); err != nil {
-			return err
-		}
-		if err := eachCopy([]string{listPrefix("", state) + keyOf(id)}, remove); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ReadRecord returns ledger.ErrNoCrawl unless the store has a crawl's record. The crawl may have been deleted since.
-func ReadRecord(ctx context.Context, s store.Store, id string) (ledger.Crawl, error) {
-	return readRecord(ctx, s, id, endedStates()...)
-}
-
-// readRecord returns the first sound copy in any of the states.
-func readRecord(ctx context.Context, s store.Store, id string, states ...crawl.State) (ledger.Crawl, error) {
-	failure := ledger.ErrNoCrawl
-	for i := range 2 {
-		for _, state := range states {
-			found, err := readCopy(ctx, s, bothOf(listPrefix("", state) + keyOf(id))[i], id)
-			if errors.Is(err, pack.ErrDamaged) {
-				failure = err
-			} else if !errors.Is(err, store.ErrNotFound) {
-				return found, err
-			}
-		}
-	}
-	return ledger.Crawl{}, failure
-}
-
-func readCopy(ctx context.Context, s store.Store, name, id string) (ledger.Crawl, error) {
-	data, err := store.Read(ctx, s, name)
-	if err != nil {
-		return ledger.Crawl{}, err
-	}
-	data, ok := pack.CutChecksum(data)
-	if !ok {
-		return ledger.Crawl{}, errDamaged(id)
-	}
-	return decode(id, data)
-}
 
 func errDamaged(id string) error {
 	return fmt.Errorf("the record of crawl %s: %w", id, pack.ErrDamaged)
@@ -172,182 +52,190 @@ func errDamaged(id string) error {
 
 func decode(id string, data []byte) (ledger.Crawl, error) {
 	var retired wire.RetiredCrawl
-	var spec crawl.Spec
-	if proto.Unmarshal(data, &retired) != nil || json.Unmarshal(retired.Record.GetSpec(), &spec) != nil {
+	if proto.Unmarshal(data, &retired) != nil {
 		return ledger.Crawl{}, errDamaged(id)
 	}
-	if retired.Head.GetPartition() != id { // a sound record under another's name
+	return crawlOf(id, &retired)
+}
+
+func crawlOf(id string, retired *wire.RetiredCrawl) (ledger.Crawl, error) {
+	var spec crawl.Spec
+	if json.Unmarshal(retired.Record.GetSpec(), &spec) != nil || retired.Head.GetPartition() != id { // or a sound record under another's name
 		return ledger.Crawl{}, errDamaged(id)
 	}
 	spec.Seeds = retired.Seeds
 	return ledger.Crawl{ID: id, Record: retired.Record, Spec: spec, Head: retired.Head, Files: retired.Files, Token: retired.Head.Token}, nil
 }
 
+// An index is one version of what the store has.
+type index struct{ tree.Forest }
+
+func (c Catalog) indexOf(root *wire.Catalog) index {
+	return index{tree.Forest{Nodes: tree.Nodes{Store: c.Store, Cache: c.Cache.nodes}, Trees: root.GetIndex()}}
+}
+
+// withIndex calls read with the latest index. It does so again if a node was missing because it has been replaced meanwhile.
+func (c Catalog) withIndex(ctx context.Context, read func(index, *wire.Catalog) error) error {
+	for {
+		root := c.Ledger.Catalog()
+		err := read(c.indexOf(root), root)
+		if !pack.IsDamage(err) {
+			return err
+		}
+		if failure := c.Ledger.Sync(ctx); failure != nil {
+			return failure
+		} else if c.Ledger.Catalog().GetVersion() == root.GetVersion() {
+			return err
+		}
+	}
+}
+
+// entries returns those that the index has of some crawls.
+func (x index) entries(ctx context.Context, ids ...string) (map[string]*wire.CatalogEntry, error) {
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	keys := make([]string, len(ids))
+	for i, id := range ids {
+		keys[i] = entriesPrefix + id
+	}
+	rows, err := x.Get(ctx, keys)
+	entries := map[string]*wire.CatalogEntry{}
+	for i := 0; err == nil && i < len(rows); i++ {
+		if rows[i] != nil {
+			entries[ids[i]] = new(wire.CatalogEntry)
+			err = proto.Unmarshal(rows[i].Value, entries[ids[i]])
+		}
+	}
+	return entries, err
+}
+
+// records returns the encoded records of some crawls, and leaves out those whose segments are damaged.
+func (x index) records(ctx context.Context, entries map[string]*wire.CatalogEntry) (map[string][]byte, error) {
+	wanted := map[string][]string{}
+	for id, e := range entries {
+		wanted[e.Segment] = append(wanted[e.Segment], id)
+	}
+	segments := slices.Collect(maps.Keys(wanted))
+	found := make([][]*tree.Row, len(segments))
+	err := tree.Each(len(segments), func(i int) error {
+		rows, err := x.Read(ctx, segments[i])
+		if pack.IsDamage(err) {
+			return nil
+		}
+		found[i] = slices.DeleteFunc(slices.Clone(rows), func(row *tree.Row) bool { return !slices.Contains(wanted[segments[i]], row.Key) })
+		return err
+	})
+	records := map[string][]byte{}
+	for _, row := range slices.Concat(found...) {
+		records[row.Key] = row.Value
+	}
+	return records, err
+}
+
+// stored returns the entries and the records of those among some crawls that the index has. A record is missing only if it is damaged.
+// The function choose may take out entries whose records are not needed.
+func (c Catalog) stored(ctx context.Context, ids []string, choose func(map[string]*wire.CatalogEntry)) (entries map[string]*wire.CatalogEntry, records map[string][]byte, _ error) {
+	someLost := fmt.Errorf("a segment: %w", pack.ErrDamaged)
+	err := c.withIndex(ctx, func(x index, _ *wire.Catalog) (err error) {
+		if entries, err = x.entries(ctx, ids...); err != nil {
+			return err
+		}
+		if choose != nil {
+			choose(entries)
+		}
+		if records, err = x.records(ctx, entries); err == nil && len(records) < len(entries) {
+			return someLost
+		}
+		return err
+	})
+	if errors.Is(err, someLost) {
+		err = nil
+	}
+	return entries, records, err
+}
+
 // Crawl returns a crawl of any tenant.
 func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
-	found, _, err := c.find(ctx, id)
-	return found, err
+	return c.CrawlOf(ctx, "", id)
 }
 
-// Retried is Crawl for one that another crawl retries. It is found although it has been deleted.
-func (c Catalog) Retried(ctx context.Context, id string) (ledger.Crawl, error) {
-	found, _, err := c.locate(ctx, id)
-	return found, err
-}
-
-func (c Catalog) find(ctx context.Context, id string) (found ledger.Crawl, askedStore bool, err error) {
-	found, askedStore, err = c.locate(ctx, id)
+// CrawlOf is Crawl for one tenant, or for all if that is empty. Another tenant's crawl is not found, even if it is damaged.
+func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
+	found, err := c.Needed(ctx, tenant, id)
 	if c.Ledger.IsKept(id) {
-		return ledger.Crawl{}, false, ledger.ErrNoCrawl
-	}
-	return found, askedStore, err
-}
-
-func (c Catalog) locate(ctx context.Context, id string) (found ledger.Crawl, askedStore bool, err error) {
-	found, err = c.Ledger.Crawl(ctx, id)
-	if !errors.Is(err, ledger.ErrRetired) || !IsID(id) {
-		return found, false, err
-	}
-	data, askStore := c.Cache.get(id)
-	switch {
-	case data != nil:
-		found, err = c.decodeCached(id, data)
-	case askStore:
-		found, err = ReadRecord(ctx, c.Store, id)
-	default:
-		err = ledger.ErrNoCrawl
-	}
-	return found, askStore, err
-}
-
-// Crawls returns the newest that match, and a value for Query.Before if there may be more.
-// It looks in the order in which a crawl moves, so it may find one twice, but never misses it.
-// Of a crawl whose record is damaged it returns only the ID, so that one cannot hide all others.
-func (c Catalog) Crawls(ctx context.Context, query ledger.Query) (page []ledger.Crawl, next string, err error) {
-	return c.crawlsDownTo(ctx, query, "")
-}
-
-// crawlsDownTo is Crawls without those whose ids lie below the oldest.
-func (c Catalog) crawlsDownTo(ctx context.Context, query ledger.Query, oldest string) (page []ledger.Crawl, next string, err error) {
-	live, more, err := c.Ledger.Crawls(ctx, query)
-	if err != nil {
-		return nil, "", err
-	}
-	known := make(map[string]ledger.Crawl, len(live))
-	for _, found := range live {
-		known[found.ID] = found
-	}
-	cached, floor := c.Cache.page(query)
-	ids := newestFirst(slices.AppendSeq(slices.Collect(maps.Keys(known)), maps.Keys(cached)))
-	var stored map[string]crawl.State
-	full := more || len(ids) > query.Limit
-	if floor != "" && floor >= oldest && (!full || ids[query.Limit-1] <= floor) {
-		stored, err = c.list(ctx, query)
-		if err != nil {
-			return nil, "", err
-		}
-		ids = newestFirst(slices.AppendSeq(ids, maps.Keys(stored)))
-	}
-	if more || len(ids) > query.Limit {
-		ids = ids[:query.Limit]
-		next = ids[len(ids)-1]
-	}
-	if old := slices.IndexFunc(ids, func(id string) bool { return id < oldest }); old >= 0 {
-		ids, next = ids[:old], ""
-	}
-
-	read := func(ctx context.Context, c Catalog, id string) (ledger.Crawl, error) {
-		if data := cached[id]; data != nil {
-			return c.decodeCached(id, data)
-		}
-		return c.getListed(ctx, id, stored[id])
-	}
-	size := 0
-	for found, err := range c.readEach(ctx, ids, known, read) {
-		if err != nil {
-			return nil, "", err
-		}
-		page, size = append(page, found), size+bytesOf(found)
-		if size > maxPageBytes && found.ID != ids[len(ids)-1] {
-			return page, found.ID, nil
-		}
-	}
-	return page, next, nil
-}
-
-// getListed reads a crawl for a page of a list. It returns no ID for a crawl that has been deleted
-// meanwhile, and only the ID for one whose record is damaged or missing.
-func (c Catalog) getListed(ctx context.Context, id string, state crawl.State) (ledger.Crawl, error) {
-	found, err := readRecord(ctx, c.Store, id, state)
-	if errors.Is(err, ledger.ErrNoCrawl) {
-		err = c.whyUnread(ctx, id)
-	}
-	return listed(id, found, err)
-}
-
-func listed(id string, found ledger.Crawl, err error) (ledger.Crawl, error) {
-	switch {
-	case errors.Is(err, ledger.ErrNoCrawl):
-		return ledger.Crawl{}, nil
-	case errors.Is(err, pack.ErrDamaged):
-		return ledger.Crawl{ID: id}, nil
+		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return found, err
 }
 
-func newestFirst(ids []string) []string {
-	slices.SortFunc(ids, func(a, b string) int { return strings.Compare(b, a) })
-	return slices.Compact(ids)
+// Needed is CrawlOf for a crawl whose pages another needs. It is found although it has been deleted.
+func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
+	found, err := c.Ledger.Crawl(ctx, id)
+	if errors.Is(err, ledger.ErrRetired) && IsID(id) {
+		switch data, askStore := c.Cache.get(id); {
+		case data != nil:
+			found, err = decode(id, data)
+		case askStore:
+			found, err = c.readRetired(ctx, tenant, id)
+		default:
+			err = ledger.ErrNoCrawl
+		}
+	}
+	if err == nil && tenant != "" && found.Record.Tenant != tenant {
+		return ledger.Crawl{}, ledger.ErrNoCrawl
+	}
+	return found, err
 }
 
-// list returns the newest crawls in the store that match: of each state, at least one more than a page.
-func (c Catalog) list(ctx context.Context, query ledger.Query) (map[string]crawl.State, error) {
-	states := endedStates()
-	byState, marked := make([][]string, len(states)), make([][]string, len(states))
-	lists := store.NewGroup(ctx)
-	for i, state := range states {
-		if (query.State == "" || query.State == state) && (query.Before == "" || IsID(query.Before)) {
-			lists.Go(func(ctx context.Context) (err error) {
-				byState[i], err = c.listIDs(ctx, listBoth, listPrefix(query.Tenant, state), query.Before, query.Limit+1)
-				return err
-			})
-			if query.Tenant == "" {
-				lists.Go(func(ctx context.Context) (err error) {
-					marked[i], err = c.listIDs(ctx, listOne, everyonesPrefix(state), query.Before, query.Limit+1)
-					return err
-				})
-			}
+// readRetired returns what the store has of a crawl. The tenant matters only if that is damaged.
+func (c Catalog) readRetired(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
+	for {
+		root := c.Ledger.Catalog()
+		entries, records, err := c.stored(ctx, []string{id}, nil)
+		switch e := entries[id]; {
+		case err != nil:
+			return ledger.Crawl{}, err
+		case records[id] != nil:
+			return decode(id, records[id])
+		case e != nil && (tenant == "" || tenant == e.Tenant):
+			return ledger.Crawl{}, errDamaged(id)
+		case e != nil, root.GetOld() == wire.OldRecords_OLD_GONE:
+			return ledger.Crawl{}, ledger.ErrNoCrawl
+		}
+		found, err := c.oldCrawl(ctx, tenant, id)
+		if !errors.Is(err, ledger.ErrNoCrawl) && !errors.Is(err, pack.ErrDamaged) {
+			return found, err
+		}
+		// It may have been moved or deleted meanwhile.
+		if failure := c.Ledger.Sync(ctx); failure != nil {
+			return ledger.Crawl{}, failure
+		} else if c.Ledger.IsDeleted(id) {
+			return ledger.Crawl{}, ledger.ErrNoCrawl
+		} else if c.Ledger.Catalog().GetVersion() == root.GetVersion() {
+			return ledger.Crawl{}, err
 		}
 	}
-	if err := lists.Wait(); err != nil {
-		return nil, err
-	}
-	found := map[string]crawl.State{}
-	for i, ids := range byState {
-		for _, id := range append(ids, marked[i]...) {
-			found[id] = states[i]
-		}
-	}
-	return found, nil
 }
 
-type lister func(ctx context.Context, s store.Store, prefix, after string) iter.Seq2[string, error]
+// StoredFiles returns the sealed files of those among some crawls whose records the index has, and can read.
+func (c Catalog) StoredFiles(ctx context.Context, ids []string) (map[string][]*wire.SealedFile, error) {
+	_, records, err := c.stored(ctx, ids, nil)
+	files := map[string][]*wire.SealedFile{}
+	for id, data := range records {
+		if found, err := decode(id, data); err == nil {
+			files[id] = found.Files
+		}
+	}
+	return files, err
+}
 
-func (c Catalog) listIDs(ctx context.Context, list lister, prefix, before string, enough int) (ids []string, err error) {
-	after := ""
-	if before != "" {
-		after = prefix + keyOf(before)
+// HasRecord reports whether the ledger or the store has a crawl's record, even one that is damaged.
+func (c Catalog) HasRecord(ctx context.Context, id string) (bool, error) {
+	if _, err := c.Ledger.Crawl(ctx, id); !errors.Is(err, ledger.ErrRetired) {
+		return true, err
 	}
-	for name, err := range list(ctx, c.Store, prefix, after) {
-		if err != nil {
-			return nil, err
-		}
-		if key := strings.Replace(name[len(prefix):], "/", "", 1); IsID(key) && !c.Ledger.IsDeleted(invert(key)) {
-			ids = append(ids, invert(key))
-		}
-		if len(ids) == enough {
-			break
-		}
+	if _, err := readOld(ctx, c.Store, id); !errors.Is(err, ledger.ErrNoCrawl) {
+		return true, err
 	}
-	return ids, nil
+	entries, _, err := c.stored(ctx, []string{id}, nil)
+	return len(entries) > 0, err
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 )
 
+// The first shardLength characters of an id change every 17 minutes. A slash after them keeps a folder store's directories small.
+const shardLength = 5
+
 // deletedPrefix begins the names of empty objects: one for each deleted crawl that the ledger has forgotten.
 const deletedPrefix = "ended/deleted/"
 

@@ -499,7 +499,10 @@ func TestLibrarianRetriesACrawlAndRepeatsIt(t *testing.T) {
 	localtest.Eventually(t, "the base is shown", func() bool { return b.js(`document.querySelector(".byline code")?.innerText`) == whole.ID })
 	b.press("Delete")
 	b.press("Delete for good")
-	b.sees("is deduplicated against this one")
+	b.sees("New crawl")
+	if _, err := cluster.Operator.Crawl(t.Context(), whole.ID); err == nil {
+		t.Error("the base has not been deleted")
+	}
 }
 
 func TestAnOrderThatGetsNoAnswerIsRepeatedUnderItsKey(t *testing.T) {

@@ -26,7 +26,7 @@ func (s *Server) addCrawlRoutes() {
 		summary: "Change a crawl, also while it runs"}, s.updateCrawl)
 	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}",
 		summary: "Delete a crawl that has ended, and its archive",
-		details: "It is refused with 409 while another crawl is deduplicated against this one. If it has retries, its pages stay as a part of their archives."}, s.deleteCrawl)
+		details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them."}, s.deleteCrawl)
 	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend",
 		summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
 	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume",

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 )
@@ -66,25 +67,16 @@ func skipsOf(c ledger.Crawl) map[crawl.Skip]int64 {
 	return skips
 }
 
-// warningsOf returns the warnings that a crawl has committed, and those that follow
-// from its state. The result is never nil.
+// warningsOf never returns nil.
 func warningsOf(c ledger.Crawl) []api.Warning {
 	warnings := []api.Warning{}
-	add := func(code crawl.WarningCode, count int64, example string) {
-		warnings = append(warnings, api.Warning{Code: code, Count: count, Example: example, Advice: code.Advice()})
-	}
-	position, seedExplained := c.Head.Position, false
-	for _, w := range position.GetWarnings() {
+	for _, w := range catalog.Warnings(c) {
 		code := crawl.WarningCode(w.Code)
-		add(code, w.Count, w.Example)
-		if last := &warnings[len(warnings)-1]; w.Exclude != "" {
-			last.Exclude, last.Advice = w.Exclude, crawl.TrapAdvice(w.Exclude)
+		shown := api.Warning{Code: code, Count: w.Count, Example: w.Example, Advice: code.Advice()}
+		if w.Exclude != "" {
+			shown.Exclude, shown.Advice = w.Exclude, crawl.TrapAdvice(w.Exclude)
 		}
-		seedExplained = seedExplained || code == crawl.WarnSeedFailed || code == crawl.WarnSeedBlocked
-	}
-	// No single response is at fault if the seeds redirect in a circle, or max_pages ends the crawl at a redirect.
-	if crawl.State(c.Record.State) == crawl.Finished && position.GetNoSeedSaved() && !seedExplained && !c.Spec.IsRetry() {
-		add(crawl.WarnSeedFailed, c.SeedCount(), c.Spec.Seeds[0])
+		warnings = append(warnings, shown)
 	}
 	return warnings
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
 // exportable returns the own records of one of the caller's crawls.
@@ -45,10 +46,19 @@ func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, o
 	if !originals {
 		return out, nil
 	}
-	if out.Deduplicated { // A retry has the same base as the crawls before it.
-		out.Originals = func(id string) archive.Source { return s.Manifests(Caller{Tenant: out.Tenant}, id) }
-	}
 	out.Earlier, err = s.retriedBy(ctx, c)
+	if out.Deduplicated || slices.ContainsFunc(out.Earlier, func(c export.Crawl) bool { return c.Deduplicated }) {
+		out.Originals = func(id string) archive.Source {
+			latest := s.NeededManifests(Caller{Tenant: out.Tenant}, id)
+			var asked atomic.Bool
+			return func(ctx context.Context) (archive.Manifest, error) {
+				if !asked.Swap(true) { // It is older than the crawl that has just been read, and there may be thousands.
+					ctx = kv.Synced(ctx)
+				}
+				return latest(ctx)
+			}
+		}
+	}
 	return out, err
 }
 
@@ -75,7 +85,7 @@ func (s *Server) retriedBy(ctx context.Context, retry ledger.Crawl) ([]export.Cr
 		if _, seen := found[ids[0]]; seen {
 			continue
 		}
-		c, err := s.cfg.Catalog.Retried(ctx, ids[0])
+		c, err := s.cfg.Catalog.Needed(ctx, "", ids[0])
 		if errors.Is(err, ledger.ErrNoCrawl) { // An older release has deleted it for good.
 			continue
 		} else if err != nil {
@@ -87,15 +97,13 @@ func (s *Server) retriedBy(ctx context.Context, retry ledger.Crawl) ([]export.Cr
 	return slices.SortedFunc(maps.Values(found), func(a, b export.Crawl) int { return strings.Compare(a.ID, b.ID) }), nil
 }
 
-// NeededManifests is Manifests for a crawl that may have been deleted, and be kept for its retries.
+// NeededManifests is Manifests for a crawl that may have been deleted, and be kept for others.
 func (s *Server) NeededManifests(caller Caller, id string) archive.Source {
 	return func(ctx context.Context) (archive.Manifest, error) {
-		c, err := s.owned(ctx, caller, id)
-		if errors.Is(err, ledger.ErrNoCrawl) && s.cfg.Ledger.IsKept(id) {
-			if c, err = s.cfg.Catalog.Retried(ctx, id); err == nil && !caller.sees(c.Record.Tenant) {
-				return archive.Manifest{}, ledger.ErrNoCrawl
-			}
+		if !caller.Operator && caller.Tenant == "" {
+			return archive.Manifest{}, ledger.ErrNoCrawl
 		}
+		c, err := s.cfg.Catalog.Needed(ctx, caller.listsFor(""), id)
 		return s.readable(c), err
 	}
 }

@@ -1,12 +1,9 @@
 package server
 
-// This file lists crawls. The catalog knows them by tenant and state, and the other filters are applied to what it gives.
+// This file lists crawls.
 
 import (
 	"context"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
@@ -17,15 +14,8 @@ const (
 	// maxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls may have a megabyte of seeds each.
 	maxPageBytes = 2 << 20
 
-	// A search looks at so many crawls in each step. Its page ends after so many steps or so long, whatever it has found.
-	searchStep     = 500
-	maxSearchSteps = 10
-	maxSearchTime  = time.Second / 2
-
 	// crawlsPerCall makes looking at a crawl cost its tenant about as much as being sent it.
 	crawlsPerCall = 4
-
-	anyWarning = "any"
 )
 
 func (s *Server) listCrawls(ctx context.Context, caller Caller, query *api.CrawlQuery) (*reply[api.CrawlPage], error) {
@@ -38,14 +28,19 @@ func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQ
 	if query.Cursor != "" && !catalog.IsID(query.Cursor) { // The store cannot be listed from it.
 		return api.CrawlPage{}, invalid("query.cursor", "not the next of an earlier page")
 	}
-	if code := query.Warning; code != "" && code != anyWarning && code.Advice() == "" {
+	if code := query.Warning; code != "" && code != catalog.AnyWarning && code.Advice() == "" {
 		return api.CrawlPage{}, invalid("query.warning", "neither any nor the code of a warning, such as url_failed")
 	}
-	crawls, next, err := s.search(ctx, caller, query)
+	found, err := s.cfg.Catalog.Search(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit},
+		catalog.Filter{Name: query.Name, Schedule: query.Schedule, Warning: query.Warning})
+	if found.Searched > 0 {
+		s.limiters.of(caller.Tenant, reads).charge(found.Searched / crawlsPerCall)
+	}
+	crawls, next := found.Crawls, found.Next
 	s.confirmShown(ctx, crawls...)
 	page, size := api.CrawlPage{Crawls: make([]api.Crawl, 0, len(crawls)), Next: optional(next)}, 0
 	for i, c := range crawls {
-		if i == query.Limit || size > maxPageBytes {
+		if size > maxPageBytes {
 			page.Next = &crawls[i-1].ID
 			break
 		}
@@ -62,41 +57,6 @@ func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQ
 		size += textBytes(shown.Seeds, shown.Retries, shown.Retry.Seeds, shown.Scope.Include, shown.Scope.Exclude)
 	}
 	return page, err
-}
-
-// search may return more than the query's limit.
-func (s *Server) search(ctx context.Context, caller Caller, query api.CrawlQuery) (found []ledger.Crawl, next string, _ error) {
-	step := ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit}
-	if query.Name == "" && query.Schedule == "" && query.Warning == "" {
-		return s.cfg.Catalog.Crawls(ctx, step)
-	}
-	step.Limit, query.Name = searchStep, strings.ToLower(query.Name)
-	began := time.Now()
-	for steps := 1; ; steps++ {
-		crawls, next, err := s.cfg.Catalog.Crawls(ctx, step)
-		if err != nil {
-			return nil, "", err
-		}
-		s.limiters.of(caller.Tenant, reads).charge(len(crawls) / crawlsPerCall)
-		found = append(found, slices.DeleteFunc(crawls, func(c ledger.Crawl) bool { return !matches(c, query) })...)
-		spent := steps == maxSearchSteps || time.Since(began) > maxSearchTime
-		if next == "" || len(found) >= query.Limit || spent {
-			return found, next, nil
-		}
-		step.Before = next
-	}
-}
-
-// matches takes a name in lower case. A crawl whose record is damaged may be the one that is sought.
-func matches(c ledger.Crawl, query api.CrawlQuery) bool {
-	switch {
-	case c.Record == nil:
-		return true
-	case query.Schedule != "" && c.Record.Schedule != query.Schedule, !strings.Contains(strings.ToLower(c.Spec.Name), query.Name):
-		return false
-	}
-	sought := func(w api.Warning) bool { return query.Warning == anyWarning || query.Warning == w.Code }
-	return query.Warning == "" || slices.ContainsFunc(warningsOf(c), sought)
 }
 
 func textBytes(lists ...[]string) (n int) {

@@ -69,7 +69,6 @@ type Config struct {
 type Server struct {
 	cfg      Config
 	limiters limiters
-	listings listings
 
 	spareBodies, decoding chan struct{} // see bodies.go
 	seed                  maphash.Seed  // see strangers.go

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,9 +18,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/store/pack"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // WASAPI is how preservation systems fetch from Archive-It and its like. Its names are theirs.
@@ -36,36 +34,6 @@ func (s *Server) addWASAPIRoutes() {
 	add(s, route{id: "download-webdata", method: http.MethodGet, path: wasapiPath + "/{id}/{filename}", basic: true, download: true,
 		summary: "WASAPI: download a sealed file", replies: s.downloadReplies(warcType, nil)}, s.downloadWebdata)
 }
-
-// A sealedFile is what a list needs to know of one WARC file. It keeps nothing else of its crawl in memory.
-type sealedFile struct {
-	Crawl, Tenant, Name string
-	Collection          string // the crawl's name
-	Size                int64
-	MD5, SHA1           []byte
-	CrawlStart, Sealed  time.Time
-}
-
-// filesOf returns those of a crawl's files that match. It reads no volume that was complete before the time that is asked for.
-func (s *Server) filesOf(ctx context.Context, c ledger.Crawl, in *webdataInput) (files []sealedFile, _ error) {
-	started := timeOf(c.Record.Started).Truncate(time.Second)
-	if !within(started, in.startAfter, in.startBefore) || len(in.Collections) > 0 && !slices.Contains(in.Collections, c.Spec.Name) {
-		return nil, nil
-	}
-	found, err := archive.Files(ctx, s.cfg.Store, c.Files, func(f *wire.SealedFile) bool { return f.SealedUnix >= in.from().Unix() })
-	for _, file := range found {
-		f := sealedFile{
-			Crawl: c.ID, Tenant: c.Record.Tenant, Collection: c.Spec.Name, Name: path.Base(file.Object),
-			Size: file.HeaderBytes + file.Length, MD5: file.Md5, SHA1: file.Sha1, CrawlStart: started, Sealed: time.Unix(file.SealedUnix, 0).UTC(),
-		}
-		if in.wantsName(f.Name) && within(f.Sealed, in.timeAfter, in.timeBefore) {
-			files = append(files, f)
-		}
-	}
-	return files, err
-}
-
-func within(t, from, to time.Time) bool { return !t.Before(from) && (to.IsZero() || t.Before(to)) }
 
 type webdataInput struct {
 	Filename    string   `query:"filename" maxLength:"255" doc:"A name, a part of one, or a pattern such as *.warc.gz."`
@@ -112,11 +80,6 @@ func (in *webdataInput) Resolve(ctx huma.Context) (problems []error) {
 	return problems
 }
 
-func (in *webdataInput) wantsName(name string) bool {
-	matches, _ := path.Match(in.Filename, name) // Resolve has checked the pattern.
-	return matches || strings.Contains(name, in.Filename)
-}
-
 // parseLooseTime reads the forms that Archive-It does, in UTC unless they name a zone.
 func parseLooseTime(text string) (time.Time, bool) {
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly, "2006-01", "2006"} {
@@ -125,11 +88,6 @@ func parseLooseTime(text string) (time.Time, bool) {
 		}
 	}
 	return time.Time{}, text == ""
-}
-
-// from is the time before which no file that is wanted was sealed.
-func (in *webdataInput) from() time.Time {
-	return slices.MaxFunc([]time.Time{in.timeAfter, in.cursor.after.Sealed}, time.Time.Compare)
 }
 
 func (in *webdataInput) pageURL(page int, cursor string) *string {
@@ -143,40 +101,24 @@ func (in *webdataInput) pageURL(page int, cursor string) *string {
 	return new(u.String())
 }
 
-// readFiles adds the caller's files that match to a listing.
-func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput, found *listing) error {
-	if in.Filetype != "" && !slices.Contains(strings.Split(in.Filetype, ","), "warc") {
-		return nil
+// findFiles returns the caller's files for a page. Without a cursor, that goes by the page's number.
+func (s *Server) findFiles(ctx context.Context, caller Caller, in *webdataInput) (_ catalog.FilePage, skipped int, _ error) {
+	if in.Filetype != "" && !slices.Contains(strings.Split(in.Filetype, ","), "warc") || !caller.Operator && caller.Tenant == "" {
+		return catalog.FilePage{}, 0, nil
 	}
-	if in.Crawl != "" {
-		c, err := s.owned(ctx, caller, in.Crawl)
-		if errors.Is(err, ledger.ErrNotFound) {
-			return nil // it is only a filter
-		} else if err != nil {
-			return err
-		}
-		files, err := s.filesOf(ctx, c, in)
-		found.add(files)
-		found.noteUnshown(c)
-		return err
+	if in.Cursor == "" {
+		skipped = (in.Page - 1) * in.PageSize
 	}
-	// A file is sealed after its crawl has started, and so either bound of the start will do as well.
-	from := slices.MaxFunc([]time.Time{in.from(), in.startAfter}, time.Time.Compare)
-	return s.cfg.Catalog.SealedBetween(ctx, caller.listsFor(""), from, cmp.Or(in.startBefore, in.timeBefore), func(c ledger.Crawl) error {
-		if s.recordIsDamaged(c) {
-			found.damaged = append(found.damaged, c.ID)
-			return nil
-		}
-		files, err := s.filesOf(ctx, c, in)
-		if pack.IsDamage(s.damageReporter(c.ID).Check(ctx, err)) { // one crawl must not hide all others
-			s.cfg.Log.Error("a list of sealed files is damaged", "crawl", c.ID, "error", err)
-			found.damaged = append(found.damaged, c.ID)
-			return nil
-		}
-		found.add(files)
-		found.noteUnshown(c)
-		return err
+	found, err := s.cfg.Catalog.Files(ctx, catalog.FileQuery{
+		Tenant: caller.listsFor(""), Crawl: in.Crawl, Names: in.Collections, Pattern: in.Filename,
+		Sealed: catalog.Period{From: in.timeAfter, Before: in.timeBefore}, Started: catalog.Period{From: in.startAfter, Before: in.startBefore},
+		After: in.cursor.after, Skip: skipped, Limit: in.PageSize,
+		Unread: func(id string, err error) { _ = s.damageReporter(id).Check(ctx, err) },
 	})
+	for _, id := range found.Damaged {
+		s.cfg.Log.Error("a list of sealed files is damaged", "crawl", id)
+	}
+	return found, skipped, err
 }
 
 func errLacksFiles(id string) error {
@@ -186,32 +128,31 @@ func errLacksFiles(id string) error {
 // listWebdata gives a list that lacks some files one page more, which is an error.
 // A client that knows only WASAPI so gets all that can be had, and cannot take it for whole.
 func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[api.WebdataPage], error) {
-	if id := in.cursor.lacks; id != "" && in.cursor.walk == endOfWalk {
+	if id := in.cursor.lacks; id != "" && in.cursor.ended {
 		return nil, errLacksFiles(id)
 	}
-	found, err := s.listingFor(ctx, caller, in)
+	found, skipped, err := s.findFiles(ctx, caller, in)
 	if err != nil {
 		return nil, err
 	}
-	files, next := found.page(in)
-	if id := found.lacks(in); id != "" && in.Page > 1 && len(files) == 0 { // its client counts pages, and would never follow the link
-		return nil, errLacksFiles(id)
+	page := api.WebdataPage{Count: in.cursor.passed + found.Count, RequestURL: in.url.String(), Files: []api.WebdataFile{}, Damaged: found.Damaged}
+	next := cursor{passed: in.cursor.passed + skipped + len(found.Files), lacks: cmp.Or(append(slices.Clip(found.Damaged), in.cursor.lacks, found.Unshown)...)}
+	if next.lacks != "" && in.Page > 1 && len(found.Files) == 0 { // its client counts pages, and would never follow the link
+		return nil, errLacksFiles(next.lacks)
 	}
-	page := api.WebdataPage{Count: found.count, RequestURL: in.url.String(), Files: []api.WebdataFile{}, Damaged: found.damaged}
+	for _, f := range found.Files {
+		location := url.URL{Scheme: in.url.Scheme, Host: in.url.Host, Path: wasapiPath + "/" + f.Crawl + "/" + f.Name}
+		next.after, page.Files = f.CatalogFile, append(page.Files, api.WebdataFile{
+			Filename: f.Name, Filetype: "warc", Size: f.Size, Locations: []string{location.String()},
+			Checksums: map[string]string{"md5": hex.EncodeToString(f.Md5), "sha1": hex.EncodeToString(f.Sha1)},
+			Account:   f.Tenant, Collection: f.CrawlName, Crawl: f.Crawl, CrawlStart: time.Unix(f.StartedUnix, 0).UTC(), CrawlTime: time.Unix(f.SealedUnix, 0).UTC(),
+		})
+	}
 	if in.Page > 1 {
 		page.Previous = in.pageURL(in.Page-1, "")
 	}
-	if next != "" {
-		page.Next = in.pageURL(in.Page+1, next)
-		s.listings.remember(caller.Tenant, found)
-	}
-	for _, f := range files {
-		location := url.URL{Scheme: in.url.Scheme, Host: in.url.Host, Path: wasapiPath + "/" + f.Crawl + "/" + f.Name}
-		page.Files = append(page.Files, api.WebdataFile{
-			Filename: f.Name, Filetype: "warc", Size: f.Size, Locations: []string{location.String()},
-			Checksums: map[string]string{"md5": hex.EncodeToString(f.MD5), "sha1": hex.EncodeToString(f.SHA1)},
-			Account:   f.Tenant, Collection: f.Collection, Crawl: f.Crawl, CrawlStart: f.CrawlStart, CrawlTime: f.Sealed,
-		})
+	if next.ended = next.passed >= page.Count; !next.ended || next.lacks != "" {
+		page.Next = in.pageURL(in.Page+1, next.String())
 	}
 	return replyWith(page, nil)
 }

@@ -76,6 +76,9 @@ func TestARetryHasAllThePagesAlthoughTheCrawlsBeforeItAreDeleted(t *testing.T) {
 		site.round, site.broken = 0, map[string]int{"news.test/once": 1, "news.test/twice": 2}
 		site.mu.Unlock()
 		last := cluster.Finished(t, request).ID
+		if request.DedupAgainst != "" {
+			operator.want(204, "DELETE /v1/crawls/"+base, "")
+		}
 		for range 2 {
 			site.endRound()
 			earlier := "/v1/crawls/" + last
@@ -86,7 +89,7 @@ func TestARetryHasAllThePagesAlthoughTheCrawlsBeforeItAreDeleted(t *testing.T) {
 				operator.want(404, fmt.Sprintf(call, earlier), "")
 			}
 		}
-		if listed := operator.want(200, "GET /v1/crawls", "").json["crawls"].([]any); len(listed) != 2 {
+		if listed := operator.want(200, "GET /v1/crawls", "").json["crawls"].([]any); len(listed) != map[string]int{"": 2, base: 1}[request.DedupAgainst] {
 			t.Errorf("%d crawls are listed", len(listed))
 		}
 
@@ -116,12 +119,8 @@ func TestARetryHasAllThePagesAlthoughTheCrawlsBeforeItAreDeleted(t *testing.T) {
 				t.Errorf("%s, with the base %q: %q", way, request.DedupAgainst, got)
 			}
 		}
-		if request.DedupAgainst != "" {
-			operator.want(409, "DELETE /v1/crawls/"+base, "")
-		}
 		operator.want(204, "DELETE /v1/crawls/"+last, "")
 	}
-	operator.want(204, "DELETE /v1/crawls/"+base, "")
 }
 
 func TestARetryFetchesNoPageAgainThatADeletedCrawlKeepsForIt(t *testing.T) {

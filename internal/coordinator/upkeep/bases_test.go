@@ -1,9 +1,7 @@
 package upkeep_test
 
 import (
-	"context"
-	"errors"
-	"iter"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +14,9 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // restOn makes a crawl that is deduplicated against base, as the server does, and ends it.
@@ -36,76 +37,215 @@ func (w *world) delete(c catalog.Catalog, id string) error {
 	return c.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, id)))
 }
 
-func TestAChainOfCrawlsLeavesTheLedgerAndIsDeletedOnlyNewestFirst(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{KeepEnded: time.Minute}, func(w *world) {
-		chain := []string{w.finish("library", "").id}
-		for range 10 {
-			time.Sleep(w.upTo(time.Minute) + time.Millisecond)
-			chain = append(chain, must(w.restOn(w.catalog, "library", chain[len(chain)-1])))
-			if _, err := w.restOn(w.catalog, "museum", chain[w.intN(len(chain))]); err == nil {
-				w.Error("a crawl rests on another tenant's")
+// A chain is crawls of one site, as their user knows them.
+type chain struct {
+	*world
+	visible, all []string
+	running      []*holder
+	names        map[string][]string // by crawl: where its originals are
+}
+
+// add starts a crawl against one that may still be running.
+func (c *chain) add() {
+	spec := crawl.DefaultSpec()
+	spec.Seeds, spec.Name, spec.Headers = []string{"http://news.test/"}, fmt.Sprint("run-", len(c.all), "-of-all"), crawl.Headers{"Cookie": "secret"}
+	if n := len(c.visible); n > 0 {
+		spec.DedupAgainst = c.visible[n-1-c.intN(1+c.intN(1+c.intN(n)))]
+	}
+	h := &holder{world: c.world, id: must(c.ledger.Submit(c.ctx, "library", spec, "")).ID, tamper: func(*wire.Commit) {}}
+	if base := spec.DedupAgainst; base != "" {
+		h.revisit = func() string {
+			choice := append([]string{base}, c.names[base]...)
+			named := choice[c.intN(len(choice))]
+			if c.names[h.id] = append(c.names[h.id], named); !c.hasPages(named) {
+				c.Errorf("%s, which runs, finds %s in its base, and that is gone", h.id, named)
 			}
-			if err := w.delete(w.catalog, chain[w.intN(len(chain)-1)]); !errors.Is(err, ledger.ErrConflict) {
-				w.Errorf("deleting a base: %v", err)
+			return named
+		}
+	}
+	c.visible, c.all, c.running = append(c.visible, h.id), append(c.all, h.id), append(c.running, h)
+}
+
+func (c *chain) hasPages(id string) bool {
+	_, err := c.catalog.Needed(c.ctx, "library", id)
+	return err == nil
+}
+
+func (c *chain) step(grow bool) {
+	isRunning := func(id string) bool {
+		return slices.ContainsFunc(c.running, func(h *holder) bool { return h.id == id })
+	}
+	switch n := c.intN(10); {
+	case grow && (len(c.visible) == 0 || n < 3 && len(c.running) < 3):
+		c.add()
+	case len(c.running) > 0 && n < 8:
+		i := c.intN(len(c.running))
+		c.running[i].commit(0, wire.Ending_KEEP)
+		if c.intN(2) == 0 {
+			c.running[i].commit(0, wire.Ending_FINISH)
+			c.running = slices.Delete(c.running, i, i+1)
+		}
+	default:
+		if i := c.intN(len(c.visible)); !isRunning(c.visible[i]) && (!grow || c.intN(2) == 0) {
+			check(c.delete(c.catalog, c.visible[i]))
+			c.visible = slices.Delete(c.visible, i, i+1)
+		}
+	}
+}
+
+// check wants all that is needed to be there. Once nothing runs and the leader has had time, nothing else may be.
+func (c *chain) check(settled bool) {
+	needed := map[string]bool{}
+	for _, id := range c.visible {
+		for _, id := range append([]string{id}, c.names[id]...) {
+			needed[id] = true
+		}
+	}
+	var bytes int64
+	for i, id := range c.all {
+		if has := c.hasPages(id); needed[id] && !has || settled && (has != needed[id] || c.hasFiles(id) != has) {
+			c.Fatalf("%s is needed: %t; it has a record: %t; it has files: %t", id, needed[id], has, c.hasFiles(id))
+		}
+		if !settled {
+			continue
+		}
+		visible := slices.Contains(c.visible, id)
+		if found, err := c.catalog.Needed(c.ctx, "", id); err == nil {
+			if bytes += found.Head.Position.ArchiveBytes; !visible && found.Spec.Encrypted != "" {
+				c.Errorf("%s is deleted, and still has its secrets", id)
 			}
 		}
-		time.Sleep(10 * time.Minute)
+		if !needed[id] && i%3 == 0 && c.storeHas(fmt.Sprint("run-", i, "-of-all")) {
+			c.Errorf("%s is deleted, and the store still has its name", id)
+		}
+	}
+	if listed := c.listAll(ledger.Query{Limit: 5}); !slices.Equal(slices.Sorted(slices.Values(listed)), c.visible) {
+		c.Fatalf("the list has %v, want %v", listed, c.visible)
+	}
+	if charged := must(c.ledger.Tenant(c.ctx, "library")).Bytes; settled && charged != bytes {
+		c.Errorf("the tenant is charged %d bytes for %d", charged, bytes)
+	}
+}
+
+func TestAnyCrawlOfAChainCanBeDeletedAndItsPagesLastExactlyAsLongAsTheyAreNeeded(t *testing.T) {
+	seeds := uint64(4)
+	if long.Wanted() {
+		seeds = 24
+	}
+	for seed := range seeds {
+		keep := []time.Duration{time.Second, 20 * time.Second, time.Hour}[seed%3]
+		simulate(t, seed, upkeep.Policy{KeepEnded: keep, MaxEnded: 100, Grace: 30 * time.Second, Shape: tiny()}, func(w *world) {
+			must(w.ledger.CreateTenant(w.ctx, "library", &wire.TenantLimits{}))
+			w.client.SetFaults(ledgertest.Faults{Delay: 50 * time.Millisecond, LostRate: 0.02, LateRate: 0.02, LateBy: 3 * time.Second})
+			w.shaky.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: w.upTo(20 * time.Millisecond)} })
+			w.indexed = true
+			c := &chain{world: w, names: map[string][]string{}}
+			for step := 1; step < 120 || len(c.visible) > 0; step++ {
+				time.Sleep(time.Millisecond + w.upTo(2*time.Second))
+				c.step(step < 120)
+				if c.check(false); w.intN(30) == 0 {
+					w.elect()
+				}
+				if step%40 > 0 && (step < 120 || len(c.visible) > 0) {
+					continue
+				}
+				for _, h := range c.running {
+					h.commit(0, wire.Ending_FINISH)
+				}
+				c.running = nil
+				time.Sleep(4 * time.Minute)
+				c.check(true)
+			}
+			if left, _ := w.objects("ended/segments/"); len(left) > 0 {
+				w.Errorf("seed %d: the store has %v", seed, left)
+			}
+		})
+	}
+}
+
+func TestAnOlderReleasesChainKeepsWhatIsNeededWhetherOrNotItHasBeenMoved(t *testing.T) {
+	for seed := range uint64(3) {
+		simulate(t, seed, upkeep.Policy{KeepEnded: time.Second, Grace: 10 * time.Second}, func(w *world) {
+			must(w.ledger.CreateTenant(w.ctx, "library", &wire.TenantLimits{}))
+			w.indexed = true
+			c := &chain{world: w, names: map[string][]string{}}
+			for range 10 {
+				time.Sleep(time.Millisecond)
+				c.add()
+				c.running[0].commit(0, wire.Ending_FINISH)
+				c.running = nil
+			}
+			time.Sleep(time.Minute)
+			w.asOlderRelease(7, nil)
+			for _, harm := range []error{store.ErrFull, nil} {
+				w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+					if call.Op == storetest.Put {
+						fault.Err = harm
+					}
+					return fault
+				})
+				for range 3 {
+					c.step(false)
+				}
+				w.elect()
+				time.Sleep(3 * time.Minute)
+				c.check(harm == nil)
+			}
+		})
+	}
+}
+
+func TestNoCrawlRestsOnAnotherTenantsOrOnOneThatIsDeleted(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Minute, MaxEnded: 10}, func(w *world) {
+		base := w.finish("library", "").id
+		later := must(w.restOn(w.catalog, "library", base))
+		for range 2 {
+			if _, err := w.restOn(w.catalog, "museum", later); err == nil {
+				w.Error("a crawl rests on another tenant's")
+			}
+			time.Sleep(5 * time.Minute)
+		}
 		entries, _, err := w.client.Snapshot(w.ctx)
 		check(err)
 		for _, e := range entries {
-			if strings.Contains(e.Key+string(e.Value), chain[1]) {
+			if e.Key != "retired/" && e.Key != "catalog/" && strings.Contains(e.Key+string(e.Value), base) {
 				w.Errorf("%s is left", e.Key)
 			}
 		}
-		for _, id := range slices.Backward(chain) {
-			check(w.delete(w.catalog, id))
-		}
-		if _, err := w.restOn(w.catalog, "library", chain[0]); err == nil {
+		check(w.delete(w.catalog, base))
+		if _, err := w.restOn(w.catalog, "library", base); err == nil {
 			w.Error("a crawl rests on one that is deleted")
-		}
-		time.Sleep(time.Minute)
-		if left, _ := w.objects("ended/"); len(left) > 0 {
-			w.Errorf("the store has %v", left)
 		}
 	})
 }
 
-// lateLists answers late, with what it had when it was asked.
-type lateLists struct {
-	store.Store
-	delay time.Duration
-}
-
-func (s lateLists) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
-	return func(yield func(store.Object, error) bool) {
-		s.Store.List(ctx, prefix, after)(yield)
-		time.Sleep(s.delay)
-	}
-}
-
 // The dependent may be submitted, end and retire, all while the deletion waits for the store.
-func TestOfADeletionAndANewDependentExactlyOneWins(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
-		other := catalog.Catalog{Cache: catalog.NewCache(0)}
-		client := w.kv.Client(2)
+func TestADependentThatRacesWithADeletionHasItsOriginalOrIsRefused(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: time.Minute}, func(w *world) {
+		other, client := catalog.Catalog{Cache: catalog.NewCache(0)}, w.kv.Client(2)
 		client.SetFaults(ledgertest.Faults{Delay: 20 * time.Millisecond})
-		other.Ledger = w.startLedger(w.ctx, client, other.Cache)
-		for round := range 200 {
-			base := must(w.restOn(w.catalog, "library", ""))
+		other.Ledger, w.indexed = w.startLedger(w.ctx, client, other.Cache), true
+		for round := range 100 {
+			base := w.finish("library", "").id
 			time.Sleep(time.Duration(round%2) * 10 * time.Second) // until it has retired
 			delay := time.Duration(round%4/2) * 10 * time.Second
-			other.Store = lateLists{w.store, delay}
-			deleter, submitter := other, w.catalog
-			if w.intN(3) == 0 {
-				deleter, submitter = submitter, deleter
-			}
-			var deleted, rested error
+			other.Store = w.store.View(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: delay} })
+			doomed, spec := must(w.catalog.Crawl(w.ctx, base)), crawl.DefaultSpec()
+			spec.Seeds, spec.DedupAgainst = doomed.Spec.Seeds, base
+			var refusal error
 			var both sync.WaitGroup
-			doomed := must(w.catalog.Crawl(w.ctx, base))
-			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); deleted = deleter.Delete(w.ctx, doomed) })
-			both.Go(func() { time.Sleep(w.upTo(100 * time.Millisecond)); _, rested = w.restOn(submitter, "library", base) })
-			if both.Wait(); (deleted == nil) == (rested == nil) {
-				w.Fatalf("round %d: deleting says %v, and submitting %v", round, deleted, rested)
+			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, doomed)) })
+			both.Go(func() {
+				time.Sleep(w.upTo(100 * time.Millisecond))
+				var made ledger.Crawl
+				if made, refusal = w.ledger.Submit(w.ctx, "library", spec, ""); refusal == nil {
+					(&holder{world: w, id: made.ID, tamper: func(*wire.Commit) {}, revisit: func() string { return base }}).commit(0, wire.Ending_FINISH)
+				}
+			})
+			both.Wait()
+			time.Sleep(15 * time.Second)
+			if _, err := w.catalog.Needed(w.ctx, "", base); (err == nil) != (refusal == nil) {
+				w.Fatalf("round %d: the dependent gets %v, and the base is found with %v", round, refusal, err)
 			}
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -44,11 +45,11 @@ func BenchmarkEndedCrawls(b *testing.B) {
 			}
 			kv.Compact()
 			for b.Loop() {
-				if page, _, err := (catalog.Catalog{Ledger: l, Cache: cache}).Crawls(b.Context(), ledger.Query{Limit: 100}); len(page) != 100 {
+				if page, _, err := pageOf(b.Context(), catalog.Catalog{Ledger: l, Cache: cache}, ledger.Query{Limit: 100}); len(page) != 100 {
 					b.Fatal(len(page), err)
 				}
 			}
-			b.ReportMetric(milliseconds(func() { must(l.Retirable(b.Context(), time.Time{}, keep, 1024)) }), "scan-ms")
+			b.ReportMetric(milliseconds(func() { must(l.Retirable(b.Context(), rules.Retention{Age: time.Hour, Crawls: keep}, 1024)) }), "scan-ms")
 			b.ReportMetric(milliseconds(func() { _, stop := start(catalog.NewCache(0)); stop() }), "load-ms")
 			with, collection := heap()
 			stop()

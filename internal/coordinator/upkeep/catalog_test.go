@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -45,16 +46,29 @@ func (r *reader) loseStore() {
 	r.view.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
 }
 
-func (r *reader) list(ctx context.Context, query ledger.Query) (ids []string, err error) {
+func (r *reader) list(ctx context.Context, query ledger.Query) ([]string, error) {
+	return r.search(ctx, query, catalog.Filter{})
+}
+
+func (r *reader) search(ctx context.Context, query ledger.Query, filter catalog.Filter) (ids []string, _ error) {
 	for {
-		page, next, err := r.Crawls(ctx, query)
-		for _, c := range page {
+		page, err := r.Search(ctx, query, filter)
+		for _, c := range page.Crawls {
 			ids = append(ids, c.ID)
 		}
-		if query.Before = next; next == "" {
+		if query.Before = page.Next; page.Next == "" {
 			return ids, err
 		}
 	}
+}
+
+// tiny gives a few crawls a catalog of many nodes.
+func tiny() *tree.Shape { return &tree.Shape{Node: 1200, Spill: 1500, Trees: []int64{2000, 6000}} }
+
+func (w *world) submitNamed(tenant, name string) *holder {
+	spec := crawl.DefaultSpec()
+	spec.Seeds, spec.Name = []string{"http://news.test/"}, name
+	return &holder{world: w, id: must(w.ledger.Submit(w.ctx, tenant, spec, "")).ID, tamper: func(*wire.Commit) {}}
 }
 
 // A model is the plain reference: every crawl ever made, newest first.
@@ -62,14 +76,16 @@ type model []*modelCrawl
 
 type modelCrawl struct {
 	*holder
-	tenant  string
-	state   crawl.State
-	deleted bool
+	tenant, name string
+	warned       bool
+	state        crawl.State
+	deleted      bool
 }
 
-func (m model) list(query ledger.Query) (ids []string) {
+func (m model) list(query ledger.Query, filter catalog.Filter) (ids []string) {
 	for _, c := range m {
-		if !c.deleted && (query.Tenant == "" || query.Tenant == c.tenant) && (query.State == "" || query.State == c.state) {
+		matches := strings.Contains(strings.ToLower(c.name), filter.Name) && (filter.Warning == "" || c.warned)
+		if !c.deleted && matches && (query.Tenant == "" || query.Tenant == c.tenant) && (query.State == "" || query.State == c.state) {
 			ids = append(ids, c.id)
 		}
 	}
@@ -80,7 +96,8 @@ func (m model) list(query ledger.Query) (ids []string) {
 func (m *model) step(w *world) {
 	if len(*m) == 0 || w.intN(3) == 0 {
 		tenant := []string{"library", "museum", "museum"}[w.intN(3)]
-		*m = slices.Insert(*m, 0, &modelCrawl{holder: w.submit(tenant, ""), tenant: tenant, state: crawl.Running})
+		name := []string{"", "Daily news", "News"}[w.intN(3)]
+		*m = slices.Insert(*m, 0, &modelCrawl{holder: w.submitNamed(tenant, name), tenant: tenant, name: name, state: crawl.Running})
 		return
 	}
 	switch c := (*m)[w.intN(1+w.intN(len(*m)))]; {
@@ -88,6 +105,9 @@ func (m *model) step(w *world) {
 		must(w.ledger.Cancel(w.ctx, c.id))
 		c.state = crawl.Cancelled
 	case c.state == crawl.Running:
+		if c.warned = w.intN(3) == 0; c.warned {
+			c.tamper = func(c *wire.Commit) { c.Position.Warnings = []*wire.Warning{{Code: "url_failed"}} }
+		}
 		c.commit(0, wire.Ending_FINISH)
 		c.state = crawl.Finished
 	case !c.deleted && w.intN(3) == 0:
@@ -102,8 +122,9 @@ func (m model) check(w *world, r *reader) error {
 		State:  []crawl.State{"", "", crawl.Running, crawl.Finished, crawl.Cancelled}[w.intN(5)],
 		Limit:  1 + w.intN(12),
 	}
-	if got, err := r.list(w.ctx, query); err != nil || !slices.Equal(got, m.list(query)) {
-		return fmt.Errorf("%+v lists %v, %v; want %v", query, got, err, m.list(query))
+	filter := []catalog.Filter{{}, {}, {Name: "daily"}, {Warning: "url_failed"}, {Name: "news", Warning: catalog.AnyWarning}}[w.intN(5)]
+	if got, err := r.search(w.ctx, query, filter); err != nil || !slices.Equal(got, m.list(query, filter)) {
+		return fmt.Errorf("%+v, %+v lists %v, %v; want %v", query, filter, got, err, m.list(query, filter))
 	}
 	c := m[w.intN(len(m))]
 	got, err := r.Crawl(w.ctx, c.id)
@@ -117,7 +138,7 @@ func TestEveryCoordinatorListsWhatAPlainModelDoesWhateverItRecalls(t *testing.T)
 	long.AndWithRace(t)
 	sizes := []int64{0, 4 << 10, 20 << 10, 1 << 20}
 	for seed := range uint64(6) {
-		simulate(t, seed, upkeep.Policy{KeepEnded: 10 * time.Second, MaxEnded: 3, Grace: time.Minute}, func(w *world) {
+		simulate(t, seed, upkeep.Policy{KeepEnded: 10 * time.Second, MaxEnded: 3, Grace: time.Minute, Shape: tiny()}, func(w *world) {
 			var m model
 			var readers []*reader
 			for _, size := range sizes {
@@ -173,7 +194,7 @@ func TestRecentCrawlsAreListedAndReadWhileTheStoreIsDown(t *testing.T) {
 			w.Fatalf("%d crawls are not retired", n)
 		}
 
-		if page, _, err := r.Crawls(w.ctx, ledger.Query{Limit: 3}); err != nil || page[0].ID != museum[0] {
+		if page, _, err := pageOf(w.ctx, r.Catalog, ledger.Query{Limit: 3}); err != nil || page[0].ID != museum[0] {
 			w.Errorf("the first page: %v", err)
 		}
 		for tenant, want := range map[string][]string{"library": {slow.id}, "newcomer": nil} {
@@ -209,7 +230,7 @@ func TestPageOfLargeRecordsEndsByItsBytes(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		for _, r := range []*reader{forgetful, recalling} {
 			query := ledger.Query{Tenant: "library", Limit: 1000}
-			if page, _, err := r.Crawls(w.ctx, query); err != nil || len(page) > 12 {
+			if page, _, err := pageOf(w.ctx, r.Catalog, query); err != nil || len(page) > 12 {
 				w.Errorf("a page has %d crawls, of which every other has a megabyte: %v", len(page), err)
 			}
 			if got, err := r.list(w.ctx, query); err != nil || !slices.Equal(got, want) {

@@ -5,17 +5,15 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
-	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -112,16 +110,13 @@ func TestAnObjectIsNamedForAsLongAsAnyIsDamaged(t *testing.T) {
 	})
 }
 
-// unreadable returns the crawls of which a list has only the ids.
-func (w *world) unreadable(tenant string) (ids []string) {
-	check(w.catalog.SealedBetween(w.ctx, tenant, time.Time{}, time.Time{}, func(c ledger.Crawl) error {
-		if c.Record == nil {
-			ids = append(ids, c.ID)
-		}
-		return nil
-	}))
-	return ids
+// unreadable returns the crawls that WASAPI's list names as damaged.
+func (w *world) unreadable(tenant string) []string {
+	return must(w.catalog.Files(w.ctx, catalog.FileQuery{Tenant: tenant, Limit: 100})).Damaged
 }
+
+// forget gives the world a coordinator that has read nothing yet.
+func (w *world) forget() { w.catalog.Cache = catalog.Unheard() }
 
 func TestNoOneObjectCostsAnEndedCrawlItsPlaceInAListOrItsOtherFiles(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{SealBytes: 1, KeepEnded: time.Second}, func(w *world) {
@@ -135,11 +130,13 @@ func TestNoOneObjectCostsAnEndedCrawlItsPlaceInAListOrItsOtherFiles(t *testing.T
 		h.commit(0, wire.Ending_FINISH)
 		time.Sleep(5 * time.Minute)
 		records, _ := w.objects("ended/")
+		nodes, _ := w.objects("catalog/")
 		volumes, _ := w.objects(archive.Folder(h.id) + "volume-")
-		for _, name := range append(records, volumes...) {
+		for _, name := range slices.Concat(records, nodes, volumes) {
 			sound := must(store.Read(w.ctx, w.store, name))
 			for _, harm := range []func(){func() { w.store.Corrupt(name, 0) }, func() { check(w.store.Delete(w.ctx, name)) }} {
 				harm()
+				w.forget()
 				for _, tenant := range []string{"library", ""} {
 					for _, from := range []time.Time{{}, visit} {
 						if got := w.filesSince(tenant, from); len(slices.DeleteFunc(got, func(id string) bool { return id != h.id })) != 2 {
@@ -165,6 +162,7 @@ func TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted(t *testing.
 					check(w.store.Delete(w.ctx, name))
 				}
 			}
+			w.forget()
 			for tenant, want := range map[string]error{"library": pack.ErrDamaged, "": pack.ErrDamaged, "neighbour": ledger.ErrNoCrawl} {
 				if _, err := w.catalog.CrawlOf(w.ctx, tenant, h.id); !errors.Is(err, want) {
 					w.Errorf("lost: %t: tenant %q gets %v", lost, tenant, err)
@@ -191,12 +189,11 @@ func TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing(t *testing.T) {
 		time.Sleep(time.Minute)
 		names, _ := w.objects("ended/")
 		for _, name := range names {
-			if strings.Contains(name, "/all/") {
-				check(w.store.Delete(w.ctx, name))
-			}
+			check(w.store.Delete(w.ctx, name))
 		}
+		w.forget()
 		listed := func(tenant string) bool {
-			page, _, err := w.catalog.Crawls(w.ctx, ledger.Query{Tenant: tenant, Limit: 10})
+			page, _, err := pageOf(w.ctx, w.catalog, ledger.Query{Tenant: tenant, Limit: 10})
 			check(err)
 			return slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id })
 		}
@@ -209,90 +206,52 @@ func TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing(t *testing.T) {
 	})
 }
 
-func TestTheOperatorsListNamesAnOlderReleasesCrawlWhoseRecordIsMissing(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
-		var want []string
-		for _, tenant := range []string{"library", "library", "neighbour", "museum"} {
-			want = slices.Insert(want, 0, w.finish(tenant, "").id)
+func TestALostCopyOfTheCatalogsObjectsIsMadeAgain(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour, Shape: tiny()}, func(w *world) {
+		for range 10 {
+			w.finish("library", "")
 		}
-		time.Sleep(time.Minute)
-		names, _ := w.objects("ended/")
-		for _, name := range names {
-			if !strings.HasPrefix(name, "ended/tenant/") {
+		time.Sleep(5 * time.Minute)
+		records, _ := w.objects("ended/")
+		nodes, _ := w.objects("catalog/")
+		sound := map[string][]byte{}
+		for i, name := range slices.Concat(records, nodes) {
+			if sound[name] = must(store.Read(w.ctx, w.store, name)); i%4 == 0 {
 				check(w.store.Delete(w.ctx, name))
+			} else if i%4 == 3 {
+				w.store.Corrupt(name, 5)
 			}
 		}
-		files, _ := w.objects(archive.Folder(want[0])) // so that only its marks show that it ever was
-		for _, name := range files {
-			check(w.store.Delete(w.ctx, name))
-		}
-		want = slices.Insert(want, 0, w.finish("library", "").id)
-		time.Sleep(time.Minute)
-		w.elect()
-		time.Sleep(time.Minute)
-		if got := w.listAll(ledger.Query{Limit: 2}); !slices.Equal(got, want) {
-			w.Fatalf("it has %v, want %v", got, want)
-		}
-		for _, id := range want[1:] {
-			if _, err := w.catalog.CrawlOf(w.ctx, "", id); !errors.Is(err, pack.ErrDamaged) {
-				w.Errorf("%s: %v", id, err)
+		time.Sleep(30 * time.Minute)
+		for name, want := range sound {
+			if got, err := store.Read(w.ctx, w.store, name); !bytes.Equal(got, want) {
+				w.Errorf("%s is not as it was: %v", name, err)
 			}
-			check(w.catalog.DeleteDamaged(w.ctx, id, []string{"library", "neighbour", "museum"}))
-		}
-		w.elect()
-		time.Sleep(2 * time.Hour)
-		if got := w.listAll(ledger.Query{Limit: 2}); !slices.Equal(got, want[:1]) {
-			w.Errorf("after their deletion it has %v", got)
 		}
 	})
 }
 
-func TestAnOlderReleasesCrawlThatIsDeletedDuringASlowPassStaysDeleted(t *testing.T) {
-	for _, slow := range []storetest.Call{{Op: storetest.Put, Name: "ended/everyone/"}, {Op: storetest.List, Name: "ended/spare/tenant/"}} {
-		simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
-			h := w.finish("library", "")
-			time.Sleep(time.Minute)
-			names, _ := w.objects("ended/")
-			for _, name := range names {
-				if strings.HasPrefix(name, "ended/spare/") || strings.HasPrefix(name, "ended/everyone/") {
-					check(w.store.Delete(w.ctx, name))
-				}
+func TestTheFilesOfACrawlThatRetiredWithoutItsVolumeAreListedOnceThatIsRestored(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{SealBytes: 1, KeepEnded: time.Minute, MaxEnded: 10}, func(w *world) {
+		h := w.submit("library", "")
+		h.commit(0, wire.Ending_KEEP)
+		time.Sleep(10 * time.Second)
+		h.commit(0, wire.Ending_FINISH)
+		time.Sleep(10 * time.Second)
+		volumes, _ := w.objects(archive.Folder(h.id) + "volume-")
+		harm := func() { // and undo it
+			for _, name := range volumes {
+				w.store.Corrupt(name, 0)
 			}
-			var delayed atomic.Bool
-			w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
-				if call.Op == slow.Op && strings.HasPrefix(call.Name, slow.Name) && delayed.CompareAndSwap(false, true) {
-					fault.Delay = 70 * time.Minute // longer than the ledger remembers a deletion
-				}
-				return fault
-			})
-			w.elect()
-			time.Sleep(30 * time.Second)
-			if !delayed.Load() {
-				w.Fatalf("there has been no %v", slow)
-			}
-			check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, h.id))))
-			time.Sleep(75 * time.Minute)
-			for _, tenant := range []string{"", "library"} {
-				if got := w.listAll(ledger.Query{Tenant: tenant, Limit: 10}); len(got) > 0 {
-					w.Errorf("after a slow %s, the list of %q has %v", slow.Op, tenant, got)
-				}
-			}
-		})
-	}
-}
-
-func TestAskingForNewFilesReadsNoRecordOfTheLastHour(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
-		for range 30 {
-			w.finish("library", "")
 		}
-		time.Sleep(time.Minute)
-		w.catalog.Store = w.store.View(func(call storetest.Call) storetest.Fault {
-			if call.Op == storetest.Get {
-				w.Errorf("it read %s", call.Name)
-			}
-			return storetest.Fault{}
-		})
-		w.filesSince("library", time.Now())
+		harm()
+		time.Sleep(5 * time.Minute)
+		if got := w.unreadable("library"); w.ledger.HasCrawl(h.id) || !slices.Equal(got, []string{h.id}) {
+			w.Errorf("it is in the ledger: %t; the list has %v as damaged", w.ledger.HasCrawl(h.id), got)
+		}
+		harm()
+		if got := w.filesSince("library", time.Time{}); len(got) != 2 || len(w.unreadable("library")) > 0 {
+			w.Errorf("once restored, the list has %v", got)
+		}
 	})
 }

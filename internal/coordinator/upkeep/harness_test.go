@@ -107,6 +107,11 @@ func (w *world) elect() {
 	w.tasks.Go(func() { _ = keeper.Run(w.ctx) })
 }
 
+func pageOf(ctx context.Context, c catalog.Catalog, query ledger.Query) ([]ledger.Crawl, string, error) {
+	page, err := c.Search(ctx, query, catalog.Filter{})
+	return page.Crawls, page.Next, err
+}
+
 func (w *world) intN(n int) int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -161,6 +166,7 @@ type holder struct {
 	*world
 	id      string
 	tamper  func(*wire.Commit) // plants a bug
+	revisit func() string      // the crawl in which the next record has its original, if any
 	shelves bool               // every span of a gap
 }
 
@@ -191,7 +197,11 @@ func (h *holder) commit(delay time.Duration, ending wire.Ending) {
 	writer := pack.NewWriter(name)
 	run := pack.Run{Records: h.records(old.ArchiveBytes, int64(1+h.intN(600)))}
 	if h.indexed {
-		run.Entries = (&index.Entry{URL: fmt.Sprint("http://news.test/", old.Spans), Length: run.Size()}).Append(nil)
+		e := index.Entry{URL: fmt.Sprint("http://news.test/", old.Spans), Length: run.Size()}
+		if h.revisit != nil {
+			e.Original = index.Place{Crawl: h.revisit()}.String()
+		}
+		run.Entries = e.Append(nil)
 	}
 	span := writer.Records([]pack.Run{run})[0]
 	span.Start = old.ArchiveBytes

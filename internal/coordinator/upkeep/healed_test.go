@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
@@ -22,7 +21,7 @@ func TestARetiredCrawlIsKnownAsDamagedUntilItIsRestoredOrDeleted(t *testing.T) {
 		if _, err := w.ledger.Crawl(w.ctx, h.id); !errors.Is(err, ledger.ErrRetired) {
 			w.Fatalf("it has not retired: %v", err)
 		}
-		c := must(catalog.ReadRecord(w.ctx, w.store, h.id))
+		c := must(w.catalog.Crawl(w.ctx, h.id))
 		file := c.Files[0]
 		sound := must(store.Read(w.ctx, w.store, file.Object))
 		wantPlaces := func(when string, want int) {

@@ -46,14 +46,18 @@ func TestOldTombstonesGoAndNoneCostsACrawlThatExistsItsFiles(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
 		restored, lost := w.finish("library", ""), w.finish("library", "")
 		time.Sleep(time.Minute)
-		check(catalog.DeleteRecord(w.ctx, w.store, lost.id, "library"))
+		records, _ := w.objects("ended/")
+		for _, name := range records {
+			check(w.store.Delete(w.ctx, name))
+		}
+		check(store.Write(w.ctx, w.store, catalog.Tombstone{ID: lost.id, At: time.Now()}.Name(), nil))
 		recent := catalog.Tombstone{ID: restored.id, At: time.Now()}.Name()
 		check(store.Write(w.ctx, w.store, recent, nil))
 		check(store.Write(w.ctx, w.store, catalog.Tombstone{ID: strings.Repeat("z", 21), At: time.Now().AddDate(0, 0, -31)}.Name(), nil))
 		before, _ := w.objects(archive.Prefix)
 		time.Sleep(time.Hour)
 		after, _ := w.objects(archive.Prefix)
-		if left, _ := w.objects("ended/deleted/"); len(before) < 2 || !slices.Equal(before, after) || !slices.Equal(left, []string{recent}) {
+		if left, _ := w.objects("ended/deleted/"); len(before) < 2 || !slices.Equal(before, after) || len(left) != 2 || !slices.Contains(left, recent) {
 			w.Errorf("of %v the store has %v, and the tombstones %v", before, after, left)
 		}
 	})
@@ -92,6 +96,8 @@ func TestListingAllFilesDoesNotReadEveryOldCrawl(t *testing.T) {
 		if files := w.filesSince("library", time.Time{}); len(files) != crawls {
 			w.Fatalf("%d files", len(files))
 		}
-		knownbug.Shows(w, "H8 (WASAPI without a time)", breachIf(reads.Load() >= crawls, "%d reads for %d crawls", reads.Load(), crawls))
+		if reads.Load() > 10 {
+			w.Errorf("%d reads for %d crawls", reads.Load(), crawls)
+		}
 	})
 }

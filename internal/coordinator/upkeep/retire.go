@@ -1,21 +1,23 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
-	retireBatch = 1024
 	// deletionLife is how long the ledger remembers a deletion. The crawl's objects
 	// are removed at once, and again at the end, for uploads that were on their way. Later ones are strays (strays.go).
 	deletionLife = time.Hour
@@ -23,6 +25,9 @@ const (
 	// recheckAfter is how long after a crawl's retirement its files are looked at again,
 	// if an upload that nobody waits for may have been on its way.
 	recheckAfter = 30 * time.Second
+
+	// longWork is how long old records and secrets may keep other changes of the catalog waiting.
+	longWork, catalogTimeout = 10 * time.Second, 10 * time.Minute
 )
 
 // A retirer takes ended and deleted crawls out of the ledger, for one term. Its loops may run at the
@@ -30,11 +35,11 @@ const (
 type retirer struct {
 	cfg      Config
 	jobs     *jobs
-	reviewer *reviewer
+	editor   *catalog.Editor // belongs to keepCatalog
+	review   review
 	began    time.Time
-	rechecks map[string]recheck // by crawl; belongs to retire
+	rechecks map[string]recheck // by crawl; belongs to keepCatalog
 	purged   map[string]bool    // deleted crawls whose objects this term has removed; belongs to purge
-	marked   bool               // markOld has succeeded
 }
 
 // A recheck is a second look at a retired crawl's folder, for a file that landed late and is no part of it.
@@ -43,44 +48,70 @@ type recheck struct {
 	due   time.Time
 }
 
-func newRetirer(cfg Config, jobs *jobs, reviewer *reviewer) *retirer {
-	return &retirer{cfg: cfg, jobs: jobs, reviewer: reviewer, began: time.Now(), rechecks: map[string]recheck{}}
+func newRetirer(cfg Config, jobs *jobs) *retirer {
+	editor := &catalog.Editor{
+		Catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store},
+		Term:    cfg.Term, Shape: *cmp.Or(cfg.Shape, new(catalog.DefaultShape())), Grace: cfg.Grace, CheckStore: cfg.CheckStore,
+	}
+	return &retirer{cfg: cfg, jobs: jobs, editor: editor, began: time.Now(), rechecks: map[string]recheck{}}
 }
 
-// retire moves the records of ended crawls to the store. A record is stored before
+// keepCatalog makes all changes of the catalog, one after the other. One that fails holds up no other.
+func (r *retirer) keepCatalog(ctx context.Context) error {
+	if !r.review.ledgerDone.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	errs := []error{r.editor.Tidy(ctx), r.editor.ApplyDeletions(ctx)}
+	for _, step := range []func(context.Context) (bool, error){r.editor.MoveOld, r.encryptCatalog} {
+		for began, more := time.Now(), true; more && time.Since(began) < longWork; {
+			var err error
+			more, err = step(ctx)
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(append(errs, r.retire(ctx), r.cfg.Term.DropFiles(ctx), r.removeLateFiles(ctx))...)
+}
+
+// retire moves the records of ended crawls to the store. A record is in the catalog before
 // the ledger forgets it, so whoever looks in the ledger first never misses one.
 func (r *retirer) retire(ctx context.Context) error {
-	if err := r.reviewer.reviewLedger(ctx); err != nil {
-		return err
-	}
-	due, err := r.cfg.Ledger.Retirable(ctx, time.Now().Add(-r.cfg.KeepEnded), r.cfg.MaxEnded, retireBatch)
-	if err == nil {
-		err = r.cfg.Term.BeginRetiring(ctx, due)
-	}
+	due, err := r.cfg.Ledger.Retirable(ctx, rules.Retention{Age: r.cfg.KeepEnded, Crawls: r.cfg.MaxEnded}, catalog.Batch)
 	if err != nil {
 		return err
 	}
-	stored, err := forEach(ctx, r.cfg, r.cfg.Term.AwaitWitness, due, func(ctx context.Context, id string, c *wire.RetiredCrawl) error {
-		if err := catalog.PutRecord(ctx, r.cfg.Store, id, c); err != nil {
-			return err
-		}
+	byID := map[string]*wire.RetiredCrawl{}
+	for _, c := range due {
+		byID[c.Head.Partition] = c
+	}
+	tidied, failure := forEach(ctx, r.cfg, r.editor.AwaitWitness, byID, func(ctx context.Context, id string, c *wire.RetiredCrawl) error {
 		return r.deleteOrphans(ctx, id, c.Files)
 	})
-	for _, id := range stored {
+	if len(tidied) == 0 {
+		return failure
+	}
+	if err := r.editor.Add(ctx, due); err != nil {
+		return err
+	}
+	slices.Sort(tidied)
+	ids := make([]string, len(due))
+	for i, c := range due {
 		// Listing is the store's most expensive call, so most crawls are spared a second one.
 		// What became of the jobs of earlier terms is not known.
-		if c := due[id]; r.jobs.failedLately(id) || c.Record.Created <= r.began.UnixNano() {
-			r.rechecks[id] = recheck{c.Files, time.Now().Add(recheckAfter)}
+		ids[i] = c.Head.Partition
+		if _, done := slices.BinarySearch(tidied, ids[i]); !done || r.jobs.failedLately(ids[i]) || c.Record.Created <= r.began.UnixNano() {
+			r.rechecks[ids[i]] = recheck{c.Files, time.Now().Add(recheckAfter)}
 		}
 	}
-	return errors.Join(err, r.cfg.Term.Retire(ctx, stored), r.cfg.Term.DropFiles(ctx), r.removeLateFiles(ctx))
+	return errors.Join(failure, r.cfg.Term.Retire(ctx, ids))
 }
 
 // removeLateFiles deletes the files that landed after their crawl was retired.
 func (r *retirer) removeLateFiles(ctx context.Context) error {
 	due := maps.Clone(r.rechecks)
 	maps.DeleteFunc(due, func(_ string, s recheck) bool { return time.Now().Before(s.due) })
-	done, err := forEach(ctx, r.cfg, r.cfg.Term.AwaitWitness, due, func(ctx context.Context, id string, s recheck) error {
+	done, err := forEach(ctx, r.cfg, r.editor.AwaitWitness, due, func(ctx context.Context, id string, s recheck) error {
 		return r.deleteOrphans(ctx, id, s.files)
 	})
 	for _, id := range done {
@@ -89,15 +120,12 @@ func (r *retirer) removeLateFiles(ctx context.Context) error {
 	return err
 }
 
-// purge removes the objects of deleted crawls, apart from packs, which are collected.
+// purge removes the files of deleted crawls. That needs no room in the store, and so does not wait for the catalog.
 func (r *retirer) purge(ctx context.Context) error {
-	if err := r.cfg.Term.DeleteUnneeded(ctx); err != nil {
-		return err
-	}
 	now, deletions := time.Now(), r.cfg.Ledger.Deletions()
 	expired := map[string]bool{} // before the objects are removed, so that none can land in between
 	for id, d := range deletions {
-		expired[id] = now.Sub(time.Unix(0, d.At)) > deletionLife && !r.cfg.Ledger.MayComeBack(id)
+		expired[id] = now.Sub(time.Unix(0, d.At)) > deletionLife && d.Removed
 	}
 	due, purged := map[string]*wire.Deletion{}, map[string]bool{}
 	for id, d := range deletions {
@@ -108,7 +136,7 @@ func (r *retirer) purge(ctx context.Context) error {
 		}
 	}
 	done, err := forEach(ctx, r.cfg, r.awaitWitnessUnlessFull, due, func(ctx context.Context, id string, d *wire.Deletion) error {
-		err := errors.Join(r.deleteFiles(ctx, id, func(string) bool { return true }), catalog.DeleteRecord(ctx, r.cfg.Store, id, d.Tenant))
+		err := r.deleteFiles(ctx, id, func(string) bool { return true })
 		if err == nil && expired[id] {
 			err = store.Write(ctx, r.cfg.Store, catalog.Tombstone{ID: id, At: time.Unix(0, d.At)}.Name(), nil)
 		}
@@ -163,19 +191,6 @@ func (r *retirer) deleteFiles(ctx context.Context, id string, doomed func(name s
 		}
 	}
 	return nil
-}
-
-// markOld goes through the retired crawls once in a term.
-func (r *retirer) markOld(ctx context.Context) error {
-	if r.marked {
-		return nil
-	}
-	err := r.cfg.CheckStore(ctx)
-	if err == nil {
-		err = catalog.MarkOldCrawls(ctx, r.cfg.Ledger, r.cfg.Store)
-	}
-	r.marked = err == nil
-	return err
 }
 
 // expireKeys forgets old idempotency keys.

@@ -1,27 +1,16 @@
 package upkeep_test
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -60,7 +49,7 @@ func (f *family) check(w *world) {
 		}
 	}
 	for id := range f.retried {
-		if _, err := w.catalog.Retried(w.ctx, id); (err == nil) != needed[id] || w.hasFiles(id) != needed[id] {
+		if _, err := w.catalog.Needed(w.ctx, "", id); (err == nil) != needed[id] || w.hasFiles(id) != needed[id] {
 			w.Errorf("crawl %s is needed: %t; it has files: %t; its record: %v", id, needed[id], w.hasFiles(id), err)
 		}
 	}
@@ -127,61 +116,9 @@ func TestARetryThatRacesWithADeletionHasItsPagesOrIsRefused(t *testing.T) {
 			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, doomed)) })
 			both.Go(func() { time.Sleep(w.upTo(100 * time.Millisecond)); _, refusal = w.submitRetry(doomed) })
 			both.Wait()
-			if _, err := w.catalog.Retried(w.ctx, id); (err == nil) != (refusal == nil) {
+			if _, err := w.catalog.Needed(w.ctx, "", id); (err == nil) != (refusal == nil) {
 				w.Fatalf("round %d: the retry gets %v, and the crawl is found with %v", round, refusal, err)
 			}
-		}
-	})
-}
-
-// asOlderRelease leaves retired crawls as an older release would have, with these headers.
-func (w *world) asOlderRelease(headers crawl.Headers, ids ...string) {
-	w.store.LetReplace("ended/")
-	undo := kv.Txn{Then: []kv.Write{{Key: "retired/", Value: must(proto.Marshal(&wire.Retirement{Newest: slices.Max(ids)}))}}}
-	for _, id := range ids {
-		c := must(catalog.ReadRecord(w.ctx, w.store, id))
-		c.Spec.Headers = headers
-		c.Record.Spec = must(json.Marshal(c.Spec))
-		check(catalog.PutRecord(w.ctx, w.store, id, &wire.RetiredCrawl{Record: c.Record, Seeds: c.Spec.Seeds, Head: c.Head, Files: c.Files}))
-		undo.Then = append(undo.Then, kv.Write{Key: "retry/" + id, Delete: true})
-	}
-	_, _, err := w.client.Apply(w.ctx, []kv.Txn{undo})
-	check(errors.Join(err, w.ledger.Sync(w.ctx)))
-}
-
-func (w *world) storeHas(text string) bool {
-	names, _ := w.objects("")
-	return slices.ContainsFunc(names, func(name string) bool {
-		data, _ := store.Read(w.ctx, w.store, name)
-		return bytes.Contains(data, []byte(text))
-	})
-}
-
-func TestAnOlderReleasesRetriesAreFoundAndItsHeadersEncryptedThoughTheStoreIsFullAtFirst(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
-		lone, first := w.finish("library", "").id, w.finish("library", "").id
-		retry, headers := w.finishRetry(first), crawl.Headers{"Authorization": "hunter2"}
-		time.Sleep(time.Minute)
-		w.asOlderRelease(headers, lone, first, retry)
-
-		var hasRoom atomic.Bool
-		w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
-			if call.Op == storetest.Put && !hasRoom.Load() {
-				fault.Err = store.ErrFull
-			}
-			return fault
-		})
-		check(errors.Join(w.delete(w.catalog, lone), w.delete(w.catalog, first)))
-		w.elect()
-		if time.Sleep(time.Minute); w.hasFiles(lone) || !w.hasFiles(first) {
-			w.Errorf("the crawl without a retry has files: %t; the one with a retry: %t", w.hasFiles(lone), w.hasFiles(first))
-		}
-
-		hasRoom.Store(true)
-		time.Sleep(time.Minute)
-		spec := w.ledger.Cipher().DecryptSpec(must(w.catalog.Crawl(w.ctx, retry)).Spec)
-		if w.storeHas("hunter2") || !maps.Equal(spec.Headers, headers) {
-			w.Errorf("the store has the password: %t; the crawl has the headers %v", w.storeHas("hunter2"), spec.Headers)
 		}
 	})
 }

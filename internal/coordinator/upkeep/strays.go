@@ -1,38 +1,56 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
-	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
-	// About seven million objects a day are looked at, and none more often than every strayRest.
-	strayInterval, strayObjects = time.Minute, 5000
-	strayRest                   = 6 * time.Hour
+	// About five million objects a day are looked at, and none more often than every strayRest. A folder store
+	// reads the names of all crawls to begin a listing, so the parts are few and large.
+	strayInterval, strayObjects, strayPause = time.Minute, 200_000, time.Hour
+	strayRest                               = 6 * time.Hour
 	// tombstoneLife is how long after a crawl's deletion a file that lands is still deleted.
 	tombstoneLife = 30 * 24 * time.Hour
+	// The catalog's new objects are checked in each interval, and so many older ones after each pause: 1.4 million a day.
+	checkInterval, checkPause, checkedObjects = time.Minute, 10 * time.Minute, 5000
 )
 
 // A straySweeper goes through the folders of all crawls, slowly. An upload that nobody waits for
 // any more can land at any time, so no look at a crawl when it retires is sure to be the last that is needed.
 type straySweeper struct {
 	cfg       Config
-	after     string // the folder up to which this round has come
+	checker   catalog.Checker
+	checked   time.Time // its older objects, last
+	after     string    // the folder up to which this round has come
 	notBefore time.Time
 }
 
 // newStraySweeper begins with the latest crawls, since a term may be too short for all.
-func newStraySweeper(cfg Config) *straySweeper {
+func newStraySweeper(cfg Config, c catalog.Catalog) *straySweeper {
 	now := time.Now()
-	return &straySweeper{cfg: cfg, after: archive.Folder(rules.CrawlIDPrefix(now.Add(-24 * time.Hour))), notBefore: now.Add(failureMemory)}
+	return &straySweeper{
+		cfg: cfg, checker: catalog.Checker{Catalog: c, AwaitWitness: cfg.Term.AwaitWitness, CheckStore: cfg.CheckStore}, checked: now,
+		after: archive.Folder(rules.CrawlIDPrefix(now.Add(-24 * time.Hour))), notBefore: now.Add(failureMemory),
+	}
+}
+
+func (s *straySweeper) checkCatalog(ctx context.Context) error {
+	if time.Since(s.checked) < checkPause {
+		return s.checker.Check(ctx, 0)
+	}
+	s.checked = time.Now()
+	return s.checker.Check(ctx, checkedObjects)
 }
 
 func (s *straySweeper) sweep(ctx context.Context) error {
@@ -60,8 +78,15 @@ func (s *straySweeper) sweep(ctx context.Context) error {
 		return s.sweepDeleted(ctx, id, folders[id])
 	})
 	maps.DeleteFunc(folders, func(_ string, names []string) bool { return !hasSeveralFiles(names) })
-	_, failed := forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, folders, s.sweepFolder)
-	if s.after = last; last == "" {
+	var failed error
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(folders)), 64) {
+		files, unread := s.checker.StoredFiles(ctx, ids)
+		_, err := forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, files, func(ctx context.Context, id string, files []*wire.SealedFile) error {
+			return s.sweepFolder(ctx, id, files, folders[id])
+		})
+		failed = cmp.Or(failed, unread, err)
+	}
+	if s.after, s.notBefore = last, time.Now().Add(strayPause); last == "" {
 		s.notBefore = time.Now().Add(strayRest)
 	}
 	return errors.Join(err, failed)
@@ -109,14 +134,8 @@ func (s *straySweeper) nextFolders(ctx context.Context) (folders map[string][]st
 }
 
 // sweepFolder goes only by a stored record, which is final. Without one, the files may be all that is left of a crawl.
-func (s *straySweeper) sweepFolder(ctx context.Context, id string, names []string) error {
-	c, err := catalog.ReadRecord(ctx, s.cfg.Store, id)
-	if errors.Is(err, ledger.ErrNoCrawl) || isDamage(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	orphaned, err := archive.Orphans(ctx, s.cfg.Store, id, c.Files)
+func (s *straySweeper) sweepFolder(ctx context.Context, id string, files []*wire.SealedFile, names []string) error {
+	orphaned, err := archive.Orphans(ctx, s.cfg.Store, id, files)
 	for _, name := range names {
 		if err == nil && orphaned(name) {
 			err = s.cfg.Store.Delete(ctx, name)
@@ -127,10 +146,7 @@ func (s *straySweeper) sweepFolder(ctx context.Context, id string, names []strin
 
 // sweepDeleted is for a crawl that has a tombstone. It spares one that an operator has brought back from a backup.
 func (s *straySweeper) sweepDeleted(ctx context.Context, id string, names []string) error {
-	if _, err := s.cfg.Ledger.Crawl(ctx, id); !errors.Is(err, ledger.ErrRetired) {
-		return err
-	}
-	if _, err := catalog.ReadRecord(ctx, s.cfg.Store, id); !errors.Is(err, ledger.ErrNoCrawl) {
+	if known, err := s.checker.HasRecord(ctx, id); known || err != nil {
 		return err
 	}
 	for _, name := range names {

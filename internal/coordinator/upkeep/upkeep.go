@@ -11,7 +11,8 @@
 //
 //   - a pack lies below the floor, and no head needs it;
 //   - another file has taken a sealed file's place in its archive;
-//   - a user has deleted the crawl;
+//   - a user has deleted the crawl, and no other needs its pages (kept.go);
+//   - a change of the catalog has replaced it;
 //   - a seed list has no record any more (seedlists.go).
 //
 // So deleting needs no fence. A leader that was deposed or frozen, and carries
@@ -27,6 +28,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -50,6 +52,8 @@ type Policy struct {
 	CacheBytes int64
 	// An idempotency key lasts this long from its first use, and while its crawl is in the ledger.
 	KeepKeys time.Duration
+
+	Shape *tree.Shape // of the catalog; nil: the default
 }
 
 // DefaultPolicy reclaims a pack within three minutes of its last use.
@@ -115,16 +119,20 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "begin a generation", k.cfg.CollectEvery, k.advance) })
 	advanced := func(ctx context.Context) bool { return k.advanced.Await(ctx, time.Time{}) }
 	loops.Go(func() error { return k.whenever(ctx, "collect garbage", advanced, k.cfg.Collect) })
-	reviewer := &reviewer{cfg: k.cfg}
-	loops.Go(func() error { return k.repeat(ctx, "review ended crawls", retireInterval, reviewer.review) })
-	retirer := newRetirer(k.cfg, k.jobs, reviewer)
-	loops.Go(func() error { return k.repeat(ctx, "retire ended crawls", retireInterval, retirer.retire) })
+	retirer := newRetirer(k.cfg, k.jobs)
+	loops.Go(func() error {
+		return k.repeat(ctx, "encrypt the ledger's secrets", retireInterval, retirer.encryptLedger)
+	})
+	loops.Go(func() error { return k.repeat(ctx, "keep the catalog", retireInterval, retirer.keepCatalog) })
 	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })
-	loops.Go(func() error { return k.repeat(ctx, "list an older release's crawls", retireInterval, retirer.markOld) })
+	examiner := newExaminer(k.cfg, retirer.editor.Catalog)
+	defer examiner.running.Wait()
+	loops.Go(func() error { return k.repeat(ctx, "examine deleted crawls", examineInterval, examiner.start) })
 	loops.Go(func() error { return k.repeat(ctx, "look at damaged objects again", healInterval, k.forgetHealed) })
-	strays := newStraySweeper(k.cfg)
+	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)
 	loops.Go(func() error { return k.repeat(ctx, "delete stray files", strayInterval, strays.sweep) })
+	loops.Go(func() error { return k.repeat(ctx, "check the catalog", checkInterval, strays.checkCatalog) })
 	lists := &listSweeper{cfg: k.cfg}
 	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })
 	return loops.Wait()

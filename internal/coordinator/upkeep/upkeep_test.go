@@ -282,7 +282,7 @@ func TestOnlyTheFirstOfTwoSealsCountsHoweverOftenItIsSent(t *testing.T) {
 
 func (w *world) listAll(query ledger.Query) (ids []string) {
 	for {
-		page, next, err := w.catalog.Crawls(w.ctx, query)
+		page, next, err := pageOf(w.ctx, w.catalog, query)
 		check(err)
 		for _, c := range page {
 			ids = append(ids, c.ID)
@@ -335,7 +335,7 @@ func TestRetiredCrawlsLeaveTheLedgerAndCanStillBeListedReadAndDeleted(t *testing
 		if len(tombstones) != 1 || tombstones[0].ID != doomed.id {
 			w.Errorf("the tombstones are %v, want one for %s", tombstones, doomed.id)
 		}
-		if records, _ := w.objects("ended/"); len(records) != (2*3+1)*49+1 { // a record and two marks, with their spares, and the mark in the list of all
+		if records, _ := w.objects("ended/"); len(records) > 49 {
 			w.Errorf("%d objects for 49 retired crawls and a deleted one", len(records))
 		}
 	})
@@ -353,7 +353,7 @@ func TestLedgerForgetsAllOfACrawlOnceItsKeyHasExpired(t *testing.T) {
 		entries, _, err := w.client.Snapshot(w.ctx)
 		check(err)
 		for _, e := range entries {
-			if strings.Contains(e.Key+string(e.Value), h.id) && e.Key != "retired/" {
+			if strings.Contains(e.Key+string(e.Value), h.id) && e.Key != "retired/" && e.Key != "catalog/" {
 				w.Errorf("%s is left", e.Key)
 			}
 		}
@@ -376,10 +376,15 @@ func TestDeletingACrawlMakesRoomInAFullStore(t *testing.T) {
 		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, old.id))))
 		time.Sleep(3 * time.Minute)
 		check(h.audit(0))
-		if left, _ := w.objects(""); len(left) != 1 || !strings.HasPrefix(left[0], archive.Folder(h.id)) {
+		if left := w.objectsBesideTheCatalog(); len(left) != 1 || !strings.HasPrefix(left[0], archive.Folder(h.id)) {
 			w.Errorf("the store has %v", left)
 		}
 	})
+}
+
+func (w *world) objectsBesideTheCatalog() []string {
+	names, _ := w.objects("")
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "catalog/") })
 }
 
 func TestNothingIsDeletedFromAnotherClustersStore(t *testing.T) {

@@ -2,14 +2,12 @@ package upkeep_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +18,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/pack"
-	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -128,87 +125,11 @@ func median(calls int, call func(i int)) time.Duration {
 
 // filesSince returns the crawl of each file that was sealed from a time on, as WASAPI finds them.
 func (w *world) filesSince(tenant string, from time.Time) (crawls []string) {
-	check(w.catalog.SealedBetween(w.ctx, tenant, from, time.Time{}, func(c ledger.Crawl) error {
-		files, err := archive.Files(w.ctx, w.store, c.Files, func(f *wire.SealedFile) bool { return f.SealedUnix >= from.Unix() })
-		crawls = append(crawls, slices.Repeat([]string{c.ID}, len(files))...)
-		return err
-	}))
+	for _, f := range must(w.catalog.Files(w.ctx, catalog.FileQuery{Tenant: tenant, Sealed: catalog.Period{From: from.Truncate(time.Second)}, Limit: 2000})).Files {
+		crawls = append(crawls, f.Crawl)
+	}
 	slices.Sort(crawls)
 	return crawls
-}
-
-func TestFilesAreFoundByTimeWithoutReadingOlderCrawls(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{CollectEvery: time.Minute}, func(w *world) {
-		retired, running, foreign := w.submit("library", ""), w.submit("library", ""), w.submit("neighbour", "")
-		retired.commit(0, wire.Ending_KEEP)
-		for range 30 {
-			w.finish("library", "")
-		}
-		time.Sleep(3 * time.Hour)
-		visit := time.Now()
-		retired.commit(0, wire.Ending_FINISH)
-		foreign.commit(0, wire.Ending_FINISH)
-		running.commit(0, wire.Ending_KEEP)
-		short := w.finish("library", "")
-		time.Sleep(time.Hour)
-
-		var reads atomic.Int64
-		w.catalog.Store = w.store.View(func(call storetest.Call) storetest.Fault {
-			if call.Op == storetest.Get {
-				reads.Add(1)
-			}
-			return storetest.Fault{}
-		})
-		want := slices.Sorted(slices.Values([]string{retired.id, running.id, short.id}))
-		if got := w.filesSince("library", visit); !slices.Equal(got, want) || reads.Load() != 2 {
-			w.Errorf("%d records were read to find %v, want %v", reads.Load(), got, want)
-		}
-		if ours, all := w.filesSince("library", time.Time{}), w.filesSince("", visit); len(ours) != 34 || len(all) != 4 {
-			w.Errorf("the tenant has %d files in all, and everyone %d new ones", len(ours), len(all))
-		}
-		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, retired.id))))
-		time.Sleep(time.Minute)
-		if marks, _ := w.objects("ended/late/"); len(marks) != 1 || !strings.HasSuffix(marks[0], foreign.id) {
-			w.Errorf("after a deletion, the marks are %v", marks)
-		}
-	})
-}
-
-func TestAListThatEndsAtATimeHasTheCrawlsThatOnlyTheStoreKnows(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
-		var ids []string
-		var times []time.Time // before each crawl
-		for range 3 {
-			times = append(times, time.Now())
-			ids = append(ids, w.finish("library", "").id)
-			time.Sleep(3 * time.Hour)
-		}
-		if _, err := w.ledger.Crawl(w.ctx, ids[2]); !errors.Is(err, ledger.ErrRetired) {
-			w.Fatalf("the last crawl has not retired: %v", err)
-		}
-		inYear := func(year int) time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
-		for _, test := range []struct {
-			from, until time.Time
-			want        []string
-		}{
-			{time.Time{}, times[1].Add(time.Hour), ids[:2]},
-			{times[1], times[1].Add(time.Hour), ids[1:2]},
-			{times[1], time.Now(), ids[1:]},
-			{time.Time{}, inYear(3100), ids}, // by then the times in ids have another digit
-			{time.Time{}, inYear(9999), ids},
-		} {
-			for _, tenant := range []string{"library", ""} {
-				var got []string
-				check(w.catalog.SealedBetween(w.ctx, tenant, test.from, test.until, func(c ledger.Crawl) error {
-					got = append(got, c.ID)
-					return nil
-				}))
-				if slices.Sort(got); !slices.Equal(got, test.want) {
-					w.Errorf("from %v until %v, tenant %q has %v, want %v", test.from, test.until, tenant, got, test.want)
-				}
-			}
-		}
-	})
 }
 
 // The worker deletes a file that the ledger calls useless, and its call may be repeated at any time.

@@ -41,6 +41,7 @@ func (s *State) setDeletion(id string, deletion *wire.Deletion) {
 		s.footprints[deletion.Tenant] += bytesPerCrawl
 	}
 	setOrDelete(s.deleted, id, deletion)
+	s.indexUnapplied(id)
 }
 
 // setRequest charges for an idempotency key. None is forgotten early, so the tenant that has too many must wait.

@@ -25,7 +25,7 @@ const (
 	keyRequest  = "request/"  // + digest of tenant and idempotency key: wire.RequestRecord
 	keyDeleted  = "deleted/"  // + crawl: wire.Deletion
 	keyDamage   = "damage/"   // + crawl: wire.Damage; it stays when the crawl retires
-	keyRetiring = "retiring/" // + crawl: the name of the first term that began to store its record
+	keyRetiring = "retiring/" // + crawl: only formats before 8 wrote it
 	keyRetry    = "retry/"    // + crawl: wire.RetiredRetry
 	keyKept     = "kept/"     // + crawl: wire.KeptCrawl
 	keyTenant   = "tenant/"   // + name: wire.TenantRecord
@@ -49,6 +49,7 @@ const (
 
 	keyLeader      = "leader/"      // wire.LeaderRecord
 	keyGenerations = "generations/" // wire.Generations
+	keyCatalog     = "catalog/"     // wire.Catalog
 	keyRetired     = "retired/"     // wire.Retirement
 
 	WitnessKey = "witness/" // wire.WitnessRecord; package witness writes it
@@ -151,6 +152,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.RetiredRetry)
 	case keyKept:
 		return new(wire.KeptCrawl)
+	case keyCatalog:
+		return new(wire.Catalog)
 	case keyRetired:
 		return new(wire.Retirement)
 	case keyRetiredBytes:

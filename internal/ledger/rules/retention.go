@@ -21,21 +21,23 @@ type RetirementListener interface {
 	// Loaded says that the State was loaded afresh, so that calls may have been missed.
 	// No crawl with a larger id than newestRetired has retired yet.
 	Loaded(newestRetired string)
-	Retired(id string, record *wire.RetiredCrawl)
+	Retired(Crawl)
 	Deleted(id string)
 }
 
 type noListener struct{}
 
-func (noListener) Loaded(string)                      {}
-func (noListener) Retired(string, *wire.RetiredCrawl) {}
-func (noListener) Deleted(string)                     {}
+func (noListener) Loaded(string)  {}
+func (noListener) Retired(Crawl)  {}
+func (noListener) Deleted(string) {}
 
 // noteLeaving comes before a crawl's record or head is deleted. The two go in one
 // revision, together with the mark of a deletion if that is the cause, in any order.
 func (s *State) noteLeaving(id string) {
 	if c := s.crawls[id]; c != nil && c.record != nil && c.head != nil && s.deleted[id] == nil {
-		s.config.Retirements.Retired(id, s.retiredCrawl(c))
+		retired := Crawl{ID: id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.files[id]}
+		retired.Spec.Seeds = c.seeds
+		s.config.Retirements.Retired(retired)
 	}
 }
 
@@ -55,81 +57,64 @@ func (t *Tx) isDeleted(id string) bool {
 	return t.deleted[id] != nil
 }
 
-func (s *State) retiredCrawl(c *crawlState) *wire.RetiredCrawl {
-	return &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.files[c.id]}
+// A Retention says how long ended crawls stay in the ledger. When the first is due, those that soon
+// will be go with it, since a few large changes of the catalog cost far less than many small ones.
+type Retention struct {
+	Age    time.Duration
+	Crawls int
 }
 
-// Retirable returns, by id, the oldest (at most limit) of the ended and sealed
-// crawls: those that ended before a time, and any beyond the latest keep.
-func (s *State) Retirable(before time.Time, keep, limit int) map[string]*wire.RetiredCrawl {
+// Retirable returns up to limit of the ended and sealed crawls that are due, each after its base.
+func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.RetiredCrawl) {
+	const early, maxBytes = 8, 32 << 20
 	var ended []*crawlState
 	for _, id := range slices.Concat(s.lists[listKey{"", crawl.Finished}], s.lists[listKey{"", crawl.Cancelled}]) {
-		if s.hasEndedForGood(s.crawls[id]) && s.logged[id] == nil && s.crawls[s.crawls[id].spec.DedupAgainst] == nil { // see bases.go
+		if s.hasEndedForGood(s.crawls[id]) && s.logged[id] == nil {
 			ended = append(ended, s.crawls[id])
 		}
 	}
 	slices.SortFunc(ended, func(a, b *crawlState) int { return cmp.Compare(a.record.Finished, b.record.Finished) })
-	due := map[string]*wire.RetiredCrawl{}
+	isDue := func(i int, r Retention) bool {
+		return len(ended)-i > r.Crawls || ended[i].record.Finished < now.Add(-r.Age).UnixNano()
+	}
+	taken, hurried, bytes := map[string]bool{}, s.tenantsInDoubt(), 0
 	for i, c := range ended {
-		if i == limit || len(ended)-i <= keep && c.record.Finished >= before.UnixNano() {
+		base := c.spec.DedupAgainst
+		inChain := base != "" || len(s.dependents[c.id]) > 0 || s.IsKept(c.id)
+		if s.crawls[base] != nil && !taken[base] || !isDue(i, r) && !(inChain && hurried[c.record.Tenant]) {
+			continue
+		}
+		if len(due) == 0 {
+			r = Retention{r.Age - r.Age/early, r.Crawls - r.Crawls/early}
+		}
+		taken[c.id], due = true, append(due, &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.files[c.id]})
+		if bytes += len(c.record.Spec) + SeedBytes(c.seeds); len(due) == limit || bytes > maxBytes {
 			break
 		}
-		due[c.id] = s.retiredCrawl(c)
 	}
 	return due
 }
 
-// BeginRetiring must come before a term stores a crawl's record. It reports false if the crawl has left.
-//
-// A leader can freeze at any point, and store the record long after the crawl was deleted. So the
-// deletion is not forgotten unless the term that began has said, by EndRetiring, that its uploads are over.
-func (t *Tx) BeginRetiring(id string, term Term) bool {
-	if t.crawl(id) == nil {
-		return false
-	}
-	t.noteRetiring(id, term)
-	return true
-}
-
-func (t *Tx) noteRetiring(id string, term Term) {
-	if t.depend(keyRetiring + id); t.retiring[id] == "" {
-		t.putBytes(keyRetiring+id, []byte(term.name()))
-	}
-}
-
-// EndRetiring says that a term has stored a crawl's record, and will not do so again.
-func (t *Tx) EndRetiring(id string, term Term) {
-	if t.retiring[id] == term.name() {
-		t.delete(keyRetiring + id)
-	}
-}
-
-// MayComeBack reports whether a leader may yet store a crawl's record.
-func (s *State) MayComeBack(id string) bool { return s.retiring[id] != "" }
-
-// Retire forgets crawls that Retirable returned, once the store has their
+// Retire forgets crawls that Retirable returned, once the catalog has their
 // records. Nothing but deletion can have changed them since.
 func (t *Tx) Retire(ids []string) {
 	t.depend(keyRetired)
-	t.put(keyRetired, &wire.Retirement{
-		Newest: max(t.retired.GetNewest(), slices.Max(ids)), MarkedSince: cmp.Or(t.MarkedSince(), t.env.Now.Unix()),
-		Reviewed: !t.NeedsReview(), Encrypted: !t.NeedsEncryption(),
-	})
-	bytes := map[string]int64{}
+	t.put(keyRetired, &wire.Retirement{Newest: max(t.retired.GetNewest(), slices.Max(ids)), Reviewed: !t.NeedsReview()})
+	bytes, left := map[string]int64{}, map[string]bool{}
 	for _, id := range ids {
-		if c := t.crawl(id); c != nil {
-			bytes[c.record.Tenant] += chargedBytes(c.head)
-			t.noteRetired(c)
+		c := t.crawl(id)
+		if c == nil || t.crawls[c.spec.DedupAgainst] != nil && !left[c.spec.DedupAgainst] { // see bases.go
+			continue
 		}
+		bytes[c.record.Tenant] += ChargedBytes(c.head)
+		left[id] = true
+		t.noteRetired(c)
 		t.forget(id)
 	}
 	for tenant, n := range bytes {
 		t.addRetiredBytes(tenant, n)
 	}
 }
-
-// MarkedSince returns the Unix time from which retiring crawls have been marked in the store by when they were sealed, or zero.
-func (s *State) MarkedSince() int64 { return s.retired.GetMarkedSince() }
 
 // forget leaves the keys of the crawl's files to LeftoverFiles, as they may be too
 // many for one transaction.
@@ -167,6 +152,16 @@ func (s *State) LeftoverFiles() (keys []Leftover) {
 	return keys
 }
 
+// LeftoverMarks returns the keys with which older formats guarded against a leader that stores a record late.
+func (s *State) LeftoverMarks() (keys []Leftover) {
+	for key := range s.stamps {
+		if kindOf(key) == keyRetiring {
+			keys = append(keys, s.leftover(key))
+		}
+	}
+	return keys
+}
+
 // LeftoverRequests returns the idempotency keys that were first used before a time, unless their crawls are in the ledger.
 func (s *State) LeftoverRequests(before time.Time) (keys []Leftover) {
 	oldest := CrawlIDPrefix(before)
@@ -186,9 +181,8 @@ func (s *State) LeftoverRequests(before time.Time) (keys []Leftover) {
 // ageOf returns the part of an id that it shares with those of the same half minute.
 func ageOf(id string) string { return id[:min(len(id), 6)] }
 
-// Delete forgets a crawl that has ended, in the ledger or retired, and notes that
-// its objects are to be removed. One that has retries is only hidden: see retries.go.
-// It needs no room in the store. For asked, see checkNoDependents.
+// Delete forgets a crawl that has ended, in the ledger or retired, and notes that its objects are to be removed.
+// One that another crawl may need is only hidden: see kept.go. It needs no room in the store. For asked, see mayHaveDependents.
 func (t *Tx) Delete(doomed Crawl, asked int64) error {
 	id, record, c := doomed.ID, doomed.Record, t.crawl(doomed.ID)
 	if c != nil && !c.state().Ended() {
@@ -197,23 +191,20 @@ func (t *Tx) Delete(doomed Crawl, asked int64) error {
 	if t.isGone(id) {
 		return nil
 	}
-	if err := t.checkNoDependents(doomed, asked); err != nil {
-		return err
-	}
 	t.noteRunDeleted(doomed)
-	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: chargedBytes(doomed.Head)}
-	if t.mayHaveRetries(id) {
+	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head)}
+	if t.mayHaveDependents(doomed, asked) || t.mayHaveRetries(id) {
 		t.put(keyKept+id, kept)
 	} else {
-		t.erase(id, kept)
+		t.addRetiredBytes(kept.Tenant, -t.erase(id, kept))
 	}
 	return nil
 }
 
-// erase deletes a crawl that nothing needs.
-func (t *Tx) erase(id string, c *wire.KeptCrawl) {
+// erase deletes a crawl that nothing needs. It returns what must be taken from its tenant's retired bytes.
+func (t *Tx) erase(id string, c *wire.KeptCrawl) (retiredBytes int64) {
 	if t.crawl(id) == nil {
-		t.addRetiredBytes(c.Tenant, -c.Bytes)
+		retiredBytes = c.Bytes
 	}
 	if t.retries.retired[id] != nil {
 		t.delete(keyRetry + id)
@@ -221,6 +212,7 @@ func (t *Tx) erase(id string, c *wire.KeptCrawl) {
 	t.forget(id)
 	t.delete(keyDamage + id)
 	t.put(keyDeleted+id, &wire.Deletion{Tenant: c.Tenant, At: t.env.Now.UnixNano()})
+	return retiredBytes
 }
 
 // Deletions returns, by crawl, the deletions that have not been forgotten.

@@ -1,13 +1,10 @@
 package rules
 
 // A retry holds only what the crawls before it have missed, so their pages are part of its archive.
-// A crawl that is deleted while it has a retry is therefore only kept out of sight, until its last retry is gone.
+// A crawl that is deleted while it has a retry is therefore kept (kept.go).
 
 import (
-	"maps"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -17,11 +14,10 @@ type retryState struct {
 	inLedger, inStore sortedSets[string]
 
 	retired map[string]*wire.RetiredRetry
-	kept    map[string]*wire.KeptCrawl
 }
 
 func newRetryState() retryState {
-	return retryState{sortedSets[string]{}, sortedSets[string]{}, map[string]*wire.RetiredRetry{}, map[string]*wire.KeptCrawl{}}
+	return retryState{sortedSets[string]{}, sortedSets[string]{}, map[string]*wire.RetiredRetry{}}
 }
 
 func (s *State) setRetiredRetry(id string, retry *wire.RetiredRetry) {
@@ -46,20 +42,8 @@ func (s *State) Retries(id string) []string {
 	return slices.DeleteFunc(all, s.IsKept)
 }
 
-// IsKept reports whether a crawl has been deleted, and exists only for its retries.
-func (s *State) IsKept(id string) bool { return s.retries.kept[id] != nil }
-
-// isGone reports whether a crawl is deleted as far as users can tell.
-func (t *Tx) isGone(id string) bool {
-	t.depend(keyKept + id)
-	return t.isDeleted(id) || t.IsKept(id)
-}
-
 // NeedsReview reports whether older releases have retired crawls of which the ledger does not know what they retry.
 func (s *State) NeedsReview() bool { return s.retired != nil && !s.retired.Reviewed }
-
-// NeedsEncryption reports whether the records of such crawls may have headers in the clear.
-func (s *State) NeedsEncryption() bool { return s.retired != nil && !s.retired.Encrypted }
 
 func (s *State) mayHaveRetries(id string) bool {
 	known := len(s.retries.inLedger[id]) + len(s.retries.inStore[id])
@@ -82,9 +66,7 @@ func (t *Tx) noteRetired(c *crawlState) {
 	if c.spec.IsRetry() {
 		t.NoteRetry(c.id, c.record.Tenant, c.spec.Retry.Of)
 	}
-	if t.depend(keyKept + c.id); t.IsKept(c.id) {
-		t.put(keyKept+c.id, &wire.KeptCrawl{Tenant: c.record.Tenant, Bytes: chargedBytes(c.head)})
-	}
+	t.editKept(c.id, func(kept *wire.KeptCrawl) { kept.Bytes = ChargedBytes(c.head) })
 }
 
 // NoteRetry records which crawls a retired one retries.
@@ -94,27 +76,16 @@ func (t *Tx) NoteRetry(id, tenant string, of []string) {
 	}
 }
 
-// NoteReviewed says that NoteRetry has been called for all retired retries, and whether all their headers are encrypted.
-func (t *Tx) NoteReviewed(encrypted bool) {
-	if t.NeedsReview() { // Those crawls have been in the ledger too.
-		t.NoteReencrypted()
-	}
-	if t.depend(keyRetired); t.retired != nil {
-		retired := proto.CloneOf(t.retired)
-		retired.Reviewed, retired.Encrypted = true, encrypted
-		t.put(keyRetired, retired)
+// NoteReviewed says that NoteRetry has been called for all retired retries.
+func (t *Tx) NoteReviewed() {
+	if t.depend(keyRetired); t.NeedsReview() {
+		t.NoteReencrypted() // Those crawls have been in the ledger too, with their headers in the clear.
+		t.put(keyRetired, &wire.Retirement{Newest: t.retired.Newest, Reviewed: true})
 	}
 }
 
-// Unneeded returns the kept crawls that no longer have a retry.
-func (s *State) Unneeded() []string {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(s.retries.kept)), s.mayHaveRetries)
-}
+// HasRetired reports whether any crawl has.
+func (s *State) HasRetired() bool { return s.retired != nil }
 
-// DeleteUnneeded completes the deletion of one of those. No new retry can name it, so it stays unneeded.
-func (t *Tx) DeleteUnneeded(id string) {
-	if t.depend(keyKept + id); t.IsKept(id) {
-		t.erase(id, t.retries.kept[id])
-		t.delete(keyKept + id)
-	}
-}
+// HasCrawl reports whether a crawl is in the ledger.
+func (s *State) HasCrawl(id string) bool { return s.crawls[id] != nil }

@@ -220,11 +220,14 @@ func (t *Tx) noteRunEnded(id string, record *wire.CrawlRecord, end *wire.Positio
 	}
 }
 
-// noteRunDeleted goes back to a deleted run's own base, which could not be deleted before it.
+// noteRunDeleted goes back to a deleted run's own base, if users still have that.
 func (t *Tx) noteRunDeleted(doomed Crawl) {
 	if s := t.schedule(doomed.Record.Schedule); s.Runs.GetBase() == doomed.ID {
 		runs := proto.CloneOf(s.Runs)
-		runs.Base = doomed.Spec.DedupAgainst
+		if runs.Base = doomed.Spec.DedupAgainst; t.isGone(runs.Base) {
+			runs.Base = ""
+		}
 		t.put(keyRuns+s.ID, runs)
+		t.touch(keyDependents + s.Record.Tenant)
 	}
 }

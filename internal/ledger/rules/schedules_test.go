@@ -122,7 +122,7 @@ func TestEachRunIsDeduplicatedAgainstTheLastGoodOne(t *testing.T) {
 	run(second)
 }
 
-func TestNoScheduleNamesABaseThatIsDeleted(t *testing.T) {
+func TestASchedulesBaseIsKeptForIt(t *testing.T) {
 	b := newBookOfTenants(t, 10, nil)
 	other := b.schedule("library")
 	base := b.wantRun(other, time.Second, "made", "")
@@ -139,12 +139,15 @@ func TestNoScheduleNamesABaseThatIsDeleted(t *testing.T) {
 	if b.write(racing) {
 		t.Fatal("a deletion that did not see the schedule was written")
 	}
-	if b.do(deletion); !errors.Is(refusal, rules.ErrConflict) || !strings.Contains(refusal.Error(), id) {
-		t.Fatalf("deleting the schedule's base: %v", refusal)
-	}
-	b.do(func(t *rules.Tx) { t.DeleteSchedule(id) })
 	b.do(deletion)
 	b.check(refusal)
+	b.do(func(t *rules.Tx) { t.EraseKept([]string{base}) })
+	if !b.IsKept(base) {
+		t.Fatal("the schedule's base is gone")
+	}
+	if made := b.wantRun(id, 2*time.Hour, "made", ""); b.crawl(made).Spec.DedupAgainst != base {
+		t.Error("its run has another base")
+	}
 	if _, err := b.trySchedule(rules.Submission{Tenant: "library", Spec: spec}); err == nil {
 		t.Error("a new schedule could name the deleted crawl")
 	}

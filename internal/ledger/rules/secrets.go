@@ -95,12 +95,3 @@ func WithSpec(record *wire.CrawlRecord, spec crawl.Spec) *wire.CrawlRecord {
 
 // NoteReencrypted has the old values removed from the coordinators' disks, and from the witness's objects.
 func (t *Tx) NoteReencrypted() { t.touch(ReencryptedKey) }
-
-// BeginRewriting is BeginRetiring for a crawl that has retired already. It reports false if that has been deleted.
-func (t *Tx) BeginRewriting(id string, term Term) bool {
-	if t.isDeleted(id) {
-		return false
-	}
-	t.noteRetiring(id, term)
-	return true
-}

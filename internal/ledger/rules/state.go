@@ -61,7 +61,7 @@ type State struct {
 	retired     *wire.Retirement
 	deleted     map[string]*wire.Deletion
 	damage      map[string]*wire.Damage
-	retiring    map[string]string
+	catalog     catalogState
 	witness     witnessState
 	schedules   scheduleState
 	webhooks    webhookState
@@ -178,7 +178,7 @@ func NewState(config Config) *State {
 		ended:         map[string]endedLease{},
 		deleted:       map[string]*wire.Deletion{},
 		damage:        map[string]*wire.Damage{},
-		retiring:      map[string]string{},
+		catalog:       newCatalogState(),
 		tokens:        map[string]string{},
 		lists:         sortedSets[listKey]{},
 		queues:        sortedSets[string]{},
@@ -286,11 +286,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.setTenant(c.name, as[wire.TenantRecord](c))
 	case keyRequest:
 		s.setRequest(c.name, as[wire.RequestRecord](c))
-	case keyRetiring:
-		delete(s.retiring, c.name)
-		if c.Version > 0 {
-			s.retiring[c.name] = string(c.Value)
-		}
+	case keyCatalog:
+		s.catalog.root = as[wire.Catalog](c)
 	case keyHost:
 		setOrDelete(s.hosts, c.name, as[wire.HostRecord](c))
 		s.hostsChanged.Fire()
@@ -308,7 +305,7 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyRetry:
 		s.setRetiredRetry(c.name, as[wire.RetiredRetry](c))
 	case keyKept:
-		setOrDelete(s.retries.kept, c.name, as[wire.KeptCrawl](c))
+		s.setKept(c.name, as[wire.KeptCrawl](c))
 	case keyRetired:
 		s.retired = as[wire.Retirement](c)
 	case keyRetiredBytes:

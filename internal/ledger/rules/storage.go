@@ -16,9 +16,9 @@ import (
 // nearlyFull is the part of the store's capacity beyond which the largest tenants are paused.
 const nearlyFull = 0.9
 
-// chargedBytes is what a crawl counts as. Its index is free while it is no larger than its records,
+// ChargedBytes is what a crawl counts as. Its index is free while it is no larger than its records,
 // as it is unless a site has made it so, so that a crawl which has ended counts as its progress.bytes.
-func chargedBytes(head *wire.Head) int64 {
+func ChargedBytes(head *wire.Head) int64 {
 	p := head.GetPosition()
 	return max(p.GetArchiveBytes(), p.GetEntryBytes()) + p.GetFrontierBytes()
 }
@@ -26,7 +26,7 @@ func chargedBytes(head *wire.Head) int64 {
 // countArchive adds a crawl to its tenant's bytes, or with a sign of -1 takes them away.
 func (s *State) countArchive(c *crawlState, sign int64) {
 	if c.record != nil {
-		s.addStored(c.record.Tenant, sign*chargedBytes(c.head))
+		s.addStored(c.record.Tenant, sign*ChargedBytes(c.head))
 	}
 }
 

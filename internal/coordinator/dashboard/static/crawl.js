@@ -82,7 +82,7 @@ export function crawlPage(main, { me, id, signal }) {
 function whatGoes({ progress, retry, retries }) {
   const pages = format.plural(progress.saved, "page");
   if (retries) return `Its archive of ${pages} stays as a part of its retry’s, and takes room until you delete that too.`;
-  return `Its archive of ${pages} is deleted too${retry ? ", with those of earlier crawls that were kept only for this retry" : ""}. Download it first if you need it.`;
+  return `Its archive of ${pages} is deleted too${retry ? ", with those of earlier crawls that were kept only for this retry" : ""}, once no later crawl needs its pages. Download it first if you need it.`;
 }
 
 // frontPage is where a replay begins, if a crawl has only one such place.
