@@ -7,7 +7,8 @@
 // A crawl's events are sent in order. If a receiver fails one event for long, that crawl is set aside, so that other crawls' events get through.
 //
 // A receiver may be any site. So a tenant's requests are paced, and all of them together, since it can give one site any number of names.
-// What a tenant has saved up, only one of its webhooks may spend at a time. So a site gets those requests one after another, as fast as it answers.
+// What a tenant has saved up, only one of its webhooks may spend at a time. So a site gets those requests one after another, as fast as it answers,
+// and only one a second if it answers with pages, or its robots.txt forbids them (bystander.go).
 package courier
 
 import (
@@ -29,6 +30,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -57,12 +59,13 @@ type courier struct {
 	dialer  *fetch.Dialer
 
 	saved, steady wait.Paces // of all requests, and of those whose webhook is not the one that is hurrying
+	receivers     *lru.Cache // of *receiver, by tenant and host
 	hurrying      sync.Map   // the tenants that have such a webhook
 }
 
 // Run delivers events until ctx ends. It connects only where the dialer may.
 func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets ledger.Cipher) error {
-	c := &courier{term: term, secrets: secrets, dialer: dialer,
+	c := &courier{term: term, secrets: secrets, dialer: dialer, receivers: lru.New(receiversBytes),
 		saved: wait.Paces{PerSecond: requestsPerSecond, Burst: requestBurst}, steady: wait.Paces{PerSecond: requestsPerSecond, Burst: requestsPerSecond},
 	}
 	var servers sync.WaitGroup
@@ -194,12 +197,16 @@ func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Web
 	if err != nil {
 		return err
 	}
-	id, now := fmt.Sprintf("msg_%s_%d", e.Crawl, e.Version), time.Now()
-	signature, err := signer.Sign(id, now, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+	receiver := c.receiverAt(hook.Tenant, request.URL)
+	if err := receiver.pace.Wait(ctx); err != nil {
+		return err
+	}
+	id, now := fmt.Sprintf("msg_%s_%d", e.Crawl, e.Version), time.Now()
+	signature, err := signer.Sign(id, now, body)
 	if err != nil {
 		return err
 	}
@@ -212,10 +219,13 @@ func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Web
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, maxReplyBytes) // only so that the connection can be used again
+	answerBytes, _ := io.CopyN(io.Discard, response.Body, maxReplyBytes) // The status alone confirms the event.
+	response.Body.Close()
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the receiver answered %d", response.StatusCode)
+	}
+	if hook.Tenant != api.OperatorTenant {
+		receiver.judge(ctx, client, request, answerBytes)
 	}
 	return nil
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -282,6 +281,22 @@ func TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside(t *testing.T) {
 }
 
 func TestASiteThatForbidsUsGetsNoStreamOfWebhooks(t *testing.T) {
+	if early, all := requestsAtASite(t, "User-agent: *\nDisallow: /\n"); early > 10 || all != 101 {
+		t.Errorf("it got %d requests in 2 s, and %d in the end for 100 events and its robots.txt", early, all)
+	}
+}
+
+func TestOnlyAReceiverThatAnswersWithPagesIsSlowed(t *testing.T) {
+	if early, _ := requestsAtASite(t, strings.Repeat("<p>A page.", 1000)); early > 10 {
+		t.Errorf("a site got %d requests in 2 s", early)
+	}
+	if early, _ := requestsAtASite(t, `{"received": true}`); early < 100 {
+		t.Errorf("a receiver got %d of 100 events in 2 s", early)
+	}
+}
+
+// requestsAtASite sends 100 events to one that answers everything with text. It counts its requests after 2 s, and after two minutes.
+func requestsAtASite(t *testing.T, text string) (early, all int64) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
@@ -302,7 +317,6 @@ func TestASiteThatForbidsUsGetsNoStreamOfWebhooks(t *testing.T) {
 					}
 					_, _ = io.Copy(io.Discard, request.Body)
 					posts.Add(1)
-					const text = "User-agent: *\nDisallow: /\n"
 					fmt.Fprintf(far, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(text), text)
 				}
 			})
@@ -316,10 +330,9 @@ func TestASiteThatForbidsUsGetsNoStreamOfWebhooks(t *testing.T) {
 		}
 		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, l.Cipher()) })
 		time.Sleep(2 * time.Second)
-		var breach error
-		if posts.Load() > 10 {
-			breach = fmt.Errorf("it got %d requests in 2 s", posts.Load())
-		}
-		knownbug.Shows(t, "S5 (webhooks at a bystander)", breach)
+		early = posts.Load()
+		time.Sleep(2 * time.Minute)
+		all = posts.Load()
 	})
+	return early, all
 }
