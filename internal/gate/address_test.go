@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // oneAddress returns a cluster and some hosts that share an address, and audits it at the end.
@@ -157,7 +155,7 @@ func TestNewCrawlsCannotTakeAllOfACrowdedAddress(t *testing.T) {
 	}
 }
 
-// The first turns go before all weights. Even all the new crawls at once would leave the older ones ten thirteenths.
+// Even all the new crawls at once would leave the older ones ten thirteenths.
 func TestOlderCrawlsKeepTheirShareOfAnAddressBesideAStreamOfNewOnes(t *testing.T) {
 	s, names := oneAddress(t, 620, site{latency: 3 * second})
 	s.leader().gate.MaxWidth = 8
@@ -173,11 +171,9 @@ func TestOlderCrawlsKeepTheirShareOfAnAddressBesideAStreamOfNewOnes(t *testing.T
 	for _, c := range s.crawls[:20] {
 		older += s.requests(c, s.now-window, s.now)
 	}
-	var breach error
 	if part := older / s.requests(nil, s.now-window, s.now); part < 0.9*2000/(2000+600) {
-		breach = fmt.Errorf("they had %.0f%% of its requests", 100*part)
+		t.Errorf("they had %.0f%% of its requests", 100*part)
 	}
-	knownbug.Shows(t, "P1", breach)
 }
 
 // BenchmarkFeedback reports how much of what a server could bear it is asked for, and how much

@@ -11,20 +11,19 @@ import (
 
 // A claim is the gate's view of one table's interest in one host.
 type claim struct {
-	table   *remoteTable
-	host    *host
-	name    string // of the host, as its table spells it
-	kin     *kin
-	team    *team        // nil unless its tenant has a total weight
-	place   place[claim] // in one of the host's queues while it wants a ticket
-	arrival int64        // its number among all claims
+	table *remoteTable
+	host  *host
+	name  string // of the host, as its table spells it
+	kin   *kin
+	guest *guest       // nil until it has met a crowd at its host's address
+	place place[claim] // among its host's resting claims
+	flow[claim]
+	arrival int64 // its number among all claims
 
 	// As last reported, and adjusted for the tickets given since.
 	limits    limits
-	weight    int
 	want      int
 	open      turnCount
-	requests  int // that its turns have been allowed so far
 	spread    int // the connections that it may use on account of its sites, or zero
 	ends      ends
 	used      time.Duration
@@ -36,7 +35,7 @@ type claim struct {
 
 	offers   []ticket            // those that its agent has yet to collect
 	probedAt instant             // when its agent was last asked to call, while it waited
-	usage    instant             // see fair.go
+	occupied int                 // its out, as counted to its team and its guest
 	failure  *wire.RobotsFailure // another crawl's, for its next order
 
 	wantsEmbeds bool // its tickets need not allow pages
@@ -44,9 +43,7 @@ type claim struct {
 	exclusive   bool // its table may believe that it has
 	stop        bool // its next order recalls its turns
 	cut         bool // its next order cuts one of them
-	late        bool // its tenant had had too many first turns when it came
 	parked      bool // its agent is silent, so it gets no tickets and its limits do not count
-	counted     bool // among the host's users
 	asking      bool // its limits are among the host's asks
 	posted      urgency
 }
@@ -63,10 +60,8 @@ func (c *claim) tenant() string { return c.table.owner.GetTenant() }
 
 func (c *claim) live() bool { return c.table.claims[c.name] == c }
 
-// newcomer reports whether the claim has yet to have a chance at the host, and may go first for that.
-func (c *claim) newcomer() bool {
-	return len(c.ends) == 0 && c.used == 0 && c.out() == 0 && !c.late && !c.teamIsAhead()
-}
+// wantsTicket reports whether the claim is among its host's waiting ones.
+func (c *claim) wantsTicket() bool { return c.place.in != nil || c.isWaiting() }
 
 // withdraw takes back the tickets that have not been sent.
 func (c *claim) withdraw() {
@@ -77,8 +72,9 @@ func (c *claim) withdraw() {
 func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	h := g.host(r.Host)
 	g.arrivals++
-	c := &claim{table: t, host: h, name: r.Host, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), usage: h.clock, granted: r.Lent}
-	c.place.owner = c
+	c := &claim{table: t, host: h, name: r.Host, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), granted: r.Lent}
+	c.place.owner, c.charged = c, r.Used > 0
+	h.join(g.now, &c.flow, c, t.owner)
 	t.claims[c.name] = c
 	c.kin = cmp.Or(g.kin[kinship{t.crawl, h}], &kin{})
 	c.kin.claims, g.kin[kinship{t.crawl, h}] = append(c.kin.claims, c), c.kin
@@ -98,7 +94,7 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	h := c.host
 	h.uncount(c)
-	c.joinTeam()
+	h.join(g.now, &c.flow, c, c.table.owner)
 	if r.FullRests && !r.Lent { // On an exclusive grant it would not say when they end.
 		l = l.full()
 	}
@@ -115,25 +111,28 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	}
 	closed := c.open.all - int(r.Open)
 	c.open, c.offers = turnCount{int(r.Open), int(r.OpenPages), int(r.OpenQuick)}, c.offers[:min(len(c.offers), int(r.Want))]
+	requests := int(r.Requests) - c.requests
 	c.requests = int(r.Requests)
 	c.want = int(r.Want) - len(c.offers)
-
-	if used := time.Duration(r.Used); used > c.used {
-		c.charge(used - c.used)
-		c.prepay(g.now, used-c.used, closed)
-	}
-	c.used = time.Duration(r.Used)
 
 	c.ends = c.ends[:0]
 	for _, e := range r.Ends {
 		c.ends = append(c.ends, decodeEnd(g.now, e))
 	}
 	h.replaceRests(c)
+	if c.guest != nil {
+		c.guest.requests += requests
+	}
+	if used := time.Duration(r.Used) - c.used; used > 0 {
+		g.pay(c, used, closed)
+		g.payAtAddress(c, used, closed, requests)
+	}
+	c.used = time.Duration(r.Used)
 	g.hearWishes(c, r)
 	g.hearRefusal(c, time.Duration(r.Refused))
 	g.hearSites(c, int(r.Sites))
 	g.hearAddress(c, r)
-	g.hearAnswers(h, r)
+	g.hearAnswers(c, r)
 	g.hearFailure(c, r)
 	g.changed(c)
 	g.hearOverstays(c, int(r.Overstays))
@@ -166,7 +165,8 @@ func (g *Gate) release(c *claim) {
 	}
 	g.changed(c)
 	h.claims--
-	c.leaveTeam()
+	c.leaveGuest()
+	c.leave()
 	c.setCrawlDelay(0)
 }
 
@@ -189,6 +189,13 @@ func (g *Gate) reindex(c *claim) {
 	if c.want > 0 || c.busy() {
 		h.count(c)
 	}
+	if more := c.out() - c.occupied; more != 0 {
+		c.occupied, c.team.occupied = c.out(), c.team.occupied+more
+		if v := c.guest; v != nil {
+			v.out += more
+			v.requeue()
+		}
+	}
 	if !c.busy() {
 		h.busy = without(h.busy, c)
 	} else if !slices.Contains(h.busy, c) {
@@ -201,6 +208,7 @@ func (g *Gate) reindex(c *claim) {
 }
 
 func (g *Gate) enqueue(c *claim) {
+	c.stopWaiting()
 	if c.want == 0 || c.granted || c.exclusive || c.parked || g.awaitsWitness(c) {
 		c.place.leave()
 		return

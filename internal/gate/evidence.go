@@ -132,7 +132,7 @@ func (g *Gate) hearFailure(c *claim, r *wire.GateReport) {
 	if r.RobotsFailure == nil {
 		return
 	}
-	for other := range c.host.waiting() {
+	for _, other := range c.host.waiting() {
 		if other != c {
 			other.failure = r.RobotsFailure
 			g.post(other)

@@ -19,18 +19,17 @@ type host struct {
 	timer place[host]
 
 	claims    int
-	users     int // claims that want it or may be using it
-	weight    int // of the users together, within their tenants' totals
-	teams     []*team
-	asks      []ask        // the limits of the users that are not parked
+	users     int          // claims that want it or may be using it
+	asks      asks         //  the limits of the users that are not parked
 	busy      []*claim     // those that may be using it
 	resting   queue[claim] // those that want a ticket, by when their own rests allow one
 	rests     []rest
 	pageAt    instant // when the next page may begin, if that is later than a connection comes free
 	spreadAt  instant // when a claim last wanted more connections than its own, for its sites
 	prepaid   []prepayment
-	overstays int     // the sum over its claims
-	clock     instant // the highest usage that has been given a ticket; it outlasts a rotation, as usages do
+	overstays int // the sum over its claims
+
+	fairQueue[claim] // it outlasts a rotation, as usages do
 
 	rotation  *rotation // nil unless it is given out by tickets
 	wishes    *wishes   // nil unless the site has asked us to slow down
@@ -43,12 +42,6 @@ type host struct {
 
 	claimant taker // includes the leases that claim it
 	listed   taker // in the inventory, so that it may be given to those
-}
-
-// An ask counts the users that have the same limits. Few differ.
-type ask struct {
-	limits
-	users int
 }
 
 // HostName is the name under which a host's politeness is counted. A final dot makes
@@ -67,47 +60,28 @@ func (g *Gate) host(name string) *host {
 }
 
 func (h *host) count(c *claim) {
-	c.counted, c.asking = true, !c.parked
+	c.asking = !c.parked
 	h.users++
-	h.addWeight(c, c.weight)
+	c.count()
 	if c.asking {
-		h.asks = addAsk(h.asks, c.limits, 1)
+		h.asks.add(c.limits, 1)
 	}
 }
 
 func (h *host) uncount(c *claim) {
 	if c.counted {
 		h.users--
-		h.addWeight(c, -c.weight)
+		c.uncount()
 	}
 	if c.asking {
-		h.asks = addAsk(h.asks, c.limits, -1)
+		h.asks.add(c.limits, -1)
 	}
-	c.counted, c.asking = false, false
-}
-
-// addAsk changes the number of users that have the given limits.
-func addAsk(asks []ask, l limits, users int) []ask {
-	i := slices.IndexFunc(asks, func(a ask) bool { return a.limits == l })
-	if i < 0 {
-		return append(asks, ask{l, users})
-	}
-	asks[i].users += users
-	return slices.DeleteFunc(asks, func(a ask) bool { return a.users == 0 })
-}
-
-// boldest returns the most connections and the shortest delays that any user asks for.
-func boldest(asks []ask) limits {
-	l := timidest()
-	for _, a := range asks {
-		l = l.or(a.limits)
-	}
-	return l
+	c.asking = false
 }
 
 // limits are those of all the host's users together.
 func (g *Gate) limits(h *host) limits {
-	l := boldest(h.asks)
+	l := h.asks.boldest()
 	if w := g.widths[h.name]; w != nil {
 		l.connections = max(l.connections, w.connections)
 	}
@@ -244,7 +218,7 @@ func (g *Gate) soleUser(h *host) *claim {
 		}
 		return nil
 	}
-	for c := range h.waiting() {
+	for _, c := range h.waiting() {
 		return c
 	}
 	return nil
@@ -258,5 +232,5 @@ func (g *Gate) grant(c *claim) {
 	c.granted = true
 	g.reindex(c)
 	g.post(c)
-	c.host.rotation = nil
+	c.host.rotation, c.host.fair = nil, 0
 }

@@ -124,7 +124,7 @@ func (g *Gate) unheardTaker(h *host) taker {
 		return nobody
 	}
 	v := &g.inventory
-	restsLong := slices.ContainsFunc(h.asks, func(a ask) bool { return a.delay > maxDoubtedRest })
+	restsLong := h.asks.delays.most() > maxDoubtedRest
 	switch ofHost := v.inherited[digest(h.name)]; {
 	case v.inherits(AnyHost), v.inherits(anyLongRest) && restsLong:
 		return anybody

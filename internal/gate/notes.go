@@ -54,9 +54,9 @@ type awaiting struct {
 	at  instant // when it last had
 }
 
-func (a *awaiting) note(h *host, now instant, counts func(*claim) bool) {
+func (a *awaiting) note(h *host, now instant, counts func(tenant string) bool) {
 	was := a.now
-	a.now = slices.ContainsFunc(h.busy, counts) || slices.ContainsFunc(slices.Collect(h.waiting()), counts)
+	a.now = slices.ContainsFunc(h.teams, func(t *team[claim]) bool { return t.weight > 0 && counts(t.tenant) })
 	if was || a.now {
 		a.at = now
 	}
@@ -238,7 +238,7 @@ func (g *Gate) retryAfter(h *host, d time.Duration) {
 	// With the margin, one that is reported again, later by its time in transit, is no news.
 	h.makeWishes().retryAt = g.now + d + notice
 	h.stop = true
-	for c := range h.waiting() {
+	for _, c := range h.waiting() {
 		g.post(c) // Its crawl has no demand here meanwhile.
 	}
 	g.noteWishes(h)
@@ -250,8 +250,8 @@ func (g *Gate) noteAwaited(h *host) {
 	if s == nil || s.yieldUntil <= g.now {
 		return
 	}
-	s.byOther.note(h, g.now, func(c *claim) bool { return c.tenant() != s.refused[len(s.refused)-1] })
-	s.byUnconcerned.note(h, g.now, func(c *claim) bool { return !slices.Contains(s.refused, c.tenant()) })
+	s.byOther.note(h, g.now, func(tenant string) bool { return tenant != s.refused[len(s.refused)-1] })
+	s.byUnconcerned.note(h, g.now, func(tenant string) bool { return !slices.Contains(s.refused, tenant) })
 }
 
 // yieldsUntil is when the claim may next be considered for a ticket, as far as its tenant's last Retry-After goes.

@@ -83,12 +83,15 @@ func leavesTooFew(overstays, connections int) bool {
 
 func (g *Gate) blocksHost(c *claim) bool {
 	h := c.host
-	return leavesTooFew(h.overstays, g.limits(h).connections) &&
-		slices.ContainsFunc(slices.Collect(h.waiting()), func(w *claim) bool { return w.tenant() != c.tenant() && g.free(w) <= g.now })
+	if !leavesTooFew(h.overstays, g.limits(h).connections) {
+		return false
+	}
+	rested := h.resting.firstWhere(func(other *claim) bool { return other.team != c.team })
+	return rested != nil && rested.key <= g.now || h.first(func(t *team[claim]) bool { return t != c.team }) != nil
 }
 
 func (g *Gate) blocksAddress(c *claim) bool {
 	h := c.host
 	return h.location != nil && leavesTooFew(h.address.overstays, g.bound(h.address)) &&
-		slices.ContainsFunc(h.address.parts, func(p *part) bool { return p.tenant != c.tenant() && len(p.line) > 0 })
+		h.address.first(func(t *team[guest]) bool { return t.tenant != c.tenant() }) != nil
 }

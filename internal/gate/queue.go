@@ -45,6 +45,23 @@ func (q queue[T]) next() instant {
 
 func (q queue[T]) first() *T { return q[0].owner }
 
+// firstWhere returns the first place whose owner passes a test, or nil. Its cost grows with those that fail.
+func (q queue[T]) firstWhere(passes func(*T) bool) *place[T] { return q.firstBelow(0, passes) }
+
+func (q queue[T]) firstBelow(i int, passes func(*T) bool) *place[T] {
+	if i >= len(q) {
+		return nil
+	}
+	if passes(q[i].owner) {
+		return q[i]
+	}
+	left, right := q.firstBelow(2*i+1, passes), q.firstBelow(2*i+2, passes)
+	if left == nil || right != nil && right.key < left.key {
+		return right
+	}
+	return left
+}
+
 func (q *queue[T]) pop() *T { return heap.Pop(q).(*place[T]).owner }
 
 func (q queue[T]) Len() int           { return len(q) }

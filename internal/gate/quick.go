@@ -48,7 +48,7 @@ func (n turnCount) minus(m turnCount) turnCount {
 
 // widened reports whether the host has more connections than any of its users asks for.
 func (g *Gate) widened(h *host) bool {
-	return g.widths[h.name] != nil && g.limits(h).connections > boldest(h.asks).connections
+	return g.widths[h.name] != nil && g.limits(h).connections > h.asks.boldest().connections
 }
 
 // A quickUse says how a host, or all those on an address, use quick connections.
@@ -92,6 +92,9 @@ func (g *Gate) ticketFor(c *claim, begin instant) ticket {
 	var use quickUse
 	if h.location != nil && g.crowded(h.address) {
 		t.held, use = min(l.delay, maxAddressRest), h.address.quick
+		if h.address.favoursAnother(g.now, c.guest) {
+			use.open++
+		}
 	}
 	if h.rotation.widened {
 		own := g.quickUse(h, l)

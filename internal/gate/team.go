@@ -4,110 +4,109 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
-// teamCredit is how far a team's usage may trail the host's clock. It lets a few new crawls start together.
+// teamCredit is how far a team's usage may trail the clock. It lets a few new crawls start together.
 const teamCredit = creditTurns * quantum
 
-// A team is one tenant's claims on one host, which together get no more of it than
-// one claim of the tenant's total weight would. Two things see to that.
+// A team is one tenant's flows in a fairQueue, which together get no more than one flow
+// of the tenant's total weight would. Two things see to that.
 //
 // Their weights are scaled down to the total, which divides the team's part among them. And the
-// team has a usage of its own, which none of its claims may go before. Otherwise a hundred crawls
+// team has a usage of its own, which none of its flows may go before. Otherwise a hundred crawls
 // could each take one turn that hangs, and new crawls could take the places of those in debt.
-type team struct {
-	tenant string
-	total  int
-	claims int
-	weight int // of those that are users
-	usage  instant
+type team[T any] struct {
+	queue   *fairQueue[T]
+	tenant  string
+	total   int
+	members int
+	weight  int // of the flows that are counted
+	usage   instant
+	lead    lead
 
-	// A crawl of one page goes first, and leaves before it has paid. So first turns have a usage too, which goes
-	// by the weight that the team really has. Once it is creditTurns ahead, further crawls begin there.
-	firstTurns, newFrom instant
+	ready, newcomers     queue[flow[T]] // the flows that wait, by rank; and those of them that may go first
+	inReady, inNewcomers place[team[T]] // by the first of each
+
+	// Trouble that only one tenant meets narrows only its own part of the server, since it may have provoked that.
+	occupied   int // connections
+	most       int // of those, when it was last narrowed; zero if it never was
+	narrowedAt instant
 }
 
-// joinTeam follows the claim's tenant's total weight. The claim must not be counted among the users.
-func (c *claim) joinTeam() {
-	h, owner := c.host, c.table.owner
-	if c.team == nil && owner.GetTotalWeight() > 0 {
-		i := slices.IndexFunc(h.teams, func(t *team) bool { return t.tenant == owner.Tenant })
-		if i < 0 {
-			i, h.teams = len(h.teams), append(h.teams, &team{tenant: owner.Tenant})
-		}
-		c.team = h.teams[i]
-		c.team.claims++
-		if len(c.ends) == 0 && c.team.newFrom > c.usage {
-			c.usage, c.late = c.team.newFrom, true
-		}
+func (q *fairQueue[T]) findTeam(tenant string) (int, bool) {
+	return slices.BinarySearchFunc(q.teams, tenant, func(t *team[T], name string) int { return strings.Compare(t.tenant, name) })
+}
+
+// joinTeam returns a tenant's team, with one more member.
+func (q *fairQueue[T]) joinTeam(now instant, tenant string) *team[T] {
+	if len(q.teams) > q.sweepAt { // One that is ahead stays, or its tenant could shed that by pausing between crawls.
+		q.teams = slices.DeleteFunc(q.teams, func(t *team[T]) bool { return t.members == 0 && t.usage <= q.clock && t.lead.forgivenAt <= now })
+		q.sweepAt = 2 * len(q.teams)
 	}
-	if c.team != nil {
-		h.changeTeam(c.team, 0, cmp.Or(int(owner.GetTotalWeight()), math.MaxInt32))
+	i, found := q.findTeam(tenant)
+	if !found {
+		t := &team[T]{queue: q, tenant: tenant, total: math.MaxInt32}
+		t.inReady.owner, t.inNewcomers.owner = t, t
+		q.teams = slices.Insert(q.teams, i, t)
+	}
+	t := q.teams[i]
+	if t.members++; t.members == 1 {
+		q.present++
+	}
+	return t
+}
+
+func (t *team[T]) leave() {
+	if t.members--; t.members == 0 {
+		t.queue.present--
 	}
 }
 
-// leaveTeam keeps a team that is ahead, or its tenant could shed that by pausing between crawls.
-func (c *claim) leaveTeam() {
-	if h := c.host; c.team != nil {
-		c.team.claims--
-		h.teams = slices.DeleteFunc(h.teams, func(t *team) bool { return t.claims == 0 && max(t.usage, t.firstTurns) <= h.clock })
-	}
+// setTotal takes zero for no bound.
+func (t *team[T]) setTotal(total int) {
+	t.queue.weight -= min(t.weight, t.total)
+	t.total = cmp.Or(total, math.MaxInt32)
+	t.queue.weight += min(t.weight, t.total)
 }
 
-// addWeight changes the weight of the host's users, on account of one claim.
-func (h *host) addWeight(c *claim, weight int) {
-	if c.team == nil {
-		h.weight += weight
-	} else {
-		h.changeTeam(c.team, weight, c.team.total)
-	}
+func (t *team[T]) addWeight(weight int) {
+	t.queue.weight += min(t.weight+weight, t.total) - min(t.weight, t.total)
+	t.weight += weight
 }
 
-func (h *host) changeTeam(t *team, moreWeight, total int) {
-	h.weight -= min(t.weight, t.total)
-	t.weight, t.total = t.weight+moreWeight, total
-	h.weight += min(t.weight, t.total)
+// requeue follows every change to the team's queues or its usage.
+func (t *team[T]) requeue() {
+	t.queue.ready.put(&t.inReady, t.behind(t.ready.next()))
+	t.queue.newcomers.put(&t.inNewcomers, t.newcomers.next())
 }
 
-// scaling is the part of the claim's weight that counts.
-func (c *claim) scaling() float64 {
-	if c.team == nil {
-		return 1
-	}
-	weight := c.team.weight
-	if !c.counted {
-		weight += c.weight
-	}
-	return min(1, float64(c.team.total)/float64(weight))
-}
+// isAhead reports whether the team has had more of the server than it is due so far.
+func (t *team[T]) isAhead() bool { return t.usage > t.queue.clock }
 
-func (c *claim) effectiveWeight() float64 { return float64(c.weight) * c.scaling() }
-
-// teamIsAhead reports whether the claim's team has had more of the host than it is due so far.
-func (c *claim) teamIsAhead() bool { return c.team != nil && c.team.usage > c.host.clock }
-
-// behindTeam puts a rank off until the claim's team is due again. The team's claims keep their order.
-func (c *claim) behindTeam(rank instant) instant {
-	if !c.teamIsAhead() || rank >= c.team.usage {
+// behind puts a rank off until the team is due again. The team's flows keep their order.
+func (t *team[T]) behind(rank instant) instant {
+	if !t.isAhead() || rank >= t.usage {
 		return rank
 	}
-	return c.team.usage - (c.team.usage-rank)/1024
+	return t.usage - (t.usage-rank)/1024
 }
 
-// cost is the usage for so much of the host's time. It allows for extraWeight, or the
-// team's usage would outrun those of its claims, which order them.
-func (t *team) cost(used time.Duration) time.Duration {
-	return scale(used, 1/(float64(t.total)*(1+extraWeight)))
+// charge books time that the team has used, or takes some back. It allows for extraWeight, or the
+// team's usage would outrun those of its flows, which order them.
+func (t *team[T]) charge(used time.Duration) {
+	t.usage = max(t.usage, t.queue.clock-teamCredit) + scale(used, 1/(float64(t.total)*(1+extraWeight)))
+	t.requeue()
 }
 
-func (c *claim) chargeTeam(used time.Duration) {
-	if t := c.team; t != nil {
-		t.usage = max(t.usage, c.host.clock-teamCredit) + t.cost(used)
-		if c.used == 0 && c.host.rotation != nil {
-			turn := min(used, c.length()) // Its claim pays for more, if it stays.
-			t.firstTurns = max(t.firstTurns, c.host.clock) + scale(turn, 1/float64(min(max(t.weight, c.weight), t.total)))
-			t.newFrom = t.firstTurns - scale(turn, creditTurns/c.effectiveWeight())
-		}
+// isAtMost reports whether it has all that its narrowing allows. That grows back as a width does.
+func (t *team[T]) isAtMost(now instant) bool {
+	return t.most > 0 && t.occupied >= t.most+int(max(0, now-t.narrowedAt-holdOff)/growEvery)
+}
+
+func (t *team[T]) narrow(now instant) {
+	if t.most == 0 || now >= t.narrowedAt+halveEvery {
+		t.most, t.narrowedAt = max(t.occupied/2, 1), now
 	}
 }

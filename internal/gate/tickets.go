@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"iter"
 	"slices"
 	"time"
 )
@@ -30,22 +29,21 @@ type rotation struct {
 	contended bool    // when it was last settled
 	calmAt    instant // when it may be granted exclusively again
 	waitersAt instant // when reviewWaiters is next due
-	fairQueue
+	level     float64 // the connections that a unit of weight is due
+	divideAt  instant
 }
 
-// waiting yields the claims that want a ticket.
-func (h *host) waiting() iter.Seq[*claim] {
-	return func(yield func(*claim) bool) {
-		queues := []queue[claim]{h.resting}
-		if r := h.rotation; r != nil {
-			queues = append(queues, r.newcomers, r.ready)
-		}
-		for _, p := range slices.Concat(queues...) {
-			if !yield(p.owner) {
-				return
-			}
+// waiting returns the claims that want a ticket.
+func (h *host) waiting() (claims []*claim) {
+	for _, p := range h.resting {
+		claims = append(claims, p.owner)
+	}
+	for _, t := range h.ready {
+		for _, p := range t.owner.ready {
+			claims = append(claims, p.owner.owner)
 		}
 	}
+	return claims
 }
 
 // rotate gives out the tickets that are due, and returns when to look again.
@@ -104,17 +102,17 @@ func (g *Gate) review(c *claim) {
 // crawls may have stopped. It visits every user, so it runs only now and then, and returns when it is due again.
 func (g *Gate) reviewWaiters(h *host) instant {
 	r := h.rotation
-	if len(h.asks) < 2 {
+	if !h.asks.differ() {
 		return never
 	}
-	if from := before(max(h.firstReady(), h.retryAt()), time.Second); len(h.busy) == 0 && from > g.now {
+	if from := before(max(g.firstReady(h), h.retryAt()), time.Second); len(h.busy) == 0 && from > g.now {
 		return from // Nobody is about to use the host.
 	}
 	if g.now < r.waitersAt {
 		return r.waitersAt
 	}
 	r.waitersAt = g.now + doubtAfter/2
-	waiting, vouched := slices.Collect(h.waiting()), timidest()
+	waiting, vouched := h.waiting(), timidest()
 	for _, c := range slices.Concat(waiting, h.busy) {
 		if c.asking && (c.open.all > 0 || g.now < c.table.session.heardAt+waiterProbeAfter) {
 			vouched = vouched.or(c.limits)
@@ -135,11 +133,11 @@ func (g *Gate) reviewWaiters(h *host) instant {
 
 // watched reports whether others may be bolder on account of one of c's turns. That turn
 // could be its crawl's last, and its agent unable to say that it is over.
-func (c *claim) watched() bool { return c.open.all > 0 && c.asking && len(c.host.asks) > 1 }
+func (c *claim) watched() bool { return c.open.all > 0 && c.asking && c.host.asks.differ() }
 
 func (g *Gate) nextReview(c *claim) instant {
 	next := never
-	if c.watched() || len(c.offers) > 0 && len(c.host.asks) > 1 {
+	if c.watched() || len(c.offers) > 0 && c.host.asks.differ() {
 		heard := c.table.session.heardAt
 		next = heard + probeAfter
 		if next <= g.now {
@@ -158,15 +156,17 @@ func (g *Gate) offerTickets(h *host) instant {
 	r := h.rotation
 	for {
 		g.reviewPages(h)
-		ready := max(h.firstReady(), g.now)
-		if ready > g.now+notice {
+		ready := max(g.firstReady(h), g.now)
+		if ready > g.now+notice && h.first(func(t *team[claim]) bool { return !t.isAtMost(g.now) }) != nil { // It has its largest part.
+			return min(before(ready, notice), g.widenHost(h))
+		} else if ready > g.now+notice {
 			return before(ready, notice)
 		}
 		begin := max(g.nextConnection(h, r.limits), ready)
 		if begin > g.now+notice {
 			return min(before(begin, notice), g.widenHost(h))
 		}
-		c, begin := g.choose(h, begin)
+		c, begin, jumps := g.choose(h, begin)
 		switch {
 		case c == nil:
 			continue
@@ -181,7 +181,11 @@ func (g *Gate) offerTickets(h *host) instant {
 		case !g.passAddress(c):
 			return never
 		}
-		h.noteTurn(c, begin)
+		if jumps || h.pageAt <= begin { // Embeds that fill the time between pages must not leave all who want pages equally far behind.
+			c.noteTurn(jumps)
+		} else {
+			c.jumped = false
+		}
 		c.want--
 		c.offers = append(c.offers, g.ticketFor(c, begin))
 		g.reindex(c)

@@ -174,6 +174,9 @@ func (e *entry) end(at instant, turn *Turn, ended instant) {
 		e.turns = nil
 		delete(e.table.active, e)
 	}
+	if ended == 0 {
+		e.requests -= int32(turn.urls)
+	}
 	l := e.limits()
 	last := end{ended, turn.took, turn.hadPage || !l.quick(), turn.ticket.held}
 	if ended != 0 {

@@ -56,6 +56,13 @@ type width struct {
 	slowdown float64 // of the latest times, over what is usual
 	unloaded float64 // the slowdown that a doubling is counted from: zero, or less
 
+	// A tenant can get slow answers at will, by asking for what is costly. So the one that has lately had most of
+	// them is a suspect, and a doubling is the server's only if the others' answers have slowed too.
+	suspect   string
+	suspicion float64
+	latest    float64 // the suspect's last excess
+	others    float64 // their slowdown
+
 	evidence // of a host
 
 	savedAt instant // when it was last put in a note
@@ -129,33 +136,65 @@ func (g *Gate) grow(w *width, current, ceiling int) instant {
 func (g *Gate) halve(w *width, seen instant) {
 	w.growAt = max(w.growAt, seen+holdOff)
 	if seen >= w.halvedAt+halveEvery {
-		w.connections, w.halvedAt, w.slowdown = max(w.connections/2, 1), g.now, w.unloaded
+		w.connections, w.halvedAt, w.slowdown, w.others = max(w.connections/2, 1), g.now, w.unloaded, 0
 		g.unsavedWidths[w] = struct{}{}
 	}
 }
 
 // observe takes in the logarithm of a time to the first byte. At an address, site is what is
 // usual for the site that gave it, which may be far from what is usual for its neighbours.
-// It returns how much longer than usual this one was, and whether the latest together have doubled.
-func (w *width) observe(sample float64, site *mean) (excess float64, doubled bool) {
+// It reports whether the latest together have doubled.
+func (w *width) observe(sample float64, site *mean, tenant string) (doubled bool) {
 	w.answered = true
 	if w.connections == 1 { // If it is slow now, that is not our doing, and becomes what is usual.
 		w.usual.samples = min(w.usual.samples, minSamples-1)
-		w.slowdown, w.unloaded, *site = 0, 0, mean{}
+		w.slowdown, w.unloaded, w.others, *site = 0, 0, 0, mean{}
 	}
 	if usual := cmp.Or(*site, w.usual); usual.samples > 0 {
 		// A wider server gives more answers, so its mean can be over more, and less noisy.
-		excess = min(sample-usual.value, math.Log(maxSlowdown))
+		excess := min(sample-usual.value, math.Log(maxSlowdown))
 		w.slowdown += (excess - w.slowdown) / float64(max(minSamples, 2*w.connections))
+		w.blame(tenant, excess)
 	}
 	w.usual.add(sample, minSamples)
 	site.add(sample-w.slowdown, minSamples/4)
 	w.unloaded = min(w.unloaded, w.slowdown+math.Log(clearlyFaster))
-	return excess, w.slowdown-w.unloaded > math.Log(2)
+	return w.slowdown-w.unloaded > math.Log(2)
+}
+
+// blame finds the suspect by a vote in which each answer counts by its excess, and fades.
+func (w *width) blame(tenant string, excess float64) {
+	const memory = minSamples / 2
+	w.suspicion -= w.suspicion / memory
+	switch {
+	case tenant == w.suspect:
+		w.suspicion, w.latest = w.suspicion+excess, excess
+	case excess > w.suspicion:
+		w.others += (w.latest - w.others) / memory
+		w.suspect, w.suspicion, w.latest = tenant, excess-max(w.suspicion, 0), excess
+	default:
+		w.others += (excess - w.others) / memory
+		w.suspicion -= max(excess, 0)
+	}
+}
+
+// excuse reports whether a doubling is only one tenant's doing, and then narrows that tenant's part of the server.
+// It may also have made the answers seem to double, by getting very quick ones before.
+func (q *fairQueue[T]) excuse(now instant, w *width) bool {
+	slow := w.slowdown > math.Log(clearlyFaster)
+	if q.present == 1 || slow && w.others > math.Log(clearlyFaster) {
+		return false
+	}
+	if i, found := q.findTeam(w.suspect); found && slow {
+		q.teams[i].narrow(now)
+	}
+	w.slowdown, w.unloaded = 0, 0
+	return true
 }
 
 // hearAnswers passes on to a host's width, and to its address's, how the host has answered.
-func (g *Gate) hearAnswers(h *host, r *wire.GateReport) {
+func (g *Gate) hearAnswers(c *claim, r *wire.GateReport) {
+	h := c.host
 	w := g.widths[h.name]
 	if g.policy(h.name).Widen {
 		w = g.width(h.name, 1, "")
@@ -171,11 +210,9 @@ func (g *Gate) hearAnswers(h *host, r *wire.GateReport) {
 	}
 	if r.FirstByte > 0 {
 		sample := math.Log(max(time.Duration(r.FirstByte), minFirstByte).Seconds())
-		if w != nil {
-			if _, doubled := w.observe(sample, &mean{}); doubled {
-				g.halve(w, g.now)
-			}
+		if w != nil && w.observe(sample, &mean{}, c.tenant()) && !h.excuse(g.now, w) {
+			g.halve(w, g.now)
 		}
-		g.observeAtAddress(h, sample)
+		g.observeAtAddress(c, sample)
 	}
 }
