@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/cli/local"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/renderer"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
@@ -251,14 +253,7 @@ func (j *crawlJob) runEmbedded(interrupt context.Context) error {
 
 // crawlIn runs the crawl on a cluster in dir. It returns the crawl's id, if there is one by then.
 func (j *crawlJob) crawlIn(interrupt context.Context, dir string) (id string, err error) {
-	j.worker.Log = logFlags{level: slog.LevelError}.logger()
-	r := renderer.Config{Browsers: j.browser.count}
-	if j.request.Spec().Render != crawl.RenderOff {
-		if r.Program, err = j.browser.findUsable(interrupt); err != nil {
-			return "", err
-		}
-	}
-	cluster, err := local.Embed(interrupt, dir, j.worker, r)
+	cluster, err := j.embed(interrupt, dir)
 	if err != nil {
 		return "", err
 	}
@@ -277,6 +272,25 @@ func (j *crawlJob) crawlIn(interrupt context.Context, dir string) (id string, er
 		err = context.Cause(ctx)
 	}
 	return submitted.ID, err
+}
+
+// embed starts a cluster in dir, with a renderer if the crawl wants one and it works.
+func (j *crawlJob) embed(ctx context.Context, dir string) (*local.Embedded, error) {
+	j.worker.Log = logFlags{level: slog.LevelError}.logger()
+	if j.request.Spec().Render != crawl.RenderOff {
+		program, err := j.browser.find()
+		if err == nil {
+			var cluster *local.Embedded
+			cluster, err = local.Embed(ctx, dir, j.worker, renderer.Config{Program: program, Browsers: j.browser.count})
+			if !errors.Is(err, browser.ErrBroken) {
+				return cluster, err
+			}
+		}
+		if err := cmp.Or(j.browser.doWithout(ctx, err), os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
+			return nil, err
+		}
+	}
+	return local.Embed(ctx, dir, j.worker, renderer.Config{})
 }
 
 // finishEmbedded waits for the crawl and downloads it. An interrupt cancels the crawl but not

@@ -47,14 +47,19 @@ func (b *browserFlags) findUsable(ctx context.Context) (string, error) {
 			return program, nil
 		}
 	}
+	return "", b.doWithout(ctx, err)
+}
+
+// doWithout says why there is no browser, or returns that if the user has asked for one.
+func (b *browserFlags) doWithout(ctx context.Context, err error) error {
 	switch {
 	case errors.Is(err, browser.ErrOff):
 	case b.count < 1 || ctx.Err() != nil || cmp.Or(b.setting, os.Getenv("FAIRSHARE_BROWSER"), "auto") != "auto":
-		return "", err
+		return err
 	default:
 		fmt.Fprintf(os.Stderr, "Pages' scripts will not be run: %v\n", err)
 	}
-	return "", nil
+	return nil
 }
 
 func rendererCommand() *cobra.Command {

@@ -430,8 +430,8 @@ func (c *Client) DeleteCrawl(ctx context.Context, id string) error {
 // Await polls a crawl until it has ended or is paused, and shows each reading to
 // observe. It waits through a suspension, which some person means to lift.
 func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) (api.Crawl, error) {
-	// Short crawls are noticed soon after they end; long ones cost a call a second.
-	for polls := 0; ; polls++ {
+	// Noticing the end adds a fiftieth to the wait, and a long crawl costs a call a second.
+	for began := time.Now(); ; {
 		current, err := c.Crawl(ctx, id)
 		if err != nil {
 			return current, err
@@ -440,7 +440,7 @@ func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) 
 		if current.State.Ended() || current.State == crawl.Paused {
 			return current, nil
 		}
-		if !wait.Sleep(ctx, wait.Backoff(polls/6, firstPause, time.Second)) {
+		if !wait.Sleep(ctx, min(max(time.Since(began)/50, firstPause), time.Second)) {
 			return current, ctx.Err()
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
+	"io"
 	"net"
 	"path/filepath"
 	"strconv"
@@ -70,15 +70,14 @@ func (e *Embedded) bringUp(ctx context.Context, c coordinator.Config, w worker.C
 		return err
 	}
 	e.run("coordinator", func(ctx context.Context) error { return coordinator.Run(ctx, c) })
-	if err := probe.awaitCoordinators(ctx); err != nil {
-		return err
-	}
-	if r.Program != "" {
-		joining, joined := context.WithCancel(ctx)
-		defer joined()
-		r.Joined = joined
+	joining, joined := context.WithCancel(ctx)
+	defer joined()
+	if r.Joined = joined; r.Program != "" { // Its browser starts while the coordinator does.
 		e.run("renderer", func(ctx context.Context) error { return renderer.Run(ctx, r) })
 		<-joining.Done()
+	}
+	if err := probe.awaitCoordinators(ctx); err != nil {
+		return err
 	}
 	return probe.awaitWorkers(ctx, []string{w.Name}, func() {
 		e.run("worker", func(ctx context.Context) error { return worker.Run(ctx, w) })
@@ -90,7 +89,7 @@ func (e *Embedded) run(role string, node func(context.Context) error) {
 	var done sync.WaitGroup
 	done.Go(func() {
 		if err := node(ctx); ctx.Err() == nil {
-			e.fail(errors.Join(fmt.Errorf("the embedded %s has stopped", role), err))
+			e.fail(fmt.Errorf("the embedded %s has stopped: %w", role, cmp.Or(err, io.EOF)))
 		}
 	})
 	e.stops = append(e.stops, func() { cancel(); done.Wait() })
