@@ -72,6 +72,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 62 | [New variations of ordinary sites](62-new-variations.md) |
 | 63 | [The changed tests, checked](63-changed-tests-checked.md) |
 | 64 | [The cost of a link](64-the-cost-of-a-link.md) |
+| 65 | [Short rests](65-short-rests.md) |
+| 66 | [A connection for each site](66-connections-for-sites.md) |
+| 67 | [The gate remembers a minute](67-a-minute-of-memory.md) |
 | 88 | [Proxies, Amazon's habits, and other people's machines](88-proxies-and-other-machines.md) |
 | 89 | [No work twice on a real URL](89-no-work-twice.md) |
 

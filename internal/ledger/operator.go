@@ -121,11 +121,6 @@ func (l *Ledger) Hosts() (hosts map[string]*wire.HostRecord, changed <-chan stru
 	return view2(l, (*rules.State).Hosts)
 }
 
-// HasEnded reports whether a crawl will never run again.
-func (l *Ledger) HasEnded(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.HasEnded(id) })
-}
-
 // TenantOf returns a crawl's tenant, and the most connections that its crawls may ask for, or zero if it has no such limit.
 func (l *Ledger) TenantOf(id string) (tenant string, maxConnections int) {
 	return view2(l, func(s *rules.State) (string, int) { return s.TenantOf(id) })

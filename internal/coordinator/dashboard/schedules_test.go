@@ -1,6 +1,7 @@
 package dashboard_test
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -25,7 +26,7 @@ func TestCrawlIsScheduledWithItsSettings(t *testing.T) {
 	b.sees("Every Monday at 03:00")
 	b.look("schedules")
 	all, err := cluster.Operator.ListSchedules(t.Context())
-	if err != nil || len(all) != 1 || all[0].Crawl.DedupAgainst != first.ID || all[0].Crawl.Politeness != first.Politeness {
+	if err != nil || len(all) != 1 || all[0].Crawl.DedupAgainst != first.ID || !reflect.DeepEqual(all[0].Crawl.Politeness, first.Politeness) {
 		t.Errorf("the schedules are %+v, %v", all, err)
 	}
 	b.press("Delete")

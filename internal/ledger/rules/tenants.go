@@ -167,12 +167,6 @@ func (s *State) owner(c *crawlState) *wire.Owner {
 	return &wire.Owner{Tenant: c.record.Tenant, TotalWeight: int32(record.Limits.GetTotalWeight())}
 }
 
-// HasEnded reports whether a crawl will never run again. One that is no longer known has been retired or deleted.
-func (s *State) HasEnded(id string) bool {
-	c := s.crawls[id]
-	return c == nil || s.hasEndedForGood(c)
-}
-
 // TenantOf returns a crawl's tenant and its limit on connections. A crawl that is no longer known gets the lowest limit.
 func (s *State) TenantOf(id string) (tenant string, maxConnections int) {
 	c := s.crawls[id]
