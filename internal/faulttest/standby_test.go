@@ -44,11 +44,13 @@ func (r *run) awaitSpill(u *user) {
 	}
 }
 
-// judgeStandstill bounds the time, from then until now, in which no request was open.
+// judgeStandstill bounds the time, from then until now, in which the first crawl had no request open.
 func (r *run) judgeStandstill(from, most time.Duration) {
 	var longest time.Duration
-	for _, q := range append(r.web.requests(), request{start: r.now()}) {
-		longest, from = max(longest, q.start-from), max(from, q.end)
+	for _, q := range append(r.web.requests(), request{site: r.users[0].site, start: r.now()}) {
+		if q.site == r.users[0].site {
+			longest, from = max(longest, q.start-from), max(from, q.end)
+		}
 	}
 	if r.t.Logf("the crawl stood still for %v", longest); longest > most {
 		r.breach("the crawl stood still for %v", longest)
@@ -74,6 +76,34 @@ func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T)
 				r.sleep(8 * second)
 			}
 			r.judgeStandstill(from, timing.LeaseTTL+2*second)
+		})
+		r.awaitCrawls()
+	})
+}
+
+func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
+	twoCrawls := func(r *run) {
+		other := r.users[1]
+		oneLargeCrawl(r)
+		other.site, other.plan, other.arrival = r.web.sites[1], nil, 0
+		other.site.pages, other.site.hosts, other.site.latency, other.site.crawlDelay, other.site.retryAfter, other.site.large = 500, 1, 300*ms, 0, 0, -1
+		other.spec = r.users[0].spec
+		other.spec.Seeds = []string{other.site.url(0)}
+		r.users = append(r.users, other)
+	}
+	forSeeds(t, seeds(t)/4, twoCrawls, func(r *run, d *dice) {
+		r.awaitSpill(r.users[0])
+		// Only an answer to another worker shows that the fault is the holder's.
+		for r.holderOf(r.users[0]) == r.holderOf(r.users[1]) {
+			r.during("a worker drains", func() { drainWorker(r.cluster, d) })
+			r.sleep(2 * second)
+		}
+		r.during("the store is away, and the holder reaches no site", func() {
+			defer r.impose(storeOutage(d))()
+			r.sleep(d.between(0, 2*second))
+			from := r.now()
+			r.endure(15*second, refuseSites(r.holderOf(r.users[0])))
+			r.judgeStandstill(from, timing.BarAfter-2*second)
 		})
 		r.awaitCrawls()
 	})

@@ -73,8 +73,8 @@ func (p *Partition) reviewHandOver(now time.Time) {
 	case !p.wanted:
 	case !p.leaving:
 		maps.DeleteFunc(p.unstored, func(task int64, l *loan) bool { return l.tasks[task] == nil })
-		p.leaving = len(p.unstored) == 0 && !p.commits.late(now, handOverPoll)
-	case p.commits.late(now, hangsAfter):
+		p.leaving = len(p.unstored) == 0 && !p.commits.late(now, handOverPoll) && !p.hasSilentBorrower(now)
+	case p.commits.late(now, hangsAfter), p.hasSilentBorrower(now):
 		p.attempt = attempt{}
 	case len(p.queue.turns) > 0:
 	case p.quietSince.IsZero():
@@ -88,6 +88,16 @@ func (p *Partition) reviewHandOver(now time.Time) {
 			}
 		}
 	}
+}
+
+// hasSilentBorrower reports whether winding down would probably have to wait for a loan to expire.
+func (p *Partition) hasSilentBorrower(now time.Time) bool {
+	for _, l := range p.loans {
+		if len(l.tasks) > 0 && now.Sub(l.heard) > timing.ExchangeEvery*3/2 {
+			return true
+		}
+	}
+	return false
 }
 
 // savesFirst reports whether the commit that could be the last should only save a hand-over's pages.

@@ -20,11 +20,11 @@ type loan struct {
 	cut      []int64 // likewise
 
 	// For loans to other workers:
-	receipt  string
-	expires  time.Time
-	sequence int64
-	terms    int64               // the version that the borrower has confirmed; it then has the recalls too
-	reply    *wire.ExchangeReply // to that sequence, in case the borrower did not get it
+	receipt        string
+	heard, expires time.Time
+	sequence       int64
+	terms          int64               // the version that the borrower has confirmed; it then has the recalls too
+	reply          *wire.ExchangeReply // to that sequence, in case the borrower did not get it
 }
 
 // lending is all of a partition's loans.
@@ -90,6 +90,7 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 		return &wire.ExchangeReply{Gone: true}
 	}
 	defer p.cfg.Wake()
+	l.heard = now
 	l.expires = now.Add(timing.LoanOverAfter)
 	if request.Sequence > l.sequence {
 		l.terms = request.TermsVersion

@@ -50,10 +50,12 @@ func (p *Planner) planMoves(now time.Time) {
 		}
 	}
 	homes := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
-		return !w.mayBorrow() || w.ailing() || w.shedding || w.usage.MemoryLoad > highLoad || now.Sub(w.heard) > silenceTime
+		return !w.mayBorrow() || w.shedding || w.usage.MemoryLoad > highLoad || now.Sub(w.heard) > silenceTime
 	})
-	if len(homes) == 0 {
-		return
+	if well := slices.DeleteFunc(slices.Clone(homes), (*worker).ailing); len(well) > 0 {
+		homes = well
+	} else { // The store is away. A standby can fetch all the same, which a blind holder cannot.
+		movable, stranded = nil, slices.DeleteFunc(stranded, func(a *account) bool { return !a.holder.blind })
 	}
 	for _, a := range stranded {
 		others := slices.DeleteFunc(slices.Clone(homes), func(w *worker) bool { return w == a.holder || now.Sub(w.strandedAt) < settleTime })
@@ -153,14 +155,16 @@ func (a *account) countAsMoved() {
 
 // Load says how poor a home a worker would be for one more partition: about 1 when its own narrow
 // crawls take all its slots, its memory, or its CPU. Other work does not count, since that makes way.
-// It is infinite while the store, the web or its CPU fails the worker.
+// It is infinite while the worker cannot fetch, and the largest finite number while only the store fails it.
 func (p *Planner) Load(id string) float64 {
 	w := p.byLease[id]
 	if w == nil {
 		return 0
 	}
-	if w.ailing() {
+	if w.blind || w.starved {
 		return math.Inf(1)
+	} else if w.ailing() {
+		return math.MaxFloat64
 	}
 	var cpu, slots float64
 	for _, a := range w.held {

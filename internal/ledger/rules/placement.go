@@ -108,7 +108,7 @@ func (t *Tx) cost(l *leaseState, giant bool) float64 {
 	}
 	load := min(1, t.env.Loads[l.Lease.Id])
 	cost := float64(1+p.partitions+p.giants*giantWeight) * crawlsPerSlot / float64(roomOf(l.Lease)) * (1 + 3*load*load)
-	if math.IsInf(t.env.Loads[l.Lease.Id], 1) {
+	if t.env.Loads[l.Lease.Id] >= math.MaxFloat64 {
 		return ailingCost + cost
 	}
 	if giant {

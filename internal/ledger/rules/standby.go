@@ -8,42 +8,34 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// A search for a standby looks at so many workers. If that finds a poor one, each later commit tries again.
-const standbyDraws = 8
+// A search for a standby looks at so many workers at most. If that finds a poor one, each later commit tries again.
+const standbyDraws = 24
 
-// nameStandby keeps the head's standby, or chooses one at random, so that a lost worker's crawls scatter. It takes the one
-// that is asked for if that can work, and otherwise prefers one that is well and in another rack than the holder.
+// nameStandby takes the one that is asked for, or keeps the head's, or chooses one at random, in another rack than the holder if it can.
+// A passing trouble replaces no standby: whichever worker was spared would get them all, and then all the crawls of a lost holder.
 func (t *Tx) nameStandby(head *wire.Head, asked string) {
 	holder := t.leases[head.Holder]
 	if holder == nil {
 		return
 	}
-	const unfit, poor, sameRack, good = 0, 1, 2, 3
+	const unfit, sameRack, otherRack = 0, 1, 2
 	fitness := func(l *leaseState) int {
 		switch {
 		case l == nil || l == holder || !l.usable() || l.Lease.Cell != nil:
 			return unfit
-		case !t.responsive(l) || math.IsInf(t.env.Loads[l.Lease.Id], 1):
-			return poor
 		case l.Lease.Rack == holder.Lease.Rack:
 			return sameRack
 		}
-		return good
+		return otherRack
 	}
-	if fitness(t.leases[asked]) > poor {
+	if fitness(t.leases[asked]) > unfit {
 		head.Standby = asked
 		return
 	}
 	best := t.leases[head.Standby]
-	if n := len(t.workers); fitness(best) < good && n > 0 {
-		for i, first := 0, t.env.Random.IntN(n); i < min(n, standbyDraws); i++ {
-			at := (first + i) % n
-			if n > standbyDraws {
-				at = t.env.Random.IntN(n)
-			}
-			if l := t.workers[at]; fitness(l) > fitness(best) {
-				best = l
-			}
+	for draws := standbyDraws; draws > 0 && fitness(best) < otherRack && len(t.workers) > 0; draws-- {
+		if l := t.workers[t.env.Random.IntN(len(t.workers))]; fitness(l) > fitness(best) && t.responsive(l) {
+			best = l
 		}
 	}
 	if head.Standby = ""; fitness(best) > unfit {
@@ -52,14 +44,15 @@ func (t *Tx) nameStandby(head *wire.Head, asked string) {
 }
 
 // orStandby returns the head's standby in place of the worker that was chosen without regard
-// to it, unless that one is a much better home. So it is if only the standby cannot work.
+// to it, unless that one is a much better home. A failing store does not speak against the standby: in an
+// outage only idle workers look well, and a standby that alone is cut off soon gives the crawl up.
 func (t *Tx) orStandby(head *wire.Head, chosen *leaseState) *leaseState {
 	standby := t.leases[head.Standby]
 	if chosen == nil || standby == nil || standby == chosen || !t.responsive(standby) {
 		return chosen
 	}
 	t.notePlaced(chosen, isGiant(head), -1)
-	if t.cost(standby, false) <= 2*t.cost(chosen, false)+1 {
+	if t.env.Loads[head.Standby] == math.MaxFloat64 || t.cost(standby, false) <= 2*t.cost(chosen, false)+1 {
 		chosen = standby
 	}
 	t.notePlaced(chosen, isGiant(head), 1)

@@ -62,27 +62,22 @@ func TestALostRacksCrawlsGoToTheirStandbysAndGetNewOnes(t *testing.T) {
 			} else if holder := b.crawl(id).Head.Holder; holder != standby {
 				t.Errorf("%s went to %s, and not to %s", id, holder, standby)
 			}
-			if head := b.crawl(id).Head; head.Standby == "" || rackOf[head.Standby] == "rack0" || workers == 6 && rackOf[head.Standby] == rackOf[head.Holder] {
+			if head := b.crawl(id).Head; head.Standby == "" || rackOf[head.Standby] == "rack0" || rackOf[head.Standby] == rackOf[head.Holder] {
 				t.Errorf("%s on %s has the standby %q", id, head.Holder, head.Standby)
 			}
 		}
 	}
 }
 
-func TestAStandbyThatAloneCannotWorkIsPassedOver(t *testing.T) {
-	for _, outage := range []bool{false, true} {
-		b, ids, rackOf := withStandbys(t, 6, 1)
+func TestAStandbyIsPassedOverIfItReachesNoSiteButNotIfTheStoreFails(t *testing.T) {
+	for load, takesOver := range map[float64]bool{math.Inf(1): false, math.MaxFloat64: true} {
+		b, ids, _ := withStandbys(t, 6, 1)
 		head := b.crawl(ids[0]).Head
-		b.env.Loads = map[string]float64{}
-		for worker := range rackOf {
-			if outage || worker == head.Standby {
-				b.env.Loads[worker] = math.Inf(1)
-			}
-		}
+		b.env.Loads = map[string]float64{head.Standby: load}
 		b.leave(head.Holder)
 		b.adoptOrphans()
-		if holder := b.crawl(ids[0]).Head.Holder; (holder == head.Standby) != outage {
-			t.Errorf("in an outage (%v) it went to %s, with the standby %s", outage, holder, head.Standby)
+		if holder := b.crawl(ids[0]).Head.Holder; (holder == head.Standby) != takesOver {
+			t.Errorf("it went to %s, and its standby %s has the load %v", holder, head.Standby, load)
 		}
 	}
 }

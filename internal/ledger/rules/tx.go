@@ -24,7 +24,8 @@ const maxInlineSpecBytes = 4 << 10
 type Env struct {
 	Now    time.Time
 	Random *rand.Rand
-	// Loads are the leader's latest figures, by lease: from 0 for an idle worker to 1 for one that is full, or infinite for one that cannot work.
+	// Loads are the leader's latest figures, by lease: from 0 for an idle worker to 1 for one that is full, or math.MaxFloat64 for
+	// one that the store fails, or infinite for one that cannot fetch.
 	Loads map[string]float64
 	// StoreCapacity is the room that the store has for all archives, in bytes. Zero means that it is not known.
 	StoreCapacity int64

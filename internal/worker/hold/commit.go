@@ -62,6 +62,7 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	}
 	if result.Rejected {
 		h.log.Warn("commit rejected", "token", h.token, "why", result.Why)
+		h.standby.Leave(h.cfg.Copies)
 		return errNotHeld
 	}
 	p.Committed(time.Now(), pending, result)

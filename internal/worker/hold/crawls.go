@@ -134,6 +134,9 @@ func (c *Crawls) dropLocked(crawl string) {
 
 func (c *Crawls) holdLocked(a *wire.Assignment) {
 	c.windDownLocked(a.Crawl)
+	for _, earlier := range c.holders[a.Crawl] {
+		earlier.standby.Leave(c.cfg.Copies)
+	}
 	if a.TrialMs > 0 && a.Run && c.cfg.Trial != nil {
 		ctx, cancel := context.WithCancel(c.cfg.Session.Context())
 		c.trials[a.Crawl] = cancel

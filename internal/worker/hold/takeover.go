@@ -27,6 +27,7 @@ type takeover struct {
 	open         *semaphore.Weighted // the reads of all takeovers
 	log          *slog.Logger
 	began        time.Time
+	loaded       time.Duration // until the log had been read and replayed
 	reads, bytes atomic.Int64
 	finished     atomic.Bool
 	copied       atomic.Pointer[standby.Pieces] // of the log, while that is being loaded
@@ -50,10 +51,15 @@ func (t *takeover) Get(ctx context.Context, name string, offset, length int64) (
 	return t.Store.Get(ctx, name, offset, length)
 }
 
+func (t *takeover) noteLoaded() {
+	t.loaded = time.Since(t.began)
+	t.copied.Store(nil)
+}
+
 // finish logs the cost, the first time that the crawl makes a request here or lends a visit.
 func (t *takeover) finish() {
 	if !t.finished.Swap(true) {
-		t.log.Info("resumed", "after", time.Since(t.began).Round(100*time.Microsecond), "reads", t.reads.Load(), "bytes", t.bytes.Load())
+		t.log.Info("resumed", "after", time.Since(t.began).Round(100*time.Microsecond), "loaded", t.loaded.Round(100*time.Microsecond), "reads", t.reads.Load(), "bytes", t.bytes.Load())
 	}
 }
 

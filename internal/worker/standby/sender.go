@@ -58,6 +58,16 @@ func (s *Sender) Logged(pieces []*wire.LogPiece) {
 	}
 }
 
+// Leave puts the log among the worker's own copies, in case the crawl is given to this worker again.
+func (s *Sender) Leave(own *Copies) {
+	s.mu.Lock()
+	pieces := s.pieces
+	s.mu.Unlock()
+	if len(pieces) > 0 {
+		own.Keep(&wire.CopyRequest{Crawl: s.crawl, Token: s.token, Pieces: pieces})
+	}
+}
+
 // Settled reports whether there is no more use in waiting for the standby to get its first copy.
 func (s *Sender) Settled() bool {
 	s.mu.Lock()
