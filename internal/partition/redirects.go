@@ -224,10 +224,13 @@ func (p *Partition) reviewRedirects(now time.Time) {
 	}
 }
 
-// takeRescued keeps a large frontier from putting awaited targets behind all the pages that would be held for them.
+// takeRescued keeps a large frontier from putting awaited targets behind all the pages that would be held for them,
+// and a crowded one from putting embeds behind all its other hosts.
 func (p *Partition) takeRescued(now time.Time) {
 	room := 0
-	if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
+	if p.queue.window.crowded {
+		room = max(maxTasks/4-p.queue.tasks, 0)
+	} else if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
 		room = maxAwaited
 	}
 	p.takeAllIn(now, p.frontier.Rescued(room))

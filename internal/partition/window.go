@@ -61,6 +61,7 @@ type stay struct {
 type window struct {
 	reviewAt  time.Time
 	postponed [frontier.Classes]int64 // hosts, as of the last refresh
+	crowded   bool                    // likewise
 	recallAll [frontier.Classes]bool
 
 	// Turns are counted by line, for this second and the last, while there are reviews.
@@ -120,7 +121,7 @@ func (w waiter) isWorthLeaving() bool {
 // reviewWindow postpones hosts if others need their places, and says which are to come back. It returns when to look again, or zero.
 func (p *Partition) reviewWindow(now time.Time) time.Time {
 	q, w, stats := &p.queue, &p.queue.window, p.frontier.Stats()
-	w.postponed = stats.Postponed
+	w.postponed, w.crowded = stats.Postponed, stats.Crowded
 	handsFull := q.tasks > maxTasks/2
 	if !stats.Crowded && !handsFull && w.postponed == [frontier.Classes]int64{} {
 		w.turns, w.earlierTurns = nil, nil

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -171,5 +172,44 @@ func TestProbesOfHostsThatHangLeaveMostSlotsToThoseThatAreWell(t *testing.T) {
 			t.Errorf("the good pages took %v, and %v would do", took, ideal)
 		}
 		t.Log(served[len(served)-1].at, ideal, w.elapsed())
+	})
+}
+
+// The sweep takes minutes to go round these hosts, whose pages never end.
+func TestEmbedsDoNotWaitForTheWindowToComeRound(t *testing.T) {
+	const hosts, within = 3000, time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		w := &sleeper{slots: 16, troubledWeb: newTroubledWeb(t, 1, 100, func(s *crawl.Spec) {
+			s.Seeds, s.Scope.SkipTraps = numbered("http://h%d.test/0", hosts), false
+		})}
+		w.setMemory(2 << 20)
+		w.crash()
+		w.latency, w.status = 200*time.Millisecond, func(string, time.Duration) int { return 200 }
+		due := map[string]time.Duration{}
+		w.site = func(task *wire.Task) *wire.Result {
+			var host, n int
+			result := endless(task)
+			if _, err := fmt.Sscanf(task.Url, "http://h%d.test/%d", &host, &n); err == nil {
+				own, shared := fmt.Sprintf("http://h%d.test/image%d", host, n), fmt.Sprintf("http://cdn%d.test/%d-%d", host%20, host, n)
+				result.Links = append(result.Links, linking(crawl.HopEmbed, shared).Links...)
+				due[own], due[shared] = w.elapsed()+within, w.elapsed()+within
+			}
+			return result
+		}
+		w.runUntil(4 * time.Minute)
+		all, late := len(due), 0
+		for _, r := range w.log {
+			if r.at <= due[r.url] {
+				delete(due, r.url)
+			}
+		}
+		for _, at := range due {
+			if at < w.elapsed() {
+				late++
+			}
+		}
+		if t.Log(all, late); all < 4000 || late > all/20 {
+			t.Errorf("%d of %d embeds waited for over %v", late, all, within)
+		}
 	})
 }

@@ -5,7 +5,7 @@ package frontier
 //
 // If it is done while still young, it never reaches the queue tree, and leaves no trace in its host's
 // record. If a flush has begun meanwhile, the record must skip it until the queue has passed it.
-// A flush ends the privilege of the embeds that are still waiting, unless the caller has asked to have them rescued.
+// A flush ends the privilege of the embeds that are still waiting, unless they are rescued: see rescue.go.
 
 import (
 	"cmp"
@@ -25,36 +25,6 @@ func (f *Frontier) Embeds(host string) int {
 		return h.earlyEmbeds()
 	}
 	return 0
-}
-
-// A rescue is the early URLs that flushes have taken for the caller.
-type rescue struct {
-	room  int
-	items []Item
-}
-
-// Rescued returns the URLs that flushes have taken, as Take would, since they would otherwise have gone behind
-// their hosts' whole queues. Until the next call, they take at most room more.
-func (f *Frontier) Rescued(room int) []Item {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	items := f.rescue.items
-	f.rescue = rescue{room: room}
-	return items
-}
-
-func (f *Frontier) rescueEarly() {
-	for _, h := range f.hosts {
-		room := f.rescue.room - len(f.rescue.items)
-		if room == 0 {
-			return
-		}
-		if n := min(h.earlyEmbeds(), room); n > 0 && h.active && h.name != "" {
-			f.markChanged(h)
-			items, _ := f.takeFrom(h, n)
-			f.rescue.items = append(f.rescue.items, items...)
-		}
-	}
 }
 
 func (h *host) earlyEmbeds() int {

@@ -22,6 +22,9 @@ func (f *Frontier) flush(j *job) error {
 	if err := f.awaitMerges(j); err != nil {
 		return err
 	}
+	if err := f.prepareRescue(j); err != nil {
+		return err
+	}
 	var bytes int64
 	f.locked(func() { bytes = min(f.unflushedBytes(), maxFlushingBytes) })
 	if err := j.wait(func(ctx context.Context) error { return j.pool.flushing.Acquire(ctx, bytes) }); err != nil {

@@ -60,6 +60,7 @@ type machine struct {
 	faulty  *storetest.Store
 	sites   int
 	pages   int
+	rescues int                  // the room for them
 	ways    map[crawl.Entry]bool // all that were found, if links may be filed
 
 	now, committed reference
@@ -93,6 +94,7 @@ func checkAgainstReference(t *testing.T, large bool) {
 				t: t, dir: dir, objects: storetest.New(), isTaken: map[string]bool{},
 				random:    rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
 				sites:     rapid.SampledFrom([]int{1, 3, 40, 1000}).Draw(t, "sites"),
+				rescues:   rapid.SampledFrom([]int{0, 200}).Draw(t, "rescues"),
 				committed: reference{map[string]bool{}, map[string][]crawl.Entry{}, map[string]Usage{}},
 			}
 			if large {
@@ -184,12 +186,24 @@ func (m *machine) addSeed() {
 	m.Seed([]crawl.Entry{e})
 }
 
+// takeRescued has flushes rescue some URLs, or none.
+func (m *machine) takeRescued(room int) {
+	for _, item := range m.Rescued(room) {
+		if m.isTaken[item.URL] || !goesEarly(item.Entry) {
+			m.t.Fatalf("%+v was rescued", item.Entry)
+		}
+		m.taken, m.isTaken[item.URL] = append(m.taken, item), true
+	}
+}
+
 func (m *machine) takeSome() {
 	for _, host := range m.hosts() {
 		if m.random.IntN(2) == 0 {
 			continue
 		}
-		for _, item := range m.take(host, 1+m.random.IntN(20)) {
+		items := m.take(host, 1+m.random.IntN(20))
+		m.takeRescued(m.rescues)
+		for _, item := range items {
 			m.checkNext(item)
 			m.taken = append(m.taken, item)
 			m.isTaken[item.URL] = true
@@ -351,7 +365,7 @@ func (m *machine) finish() {
 	if m.swept || m.random.IntN(2) == 0 {
 		m.crash()
 	}
-	for len(m.taken) > 0 {
+	for m.takeRescued(0); len(m.taken) > 0; {
 		m.doSome()
 	}
 	m.drain(func(item Item) {
