@@ -31,10 +31,11 @@ type address struct {
 	name   string
 	tenant string // whose crawls alone have used it, if any
 	timer  place[address]
+	digest uint32
 	listed taker // in the inventory, so that its hosts may be given to those
 
 	inUse     int         // hosts that have users, or rests that are not over
-	asks      census[int] // the connections of those that have users
+	widest    queue[host] // those that have users, by minus their connections
 	asked     int         // the connections that its hosts could occupy
 	occupied  int         // and those that they do
 	overstays int         // the sum over its hosts
@@ -57,11 +58,11 @@ type address struct {
 type location struct {
 	address   *address
 	tenant    *team[guest] // that was the last to ask for it
+	inWidest  place[host]
 	inLine    place[host]
 	awaitedBy *guest // in whose line it is
 	passed    bool   // it has just left the line, with a connection
 
-	connections     int      // its limit, while it has users
 	asked, occupied int      // as counted at the address
 	quick           quickUse // likewise
 
@@ -80,14 +81,15 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 	if h.location == nil {
 		a := g.addresses[r.Address]
 		if a == nil {
-			a = &address{name: r.Address, tenant: c.tenant(), listed: g.inventory.lists(addressPrefix + r.Address)}
+			a = &address{name: r.Address, tenant: c.tenant(), digest: digest(addressPrefix + r.Address)}
+			a.listed = g.inventory.lists(a.digest)
 			a.timer.owner = a
 			g.addresses[a.name] = a
 		}
 		a.overstays += h.overstays
 		h.location = &location{address: a}
 		g.countTo(h, c.tenant())
-		h.inLine.owner = h
+		h.inLine.owner, h.inWidest.owner = h, h
 		h.stop = h.stop || !r.AddressCounted // The tickets that are out did not pass the address.
 	}
 	if h.address.tenant != c.tenant() {
@@ -135,7 +137,10 @@ func (g *Gate) bound(a *address) int {
 	if w := g.widths[addressPrefix+a.name]; w != nil {
 		connections = min(w.connections, g.addressCeiling())
 	}
-	return max(connections, a.asks.most())
+	if len(a.widest) > 0 {
+		connections = max(connections, int(-a.widest.next()))
+	}
+	return connections
 }
 
 func (g *Gate) addressCeiling() int { return max(g.MaxWidth, addressWidth) }
@@ -155,9 +160,6 @@ func (g *Gate) countAtAddress(h *host) instant {
 		return never
 	}
 	a, l := h.address, g.limits(h)
-	if h.connections > 0 {
-		a.asks.add(h.connections, -1)
-	}
 	a.inUse, a.asked, a.occupied = a.inUse-min(h.asked, 1), a.asked-h.asked, a.occupied-h.occupied
 	h.tenant.occupied -= h.occupied
 	a.exclusive = without(a.exclusive, h)
@@ -176,12 +178,13 @@ func (g *Gate) countAtAddress(h *host) instant {
 			h.occupied = max(h.occupied, c.limits.connections)
 		}
 	}
-	h.connections, h.asked = 0, h.occupied
+	h.asked = h.occupied
 	if h.users == 0 {
 		h.leaveLine()
+		h.inWidest.leave()
 	} else {
-		h.connections, h.asked = l.connections, l.connections
-		a.asks.add(h.connections, 1)
+		h.asked = l.connections
+		a.widest.put(&h.inWidest, -instant(l.connections))
 	}
 
 	a.inUse, a.asked, a.occupied = a.inUse+min(h.asked, 1), a.asked+h.asked, a.occupied+h.occupied

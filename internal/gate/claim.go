@@ -15,8 +15,9 @@ type claim struct {
 	host  *host
 	name  string // of the host, as its table spells it
 	kin   *kin
-	guest *guest       // nil until it has met a crowd at its host's address
-	place place[claim] // among its host's resting claims
+	guest *guest                        // nil until it has met a crowd at its host's address
+	place place[claim]                  // among its host's resting claims
+	asks  [len(boldness{})]place[claim] // in its host's
 	flow[claim]
 	arrival int64 // its number among all claims
 
@@ -44,7 +45,7 @@ type claim struct {
 	stop        bool // its next order recalls its turns
 	cut         bool // its next order cuts one of them
 	parked      bool // its agent is silent, so it gets no tickets and its limits do not count
-	asking      bool // its limits are among the host's asks
+	released    bool
 	posted      urgency
 }
 
@@ -58,7 +59,7 @@ func (c *claim) busy() bool { return c.granted || c.exclusive || c.out() > 0 }
 
 func (c *claim) tenant() string { return c.table.owner.GetTenant() }
 
-func (c *claim) live() bool { return c.table.claims[c.name] == c }
+func (c *claim) live() bool { return !c.released }
 
 // wantsTicket reports whether the claim is among its host's waiting ones.
 func (c *claim) wantsTicket() bool { return c.place.in != nil || c.isWaiting() }
@@ -93,7 +94,7 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 // update replaces a claim's state with what its table reports.
 func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	h := c.host
-	h.uncount(c)
+	h.uncount(c) // Its weight may change.
 	h.join(g.now, &c.flow, c, c.table.owner)
 	if r.FullRests && !r.Lent { // On an exclusive grant it would not say when they end.
 		l = l.full()
@@ -105,6 +106,7 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 		g.post(c) // Its order was put off, and the new ones will go only to claims that may be using the host.
 	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
+	h.asks.set(c, c.asking())
 	c.exclusive, c.granted = r.Lent, c.granted && r.Lent
 	if c.wantsEmbeds != r.WantsEmbeds {
 		c.wantsEmbeds, c.offers = r.WantsEmbeds, nil
@@ -160,6 +162,7 @@ func (g *Gate) release(c *claim) {
 	h := c.host
 	c.clear()
 	delete(c.table.claims, c.name)
+	c.released = true
 	if c.kin.claims = without(c.kin.claims, c); len(c.kin.claims) == 0 {
 		delete(g.kin, kinship{c.table.crawl, h})
 	}
@@ -189,6 +192,7 @@ func (g *Gate) reindex(c *claim) {
 	if c.want > 0 || c.busy() {
 		h.count(c)
 	}
+	h.asks.set(c, c.counted && !c.parked)
 	if more := c.out() - c.occupied; more != 0 {
 		c.occupied, c.team.occupied = c.out(), c.team.occupied+more
 		if v := c.guest; v != nil {

@@ -40,6 +40,7 @@ type host struct {
 	touched bool // it has changed, and has not been settled
 	ongoing bool // an earlier gate has dealt with a claim on it that has lasted since
 
+	digest   uint32
 	claimant taker // includes the leases that claim it
 	listed   taker // in the inventory, so that it may be given to those
 }
@@ -52,7 +53,8 @@ func (g *Gate) host(name string) *host {
 	name = HostName(name)
 	h := g.hosts[name]
 	if h == nil {
-		h = &host{name: name, listed: g.inventory.lists(name)}
+		h = &host{name: name, digest: digest(name)}
+		h.listed = g.inventory.lists(h.digest)
 		h.timer.owner = h
 		g.hosts[name] = h
 	}
@@ -60,12 +62,8 @@ func (g *Gate) host(name string) *host {
 }
 
 func (h *host) count(c *claim) {
-	c.asking = !c.parked
 	h.users++
 	c.count()
-	if c.asking {
-		h.asks.add(c.limits, 1)
-	}
 }
 
 func (h *host) uncount(c *claim) {
@@ -73,10 +71,6 @@ func (h *host) uncount(c *claim) {
 		h.users--
 		c.uncount()
 	}
-	if c.asking {
-		h.asks.add(c.limits, -1)
-	}
-	c.asking = false
 }
 
 // limits are those of all the host's users together.

@@ -63,8 +63,6 @@ func newInventory() inventory {
 // digest may be the same for two names, which only makes a host wait needlessly.
 func digest(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), anyLongRest+1) }
 
-func (a *address) digest() uint32 { return digest(addressPrefix + a.name) }
-
 func (s *session) taker() taker { return taker(digest(s.lease)) }
 
 // Inherit gives a new gate the inventory of the gate just before it, read after the leader
@@ -93,11 +91,11 @@ func (v *inventory) inherits(digest uint32) bool {
 }
 
 // lists returns for whom a host or an address that the gate has only just heard of needs no write.
-func (v *inventory) lists(name string) taker {
+func (v *inventory) lists(digest uint32) taker {
 	if v.boundless {
 		return anybody
 	}
-	return v.inherited[digest(name)]
+	return v.inherited[digest]
 }
 
 // putOff reports whether decisions about a touched host must wait, and notes for what.
@@ -124,14 +122,14 @@ func (g *Gate) unheardTaker(h *host) taker {
 		return nobody
 	}
 	v := &g.inventory
-	restsLong := h.asks.delays.most() > maxDoubtedRest
-	switch ofHost := v.inherited[digest(h.name)]; {
+	restsLong := h.asks.slow > 0
+	switch ofHost := v.inherited[h.digest]; {
 	case v.inherits(AnyHost), v.inherits(anyLongRest) && restsLong:
 		return anybody
 	case g.unheard[ofHost] > 0:
 		return ofHost
-	case h.location != nil && g.unheard[v.inherited[h.address.digest()]] > 0:
-		return v.inherited[h.address.digest()]
+	case h.location != nil && g.unheard[v.inherited[h.address.digest]] > 0:
+		return v.inherited[h.address.digest]
 	}
 	return nobody
 }
@@ -150,7 +148,7 @@ func (g *Gate) stopAwaiting(s *session) {
 // mayHaveLostRest reports whether a lease that ended unknown to this gate may have asked the host.
 func (g *Gate) mayHaveLostRest(h *host) bool {
 	v := &g.inventory
-	return v.inherits(AnyHost) || v.inherits(anyRest) || v.inherits(digest(h.name)) || h.location != nil && v.inherits(h.address.digest())
+	return v.inherits(AnyHost) || v.inherits(anyRest) || v.inherits(h.digest) || h.location != nil && v.inherits(h.address.digest)
 }
 
 // InventoryDue reports whether [Gate.InventoryChange] has something to write.
@@ -176,10 +174,10 @@ func (g *Gate) InventoryChange(now time.Time) (change InventoryChange, due bool)
 	g.now = max(g.now, at)
 	for _, h := range v.unlisted {
 		if !h.listed.includes(h.claimant) {
-			change.Hosts = append(change.Hosts, listing(digest(h.name), h.claimant))
+			change.Hosts = append(change.Hosts, listing(h.digest, h.claimant))
 		}
 		if h.location != nil && !h.address.listed.includes(h.claimant) {
-			change.Hosts = append(change.Hosts, listing(h.address.digest(), h.claimant))
+			change.Hosts = append(change.Hosts, listing(h.address.digest, h.claimant))
 		}
 	}
 	v.size += len(change.Hosts)
@@ -206,17 +204,18 @@ func (g *Gate) wholeInventory() (hosts []uint64) {
 		return []uint64{AnyHost}
 	}
 	g.recountClaimants()
-	takers := maps.Clone(g.inventory.inherited)
+	takers := make(map[uint32]taker, len(g.hosts)+len(g.addresses))
+	maps.Copy(takers, g.inventory.inherited)
 	add := func(digest uint32, t taker) { takers[digest] = takers[digest].and(t) }
 	for _, h := range g.hosts {
 		h.listed = h.listed.within(h.claimant)
-		add(digest(h.name), h.claimant)
+		add(h.digest, h.claimant)
 		if h.location != nil {
-			add(h.address.digest(), h.claimant)
+			add(h.address.digest, h.claimant)
 		}
 	}
 	for _, a := range g.addresses {
-		a.listed = a.listed.within(takers[a.digest()])
+		a.listed = a.listed.within(takers[a.digest])
 	}
 	for digest, t := range takers {
 		hosts = append(hosts, listing(digest, t))

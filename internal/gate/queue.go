@@ -23,6 +23,9 @@ type queue[T any] []*place[T]
 
 // put moves p into q under key. If the key is never, it only takes p out.
 func (q *queue[T]) put(p *place[T], key instant) {
+	if p.in == q && p.key == key {
+		return
+	}
 	if p.in != q || key == never {
 		p.leave()
 	}
@@ -46,20 +49,25 @@ func (q queue[T]) next() instant {
 func (q queue[T]) first() *T { return q[0].owner }
 
 // firstWhere returns the first place whose owner passes a test, or nil. Its cost grows with those that fail.
-func (q queue[T]) firstWhere(passes func(*T) bool) *place[T] { return q.firstBelow(0, passes) }
+func (q queue[T]) firstWhere(passes func(*T) bool) *place[T] { return q.search(0, passes, nil) }
 
-func (q queue[T]) firstBelow(i int, passes func(*T) bool) *place[T] {
-	if i >= len(q) {
-		return nil
-	}
-	if passes(q[i].owner) {
+// search improves on the best place so far with those from index i down.
+func (q queue[T]) search(i int, passes func(*T) bool, best *place[T]) *place[T] {
+	switch {
+	case i >= len(q) || best != nil && best.key <= q[i].key:
+		return best
+	case passes(q[i].owner):
 		return q[i]
 	}
-	left, right := q.firstBelow(2*i+1, passes), q.firstBelow(2*i+2, passes)
-	if left == nil || right != nil && right.key < left.key {
-		return right
+	return q.search(2*i+2, passes, q.search(2*i+1, passes, best))
+}
+
+// appendBefore appends the owners of the places from index i down whose keys are smaller than key.
+func (q queue[T]) appendBefore(owners []*T, i int, key instant) []*T {
+	if i >= len(q) || q[i].key >= key {
+		return owners
 	}
-	return left
+	return q.appendBefore(q.appendBefore(append(owners, q[i].owner), 2*i+1, key), 2*i+2, key)
 }
 
 func (q *queue[T]) pop() *T { return heap.Pop(q).(*place[T]).owner }

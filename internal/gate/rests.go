@@ -114,6 +114,9 @@ func nthLatest(instants []instant, n int) instant {
 	case n > len(instants):
 		return 0
 	}
+	if n == len(instants) {
+		return slices.Min(instants)
+	}
 	slices.Sort(instants)
 	return instants[len(instants)-n]
 }

@@ -99,7 +99,7 @@ func (g *Gate) review(c *claim) {
 }
 
 // reviewWaiters parks the waiting claims that make the others bolder, if their agents do not answer. Their
-// crawls may have stopped. It visits every user, so it runs only now and then, and returns when it is due again.
+// crawls may have stopped. It returns when it is due again.
 func (g *Gate) reviewWaiters(h *host) instant {
 	r := h.rotation
 	if !h.asks.differ() {
@@ -112,15 +112,10 @@ func (g *Gate) reviewWaiters(h *host) instant {
 		return r.waitersAt
 	}
 	r.waitersAt = g.now + doubtAfter/2
-	waiting, vouched := h.waiting(), timidest()
-	for _, c := range slices.Concat(waiting, h.busy) {
-		if c.asking && (c.open.all > 0 || g.now < c.table.session.heardAt+waiterProbeAfter) {
-			vouched = vouched.or(c.limits)
-		}
-	}
-	for _, c := range waiting {
+	vouches := func(c *claim) bool { return c.open.all > 0 || g.now < c.table.session.heardAt+waiterProbeAfter }
+	for _, c := range h.asks.bolderThan(vouches) {
 		switch heard := c.table.session.heardAt; {
-		case !vouched.tighter(c.limits):
+		case !c.wantsTicket():
 		case c.probedAt <= heard:
 			c.probedAt = g.now
 			g.post(c)
@@ -133,7 +128,7 @@ func (g *Gate) reviewWaiters(h *host) instant {
 
 // watched reports whether others may be bolder on account of one of c's turns. That turn
 // could be its crawl's last, and its agent unable to say that it is over.
-func (c *claim) watched() bool { return c.open.all > 0 && c.asking && c.host.asks.differ() }
+func (c *claim) watched() bool { return c.open.all > 0 && c.asking() && c.host.asks.differ() }
 
 func (g *Gate) nextReview(c *claim) instant {
 	next := never
@@ -176,8 +171,10 @@ func (g *Gate) offerTickets(h *host) instant {
 		case begin > g.now+notice:
 			return begin - notice
 		case c.table.session.silent:
-			g.park(c)
-			return g.now // The limits may have changed.
+			if g.park(c); g.limits(h) != r.limits {
+				return g.now
+			}
+			continue
 		case !g.passAddress(c):
 			return never
 		}
