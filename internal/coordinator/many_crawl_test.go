@@ -135,7 +135,15 @@ func (c *manyCrawl) begin(w *manyWorker) func() {
 	}
 	return func() {
 		table.Want(time.Now(), name, 1, 0)
-		defer func() { table.Close(time.Now()) }()
+		defer func() { // also if it has been given to another worker
+			table.Close(time.Now())
+			if isNew {
+				w.newOpen.Add(-1)
+			}
+			if isNew && !started {
+				w.unstarted.Add(-1)
+			}
+		}()
 		timer := time.NewTimer(time.Hour)
 		for !c.done.Load() {
 			now, left := time.Now(), 0
@@ -177,7 +185,6 @@ func (c *manyCrawl) begin(w *manyWorker) func() {
 			}
 			if left == 0 {
 				w.record("end, beyond own pages", time.Unix(0, sent).Add(ideal), true)
-				w.newOpen.Add(-1)
 				c.done.Store(true)
 				return
 			}

@@ -68,12 +68,23 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	return k
 }
 
-// do changes the gate, and then attends to what that has set off.
+// do changes the gate, and has serve attend to what that sets off.
 func (k *gatekeeper) do(change func(now time.Time)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	change(time.Now())
+	k.calls.waiting.Raise()
+}
+
+// serve answers one batch of calls, and only then runs the timers. So an agent whose call waits is not taken for silent.
+func (k *gatekeeper) serve() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	now := time.Now()
-	change(now)
+	calls, requests := k.calls.take(now)
+	for i, reply := range k.gate.HandleAll(now, requests) {
+		calls[i].reply <- reply
+	}
 	if next := k.gate.Tick(now); !next.IsZero() {
 		k.timer.Reset(time.Until(next))
 	}
@@ -123,16 +134,6 @@ func (k *gatekeeper) handle(ctx context.Context, request *wire.GateRequest) (*wi
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-}
-
-// serve answers one batch of calls, and then runs the timers. So an agent whose call waits is not taken for silent.
-func (k *gatekeeper) serve() {
-	k.do(func(now time.Time) {
-		calls, requests := k.calls.take(now)
-		for i, reply := range k.gate.HandleAll(now, requests) {
-			calls[i].reply <- reply
-		}
-	})
 }
 
 // retryAfter puts Retry-Afters in force, and returns once they will outlive the term.

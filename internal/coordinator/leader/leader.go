@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +45,8 @@ type leader struct {
 
 	renderers renderers
 
-	mu     sync.Mutex
-	leases map[string]*wire.LeaseRecord // as the planner and the gate know them
+	updating sync.Mutex
+	leases   atomic.Pointer[map[string]*wire.LeaseRecord] // as the planner and the gate know them
 }
 
 // Run serves a term whenever isLeader says that this coordinator's member leads, until ctx ends.
@@ -79,15 +80,17 @@ func (s *Service) lead(ctx context.Context) error {
 	leases, _ := s.cfg.Ledger.Leases()
 	ownStore := &storeWatch{checkStore: s.cfg.CheckStore}
 	l := &leader{
-		ledger: s.cfg.Ledger, term: term, log: log, leases: map[string]*wire.LeaseRecord{},
+		ledger: s.cfg.Ledger, term: term, log: log,
 		renderers: renderers{byName: map[string]renderer{}},
 		shares:    newShares(cmp.Or(s.cfg.WarmRate, DefaultWarmRate)), gate: newGatekeeper(s.cfg.Ledger, term, leases, s.cfg.MaxWidth),
 		upkeep: upkeep.New(upkeep.Config{
 			Policy: s.cfg.Upkeep, Ledger: s.cfg.Ledger, Term: term, Store: s.background, CheckStore: ownStore.check, Collect: s.delegateCollecting, Log: log,
 		}),
 	}
+	known := map[string]*wire.LeaseRecord{}
+	l.leases.Store(&known)
 	for _, lease := range leases {
-		l.leases[lease.Lease.Id] = lease
+		known[lease.Lease.Id] = lease
 		l.shares.join(lease)
 		l.health.Join(time.Now(), lease)
 	}
@@ -125,38 +128,35 @@ func follow(ctx context.Context, update func() <-chan struct{}) error {
 
 // updateLeases tells the planner and the gate which leases have come and gone.
 func (l *leader) updateLeases() <-chan struct{} {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.updating.Lock()
+	defer l.updating.Unlock()
+	known := *l.leases.Load()
 	records, changed := l.ledger.Leases()
 	l.gate.updateUnwitnessed()
 	leases := make(map[string]*wire.LeaseRecord, len(records))
 	for _, record := range records {
 		id := record.Lease.Id
 		leases[id] = record
-		if l.leases[id] == nil {
+		if known[id] == nil {
 			l.gate.join(id)
 		}
-		if l.leases[id] != record {
+		if known[id] != record {
 			l.shares.join(record)
 			l.health.Join(time.Now(), record)
 		}
 	}
-	for id := range l.leases {
+	for id := range known {
 		if leases[id] == nil {
 			l.gate.leave(id)
 			l.shares.leave(id)
 			l.health.Leave(id)
 		}
 	}
-	l.leases = leases
+	l.leases.Store(&leases)
 	return changed
 }
 
-func (l *leader) knows(lease string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.leases[lease] != nil
-}
+func (l *leader) knows(lease string) bool { return (*l.leases.Load())[lease] != nil }
 
 // ensureJoined makes sure that a caller's lease has joined. A new worker's first call
 // can arrive before the news of its lease.
@@ -167,7 +167,10 @@ func (l *leader) ensureJoined(ctx context.Context, lease string) error {
 	if err := l.ledger.Sync(ctx); err != nil {
 		return err
 	}
-	l.updateLeases()
+	records, _ := l.ledger.Leases()
+	if slices.ContainsFunc(records, func(r *wire.LeaseRecord) bool { return r.Lease.Id == lease }) { // A worker whose lease has ended keeps calling, which must cost the gate nothing.
+		l.updateLeases()
+	}
 	if !l.knows(lease) {
 		return fmt.Errorf("lease %s has ended", lease)
 	}
