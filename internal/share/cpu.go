@@ -25,21 +25,24 @@ const (
 	// The offer grows twice as fast after easeSeconds of ample idle time, three times after twice that, and so on.
 	easeSeconds = 3.0
 
+	// A crawl is costly if its responses take costlyFrom times the usual CPU, over about costRequests of them.
+	costlyFrom, costRequests = 4, 50
+
 	// mostWithheld leaves every crawl something.
 	mostWithheld = 1 - 1.0/128
 )
 
 // offerSlots decides how many slots each worker offers.
 func (p *Planner) offerSlots(elapsed float64) {
-	var slotSeconds, shares, weights, slots float64
+	var slotSeconds, shares float64
 	for _, a := range p.accounts {
-		slotSeconds, shares, weights = slotSeconds+a.share*a.latency(), shares+a.share, weights+a.weight()
+		slotSeconds, shares = slotSeconds+a.share*a.latency(), shares+a.share
 	}
 	// A request costs most of its CPU when it ends, so a change of the offer shows only then.
 	step := elapsed / (slotSeconds/max(shares, negligible) + reactionTime.Seconds())
 	sharing := map[string][]*worker{}
 	for _, w := range p.workers {
-		if w.offer, slots = w.slots(), slots+w.slots(); w.usage == nil {
+		if w.offer = w.slots(); w.usage == nil {
 			continue
 		}
 		if w.watchCPU(elapsed); w.lone > loneSeconds {
@@ -57,15 +60,44 @@ func (p *Planner) offerSlots(elapsed float64) {
 		wait := median(lenders, func(w *worker) float64 { return w.usage.CpuWaitS })
 		withhold(workers, max(wait*(1-idle/ampleIdle), wait-burstWait, 0), idle, step)
 	}
-	// A crawl of one connection that would have its demand keeps it. It would cost more CPU by lasting longer.
+	p.findStarved()
+	p.favor()
+}
+
+// favor decides who bears a shortage. A crawl of one connection that would have its demand keeps it, since it would cost
+// more CPU by lasting longer. A costly crawl is served by its CPU and not by its slots, or all others would lose slots for its sake.
+func (p *Planner) favor() {
+	var slots, withheld, weights float64
+	var costs []float64
+	for _, w := range p.workers {
+		slots, withheld = slots+w.slots(), withheld+w.withheld*w.slots()
+	}
+	p.withheld = withheld / max(slots, 1)
 	for _, a := range p.accounts {
-		a.spared = a.holder != nil && a.holder.withheld > 0 && a.want <= min(1, slots*a.weight()/weights)
-		if a.spared {
-			a.holder.offer += a.want
-			*a.holder.offered += a.want
+		a.favor, weights = 1, weights+a.weight()
+		if p.withheld > 0 && a.want > 1 && a.cost() > 0 {
+			costs = append(costs, a.cost())
 		}
 	}
-	p.findStarved()
+	slices.Sort(costs)
+	for _, a := range p.accounts {
+		switch w := a.holder; {
+		case w == nil || w.withheld == 0:
+		case a.want <= min(1, slots*a.weight()/weights):
+			a.favor, w.offer, *w.offered = 1/negligible, w.offer+a.want, *w.offered+a.want
+		case len(costs) > 0 && a.cost() > 0:
+			ratio := a.cost() / costs[(len(costs)-1)/2]
+			a.favor = min(1, max(math.Pow(costlyFrom/ratio, 3), 1/ratio)) // It falls to 1/ratio by twice costlyFrom.
+		}
+	}
+}
+
+// cost is the CPU that one of the crawl's responses takes, or 0 if that is not known yet.
+func (a *account) cost() float64 {
+	if a.requests < costRequests/2 {
+		return 0
+	}
+	return a.cpuSeconds / a.requests
 }
 
 // findStarved marks the workers that still wait long though they offer little, while most have CPU to spare. Their crawls are better off there.
@@ -76,7 +108,6 @@ func (p *Planner) findStarved() {
 			short++
 		}
 	}
-	p.shortOfCPU = short > 0
 	for _, w := range p.workers {
 		w.starved = 2*short < len(p.workers) && w.withheld > 0.5 && (w.starved || w.usage.CpuWaitS > loneWait)
 	}
@@ -114,7 +145,7 @@ func withhold(workers []*worker, wait, idle, step float64) {
 			used += u.Busy
 		}
 		for _, a := range w.held {
-			if a.spared {
+			if a.favor > 1 {
 				used -= a.inUse
 			}
 		}

@@ -86,6 +86,32 @@ func TestAShortageOfCPUIsDividedByWeightAndSparesSmallCrawls(t *testing.T) {
 	}
 }
 
+func TestACostlyCrawlBearsTheShortageThatItCauses(t *testing.T) {
+	p := NewPlanner()
+	m := newMachine(p, "a", 10, nil)
+	for i, name := range []string{"costly", "plain", "other"} {
+		m.hold(i, wants(name, 1, 1000))
+	}
+	cost := map[string]float64{"costly": 50, "plain": 1, "other": 2}
+	for now := 0.0; now < 60; now += reportInterval {
+		var load float64
+		for _, usage := range m.reports {
+			usage.Flows = nil
+			for _, g := range p.Grants(usage.Lease).GetGrants() {
+				usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: g.Slots, Earned: g.Slots, Requests: g.Slots, Cpu: g.Slots * cost[g.Crawl]})
+				load += g.Slots * cost[g.Crawl]
+			}
+		}
+		for _, usage := range m.reports {
+			usage.CpuWaitS, usage.CpuIdle = bears(1000)(load)
+		}
+		round(p, now, m.reports...)
+	}
+	if costly, plain, other := booked(p, "costly"), booked(p, "plain"), booked(p, "other"); plain < 180 || !about(other, plain) || costly < 7 || costly > 9 {
+		t.Errorf("%.1f slots are booked for it, and %.0f and %.0f for the others; want 8, 200 and 200", costly, plain, other)
+	}
+}
+
 func TestWaitsThatFewerSlotsCannotShortenLeaveMostSlots(t *testing.T) {
 	for _, c := range []struct{ wait, idle, least float64 }{{0.06, 0.15, 630}, {0.027, 0, 480}} {
 		p := NewPlanner()
