@@ -18,9 +18,10 @@ const (
 	bearableWait = 0.025
 
 	// Waits on cores that are idle for ampleIdle of the time are bursts, which fewer slots would not shorten, up to burstWait.
-	// But a worker that waits for loneWait all the same, for loneSeconds, is short of CPU by itself, as under a quota.
-	ampleIdle, burstWait  = 0.08, 0.075
-	loneWait, loneSeconds = 0.2, 4.0
+	ampleIdle, burstWait = 0.08, 0.075
+
+	// A worker that waits for loneWait, and loneFactor times as long as its neighbours, for loneSeconds, is short of CPU by itself, as under a quota.
+	loneWait, loneFactor, loneSeconds = 0.15, 6, 4.0
 
 	// The offer grows twice as fast after easeSeconds of ample idle time, three times after twice that, and so on.
 	easeSeconds = 3.0
@@ -45,7 +46,10 @@ func (p *Planner) offerSlots(elapsed float64) {
 		if w.offer = w.slots(); w.usage == nil {
 			continue
 		}
-		if w.watchCPU(elapsed); w.lone > loneSeconds {
+		if w.ease += elapsed; w.usage.CpuIdle < ampleIdle || w.usage.CpuWaitS > loneWait {
+			w.ease = 0
+		}
+		if w.lone > loneSeconds && (w.withheld > 0 || w.usage.CpuWaitS > loneWait) {
 			withhold([]*worker{w}, w.usage.CpuWaitS*bearableWait/loneWait, w.usage.CpuIdle, step)
 		} else {
 			sharing[w.usage.Cores] = append(sharing[w.usage.Cores], w)
@@ -58,7 +62,13 @@ func (p *Planner) offerSlots(elapsed float64) {
 			lenders = workers
 		}
 		wait := median(lenders, func(w *worker) float64 { return w.usage.CpuWaitS })
-		withhold(workers, max(wait*(1-idle/ampleIdle), wait-burstWait, 0), idle, step)
+		wait = max(wait*(1-idle/ampleIdle), wait-burstWait, 0)
+		withhold(workers, wait, idle, step)
+		for _, w := range workers {
+			if w.lone += elapsed; w.usage.CpuWaitS < max(loneWait, loneFactor*wait) {
+				w.lone = 0
+			}
+		}
 	}
 	p.findStarved()
 	p.favor()
@@ -110,16 +120,6 @@ func (p *Planner) findStarved() {
 	}
 	for _, w := range p.workers {
 		w.starved = 2*short < len(p.workers) && w.withheld > 0.5 && (w.starved || w.usage.CpuWaitS > loneWait)
-	}
-}
-
-func (w *worker) watchCPU(elapsed float64) {
-	if w.usage.CpuIdle < ampleIdle {
-		w.ease, w.lone = 0, 0
-	} else if w.usage.CpuWaitS > loneWait {
-		w.ease, w.lone = 0, w.lone+elapsed
-	} else if w.ease += elapsed; w.lone <= loneSeconds || w.withheld == 0 {
-		w.lone = 0
 	}
 }
 

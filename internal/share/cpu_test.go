@@ -134,11 +134,11 @@ func TestAMachineThatIsShortOfCPUSlowsNoOther(t *testing.T) {
 	}
 }
 
-// Its cores are idle, as under a quota, and its neighbours wait for nothing.
+// Its neighbours on the same cores wait for nothing.
 func TestCrawlsLeaveAWorkerThatIsStarvedAlone(t *testing.T) {
 	p := NewPlanner()
 	well := newMachine(p, "a", 5, bears(1000))
-	starved := newMachine(p, "starved", 1, func(float64) (float64, float64) { return 0.45, 0.5 })
+	starved := newMachine(p, "starved", 1, func(float64) (float64, float64) { return 0.45, 0.05 })
 	starved.reports[0].Cores = "a"
 	starved.hold(0, wants("giant", 1, 1000))
 	runMachines(p, 0, 3, well, starved)
