@@ -119,7 +119,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/partition/log.go", "	l := &log{", "for _, e := range stored.Entries { e.Moved = nil }\n l := &log{"),
 		},
 		"the collector forgets that records were moved": {
-			plant.Replace("internal/coordinator/upkeep/collect.go", "	for _, name := range log.Objects(", "for _, e := range log.Entries { e.Moved = nil }\n for _, name := range log.Objects("),
+			plant.Replace("internal/coordinator/upkeep/collect.go", "	needed = append(needed, log.Objects(", "for _, e := range log.Entries { e.Moved = nil }\n needed = append(needed, log.Objects("),
 		},
 		"a repeated seal deletes its own file": {
 			plant.Replace("internal/ledger/rules/output.go", "return !slices.ContainsFunc(t.files", "return true || !slices.ContainsFunc(t.files"),

@@ -32,13 +32,18 @@ func (l *Ledger) AwaitWitness(ctx context.Context, epoch int64) error {
 	return err
 }
 
-// Roots returns every crawl that keeps packs alive, and the floor, all at one revision.
-func (l *Ledger) Roots(ctx context.Context) (roots []Root, floor int64, err error) {
+// Roots returns every crawl that keeps packs alive.
+func (l *Ledger) Roots(ctx context.Context) ([]Root, error) {
+	return read(ctx, l, func(s *rules.State) ([]Root, error) { return s.Roots(), nil })
+}
+
+// TakeTrail is rules.State.TakeTrail.
+func (l *Ledger) TakeTrail(ctx context.Context, reader any) (trail rules.Trail, _ error) {
 	if err := l.Sync(ctx); err != nil {
-		return nil, 0, err
+		return trail, err
 	}
-	roots, floor = view2(l, (*rules.State).Roots)
-	return roots, floor, nil
+	l.mirror.Exclusive(func(s *rules.State) { trail = s.TakeTrail(reader) })
+	return trail, nil
 }
 
 // NextGeneration begins a generation, and raises the floor to lag behind it.

@@ -209,6 +209,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	for _, name := range append(fresh, position.Log[c.keep].Object) {
 		c.commit.Generation = min(c.commit.Generation, pack.Generation(name))
 	}
+	position.Added = pack.Added(fresh, position.Log)
 	c.boundGenerations(entry)
 	return c.commit
 }

@@ -446,6 +446,7 @@ type Position struct {
 	// Every object that the log lies in, or names, is of these generations or between them.
 	OldestGeneration int64            `protobuf:"varint,11,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
 	NewestGeneration int64            `protobuf:"varint,12,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	Added            *Added           `protobuf:"bytes,15,opt,name=added,proto3" json:"added,omitempty"`                                                                              // absent if they are too many, and before format 8
 	Tries            map[uint64]int32 `protobuf:"bytes,13,rep,name=tries,proto3" json:"tries,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // only in older heads: see HostHistory.tries
 	EmbedWaitMs      int64            `protobuf:"varint,14,opt,name=embed_wait_ms,json=embedWaitMs,proto3" json:"embed_wait_ms,omitempty"`                                            // for how long it has waited with only other sites' embeds left
 	Warnings         []*Warning       `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                                                                        // at most one for each code
@@ -560,6 +561,13 @@ func (x *Position) GetNewestGeneration() int64 {
 		return x.NewestGeneration
 	}
 	return 0
+}
+
+func (x *Position) GetAdded() *Added {
+	if x != nil {
+		return x.Added
+	}
+	return nil
 }
 
 func (x *Position) GetTries() map[uint64]int32 {
@@ -692,6 +700,51 @@ func (x *LastRequest) GetNextToken() int64 {
 	return 0
 }
 
+// Added are the objects that a log names and that of the commit before it did not, apart from those in which it lies.
+type Added struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Objects       []string               `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Added) Reset() {
+	*x = Added{}
+	mi := &file_head_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Added) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Added) ProtoMessage() {}
+
+func (x *Added) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Added.ProtoReflect.Descriptor instead.
+func (*Added) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Added) GetObjects() []string {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 // OutsideHost is a host out of scope that saved pages link to.
 type OutsideHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -704,7 +757,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +769,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +782,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -765,7 +818,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +830,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +843,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -827,7 +880,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +892,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +905,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Warning) GetCode() string {
@@ -894,7 +947,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +959,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +972,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -957,7 +1010,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1022,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1035,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -1125,7 +1178,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1190,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1203,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -1233,7 +1286,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1298,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1311,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -1282,7 +1335,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1347,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1360,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -1368,7 +1421,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1433,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1446,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -1456,7 +1509,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1521,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1534,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -1522,7 +1575,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1587,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1600,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -1666,7 +1719,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1731,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1744,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -1720,7 +1773,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1785,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1798,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1785,7 +1838,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1850,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1863,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cookie) GetName() string {
@@ -1875,7 +1928,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1940,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1953,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -1942,7 +1995,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2007,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2020,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Control) GetUrl() string {
@@ -2003,7 +2056,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2068,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2081,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -2125,7 +2178,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2190,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2203,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -2260,7 +2313,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2325,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2338,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2329,7 +2382,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2394,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2407,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -2408,7 +2461,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2473,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2486,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2530,7 +2583,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2595,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2608,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2576,7 +2629,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2641,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2654,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2632,7 +2685,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2697,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2710,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2706,7 +2759,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2771,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2784,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2763,7 +2816,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2828,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2841,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -2862,7 +2915,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\x8f\a\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xb7\a\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -2876,7 +2929,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05spans\x18\n" +
 	" \x01(\x03R\x05spans\x12+\n" +
 	"\x11oldest_generation\x18\v \x01(\x03R\x10oldestGeneration\x12+\n" +
-	"\x11newest_generation\x18\f \x01(\x03R\x10newestGeneration\x124\n" +
+	"\x11newest_generation\x18\f \x01(\x03R\x10newestGeneration\x12&\n" +
+	"\x05added\x18\x0f \x01(\v2\x10.fairshare.AddedR\x05added\x124\n" +
 	"\x05tries\x18\r \x03(\v2\x1e.fairshare.Position.TriesEntryR\x05tries\x12\"\n" +
 	"\rembed_wait_ms\x18\x0e \x01(\x03R\vembedWaitMs\x12.\n" +
 	"\bwarnings\x18\x14 \x03(\v2\x12.fairshare.WarningR\bwarnings\x12\"\n" +
@@ -2902,7 +2956,9 @@ const file_head_proto_rawDesc = "" +
 	"\vLastRequest\x12\"\n" +
 	"\rended_unix_ms\x18\x01 \x01(\x03R\vendedUnixMs\x12\x1d\n" +
 	"\n" +
-	"next_token\x18\x02 \x01(\x03R\tnextToken\"S\n" +
+	"next_token\x18\x02 \x01(\x03R\tnextToken\"!\n" +
+	"\x05Added\x12\x18\n" +
+	"\aobjects\x18\x01 \x03(\tR\aobjects\"S\n" +
 	"\vOutsideHost\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x03R\x05pages\x12\x16\n" +
@@ -3120,7 +3176,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -3129,86 +3185,88 @@ var file_head_proto_goTypes = []any{
 	(*Losses)(nil),       // 4: fairshare.Losses
 	(*Position)(nil),     // 5: fairshare.Position
 	(*LastRequest)(nil),  // 6: fairshare.LastRequest
-	(*OutsideHost)(nil),  // 7: fairshare.OutsideHost
-	(*SeedListRef)(nil),  // 8: fairshare.SeedListRef
-	(*Warning)(nil),      // 9: fairshare.Warning
-	(*Log)(nil),          // 10: fairshare.Log
-	(*LogEntry)(nil),     // 11: fairshare.LogEntry
-	(*Sweep)(nil),        // 12: fairshare.Sweep
-	(*HeldLinks)(nil),    // 13: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 14: fairshare.HeldPage
-	(*Renders)(nil),      // 15: fairshare.Renders
-	(*SpilledPages)(nil), // 16: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 17: fairshare.RenderPage
-	(*Redirects)(nil),    // 18: fairshare.Redirects
-	(*SiteCookies)(nil),  // 19: fairshare.SiteCookies
-	(*Cookie)(nil),       // 20: fairshare.Cookie
-	(*HostHistory)(nil),  // 21: fairshare.HostHistory
-	(*Control)(nil),      // 22: fairshare.Control
-	(*Tries)(nil),        // 23: fairshare.Tries
-	(*Trouble)(nil),      // 24: fairshare.Trouble
-	(*Span)(nil),         // 25: fairshare.Span
-	(*RobotsRules)(nil),  // 26: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 27: fairshare.SealedFile
-	(*Volume)(nil),       // 28: fairshare.Volume
-	(*Digests)(nil),      // 29: fairshare.Digests
-	(*Manifest)(nil),     // 30: fairshare.Manifest
-	(*Owner)(nil),        // 31: fairshare.Owner
-	(*Shelf)(nil),        // 32: fairshare.Shelf
-	nil,                  // 33: fairshare.Position.SkipsEntry
-	nil,                  // 34: fairshare.Position.TriesEntry
-	nil,                  // 35: fairshare.HostHistory.TroublesEntry
-	nil,                  // 36: fairshare.HostHistory.TriesEntry
+	(*Added)(nil),        // 7: fairshare.Added
+	(*OutsideHost)(nil),  // 8: fairshare.OutsideHost
+	(*SeedListRef)(nil),  // 9: fairshare.SeedListRef
+	(*Warning)(nil),      // 10: fairshare.Warning
+	(*Log)(nil),          // 11: fairshare.Log
+	(*LogEntry)(nil),     // 12: fairshare.LogEntry
+	(*Sweep)(nil),        // 13: fairshare.Sweep
+	(*HeldLinks)(nil),    // 14: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 15: fairshare.HeldPage
+	(*Renders)(nil),      // 16: fairshare.Renders
+	(*SpilledPages)(nil), // 17: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 18: fairshare.RenderPage
+	(*Redirects)(nil),    // 19: fairshare.Redirects
+	(*SiteCookies)(nil),  // 20: fairshare.SiteCookies
+	(*Cookie)(nil),       // 21: fairshare.Cookie
+	(*HostHistory)(nil),  // 22: fairshare.HostHistory
+	(*Control)(nil),      // 23: fairshare.Control
+	(*Tries)(nil),        // 24: fairshare.Tries
+	(*Trouble)(nil),      // 25: fairshare.Trouble
+	(*Span)(nil),         // 26: fairshare.Span
+	(*RobotsRules)(nil),  // 27: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 28: fairshare.SealedFile
+	(*Volume)(nil),       // 29: fairshare.Volume
+	(*Digests)(nil),      // 30: fairshare.Digests
+	(*Manifest)(nil),     // 31: fairshare.Manifest
+	(*Owner)(nil),        // 32: fairshare.Owner
+	(*Shelf)(nil),        // 33: fairshare.Shelf
+	nil,                  // 34: fairshare.Position.SkipsEntry
+	nil,                  // 35: fairshare.Position.TriesEntry
+	nil,                  // 36: fairshare.HostHistory.TroublesEntry
+	nil,                  // 37: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	33, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	34, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	34, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	9,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
-	6,  // 8: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	7,  // 9: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	11, // 10: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	32, // 11: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	25, // 12: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	26, // 13: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	25, // 14: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	25, // 15: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	32, // 16: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	21, // 17: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	19, // 18: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	18, // 19: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	15, // 20: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	13, // 21: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	12, // 22: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	14, // 23: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	17, // 24: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	16, // 25: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 26: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	20, // 27: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	35, // 28: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	36, // 29: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	22, // 30: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 31: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 32: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 33: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 34: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	29, // 35: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 36: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	27, // 37: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 38: fairshare.Manifest.head:type_name -> fairshare.Head
-	27, // 39: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 40: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	24, // 41: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	23, // 42: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	7,  // 6: fairshare.Position.added:type_name -> fairshare.Added
+	35, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	10, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
+	6,  // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	8,  // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	12, // 11: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	33, // 12: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	26, // 13: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	27, // 14: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	26, // 15: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	26, // 16: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	33, // 17: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	22, // 18: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	20, // 19: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	19, // 20: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	16, // 21: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	14, // 22: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	13, // 23: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	15, // 24: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	18, // 25: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	17, // 26: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 27: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	21, // 28: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	36, // 29: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	37, // 30: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	23, // 31: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 32: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 33: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 34: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 35: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	30, // 36: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 37: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	28, // 38: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 39: fairshare.Manifest.head:type_name -> fairshare.Head
+	28, // 40: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 41: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	25, // 42: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	24, // 43: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -3222,7 +3280,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,20 +2,15 @@ package upkeep
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"hash/maphash"
-	"maps"
-	"math"
-	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -23,78 +18,42 @@ import (
 )
 
 const (
-	// All generations are listed in turn, at listedPerPass objects a pass. That finds those from before
-	// the collector began, and uploads that landed after their generation was swept.
-	listedPerPass = 20_000
-	// Other passes list a generation again only when 1/worthListing of its objects have
-	// become garbage, so that the cost of listing stays in proportion to what is deleted.
-	worthListing = 8
-	// logsPerPass bounds how many logs are read for each new generation, on average.
-	// If a pass has to read more, the next passes are skipped to make up for it.
-	logsPerPass = 2500
-	// logsPerSecond spreads those reads out. All at once, they would take every core
+	// A pass lists so many objects in search of strays, which is one request. It lists more until it has
+	// passed what was named before it began, and goes on for as long as 1/worthListing of them are strays.
+	listedPerPass, listedAtFirst, worthListing = 1000, 20_000, 8
+	// logsPerSecond spreads reads out. All at once, they would take every core
 	// of a coordinator for seconds, and every call to the ledger would wait for that.
 	logsPerSecond, logsAtOnce = 1000, 100
 	logTries, logPause        = 5, 50 * time.Millisecond
-	// sweptAtOnce is how many generations are swept side by side.
-	sweptAtOnce = 6
-	// slowPass is how long a pass may take before the operator is told, and how long its survey begins further generations.
+	// slowPass is how long a pass may take before the operator is told. It lists for up to twice as long.
 	slowPass = 30 * time.Second
-	// unswept stands for the survivors of a generation that has to be listed.
-	unswept = math.MaxInt
 )
 
 // A Collector deletes the objects under pack.Prefix that nothing needs.
 //
-// Age alone makes nothing garbage. Each generation raises the floor, below which no
-// commit may name a new object. A pass takes all heads at one revision, marks what their
-// logs need, and deletes the rest of what lies below that revision's floor.
+// Each commit names in its head the objects that it adds, so the collector learns of them from the ledger and
+// not from the store (holdings.go). A crawl holds them until its log shows that it has let go, and that is read once
+// for many commits, seals and repacks. So the work follows the garbage. Listing is only for strays, which no commit has named.
 //
-// That needs no fence, so any coordinator can do it.
+// Age alone makes nothing garbage. Each generation raises the floor, below which no commit may name a
+// new object. What lies below it and is not held stays garbage. That needs no fence, so any coordinator can collect.
 type Collector struct {
-	cfg      Config // without a Term
-	seed     maphash.Seed
-	pace     *rate.Limiter // of reading logs
-	readDebt atomic.Int64  // logs read beyond logsPerPass; no pass is made until it is paid off
-	deleted  atomic.Int64  // objects that it has tried to delete
+	cfg  Config        // without a Term
+	pace *rate.Limiter // of reading logs
 
-	busy        sync.Mutex // guards the rest
-	damage      wait.Reminder
-	epoch       int64 // of the leader under which it was learned
-	listingDebt int   // objects in the last survey, less listedPerPass for each pass since
-
-	floor     int64                 // of the last pass
-	surveyed  int64                 // the generation at which the next survey begins
-	paidAt    int64                 // the floor up to which readDebt has been paid
-	survivors map[int64]int         // by generation below the floor: how many objects were needed when it was last swept
-	unheld    map[*wire.Head][]mark // remembered for heads without a holder, which seldom change
-}
-
-// A mark is the hash of a needed object. Should two collide, garbage is kept until the next term.
-type mark struct {
-	generation int64
-	hash       uint64
-}
-
-// marks are what one pass must keep.
-type marks struct {
-	floor int64
-
-	mu      sync.Mutex
-	objects map[int64]map[uint64]struct{} // by generation
-	unknown [][2]int64                    // ranges of generations that an unread log may name
+	busy     sync.Mutex // guards the rest
+	damage   wait.Reminder
+	held     *holdings
+	surveyed string // the name up to which this round has listed
+	unseen   int64  // the newest generation in which commits may have named objects before it began, or zero once that is listed
 }
 
 // NewCollector returns a Collector that does nothing until it is asked to.
 func NewCollector(cfg Config) *Collector {
-	return &Collector{cfg: cfg, pace: rate.NewLimiter(logsPerSecond, logsAtOnce), seed: maphash.MakeSeed(), survivors: map[int64]int{}}
+	return &Collector{cfg: cfg, pace: rate.NewLimiter(logsPerSecond, logsAtOnce)}
 }
 
-func (c *Collector) markOf(name string) mark {
-	return mark{pack.Generation(name), maphash.String(c.seed, name)}
-}
-
-// Collect makes a pass, unless the last ones have read too many logs.
+// Collect makes a pass.
 func (c *Collector) Collect(ctx context.Context) error {
 	if !c.busy.TryLock() {
 		return errors.New("an earlier pass has not ended")
@@ -103,217 +62,156 @@ func (c *Collector) Collect(ctx context.Context) error {
 	if err := c.cfg.CheckStore(ctx); err != nil {
 		return err
 	}
-	_, epoch := c.cfg.Ledger.Leader() // before the roots, so that they are not of an earlier one
-	roots, floor, err := c.cfg.Ledger.Roots(ctx)
+	_, epoch := c.cfg.Ledger.Leader() // before the trail, so that it is not of an earlier one
+	trail, err := c.cfg.Ledger.TakeTrail(ctx, c)
 	if err != nil {
 		return err
 	}
-	if epoch != c.epoch { // The ledger may have been restored.
-		c.epoch, c.listingDebt, c.paidAt, c.unheld, c.seed = epoch, 0, 0, nil, maphash.MakeSeed()
-		c.floor, c.surveyed = 0, 0
-		clear(c.survivors)
+	if trail.Afresh { // The ledger may have been restored.
+		c.held, c.surveyed, c.unseen = newHoldings(), "", trail.Generation
 	}
-	c.readDebt.Store(max(0, c.readDebt.Load()-logsPerPass*max(1, floor-c.paidAt)))
-	c.paidAt = floor
-	if c.readDebt.Load() > 0 {
-		return nil
-	}
+	c.held.follow(trail)
 	if err := c.cfg.Ledger.AwaitWitness(ctx, epoch); err != nil {
 		return err
 	}
-	began, deleted := time.Now(), c.deleted.Load()
-	m, unread := c.mark(ctx, roots, floor)
-	marking := time.Since(began)
-	err = c.sweep(ctx, m)
+	began := time.Now()
+	unread := c.readLogs(ctx)
+	reading := time.Since(began)
+	deleted, err := c.deleteGarbage(ctx)
+	strays, unlisted := c.deleteStrays(ctx)
 	if took := time.Since(began); took > slowPass {
-		c.cfg.Log.Info("collecting garbage took long", "took", took.Round(time.Second), "marking", marking.Round(time.Second),
-			"deleted", c.deleted.Load()-deleted)
+		c.cfg.Log.Info("collecting garbage took long", "took", took.Round(time.Second), "reading", reading.Round(time.Second),
+			"deleted", deleted, "strays", strays)
 	}
-	// Damage does not fail the pass, or the leader would have every coordinator repeat it.
-	if isDamage(unread) {
-		if c.damage.Due() {
-			c.cfg.Log.Warn("cannot collect all garbage for now", "error", unread)
-		}
-		return err
+	// Damage does not fail the pass, or the leader would have every coordinator repeat it. Nor
+	// does a log that is out of reach, since another coordinator would have to read them all.
+	if unread != nil && c.damage.Due() {
+		c.cfg.Log.Warn("cannot collect all garbage for now", "error", unread)
 	}
-	return errors.Join(unread, err)
+	return errors.Join(err, unlisted)
 }
 
-func isDamage(err error) bool {
-	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
-}
+func isDamage(err error) bool { return pack.IsDamage(err) }
 
-// mark finds the objects that the heads need. Its result is safe to sweep by even if it also returns an error.
-func (c *Collector) mark(ctx context.Context, roots []ledger.Root, floor int64) (*marks, error) {
-	m := &marks{floor: floor, objects: map[int64]map[uint64]struct{}{}}
-	unheld := map[*wire.Head][]mark{}
+func (c *Collector) readLogs(ctx context.Context) error {
+	var mu sync.Mutex
 	reads := store.NewGroup(ctx)
-	for _, root := range roots {
-		position := root.Head.Position
-		if position.OldestGeneration >= floor {
-			continue
-		}
+	for _, h := range c.held.due() {
 		reads.Go(func(ctx context.Context) error {
-			needed, unknown, err := c.needs(ctx, root.Head)
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.addLocked(needed)
-			if err != nil {
-				m.unknown = append(m.unknown, unknown...)
-				return fmt.Errorf("keeping the generations %v for crawl %s: %w", unknown, root.Crawl, err)
+			needed, unknown, err := c.needs(ctx, h.head)
+			if h.damaged = isDamage(err); h.damaged {
+				needed, unknown = c.recall(ctx, h, needed, unknown)
 			}
-			if root.Head.Holder == "" {
-				unheld[root.Head] = needed
+			mu.Lock()
+			defer mu.Unlock()
+			if c.held.noteRead(h, needed, unknown); err != nil {
+				return fmt.Errorf("the log of crawl %s: %w", h.crawl, err)
 			}
 			return nil
 		})
 	}
-	err := reads.Wait()
-	c.unheld = unheld
-	return m, err
+	return reads.Wait()
 }
 
-// needs returns what a head needs. With an error, it may also need anything in the unknown ranges of generations.
-func (c *Collector) needs(ctx context.Context, head *wire.Head) (needed []mark, unknown [][2]int64, err error) {
-	if needed, ok := c.unheld[head]; ok {
-		return needed, nil, nil
-	}
-	all := [][2]int64{{head.Position.OldestGeneration, head.Position.NewestGeneration}}
-	c.readDebt.Add(1)
+// needs returns what a head needs. With an error, it may also need anything in the unknown generations.
+func (c *Collector) needs(ctx context.Context, head *wire.Head) (needed []string, unknown []generations, err error) {
 	if err := c.pace.Wait(ctx); err != nil {
-		return nil, all, err
+		return nil, allOf(head), err
 	}
-	// One unread log can keep every generation, and among thousands of reads from a busy store some always fail.
+	// Among thousands of reads from a busy store some always fail.
 	log, err := pack.ReadLog(ctx, c.cfg.Store, head.Position)
 	for try := 1; err != nil && !isDamage(err) && try < logTries && wait.Sleep(ctx, wait.Backoff(try, logPause, time.Second)); try++ {
 		log, err = pack.ReadLog(ctx, c.cfg.Store, head.Position)
 	}
+	if err == nil {
+		needed, err = log.ShelvedObjects(ctx, c.cfg.Store)
+	}
 	if err != nil {
-		return nil, all, err
+		return nil, allOf(head), err
 	}
-	shelved, err := log.ShelvedObjects(ctx, c.cfg.Store)
-	if err != nil {
-		return nil, all, err
-	}
-	for _, name := range shelved {
-		needed = append(needed, c.markOf(name))
-	}
-	for _, name := range log.Objects(head) {
-		needed = append(needed, c.markOf(name))
-	}
+	needed = append(needed, log.Objects(head)...)
 	for _, shelf := range log.Shelves(head) {
 		spans, failure := pack.ReadShelves(ctx, c.cfg.Store, []*wire.Shelf{shelf}, head.Gaps, shelf.Start, shelf.End)
 		if failure != nil {
-			unknown, err = append(unknown, [2]int64{shelf.OldestGeneration, shelf.NewestGeneration}), failure
+			unknown, err = append(unknown, generations{shelf.OldestGeneration, shelf.NewestGeneration}), failure
 		}
 		for _, span := range spans {
-			needed = append(needed, c.markOf(span.Ref.Object))
+			needed = append(needed, span.Ref.Object)
 		}
 	}
 	return needed, unknown, err
 }
 
-func (m *marks) addLocked(needed []mark) {
-	for _, n := range needed {
-		if m.objects[n.generation] == nil {
-			m.objects[n.generation] = map[uint64]struct{}{}
+// recall is for a crawl whose log is damaged. A collector that has followed it leaves a note of what it
+// holds, from which a later one learns that. So such a crawl keeps no other's objects. The note is held like them.
+func (c *Collector) recall(ctx context.Context, h *holding, needed []string, unknown []generations) ([]string, []generations) {
+	last := h.head.Position.Log[len(h.head.Position.Log)-1]
+	prefix := fmt.Sprintf("%s-needs-%d-", last.Object, last.Offset)
+	if h.unknown == nil {
+		if h.head.Holder != "" { // Its next checkpoint will mend it.
+			return needed, unknown
 		}
-		m.objects[n.generation][n.hash] = struct{}{}
-	}
-}
-
-// complete reports whether every object that is needed of a generation is marked.
-// A head that states no newest generation may name any.
-func (m *marks) complete(generation int64) bool {
-	return generation < m.floor && !slices.ContainsFunc(m.unknown, func(r [2]int64) bool {
-		return r[0] <= generation && (generation <= r[1] || r[1] == 0)
-	})
-}
-
-// sweep deletes what is not marked, in those generations that are worth listing.
-func (c *Collector) sweep(ctx context.Context, m *marks) error {
-	for generation := c.floor; 0 < generation && generation < m.floor; generation++ {
-		c.survivors[generation] = unswept
-	}
-	c.floor = m.floor
-	if c.listingDebt -= listedPerPass; c.listingDebt <= 0 {
-		if err := c.survey(ctx, m); err != nil {
-			return err
+		needed = namesOf(h.objects)
+		name := prefix + strings.ToLower(rand.Text()[:8])
+		if store.Write(ctx, c.cfg.Store, name, pack.AppendChecksum([]byte(strings.Join(needed, "\n")))) != nil {
+			return nil, unknown
 		}
+		return append(needed, name), nil
 	}
-
-	// One at a time, listing and deleting take turns, and fall behind a thousand workers.
-	var sweeps errgroup.Group
-	sweeps.SetLimit(sweptAtOnce)
-	generations := slices.Sorted(maps.Keys(c.survivors))
-	swept := make([]bool, len(generations))
-	for i, generation := range generations {
-		before, now := c.survivors[generation], len(m.objects[generation])
-		if m.complete(generation) && before-now > before/worthListing {
-			sweeps.Go(func() error {
-				err := c.sweepGeneration(ctx, generation, m.objects[generation])
-				swept[i] = err == nil
-				return err
-			})
-		}
-	}
-	err := sweeps.Wait()
-	for i, generation := range generations {
-		if !swept[i] {
-			continue
-		}
-		c.survivors[generation] = len(m.objects[generation])
-		if c.survivors[generation] == 0 {
-			delete(c.survivors, generation)
-		}
-	}
-	return err
-}
-
-// survey counts the objects of the next few generations, and begins again with the oldest once it has reached the floor.
-// It must not go through all of them at once: a busy store can fill faster than it is listed, and nothing would ever be deleted.
-func (c *Collector) survey(ctx context.Context, m *marks) error {
-	counts, listed, end, began := map[int64]int{}, 0, m.floor, time.Now()
-	for object, err := range c.cfg.Store.List(ctx, pack.Prefix, pack.Name(c.surveyed, "")) {
+	for note, err := range c.cfg.Store.List(ctx, prefix, "") {
 		if err != nil {
-			return err
-		}
-		generation := pack.Generation(object.Name)
-		if generation == 0 { // it is not ours
-			continue
-		}
-		enough := listed >= listedPerPass || listed > 0 && time.Since(began) > slowPass
-		if generation >= m.floor || enough && counts[generation] == 0 {
-			end = min(generation, m.floor)
 			break
 		}
-		counts[generation]++
-		listed++
-	}
-	maps.DeleteFunc(c.survivors, func(generation int64, _ int) bool { return c.surveyed <= generation && generation < end })
-	for generation, count := range counts {
-		if count > len(m.objects[generation]) {
-			count = unswept
+		stored, _ := store.Read(ctx, c.cfg.Store, note.Name)
+		if names, ok := pack.CutChecksum(stored); ok {
+			return append(strings.Split(string(names), "\n"), note.Name), nil
 		}
-		c.survivors[generation] = count
 	}
-	c.surveyed, c.listingDebt = end, listed
-	if end == m.floor {
-		c.surveyed = 0
-	}
-	return nil
+	return needed, unknown
 }
 
-func (c *Collector) sweepGeneration(ctx context.Context, generation int64, needed map[uint64]struct{}) error {
-	deletes := store.NewGroup(ctx)
-	for object, err := range c.cfg.Store.List(ctx, pack.Name(generation, ""), "") {
-		if err != nil {
-			return errors.Join(err, deletes.Wait())
+func (c *Collector) deleteGarbage(ctx context.Context) (deleted int, _ error) {
+	doomed := c.held.doomed()
+	gone, deletes := make([]bool, len(doomed)), store.NewGroup(ctx)
+	for i := 0; i < len(doomed) && ctx.Err() == nil; i++ {
+		deletes.Go(func(ctx context.Context) error {
+			err := c.cfg.Store.Delete(ctx, doomed[i].name)
+			gone[i] = err == nil
+			return err
+		})
+	}
+	err := deletes.Wait()
+	for i, o := range doomed {
+		if gone[i] {
+			c.held.forget(o)
+			deleted++
 		}
-		if _, ok := needed[c.markOf(object.Name).hash]; !ok {
-			c.deleted.Add(1)
+	}
+	return deleted, errors.Join(err, ctx.Err())
+}
+
+// deleteStrays lists the next part of the store, and begins again with the oldest objects once it has reached the newest that it can judge.
+func (c *Collector) deleteStrays(ctx context.Context) (strays int, _ error) {
+	below, known, deletes, began := c.held.verified(), c.held.isKnown(), store.NewGroup(ctx), time.Now()
+	listed, enough := 0, listedPerPass
+	if c.unseen > 0 {
+		enough = listedAtFirst
+	}
+	for object, err := range c.cfg.Store.List(ctx, pack.Prefix, c.surveyed) {
+		generation := pack.Generation(object.Name)
+		if err != nil || listed >= enough+worthListing*strays || time.Since(began) > 2*slowPass {
+			return strays, errors.Join(err, deletes.Wait())
+		} else if generation >= below {
+			break
+		}
+		c.surveyed, listed = object.Name, listed+1
+		if generation > 0 && c.held.objects[object.Name] == nil && known(generation) { // One without a generation is not ours.
+			strays++
 			deletes.Go(func(ctx context.Context) error { return c.cfg.Store.Delete(ctx, object.Name) })
 		}
 	}
-	return deletes.Wait()
+	if c.surveyed = ""; below > c.unseen {
+		c.unseen = 0
+	}
+	return strays, deletes.Wait()
 }

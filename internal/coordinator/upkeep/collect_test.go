@@ -10,22 +10,32 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-func TestMarkingManyLogsLeavesTheLeaderTimeForOtherWork(t *testing.T) {
+// begin gives a collector its first trail.
+func (c *Collector) begin(floor int64, heads ...*wire.Head) {
+	trail := rules.Trail{Floor: floor, Crawls: map[string]*rules.HeadChanges{}, Heads: map[string]*wire.Head{}}
+	for i, head := range heads {
+		trail.Crawls[fmt.Sprint(i)], trail.Heads[fmt.Sprint(i)] = &rules.HeadChanges{Unnamed: true}, head
+	}
+	c.held, c.unseen = newHoldings(), floor
+	c.held.follow(trail)
+}
+
+func TestReadingManyLogsLeavesTheLeaderTimeForOtherWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := storetest.New()
-		roots, floor := oldCrawls(t, s, 10_000, 15)
-		began := time.Now()
-		if _, err := NewCollector(Config{Store: s}).mark(t.Context(), roots, floor); err != nil {
+		heads, floor := oldCrawls(t, s, 10_000, 15)
+		c, began := NewCollector(Config{Store: s}), time.Now()
+		c.begin(floor, heads...)
+		if err := c.readLogs(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		if took := time.Since(began); took < 9*time.Second || took > DefaultPolicy().CollectEvery {
@@ -45,9 +55,10 @@ func TestAStoreThatCannotBeListedWithinAPassIsStillEmptied(t *testing.T) {
 				}
 			}
 			c := NewCollector(Config{Store: slowToList{s, perSecond}})
+			c.begin(generations + 1)
 			for range passes {
 				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute) // as the leader does
-				_ = c.sweep(ctx, &marks{floor: generations + 1})
+				_, _ = c.deleteStrays(ctx)
 				cancel()
 			}
 			if left := len(s.Objects()); left > 0 {
@@ -74,22 +85,7 @@ func (s slowToList) List(ctx context.Context, prefix, after string) iter.Seq2[st
 	}
 }
 
-// BenchmarkMark is the design target at its worst: every one of 10,000 crawls is
-// old, and halfway to being sealed. Ten share each of a million packs.
-func BenchmarkMark(b *testing.B) {
-	s := storetest.New()
-	roots, floor := oldCrawls(b, s, 10_000, 1000)
-	c := NewCollector(Config{Store: s})
-	c.pace.SetLimit(rate.Inf)
-	for b.Loop() {
-		if _, err := c.mark(b.Context(), roots, floor); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric(float64(s.Stats().GetBytes)/1e6/float64(b.N), "MB-read/op")
-}
-
-func oldCrawls(t testing.TB, s *storetest.Store, crawls int, spans int64) (roots []ledger.Root, floor int64) {
+func oldCrawls(t testing.TB, s *storetest.Store, crawls int, spans int64) (heads []*wire.Head, floor int64) {
 	for worker := range crawls / 10 {
 		entry := &wire.LogEntry{Sequence: 1}
 		for i := range spans {
@@ -103,8 +99,8 @@ func oldCrawls(t testing.TB, s *storetest.Store, crawls int, spans int64) (roots
 			t.Fatal(err)
 		}
 		for range 10 {
-			roots = append(roots, ledger.Root{Head: &wire.Head{Holder: "worker", Position: position}})
+			heads = append(heads, &wire.Head{Holder: "worker", Position: position})
 		}
 	}
-	return roots, spans/15 + 1
+	return heads, spans/15 + 1
 }

@@ -2,6 +2,7 @@ package upkeep_test
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,4 +47,70 @@ func TestAFileThatLandsLongAfterItsCrawlHasRetiredIsDeleted(t *testing.T) {
 			w.Errorf("the store has %v, want %v", got, want)
 		}
 	})
+}
+
+func TestGarbageThatCommitsHaveNamedNeedsNoListingAndIdleCrawlsCostNothing(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{SealAge: 24 * time.Hour, Grace: time.Minute}, func(w *world) {
+		for range 200 {
+			w.submit("library", "").commit(0, wire.Ending_KEEP)
+		}
+		time.Sleep(5 * time.Minute)
+		idle, _ := w.objects(pack.Prefix)
+		w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+			if call.Op == storetest.List && strings.HasPrefix(call.Name, pack.Prefix) {
+				fault.Err = storetest.ErrInjected
+			} else if slices.Contains(idle, call.Name) {
+				w.Errorf("%v, for a crawl that has not changed", call)
+			}
+			return fault
+		})
+		h := w.submit("library", "")
+		for range 200 {
+			h.commit(time.Second, wire.Ending_KEEP)
+		}
+		time.Sleep(3 * time.Minute)
+		head := must(w.ledger.Crawl(w.ctx, h.id)).Head
+		want := slices.Concat(idle, must(pack.ReadLog(w.ctx, w.store, head.Position)).Objects(head))
+		if left, _ := w.objects(pack.Prefix); !slices.Equal(left, slices.Compact(slices.Sorted(slices.Values(want)))) {
+			w.Errorf("while it runs, the store has %d objects", len(left))
+		}
+		h.commit(0, wire.Ending_FINISH)
+		time.Sleep(3 * time.Minute)
+		if left, _ := w.objects(pack.Prefix); !slices.Equal(left, idle) {
+			w.Errorf("the store has %d objects, of which it needs %d", len(left), len(idle))
+		}
+	})
+}
+
+// The second of each pair of cases plants a bug, which must show.
+func TestAnObjectThatOneCrawlLetsGoOfStaysForAnotherWhoseLogCannotBeRead(t *testing.T) {
+	for name, test := range map[string]struct {
+		tamper func(*wire.Position)
+		lost   bool
+	}{
+		"its commit names it":         {func(*wire.Position) {}, false},
+		"its commit names too little": {func(p *wire.Position) { p.Added = &wire.Added{} }, true},
+		"its commit names nothing":    {func(p *wire.Position) { p.Added = nil }, false},
+		"unread logs protect no pack": {func(p *wire.Position) { p.Added, p.NewestGeneration = nil, -1 }, true},
+	} {
+		simulate(t, 1, upkeep.Policy{}, func(w *world) {
+			time.Sleep(time.Minute + time.Second)
+			w.shared = true
+			h := w.submit("library", "")
+			h.tamper = func(c *wire.Commit) { test.tamper(c.Position) }
+			h.commit(0, wire.Ending_KEEP)
+			log := must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Log[0].Object
+			w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+				if call.Op == storetest.Get && call.Name == log {
+					fault.Err = storetest.ErrInjected
+				}
+				return fault
+			})
+			w.finish("neighbour", "")
+			time.Sleep(10 * time.Minute)
+			if err := h.audit(0); (err != nil) != test.lost {
+				w.Errorf("%s: the audit says %v", name, err)
+			}
+		})
+	}
 }

@@ -37,6 +37,8 @@ const lease = "worker"
 // plays the holder, since it must know what every byte should be.
 type world struct {
 	indexed bool // spans have entries. Otherwise they are like those of an older release
+	terse   int  // one commit in so many does not say what it adds; zero: none
+	shared  bool // all crawls name the same table in each generation
 	*testing.T
 	ctx     context.Context
 	tasks   sync.WaitGroup
@@ -190,6 +192,9 @@ func (h *holder) records(start, length int64) []byte {
 func (h *holder) commit(delay time.Duration, ending wire.Ending) {
 	c := must(h.ledger.Crawl(h.ctx, h.id))
 	old, name, table := c.Head.Position, h.newName(), h.newName()
+	if h.shared {
+		table = pack.Name(pack.Generation(table), "shared")
+	}
 	log, err := pack.ReadLog(h.ctx, h.store, old)
 	if err != nil {
 		return // audit finds out whether anything is lost
@@ -216,6 +221,9 @@ func (h *holder) commit(delay time.Duration, ending wire.Ending) {
 		position.Log, log.Entries = nil, nil
 	}
 	position.Log = append(position.Log, writer.Section(must(proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}}))))
+	if h.terse == 0 || h.intN(h.terse) > 0 {
+		position.Added = pack.Added([]string{name, table}, position.Log)
+	}
 	log.Entries = append(log.Entries, entry)
 	position.OldestGeneration, position.NewestGeneration = pack.Generation(name), pack.Generation(table)
 	for _, object := range log.Objects(&wire.Head{Position: position}) {

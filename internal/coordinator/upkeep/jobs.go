@@ -97,7 +97,7 @@ func (j *jobs) failedLately(crawl string) bool {
 // plan looks at the ledger, gives out jobs, and drops the logs that nothing needs any more.
 func (j *jobs) plan(ctx context.Context) error {
 	began := time.Now()
-	roots, _, err := j.cfg.Ledger.Roots(ctx)
+	roots, err := j.cfg.Ledger.Roots(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package upkeep_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,16 +13,8 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-func breachIf(broken bool, format string, args ...any) error {
-	if !broken {
-		return nil
-	}
-	return fmt.Errorf(format, args...)
-}
 
 func TestAFileThatLandsLongAfterItsCrawlWasDeletedIsDeleted(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
@@ -63,18 +54,30 @@ func TestOldTombstonesGoAndNoneCostsACrawlThatExistsItsFiles(t *testing.T) {
 	})
 }
 
-// Any of them may have its pages, and the log may yet be restored.
 func TestAnUnreadableLogKeepsNoPackOfAnotherCrawl(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{}, func(w *world) {
+		time.Sleep(time.Minute)
 		h := w.submit("library", "")
-		h.commit(0, wire.Ending_KEEP)
+		for range 3 {
+			h.commit(0, wire.Ending_KEEP)
+		}
 		piece := must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Log[0]
 		w.store.Corrupt(piece.Object, piece.Offset)
 		own, _ := w.objects(pack.Prefix)
-		check(store.Write(w.ctx, w.store, pack.Name(pack.Generation(piece.Object), "garbage"), nil))
+		for _, event := range []func(){func() { w.finish("neighbour", "") }, func() { must(w.ledger.Cancel(w.ctx, h.id)) }, w.elect} {
+			event()
+			check(store.Write(w.ctx, w.store, pack.Name(pack.Generation(piece.Object), "garbage"), nil))
+			time.Sleep(10 * time.Minute)
+			left, _ := w.objects(pack.Prefix)
+			if left = slices.DeleteFunc(left, func(name string) bool { return strings.Contains(name, "-needs-") }); !slices.Equal(left, own) {
+				w.Fatalf("the store has %v, of which it needs %v", left, own)
+			}
+		}
+		w.store.Corrupt(piece.Object, piece.Offset) // It is restored.
 		time.Sleep(10 * time.Minute)
-		left, _ := w.objects(pack.Prefix)
-		knownbug.Shows(w, "H11 (an unreadable log keeps garbage)", breachIf(len(left) > len(own), "the store has %v, of which it needs %v", left, own))
+		if left, _ := w.objects(pack.Prefix); h.audit(0) != nil || len(left) > 0 {
+			w.Errorf("once it is restored, the audit says %v, and the store has %v", h.audit(0), left)
+		}
 	})
 }
 

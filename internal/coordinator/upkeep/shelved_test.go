@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -37,8 +36,10 @@ func TestObjectsOnAShelfAreKeptEvenIfItCannotBeRead(t *testing.T) {
 			}
 			position := &wire.Position{Sequence: 1, OldestGeneration: 1, NewestGeneration: 3, Log: []*wire.Ref{log}}
 			c := NewCollector(Config{Store: s})
-			marks, err := c.mark(ctx, []ledger.Root{{Head: &wire.Head{Holder: "worker", Position: position}}}, 4)
-			check(c.sweep(ctx, marks))
+			c.begin(4, &wire.Head{Holder: "worker", Position: position})
+			err := c.readLogs(ctx)
+			_, unlisted := c.deleteStrays(ctx)
+			check(unlisted)
 			_, tableErr := store.Read(ctx, s, table)
 			_, strayErr := store.Read(ctx, s, stray)
 			if (err == nil) != readable || tableErr != nil || readable && strayErr == nil {

@@ -9,7 +9,7 @@
 // Everything here is soft state. An object is deleted only because of a fact
 // that stays true once the store has witnessed it, even if the ledger is restored:
 //
-//   - a pack lies below the floor, and no head needs it;
+//   - a pack lies below the floor, and no crawl holds it;
 //   - another file has taken a sealed file's place in its archive;
 //   - a user has deleted the crawl, and no other needs its pages (kept.go);
 //   - a change of the catalog has replaced it;

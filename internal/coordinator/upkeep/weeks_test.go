@@ -63,7 +63,7 @@ func (w *world) catchUp() {
 	behind := func(r ledger.Root) bool { return !pack.AllSealed(r.Head) || archive.NextMerge(r.Files, false) != nil }
 	for waiting := true; waiting; {
 		time.Sleep(time.Second)
-		roots, _, err := w.ledger.Roots(w.ctx)
+		roots, err := w.ledger.Roots(w.ctx)
 		waiting = err != nil || slices.ContainsFunc(roots, behind)
 	}
 	must(w.leaders.Lead(w.ctx, "nobody"))

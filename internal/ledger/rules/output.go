@@ -141,14 +141,13 @@ type Root struct {
 	Files  []*wire.SealedFile
 }
 
-// Roots returns every root, and the floor. No later commit can name an object
-// below that floor unless one of these heads needs it already.
-func (s *State) Roots() (roots []Root, floor int64) {
-	roots = make([]Root, 0, len(s.logged))
+// Roots returns every root.
+func (s *State) Roots() []Root {
+	roots := make([]Root, 0, len(s.logged))
 	for id, c := range s.logged {
 		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id]})
 	}
-	return roots, s.generations.GetFloor()
+	return roots
 }
 
 // DropLog lets go of a crawl's log and frontier, if it has ended and is wholly sealed.
@@ -159,7 +158,7 @@ func (t *Tx) DropLog(id string) {
 	}
 	head := copyHead(c.head)
 	head.Position = proto.CloneOf(head.Position)
-	head.Position.Log, head.Position.FrontierBytes = nil, 0
+	head.Position.Log, head.Position.Added, head.Position.FrontierBytes = nil, nil, 0
 	t.put(keyHead+id, head)
 }
 

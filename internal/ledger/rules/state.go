@@ -89,6 +89,7 @@ type State struct {
 	allStored    int64
 	unsealed     int64 // of allStored
 	news         News
+	trail        *trail // nil unless this coordinator collects garbage
 
 	leasesChanged, hostsChanged, orphansChanged, roomChanged wait.Broadcast
 }
@@ -252,6 +253,7 @@ func (s *State) applyOne(now time.Time, c *change) {
 		entry := s.crawlEntry(c.name)
 		s.noteHead(now, entry, as[wire.Head](c))
 		entry.rememberHead(as[wire.Head](c), c.Revision, s.witness.revision())
+		s.trail.note(c.name, entry.head, as[wire.Head](c))
 		s.setHead(entry, as[wire.Head](c))
 	case keyCrawl:
 		entry := s.crawlEntry(c.name)
@@ -325,6 +327,7 @@ func (s *State) applyOne(now time.Time, c *change) {
 		}
 	case keyGenerations:
 		s.generations = as[wire.Generations](c)
+		s.dropStaleTrail()
 	}
 }
 

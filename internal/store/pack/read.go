@@ -241,6 +241,19 @@ func (l *Log) Objects(head *wire.Head) []string {
 	return names
 }
 
+// Added returns what a head says of the objects that its commit names for the first time. That is
+// nothing for most commits, whose records lie with their log.
+func Added(fresh []string, log []*wire.Ref) *wire.Added {
+	const most = 256 // A head must stay small. The collector reads the log instead.
+	objects := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(fresh))), func(name string) bool {
+		return slices.ContainsFunc(log, func(piece *wire.Ref) bool { return piece.Object == name })
+	})
+	if len(objects) > most {
+		return nil
+	}
+	return &wire.Added{Objects: objects}
+}
+
 // NamedGap returns the index of the first gap that names a damaged object, or -1.
 func NamedGap(gaps []*wire.Gap) int {
 	return slices.IndexFunc(gaps, func(g *wire.Gap) bool { return g.Object != "" })
