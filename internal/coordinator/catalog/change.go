@@ -23,6 +23,8 @@ type change struct {
 
 	before, after map[string]*wire.CatalogEntry // nil for a crawl that has none
 	records       map[string][]byte             // that go into new segments
+	mended        []*tree.Row                   // of entries that stay as they are
+	mending       bool                          // the index may have the new rows already
 	garbage       []string                      // objects apart from nodes
 
 	applied rules.Applied
@@ -146,6 +148,9 @@ func (c *change) flush(ctx context.Context) error {
 		return err
 	}
 	remove, add, err := c.changedRows()
+	if add = append(add, c.mended...); c.mending {
+		remove = append(remove, keysOf(add)...)
+	}
 	if err == nil {
 		err = c.writer.Change(ctx, remove, add)
 	}
@@ -180,7 +185,7 @@ func (c *change) flush(ctx context.Context) error {
 func (c *change) packSegments(ctx context.Context) error {
 	stale := map[string]bool{}
 	for id, e := range c.before {
-		if e != nil && (c.after[id] == nil || c.records[id] != nil) {
+		if e != nil && (c.after[id] == nil || c.records[id] != nil || c.after[id].Parent != e.Parent) {
 			stale[e.Segment] = true
 		}
 	}
@@ -208,7 +213,7 @@ func (c *change) packSegments(ctx context.Context) error {
 	}
 	var rows []*tree.Row
 	for _, id := range slices.Sorted(maps.Keys(c.records)) {
-		rows = append(rows, &tree.Row{Key: id, Value: c.records[id]})
+		rows = append(rows, &tree.Row{Key: id, Value: c.records[id], Tags: []string{c.after[id].Parent}})
 	}
 	packed, err := c.writer.Pack(segmentsPrefix, rows)
 	for _, segment := range packed {

@@ -43,6 +43,7 @@ type Editor struct {
 	// CheckStore returns nil if the store answers and is this cluster's.
 	CheckStore func(context.Context) error
 
+	mending   mending
 	cleaned   map[string]bool // the lists of garbage that this term has deleted
 	oldAfter  string          // the last old record that this pass has seen
 	oldPassed time.Time

@@ -1,6 +1,7 @@
 package upkeep_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -249,4 +251,44 @@ func TestADependentThatRacesWithADeletionHasItsOriginalOrIsRefused(t *testing.T)
 			}
 		}
 	})
+}
+
+func TestAnIndexThatHasLostAnyOfItsNodesIsMadeAgain(t *testing.T) {
+	for seed := range uint64(6) {
+		simulate(t, seed, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Minute, Grace: time.Minute, Shape: tiny()}, func(w *world) {
+			must(w.ledger.CreateTenant(w.ctx, "library", &wire.TenantLimits{}))
+			w.indexed = true
+			c := &chain{world: w, names: map[string][]string{}}
+			for step := range 30 {
+				time.Sleep(time.Second)
+				c.add()
+				c.running[0].commit(0, wire.Ending_FINISH)
+				if c.running = nil; step%3 == 2 {
+					c.step(false)
+				}
+			}
+			time.Sleep(time.Duration(1+seed%2*3) * time.Minute)
+			nodes, _ := w.objects("catalog/")
+			for _, name := range nodes {
+				if !strings.HasSuffix(name, tree.Twin) && w.intN(1+int(seed)*3) == 0 {
+					check(errors.Join(w.store.Delete(w.ctx, name), w.store.Delete(w.ctx, name+tree.Twin)))
+				}
+			}
+			w.elect()
+			time.Sleep(40 * time.Minute)
+			w.forget()
+			for len(c.visible) > 0 {
+				var holders []*holder
+				for _, id := range c.visible {
+					holders = append(holders, &holder{id: id})
+				}
+				c.check(true)
+				w.checkFiles(w.catalog, w.filesByID(holders))
+				for range min(8, len(c.visible)) {
+					c.step(false)
+				}
+				time.Sleep(3 * time.Minute)
+			}
+		})
+	}
 }

@@ -56,11 +56,21 @@ func newRetirer(cfg Config, jobs *jobs) *retirer {
 	return &retirer{cfg: cfg, jobs: jobs, editor: editor, began: time.Now(), rechecks: map[string]recheck{}}
 }
 
-// keepCatalog makes all changes of the catalog, one after the other. One that fails holds up no other.
+// keepCatalog makes all changes of the catalog, one after the other.
 func (r *retirer) keepCatalog(ctx context.Context) error {
 	if !r.review.ledgerDone.Load() {
 		return nil
 	}
+	failure := r.changeCatalog(ctx)
+	mended, err := r.editor.Mend(ctx, failure)
+	if mended {
+		r.cfg.Log.Warn("both copies of a part of the catalog's index were lost, and it has been made again")
+	}
+	return errors.Join(failure, err)
+}
+
+// changeCatalog lets no change that fails hold up another.
+func (r *retirer) changeCatalog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	errs := []error{r.editor.Tidy(ctx), r.editor.ApplyDeletions(ctx)}

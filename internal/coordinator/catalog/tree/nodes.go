@@ -86,6 +86,22 @@ func (n Nodes) Read(ctx context.Context, name string) ([]*Row, error) {
 	return rows, err
 }
 
+// Lost is the damage of a node that is a part of a tree.
+type Lost struct {
+	Row *Row // that stands for it
+	error
+}
+
+func (l *Lost) Unwrap() error { return l.error }
+
+func (n Nodes) child(ctx context.Context, row *Row) ([]*Row, error) {
+	rows, err := n.Read(ctx, row.Child)
+	if pack.IsDamage(err) {
+		err = &Lost{row, err}
+	}
+	return rows, err
+}
+
 func (n Nodes) readCopy(ctx context.Context, object string) (rows []*Row, size int, stored []byte, err error) {
 	if stored, err = store.Read(ctx, n.Store, object); err == nil {
 		rows, size, err = n.decode(strings.TrimSuffix(object, Twin), stored)

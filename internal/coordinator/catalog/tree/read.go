@@ -22,6 +22,9 @@ type Range struct{ From, Before string }
 // Prefixed returns the range of the keys that begin with a text. Keys are ASCII.
 func Prefixed(prefix string) Range { return Range{prefix, prefix + "\x7f"} }
 
+// At returns the range of one key.
+func At(key string) Range { return Range{key, key + "\x00"} }
+
 func lastKey(row *Row) string { return max(row.Key, row.Last) }
 
 // of returns the rows that reach into the range.
@@ -45,24 +48,24 @@ func (f Forest) Get(ctx context.Context, keys []string) ([]*Row, error) {
 
 func (f Forest) get(ctx context.Context, rows []*Row, keys []string, found []*Row) error {
 	type visit struct {
-		child    string
+		child    *Row
 		from, to int
 	}
 	var visits []visit
 	for i, key := range keys {
-		switch at := (Range{key, key + "\x00"}).of(rows); {
+		switch at := At(key).of(rows); {
 		case len(at) == 0:
 		case at[0].Child == "":
 			found[i] = at[0]
-		case len(visits) > 0 && visits[len(visits)-1].child == at[0].Child:
+		case len(visits) > 0 && visits[len(visits)-1].child == at[0]:
 			visits[len(visits)-1].to = i + 1
 		default:
-			visits = append(visits, visit{at[0].Child, i, i + 1})
+			visits = append(visits, visit{at[0], i, i + 1})
 		}
 	}
 	return Each(len(visits), func(i int) error {
 		v := visits[i]
-		rows, err := f.Read(ctx, v.child)
+		rows, err := f.child(ctx, v.child)
 		if err != nil {
 			return err
 		}
@@ -72,13 +75,13 @@ func (f Forest) get(ctx context.Context, rows []*Row, keys []string, found []*Ro
 
 // Has reports whether a node, of which this is the first key, is a part of the forest.
 func (f Forest) Has(ctx context.Context, name, key string) (_ bool, err error) {
-	at := Range{key, key + "\x00"}
+	at := At(key)
 	for _, tree := range f.Trees {
 		for rows := at.of(rootsOf(tree)); len(rows) > 0 && rows[0].Child != ""; rows = at.of(rows) {
 			if rows[0].Child == name {
 				return true, nil
 			}
-			if rows, err = f.Read(ctx, rows[0].Child); err != nil {
+			if rows, err = f.child(ctx, rows[0]); err != nil {
 				return false, err
 			}
 		}
@@ -144,7 +147,7 @@ func (w *walk) fill(ctx context.Context) error {
 		children, read := w.stack[from:], make([][]*Row, len(w.stack)-from)
 		err := Each(len(read), func(i int) (err error) {
 			if read[i] = []*Row{children[i]}; children[i].Child != "" {
-				read[i], err = w.nodes.Read(ctx, children[i].Child)
+				read[i], err = w.nodes.child(ctx, children[i])
 			}
 			return err
 		})
@@ -187,7 +190,7 @@ func (f Forest) Count(ctx context.Context, r Range, judge Judge) (int64, error) 
 }
 
 func (f Forest) count(ctx context.Context, rows []*Row, r Range, judge Judge, sum *atomic.Int64) error {
-	var children []string
+	var children []*Row
 	var n int64
 	for _, row := range r.of(rows) {
 		switch some, all := judge(row); {
@@ -197,12 +200,12 @@ func (f Forest) count(ctx context.Context, rows []*Row, r Range, judge Judge, su
 		case all && r.From <= row.Key && row.Last < r.Before:
 			n += row.Count
 		default:
-			children = append(children, row.Child)
+			children = append(children, row)
 		}
 	}
 	sum.Add(n)
 	return Each(len(children), func(i int) error {
-		rows, err := f.Read(ctx, children[i])
+		rows, err := f.child(ctx, children[i])
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,6 +41,7 @@ type Writer struct {
 	shape   Shape
 	prefix  string
 	version int64
+	cut     []*Row
 
 	mu       sync.Mutex
 	replaced []string
@@ -92,6 +94,31 @@ func (w *Writer) Change(ctx context.Context, remove []string, add []*Row) error 
 		}
 	}
 	return nil
+}
+
+// Cut takes out nodes that are lost, with all that lay beneath them.
+func (w *Writer) Cut(ctx context.Context, lost []*Row) error {
+	w.cut = lost
+	for i := range w.Trees {
+		var edits []edit
+		for _, node := range lost {
+			var other *Lost // on the way to it
+			if has, err := (Forest{w.Nodes, w.Trees[i : i+1]}).Has(ctx, node.Child, node.Key); has {
+				edits = append(edits, edit{key: node.Key})
+			} else if err != nil && !(errors.As(err, &other) && w.isCut(other.Row)) {
+				return err
+			}
+		}
+		slices.SortFunc(edits, func(a, b edit) int { return strings.Compare(a.key, b.key) })
+		if err := w.apply(ctx, i, edits); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Writer) isCut(row *Row) bool {
+	return slices.ContainsFunc(w.cut, func(lost *Row) bool { return lost.Child == row.Child })
 }
 
 // Overflows reports whether some tree is beyond its bound.
@@ -157,7 +184,7 @@ func (w *Writer) apply(ctx context.Context, i int, edits []edit) error {
 			w.Drop(tree.Root.Child)
 		}
 		tree.Root, tree.SpillFrom = rows[0], w.Trees[i].SpillFrom
-		if rows, err = w.Read(ctx, rows[0].Child); err != nil {
+		if rows, err = w.child(ctx, rows[0]); err != nil {
 			return err
 		}
 	}
@@ -186,7 +213,10 @@ func (w *Writer) edited(ctx context.Context, rows []*Row, edits []edit) (result 
 	}
 	err := Each(len(touched), func(j int) error {
 		i := touched[j]
-		old, err := w.Read(ctx, rows[i].Child)
+		if dirty[i] = w.isCut(rows[i]); dirty[i] {
+			return nil
+		}
+		old, err := w.child(ctx, rows[i])
 		if err == nil {
 			contents[i], dirty[i], err = w.edited(ctx, old, shares[j])
 		}
@@ -200,7 +230,7 @@ func (w *Writer) edited(ctx context.Context, rows []*Row, edits []edit) (result 
 			continue
 		}
 		if !dirty[i] { // It joins one that has become small.
-			contents[i], err = w.Read(ctx, rows[i].Child)
+			contents[i], err = w.child(ctx, rows[i])
 		}
 		w.Drop(rows[i].Child)
 		for _, row := range contents[i] {
