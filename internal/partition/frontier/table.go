@@ -92,15 +92,18 @@ func (b *builder) add(k key, value []byte) {
 	if b.kind == seenTree {
 		b.block = appendKey(b.block, k)
 	} else {
-		if k.hi != previous.hi {
-			previous.lo = 0
-		}
-		b.block = appendBytes(appendInt(appendInt(b.block, k.hi-previous.hi), k.lo-previous.lo), value)
-		limit = recordBlockBytes
+		b.block, limit = appendKeyed(b.block, previous, k, value), recordBlockBytes
 	}
 	if len(b.block) >= min(limit, b.j.pool.tableBytes()/4) {
 		b.endBlock()
 	}
+}
+
+func appendKeyed(block []byte, previous, k key, value []byte) []byte {
+	if k.hi != previous.hi {
+		previous.lo = 0
+	}
+	return appendBytes(appendInt(appendInt(block, k.hi-previous.hi), k.lo-previous.lo), value)
 }
 
 func (b *builder) addRecord(r hostRecord) {
