@@ -122,8 +122,8 @@ func (m *madeUp) checkpoint(pool *Pool, oldestPart float64, keysPerFiled int64) 
 	}
 	pending := m.queueRuns(&ts)
 	ts[hostsTree] = tree{m.hostsRun()}
-	for left := m.keys() / keysPerFiled; left > 20_000; left -= left * 3 / 10 {
-		ts[evenLapTree] = append(ts[evenLapTree], m.filedRun(left*3/10, sizes[1]))
+	for left := m.keys() / keysPerFiled; left > 20_000; left -= left * 4 / 10 {
+		ts[evenLapTree] = append(ts[evenLapTree], m.filedRun(left*4/10, sizes[1]))
 	}
 	for _, t := range ts {
 		for i := range t {
@@ -299,7 +299,7 @@ func (m *madeUp) entry(url []byte, host int, page uint64) *crawl.Entry {
 	return &crawl.Entry{URL: string(url), Via: string(m.appendURL(make([]byte, 0, 128), host, seenFolder, page/8)), Path: "LLLL", Depth: 4, Seed: uint32(host)}
 }
 
-// queueRuns gives each run three tenths of the pending URLs that the older ones leave, and returns their number.
+// queueRuns gives each run four tenths of the pending URLs that the older ones leave, and returns their number.
 func (m *madeUp) queueRuns(ts *trees) (total int64) {
 	pending := make([]int64, len(m.ring))
 	for i, at := range m.ring {
@@ -308,7 +308,7 @@ func (m *madeUp) queueRuns(ts *trees) (total int64) {
 	}
 	var base uint64
 	for part := 1.0; part > 0; {
-		newer, older, first := part*0.7, part, base
+		newer, older, first := part*0.6, part, base
 		if newer*float64(total) < 20_000 {
 			newer = 0
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	maxInputs       = 32 // so many runs are merged whatever their sizes
+	maxInputs       = 32 // among so many runs, the merge that is nearest to its ratio begins
 	mergeRestFactor = 3  // times what a step computed
 )
 
@@ -49,16 +49,17 @@ func (p *Pool) nextMerge(k kind, t tree) (m merge, ok bool) {
 			m, ok = merge{kind: k, at: i, begun: true, output: r, inputs: t[i+1 : free]}, true
 		}
 	}
-	for i := len(t) - 1; i >= free; i-- {
+	first, ripest := -1, 0.0
+	for i := len(t) - 1; i >= max(free, len(t)-maxInputs); i-- {
 		bytes := t[i].bytes()
-		ratio := mergeRatio(k, large && bytes > p.largeRunBytes())
-		if crowded := len(t)-i >= maxInputs; i < len(t)-1 && (crowded || float64(newerBytes) >= ratio*float64(bytes)) {
-			m, ok = merge{kind: k, at: i, output: run{below: t[len(t)-1].below}, inputs: t[i:]}, true
-			if crowded {
-				break
-			}
+		ripeness := float64(newerBytes) / float64(max(bytes, 1)) / mergeRatio(k, large && bytes > p.largeRunBytes())
+		if crowded := len(t)-free >= maxInputs; ripeness >= 1 || crowded && ripeness > ripest {
+			first, ripest = i, ripeness
 		}
 		newerBytes += bytes
+	}
+	if first >= 0 {
+		return merge{kind: k, at: first, output: run{below: t[len(t)-1].below}, inputs: t[first:]}, true
 	}
 	return m, ok
 }

@@ -171,6 +171,9 @@ func (p *prober) searchTable(j *job, t table, probes []probe) (err error) {
 	for len(probes) > 0 {
 		first := p.index.find(probes[0].least())
 		n := before(first + spanBlocks)
+		if j.piecewise { // Other pieces may not be in the cache.
+			n = inOnePiece(p.index, probes)
+		}
 		if n*sparseBlocks < p.index.find(probes[n-1].least())-first {
 			n = before(first + 1)
 		}

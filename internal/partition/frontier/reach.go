@@ -93,22 +93,26 @@ func (r *reach) prepare(j *job, probes []probe) ([]probe, error) {
 	return probes, nil
 }
 
-// appendBlockNeeds appends one for the probes that begin in each piece of a table. Those of one URL stay together.
+// appendBlockNeeds appends one for the probes that begin in each piece of a table.
 func (j *job) appendBlockNeeds(needs []need, p part, x index) []need {
 	for probes := p.probes; len(probes) > 0; {
-		first := x.find(probes[0].least())
-		blocks, next := p.object.span(x.extent(first)), first+1
-		for next < x.blocks() && x.extent(next).offset/pieceBytes == blocks.offset/pieceBytes {
-			next++
-		}
-		n := len(probes)
-		if next < x.blocks() {
-			n = firstAtLeast(probes, x.first(next))
-		}
+		n := inOnePiece(x, probes)
+		blocks := p.object.span(x.extent(x.find(probes[0].least())))
 		blocks.end = p.object.span(x.extent(x.find(probes[n-1].most()))).end
 		needs, probes = j.appendNeed(needs, blocks, probes[:n]), probes[n:]
 	}
 	return needs
+}
+
+// inOnePiece counts the probes that begin in the same piece as the first. Those of one URL stay together.
+func inOnePiece(x index, probes []probe) int {
+	first := x.find(probes[0].least())
+	for b := first + 1; b < x.blocks(); b++ {
+		if x.extent(b).offset/pieceBytes != x.extent(first).offset/pieceBytes {
+			return firstAtLeast(probes, x.first(b))
+		}
+	}
+	return len(probes)
 }
 
 func (j *job) appendNeed(needs []need, s span, probes []probe) []need {
