@@ -136,9 +136,12 @@ func (s *Scope) SeedKey(url string) string {
 	return string(s.bare(host))
 }
 
+// GoesByHost reports whether the scope's kind takes in all of a host's URLs or none.
+func (s *Scope) GoesByHost() bool { return s.rules.Kind == ScopeHost || s.rules.Kind == ScopeDomain }
+
 // CoversHost reports whether the scope's kind takes in the whole of a host, as one of the crawl's own.
 func (s *Scope) CoversHost(host string) bool {
-	return (s.rules.Kind == ScopeHost || s.rules.Kind == ScopeDomain) && s.covers([]byte("http://"+host+"/"))
+	return s.GoesByHost() && s.covers([]byte("http://"+host+"/"))
 }
 
 // Exclusions returns the patterns that narrow the scope.

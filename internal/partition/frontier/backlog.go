@@ -42,11 +42,11 @@ type backlog struct {
 	sievable int
 
 	// Scratch space for a call of Add.
-	betterWays int64 // links that were kept, but are known not to be new
-	from       crawl.Entry
-	page       crawl.LinksBuilder
-	ways       []probe
-	repeats    []bool
+	betterWays    int64 // links that were kept, but are known not to be new
+	from          crawl.Entry
+	page, checked crawl.LinksBuilder
+	ways          []probe
+	repeats       []bool
 
 	recent recentLinks // are in the seen-set or the backlog
 
@@ -65,7 +65,7 @@ type block struct {
 // backlogLimit is how many links may wait, beside those that were inherited. It leaves
 // room for a fair batch, since smaller ones would slow the sieve further.
 func (f *Frontier) backlogLimit() int {
-	if f.backlog.sievable == 0 {
+	if f.backlog.sievable == 0 || f.filed.links > 0 { // Discovered trails by a lap then, and a batch may wait for the store.
 		return f.budget.backlogLinks()
 	}
 	return min(max(f.backlog.sievable, f.budget.batchLinks()/2), f.budget.backlogLinks())
@@ -79,6 +79,9 @@ func (f *Frontier) sieveIsBehind() bool {
 // addToBacklog keeps a page's links for the sieve, except those that were added recently.
 func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
+	if f.lists.scoped() && len(links) <= blockBytes {
+		links = f.checkByHost(links)
+	}
 	// An unchecked link may be out of scope now, and in scope when it is next found. The cache knows nothing of routes.
 	hasRoutes := from.Details.Get(crawl.Routes) != ""
 	uncached := func(link crawl.Link) bool { return link.Unchecked || hasRoutes && link.Hop == crawl.HopRedirect }
@@ -132,7 +135,7 @@ func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Li
 		endPage()
 	}
 	if f.budget.backlogBytes() < smallBacklogBytes && cap(b.open.plain) > blockBytes/8 {
-		b.page, b.ways = crawl.LinksBuilder{}, nil
+		b.page, b.checked, b.ways = crawl.LinksBuilder{}, crawl.LinksBuilder{}, nil
 		// The room that appending has just made must stay, or each small page would copy the whole block.
 		if held := len(b.open.plain); cap(b.open.plain)-held > blockBytes/8+held/2 {
 			b.open.plain = slices.Clone(b.open.plain)
@@ -168,9 +171,9 @@ func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
 func (f *Frontier) Hurry() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if now := time.Now(); f.filedLinks > 0 && f.hurriedUntil.Sub(now) < hurriedFor/2 {
-		f.hurriedUntil = now.Add(hurriedFor)
-		f.siever.wake()
+	if now := time.Now(); f.filed.links > 0 && f.filed.hurriedUntil.Sub(now) < hurriedFor/2 {
+		f.filed.hurriedUntil = now.Add(hurriedFor)
+		f.lapper.wake()
 	}
 	if f.backlog.links > 0 && !f.backlog.hurried {
 		f.backlog.hurried = true

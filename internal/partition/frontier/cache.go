@@ -43,9 +43,10 @@ type cachedFile struct {
 	path string
 
 	// Guarded by the cache's lock.
-	has   []bool // for each piece
-	bytes int64
-	use   *list.Element
+	has     []bool // for each piece
+	bytes   int64
+	use     *list.Element
+	passing bool // only the lap has used it
 }
 
 // A span is a part of an object.
@@ -84,28 +85,33 @@ func (f *cachedFile) holds(s span) bool {
 	return f != nil && first <= end && end <= len(f.has) && !slices.Contains(f.has[first:end], false)
 }
 
+func (c *cache) noteUse(f *cachedFile, j *job) {
+	c.byUse.MoveToFront(f.use)
+	f.passing = f.passing && j == j.f.lapper
+}
+
 // find returns a file that has s, or nil. That may be the one which the caller has open, even if it has been evicted.
-func (c *cache) find(owner *Frontier, s span, open *cachedFile) *cachedFile {
+func (c *cache) find(j *job, s span, open *cachedFile) *cachedFile {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f := open
 	if !f.holds(s) {
-		f = c.files[cacheKey{owner, s.object.name}]
+		f = c.files[cacheKey{j.f, s.object.name}]
 	}
 	if !f.holds(s) {
 		return nil
 	}
-	c.byUse.MoveToFront(f.use)
+	c.noteUse(f, j)
 	return f
 }
 
 // lacks appends the pieces of s that are not cached.
-func (c *cache) lacks(pieces []span, owner *Frontier, s span) []span {
+func (c *cache) lacks(pieces []span, j *job, s span) []span {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f := c.files[cacheKey{owner, s.object.name}]
+	f := c.files[cacheKey{j.f, s.object.name}]
 	if f != nil {
-		c.byUse.MoveToFront(f.use)
+		c.noteUse(f, j)
 	}
 	for n, end := s.pieces(); n < end; n++ {
 		if piece := s.object.piece(n); !f.holds(piece) {
@@ -116,8 +122,8 @@ func (c *cache) lacks(pieces []span, owner *Frontier, s span) []span {
 }
 
 // add copies the content of s, which is whole pieces. An error is errDisk unless it came from content.
-func (c *cache) add(owner *Frontier, s span, content io.Reader) error {
-	f := c.reserve(cacheKey{owner, s.object.name}, s)
+func (c *cache) add(j *job, s span, content io.Reader) error {
+	f := c.reserve(j, s)
 	err := c.write(f.path, s, content)
 	c.mu.Lock()
 	c.usedBytes -= s.end - s.offset
@@ -157,16 +163,17 @@ func (c *cache) write(path string, s span, content io.Reader) error {
 }
 
 // reserve makes room for s, and returns its file. It exceeds the limit only if nothing else is left to evict.
-func (c *cache) reserve(key cacheKey, s span) *cachedFile {
+func (c *cache) reserve(j *job, s span) *cachedFile {
+	key := cacheKey{j.f, s.object.name}
 	for ; ; c.evict() {
 		c.mu.Lock()
 		f := c.files[key]
 		if f == nil {
 			_, pieces := s.object.whole().pieces()
-			f = &cachedFile{key: key, path: filepath.Join(c.dir, rand.Text()+cacheSuffix), has: make([]bool, pieces)}
+			f = &cachedFile{key: key, path: filepath.Join(c.dir, rand.Text()+cacheSuffix), has: make([]bool, pieces), passing: true}
 			c.files[key], f.use = f, c.byUse.PushFront(f)
 		}
-		c.byUse.MoveToFront(f.use)
+		c.noteUse(f, j)
 		fits := c.usedBytes+s.end-s.offset <= c.limitBytes || len(c.files) == 1
 		if fits {
 			c.usedBytes += s.end - s.offset
@@ -188,23 +195,21 @@ func (c *cache) evict() {
 	}
 }
 
-func (c *cache) lookUp(owner *Frontier, o *object) *cachedFile {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.files[cacheKey{owner, o.name}]
-}
-
 func (c *cache) drop(owner *Frontier, o *object) {
-	if f := c.lookUp(owner, o); f != nil {
+	c.mu.Lock()
+	f := c.files[cacheKey{owner, o.name}]
+	c.mu.Unlock()
+	if f != nil {
 		c.remove(f)
 	}
 }
 
-func (c *cache) dropAll(owner *Frontier) {
+// dropAll removes a frontier's files, or only those that its lap has passed.
+func (c *cache) dropAll(owner *Frontier, onlyPassing bool) {
 	var own []*cachedFile
 	c.mu.Lock()
 	for key, f := range c.files {
-		if key.owner == owner {
+		if key.owner == owner && (f.passing || !onlyPassing) {
 			own = append(own, f)
 		}
 	}

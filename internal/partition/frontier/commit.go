@@ -87,7 +87,7 @@ type snapshot struct {
 	spilled       bool
 	sweepPosition uint64
 	trees         *trees
-	filed         filed
+	passed        lapPosition
 	urls          []youngURL
 	done          []uint64
 	records       []hostRecord
@@ -122,7 +122,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	c.front = f.takeFront(c.Checkpoint)
 	if c.Checkpoint {
 		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)
-		c.records, c.filed = f.editedRecords(), f.filed
+		c.records, c.passed = f.editedRecords(), f.filed.passed
 		if f.spilled {
 			c.nameObjects()
 		}
@@ -282,7 +282,7 @@ func (c *PendingCommit) encode(pace func()) []byte {
 	if c.Checkpoint {
 		b = appendInt(append(b, c.f.hasher.secret[:]...), c.flags())
 		b = appendInt(appendInt(b, c.number-1), c.Discovered+c.ranks.uncounted-int64(len(c.urls)))
-		b = appendKey(appendInt(objects.appendTrees(b, c.trees), c.filed.lap), c.filed.position)
+		b = appendKey(appendInt(objects.appendTrees(b, c.trees), c.passed.lap), c.passed.key)
 	}
 	b = appendInt(appendInt(appendInt(b, c.number), c.pending), c.sweepPosition)
 

@@ -22,7 +22,7 @@ const maxRequestBytes = 2 << 20
 func (j *job) download(spans ...span) error {
 	var pieces []span
 	for _, s := range spans {
-		pieces = j.pool.cache.lacks(pieces, j.f, s)
+		pieces = j.pool.cache.lacks(pieces, j, s)
 	}
 	if len(pieces) == 0 {
 		return nil
@@ -46,7 +46,7 @@ func (j *job) download(spans ...span) error {
 			}
 			calls.Go(func(ctx context.Context) (err error) {
 				defer contain(&err)
-				err = j.get(ctx, s.object, s.offset, s.end-s.offset, func(r io.Reader) error { return j.pool.cache.add(j.f, s, r) })
+				err = j.get(ctx, s.object, s.offset, s.end-s.offset, func(r io.Reader) error { return j.pool.cache.add(j, s, r) })
 				if isMissing(err) || !j.bulk && errors.Is(err, errDisk) {
 					return nil // It is for readStore to try again, and to judge.
 				}

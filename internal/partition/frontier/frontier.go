@@ -132,22 +132,19 @@ type spill struct {
 	sweep   sweep
 	rescue  rescue
 	front   front
-
-	filed        filed // only the sieve changes it
-	filedLinks   int64
-	hurriedUntil time.Time
+	filed   filed
 
 	background
 }
 
 // background is the jobs of a spilled frontier.
 type background struct {
-	loader, siever *job
-	merger, filer  *job // of urlTrees and of filedTrees
-	stop           context.CancelFunc
-	hostsInUse     *semaphore.Weighted // keeps a flush from landing while a sweep reads the hosts tree
-	startupEnds    time.Time           // see startupPeriod
-	scratchBytes   int64               // held by the sieve
+	loader, siever, lapper *job
+	merger, filer          *job // of urlTrees and of filedTrees
+	stop                   context.CancelFunc
+	hostsInUse             *semaphore.Weighted // keeps a flush from landing while a sweep reads the hosts tree
+	startupEnds            time.Time           // see startupPeriod
+	scratchBytes           int64               // held by the sieve
 }
 
 // young is what was admitted since the last flush. Once the frontier has
@@ -343,7 +340,7 @@ func (f *Frontier) Stats() Stats {
 		Shallower: f.ranks.shallower,
 		Widened:   f.delta.widened,
 		Unsieved:  f.unsieved(),
-		Filed:     f.filedLinks,
+		Filed:     f.filed.links,
 		Unread:    f.lists.unread() != nil,
 		Exhausted: f.pending == 0 && f.unsieved() == 0 && f.lists.unread() == nil,
 		Dirty:     f.dirty(),
@@ -357,7 +354,7 @@ func (f *Frontier) Stats() Stats {
 	}
 }
 
-func (f *Frontier) unsieved() int64 { return int64(f.backlog.links) + f.filedLinks }
+func (f *Frontier) unsieved() int64 { return int64(f.backlog.links) + f.filed.links }
 
 // BackgroundTime is how long the jobs have computed. Any goroutine may ask, at any time.
 func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
@@ -425,7 +422,7 @@ func (f *Frontier) afterChange() {
 	}
 }
 
-func (f *Frontier) jobs() [4]*job { return [...]*job{f.loader, f.siever, f.merger, f.filer} }
+func (f *Frontier) jobs() [5]*job { return [...]*job{f.loader, f.siever, f.lapper, f.merger, f.filer} }
 
 // spillNow makes sure that the frontier is a spilled one, and has the sieve look for work.
 func (f *Frontier) spillNow() {
@@ -441,19 +438,21 @@ func (f *Frontier) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	f.spilled, f.stop, f.hostsInUse = true, stop, semaphore.NewWeighted(1)
 	f.loader, f.siever, f.merger, f.filer = f.newJob(ctx, false), f.newJob(ctx, true), f.newJob(ctx, true), f.newJob(ctx, true)
+	f.lapper, f.filed.inUse = f.newJob(ctx, true), semaphore.NewWeighted(1)
 	f.backlog.recent = make([]key, 1) // The sieve sizes it.
 	f.charge()                        // A spilled frontier has another budget.
 	f.cfg.Pool.running.Go(func() {
 		var jobs sync.WaitGroup
 		jobs.Go(func() { f.loader.loop((&loader{Frontier: f, stride: 1}).step) })
 		jobs.Go(func() { f.newSieve().run(f.siever) })
+		jobs.Go(func() { f.lapper.loop(f.newLapper().step) })
 		for _, among := range [][]kind{urlTrees, filedTrees} {
 			jobs.Go(func() {
 				f.mergerOf(among[0]).loop(func(j *job) (time.Duration, error) { return f.mergeStep(j, among) })
 			})
 		}
 		jobs.Wait()
-		f.cfg.Pool.cache.dropAll(f)
+		f.cfg.Pool.cache.dropAll(f, false)
 	})
 }
 

@@ -34,5 +34,5 @@ func (p *Pool) makeAllLarge() {
 func (f *Frontier) lap() uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.filed.lap
+	return f.filed.passed.lap
 }

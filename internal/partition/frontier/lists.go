@@ -138,6 +138,8 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 		candidates = make([]uint8, 0, len(verdicts)) // for each link: keys that may cover it
 		probes     []probe                           // for those keys
 		inBatch    = map[key]bool{}                  // from seeds that redirect
+		asked      = map[uint64]int32{}              // the link that stands for each host, if the scope goes by hosts
+		followers  [][2]int32                        // the others, each with that link
 	)
 	isKnown := func(seedKey []byte) bool {
 		fingerprint, position := s.hasher.scopeFingerprint(seedKey), len(candidates)-1
@@ -150,12 +152,25 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 	}
 	for i, b := range batch {
 		err := s.visit(j, b, func(l link) {
+			position := int32(len(candidates))
 			candidates = append(candidates, 0)
 			if l.kind == scopeKey {
-				inBatch[s.hasher.fingerprintOf(l)] = true
-			} else if l.Unchecked {
-				s.cfg.Scope.CoveredBy(l.URL, isKnown)
+				if inBatch[s.hasher.fingerprintOf(l)] = true; len(asked) > 0 {
+					asked = map[uint64]int32{}
+				}
 			}
+			if !l.Unchecked {
+				return
+			}
+			if s.cfg.Scope.GoesByHost() {
+				host := s.hasher.hostOf(l.URL)
+				if first, ok := asked[host]; ok {
+					followers = append(followers, [2]int32{position, first})
+					return
+				}
+				asked[host] = position
+			}
+			s.cfg.Scope.CoveredBy(l.URL, isKnown)
 		})
 		if err != nil {
 			return err
@@ -164,7 +179,7 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 			continue
 		}
 		sortPaced(j, probes)
-		if probes, err = search(j, probes, func(probe, crawl.Rank) bool { return true }, &reach{}); err != nil {
+		if probes, err = search(j, j.reading[seenTree], probes, func(probe, crawl.Rank) bool { return true }, &reach{}); err != nil {
 			return err
 		}
 		for _, p := range probes {
@@ -175,5 +190,29 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 		}
 		probes = probes[:0]
 	}
+	for _, pair := range followers {
+		verdicts[pair[0]] = verdicts[pair[1]]
+	}
+	s.locked(func() {
+		for host, position := range asked {
+			if verdicts[position] != outOfScope {
+				*s.backlog.recent.slot(coveredHost(host)) = coveredHost(host)
+			}
+		}
+	})
 	return nil
+}
+
+// coveredHost stands among the recent links for a host that is in scope, as it then is for good.
+func coveredHost(id uint64) key { return key{^id, id &^ rankMask} }
+
+// checkByHost returns the links, of which those to such hosts are no longer unchecked. They are valid until the next call.
+func (f *Frontier) checkByHost(links crawl.Links) crawl.Links {
+	checked := &f.backlog.checked
+	checked.Reset()
+	for link := range links.Each() {
+		link.Unchecked = link.Unchecked && !f.backlog.recent.holds(coveredHost(f.hasher.hostOf(link.URL)), 0)
+		checked.AddLink(link)
+	}
+	return checked.Links()
 }

@@ -25,6 +25,7 @@ const (
 type budget int64
 
 func (b budget) youngBytes() int64  { return min(int64(b)/4, maxYoungBytes) }
+func (b budget) burstBytes() int64  { return min(int64(b)/16, 3*maxYoungBytes) }
 func (b budget) windowBytes() int64 { return int64(b) * 3 / 8 }
 func (b budget) windowHosts() int {
 	return int(min(max(b.windowBytes()/windowHostBytes, 2), maxWindowHosts))
@@ -72,6 +73,7 @@ func (f *Frontier) usedBytes() int64 {
 	if f.spilled {
 		used += f.takenBytes + f.noteBytes
 		used += f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
+		used += f.filed.scratchBytes + f.filed.candidateBytes
 	}
 	if f.young.first > 0 { // Until the first flush, all that is ready is young.
 		used += f.window.readyBytes
@@ -90,7 +92,7 @@ func (f *Frontier) request(usedBytes int64) memory.Request {
 	}
 	// A fast one must not fill its backlog between two commits, and should sieve all of it in one batch.
 	f.busyBytes = max(f.busyBytes, 8*f.backlog.memoryBytes, 4*probeBytes*int64(f.backlog.links))
-	if f.lists.unread() != nil || f.filedLinks > 0 {
+	if f.lists.unread() != nil || f.filed.links > 0 {
 		f.busyBytes = f.cfg.Pool.mostBytes
 	}
 	return memory.Request{Least: least, Need: max(need, f.busyBytes), Want: 4 * maxYoungBytes, Most: f.cfg.Pool.mostBytes}

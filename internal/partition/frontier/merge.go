@@ -34,7 +34,7 @@ type merge struct {
 	begun  bool // its output is in the tree
 	output run
 	inputs tree
-	filed  filed // as it was when the merge was chosen
+	passed lapPosition // as it was when the merge was chosen
 }
 
 // nextMerge returns the merge to work on in t. New ones begin only among the
@@ -105,22 +105,22 @@ func (f *Frontier) mergeStep(j *job, among []kind) (time.Duration, error) {
 	}
 	var (
 		queued  int64
-		lap     filed
+		passed  lapPosition
 		loose   shelving
 		shelves bool
 	)
 	f.locked(func() {
-		queued, lap, j.reading = f.queued, f.filed, f.trees
+		queued, passed, j.reading = f.queued, f.filed.passed, f.trees
 		loose, shelves = f.dueForShelf(among)
 	})
 	if shelves {
-		return 0, f.shelve(j, loose, lap.lap)
+		return 0, f.shelve(j, loose, passed.lap)
 	}
 	m, ok := j.pool.smallestMerge(j.reading, among)
 	if !ok && slices.Contains(among, queueTree) { // and so none is under way
 		m, ok = j.reading.cleaning(queued)
 	}
-	m.filed = lap
+	m.passed = passed
 	if !ok {
 		return idle, nil
 	}
@@ -145,8 +145,8 @@ func (f *Frontier) advance(j *job, m merge) error {
 	b.begin(m.kind)
 	inputs := j.newCursors(m.kind, m.inputs)
 	var from key
-	if m.kind == m.filed.ahead() {
-		from = m.filed.position
+	if m.kind == m.passed.ahead() {
+		from = m.passed.key
 	}
 	if err := inputs.seek(from); err != nil {
 		return err
@@ -164,7 +164,7 @@ func (f *Frontier) advance(j *job, m merge) error {
 	}
 	f.locked(func() {
 		f.addObject(b.object)
-		if m.kind.isFiled() && f.filed.lap != m.filed.lap {
+		if m.kind.isFiled() && f.filed.passed.lap != m.passed.lap {
 			return
 		}
 		// Flushes only append, so the runs are still where they were.

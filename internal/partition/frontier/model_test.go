@@ -99,7 +99,7 @@ func checkAgainstReference(t *testing.T, large bool) {
 			}
 			if large {
 				pool.makeAllLarge()
-				pool.reachPieces, pool.lapPieces = m.random.IntN(2), 1+m.random.IntN(20)
+				pool.reachPieces, pool.lapPieces = m.random.IntN(2)*8, 1+m.random.IntN(20)
 				m.ways = map[crawl.Entry]bool{}
 			}
 			m.now, m.faulty = m.committed.clone(), m.objects.View(nil)

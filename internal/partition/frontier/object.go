@@ -63,7 +63,7 @@ func (j *job) upload(o *object, data []byte) error {
 			return fmt.Errorf("upload %s: %w", o.name, err)
 		}
 		// If the disk is failing, whoever needs the copy will find out.
-		_ = j.pool.cache.add(j.f, o.whole(), bytes.NewReader(data))
+		_ = j.pool.cache.add(j, o.whole(), bytes.NewReader(data))
 		return nil
 	})
 }
@@ -127,7 +127,7 @@ type openFile struct {
 // open returns a local file that has s, or nil if the job should ask the store.
 func (j *job) open(s span) (*os.File, error) {
 	open := j.files[s.object.name]
-	cached := j.pool.cache.find(j.f, s, open.cached)
+	cached := j.pool.cache.find(j, s, open.cached)
 	if cached == nil {
 		wanted := s
 		if j.bulk && j.piecewise {
@@ -138,7 +138,7 @@ func (j *job) open(s span) (*os.File, error) {
 		if err := j.download(wanted); err != nil {
 			return nil, err
 		}
-		if cached = j.pool.cache.find(j.f, s, nil); cached == nil {
+		if cached = j.pool.cache.find(j, s, nil); cached == nil {
 			return nil, nil
 		}
 	}

@@ -133,7 +133,8 @@ func (f *Frontier) readTrees(d *decoder, withLaps bool) {
 			f.trees[k] = append(f.trees[k], r)
 		}
 	}
-	f.filed = filed{lap: d.uint(), position: d.key()}
+	f.filed.passed = lapPosition{d.uint(), d.key()}
+	f.filed.read = f.filed.passed
 	f.countFiled()
 }
 

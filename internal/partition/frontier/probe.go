@@ -27,14 +27,13 @@ const (
 // An answer takes the rank in a key that a probe has found, and reports whether it has heard enough.
 type answer func(p probe, has crawl.Rank) (enough bool)
 
-// search looks sorted probes up in the seen tree, and returns those that have not heard enough.
+// search looks sorted probes up in runs of the seen tree, and returns those that have not heard enough.
 // If the tree is large, that leaves out the probes that are beyond reach.
-func search(j *job, probes []probe, found answer, within *reach) (_ []probe, err error) {
-	runs := j.reading[seenTree]
-	if j.pool.isLarge(runs) {
+func search(j *job, runs tree, probes []probe, found answer, within *reach) (_ []probe, err error) {
+	if j.pool.isLarge(j.reading[seenTree]) {
 		j.piecewise = true
 		defer func() { j.piecewise = false }()
-		if probes, err = within.prepare(j, probes); err != nil {
+		if probes, err = within.prepare(j, runs, probes); err != nil {
 			return nil, err
 		}
 	}

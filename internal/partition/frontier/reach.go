@@ -20,7 +20,7 @@ const (
 	whenever
 )
 
-// A link pays for reading linkPayBytes, and an urgent one for a piece.
+// A link pays for reading linkPayBytes, and an urgent one for a piece of keys.
 const linkPayBytes = 1 << 10
 
 // fewPieces are read whoever pays, so that the links of a quiet crawl do not wait.
@@ -45,10 +45,10 @@ func (l link) urgency() urgency {
 
 // A reach bounds what a search of a large tree downloads, first of indexes and then of blocks.
 type reach struct {
-	pieces  int
+	indexPieces, blockPieces int
+
 	prepaid bool        // it serves the first probes, and not those that pay best
 	beyond  func(probe) // hears of those that it does not serve; nil if all are needed at once
-	brings  func(table) // hears of those of which the cache has nothing yet; may be nil
 }
 
 // A need is a span that some probes cannot be answered without.
@@ -61,23 +61,20 @@ type need struct {
 }
 
 // prepare downloads what is within reach, and returns the probes that this will answer.
-func (r *reach) prepare(j *job, probes []probe) ([]probe, error) {
-	for _, blocks := range []bool{false, true} {
-		parts, err := j.divide(j.reading[seenTree], probes)
+func (r *reach) prepare(j *job, runs tree, probes []probe) ([]probe, error) {
+	for round, most := range [...]int{r.indexPieces, r.blockPieces} {
+		parts, err := j.divide(runs, probes)
 		if err != nil {
 			return nil, err
 		}
 		var needs []need
 		var x index
 		for _, p := range parts {
-			if !blocks {
-				if r.brings != nil && j.pool.cache.lookUp(j.f, p.object) == nil {
-					r.brings(p.table)
-				}
-				needs = j.appendNeed(needs, p.object.span(p.index), p.probes)
+			if round == 0 {
+				needs = j.appendNeed(needs, p.object.span(p.index), p.probes, whenever)
 				continue
 			}
-			if j.pool.cache.find(j.f, p.object.whole(), nil) != nil {
+			if j.pool.cache.find(j, p.object.whole(), nil) != nil {
 				continue
 			}
 			if x, err = j.read(x, p.object, p.index); err != nil {
@@ -85,7 +82,7 @@ func (r *reach) prepare(j *job, probes []probe) ([]probe, error) {
 			}
 			needs = j.appendBlockNeeds(needs, p, x)
 		}
-		if err := j.download(r.choose(needs)...); err != nil {
+		if err := j.download(r.choose(needs, most)...); err != nil {
 			return nil, err
 		}
 		probes = slices.DeleteFunc(probes, probe.isAnswered)
@@ -99,7 +96,7 @@ func (j *job) appendBlockNeeds(needs []need, p part, x index) []need {
 		n := inOnePiece(x, probes)
 		blocks := p.object.span(x.extent(x.find(probes[0].least())))
 		blocks.end = p.object.span(x.extent(x.find(probes[n-1].most()))).end
-		needs, probes = j.appendNeed(needs, blocks, probes[:n]), probes[n:]
+		needs, probes = j.appendNeed(needs, blocks, probes[:n], soon), probes[n:]
 	}
 	return needs
 }
@@ -115,14 +112,15 @@ func inOnePiece(x index, probes []probe) int {
 	return len(probes)
 }
 
-func (j *job) appendNeed(needs []need, s span, probes []probe) []need {
+// appendNeed lets no probe pay more than one of some urgency.
+func (j *job) appendNeed(needs []need, s span, probes []probe, most urgency) []need {
 	var room [4]span
-	n := need{span: s, probes: probes, pieces: len(j.pool.cache.lacks(room[:0], j.f, s))}
+	n := need{span: s, probes: probes, pieces: len(j.pool.cache.lacks(room[:0], j, s))}
 	if n.pieces == 0 {
 		return needs
 	}
 	for _, p := range probes {
-		n.payBytes += p.urgency.payBytes()
+		n.payBytes += max(p.urgency, most).payBytes()
 		n.atOnce = n.atOnce || p.urgency == atOnce
 	}
 	if len(needs)%blockLinks == 0 {
@@ -132,12 +130,12 @@ func (j *job) appendNeed(needs []need, s span, probes []probe) []need {
 }
 
 // choose returns the spans to download, and gives up the probes of the other needs.
-func (r *reach) choose(needs []need) (chosen []span) {
+func (r *reach) choose(needs []need, mostPieces int) (chosen []span) {
 	all := 0
 	for _, n := range needs {
 		all += n.pieces
 	}
-	few := all <= min(fewPieces, r.pieces)
+	few := all <= min(fewPieces, mostPieces)
 	var paid []*need
 	for i := range needs {
 		switch n := &needs[i]; {
@@ -157,7 +155,7 @@ func (r *reach) choose(needs []need) (chosen []span) {
 		}
 		return cmp.Or(cmp.Compare(b.payBytes*int64(a.pieces), a.payBytes*int64(b.pieces)), order)
 	})
-	left := r.pieces
+	left := mostPieces
 	for _, n := range paid {
 		if left -= n.pieces; left >= 0 {
 			chosen = append(chosen, n.span)

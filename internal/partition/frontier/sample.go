@@ -59,7 +59,7 @@ func TakeSample(ctx context.Context, cfg Config, checkpoint []byte, changes [][]
 	if int64(len(s.Young)) == s.Pending {
 		return s, nil
 	}
-	defer cfg.Pool.cache.dropAll(f)
+	defer cfg.Pool.cache.dropAll(f, false)
 	_, err = f.newJob(ctx, false).do(func(j *job) (time.Duration, error) { return 0, f.sampleFlushed(j, &s) })
 	return s, err
 }

@@ -66,7 +66,7 @@ func (f *Frontier) shelve(j *job, s shelving, lap uint64) error {
 	}
 	f.locked(func() {
 		f.addObject(shelf.object)
-		if s.kind.isFiled() && f.filed.lap != lap {
+		if s.kind.isFiled() && f.filed.passed.lap != lap {
 			return
 		}
 		for _, t := range s.tables {

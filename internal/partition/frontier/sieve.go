@@ -23,13 +23,12 @@ type sieve struct {
 	hasher    *hasher
 	ended     time.Time     // of the last batch
 	cost      time.Duration // of checking it
-	took      time.Duration // all of it, with its waits
-	lap       lap
-	seenBytes int64 // that the pool counts for it
+	lapsTurn  bool          // candidates and batches take turns
+	seenBytes int64         // that the pool counts for it
 }
 
 func (f *Frontier) newSieve() *sieve {
-	return &sieve{Frontier: f, hasher: f.hasher.newHasher(), lap: lap{brought: map[string]table{}}}
+	return &sieve{Frontier: f, hasher: f.hasher.newHasher()}
 }
 
 // run returns when the frontier is closed or has failed.
@@ -49,9 +48,10 @@ var spareBlocks = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *sieve) step(j *job) (time.Duration, error) {
 	var (
-		flush, lap bool
-		wait       time.Duration
-		batch      []*block
+		flush bool
+		filed []*candidates
+		wait  time.Duration
+		batch []*block
 	)
 	s.locked(func() {
 		s.sizeRecent()
@@ -60,25 +60,27 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 			return
 		}
 		s.countSeen(s.trees[seenTree].bytes())
-		now := time.Now()
-		batchWait, lapWait := s.due(now), s.lapDue(now)
-		// When both are due, the lap has as much time as the batches.
-		wait, lap = min(batchWait, lapWait), lapWait == 0 && (batchWait > 0 || s.lap.took < s.took)
-		if wait == 0 && !lap && s.lists.unread() == nil {
+		if wait = s.due(time.Now()); len(s.filed.candidates) > 0 && (wait > 0 || s.lapsTurn) {
+			filed = slices.Clone(s.filed.candidates)
+		} else if wait == 0 && s.lists.unread() == nil {
 			batch = s.nextBatch()
 		}
 	})
 	if flush {
 		return 0, s.flush(j)
 	}
+	if s.lapsTurn = filed == nil; filed != nil {
+		for _, found := range filed {
+			if err := s.admitCandidates(j, found); err != nil {
+				return 0, err
+			}
+		}
+		return 0, nil
+	}
 	if wait > 0 {
 		return wait, nil
 	}
 	defer s.locked(func() { s.scratchBytes = 0 })
-	if lap {
-		return 0, s.lapStep(j)
-	}
-	defer func(began time.Time) { s.took, s.lap.took = time.Since(began), 0 }(time.Now())
 	if batch == nil {
 		return 0, s.admitSeeds(j)
 	}
@@ -88,11 +90,20 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 // sift admits what is new in a batch, which is either the front of the backlog or seeds.
 func (s *sieve) sift(j *job, batch []*block, fromBacklog bool) error {
 	var checkScope bool
+	var stored []span
 	found := &findings{ranks: map[int32][]crawl.Rank{}}
 	s.locked(func() {
 		j.reading, checkScope = s.trees, fromBacklog && s.lists.scoped()
 		found.mindDepth = s.ranks.mindDepth
+		for _, b := range batch {
+			if b.plain == nil && (stored == nil || stored[len(stored)-1].object != b.object) {
+				stored = append(stored, b.object.whole())
+			}
+		}
 	})
+	if err := j.download(stored...); err != nil {
+		return err
+	}
 	before, began := j.computed(), time.Now()
 	if err := s.check(j, batch, checkScope, found); err != nil {
 		return err
@@ -198,16 +209,16 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool, found *findings) 
 		}
 	}
 	sortPaced(j, probes)
-	seconds := min(max(time.Since(s.ended), usualRest), maxRest) / time.Second
-	return s.judge(j, probes, found, &reach{pieces: int(seconds) * s.cfg.Pool.reachPieces, beyond: func(p probe) {
+	pieces := int(min(max(time.Since(s.ended), usualRest), maxRest)/time.Second) * s.cfg.Pool.reachPieces
+	return s.judge(j, j.reading[seenTree], probes, found, &reach{indexPieces: pieces / 8, blockPieces: pieces, beyond: func(p probe) {
 		found.verdicts[p.position] |= outOfReach
 		found.outOfReach = true
 	}})
 }
 
 // judge gives sorted probes their verdicts, as far as they are within reach.
-func (s *sieve) judge(j *job, probes []probe, found *findings, within *reach) error {
-	probes, err := search(j, found.withinBatch(j, probes), found.hear, within)
+func (s *sieve) judge(j *job, runs tree, probes []probe, found *findings, within *reach) error {
+	probes, err := search(j, runs, found.withinBatch(j, probes), found.hear, within)
 	for part := range slices.Chunk(probes, 4<<10) {
 		for _, p := range part {
 			s.young.seen.eachRank(p.key, func(has crawl.Rank) { found.hear(p, has) })
@@ -305,7 +316,8 @@ func (s *sieve) admitAll(j *job, admissions []admission, passed func()) error {
 			s.admit(a)
 		}
 		passed()
-		flush = s.needsFlush()
+		// A large frontier's batches admit several flushes' worth at a time, and each flush waits for the store.
+		flush = s.needsFlush() && (s.filed.links == 0 || s.unflushedBytes() > s.budget.burstBytes())
 	})
 	if j.pace(); !flush {
 		return nil
