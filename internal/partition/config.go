@@ -25,7 +25,7 @@ type Config struct {
 	RequestCommit func() // somebody is waiting for the next commit
 
 	// Logged, unless nil, is told of all the pieces of log that the head may name: those
-	// that were loaded, and then with each commit those from before it and after it.
+	// that were loaded, and then with each commit those from before it and after it. A checkpoint has its bytes only once.
 	Logged func([]*wire.LogPiece)
 
 	// WebDown reports whether the holder has reason to think that it, or the whole cluster,

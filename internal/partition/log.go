@@ -44,8 +44,8 @@ type log struct {
 
 type piece struct {
 	ref          *wire.Ref
-	data         []byte
-	writtenAfter int64 // bytes written after it since it was
+	data         []byte // nil for the checkpoint
+	writtenAfter int64  // bytes written after it since it was
 }
 
 func newLog(stored *pack.Log, head *wire.Head, now time.Time, logged func([]*wire.LogPiece)) *log {
@@ -55,7 +55,9 @@ func newLog(stored *pack.Log, head *wire.Head, now time.Time, logged func([]*wir
 	for i, ref := range head.GetPosition().GetLog() {
 		l.pieces = append(l.pieces, piece{ref: ref, data: stored.Pieces[i]})
 	}
-	l.announce()
+	if l.announce(); len(l.pieces) > 0 {
+		l.pieces[0].data = nil
+	}
 	return l
 }
 
@@ -148,6 +150,8 @@ func (l *log) write(w *pack.Writer, keep int, entry []byte) []piece {
 		pieces[i].writtenAfter += int64(len(data))
 	}
 	written := piece{ref: w.Section(data), data: data}
-	l.announce(written)
+	if l.announce(written); keep == 0 {
+		written.data = nil
+	}
 	return append(pieces, written)
 }

@@ -57,12 +57,14 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	for err == nil && result.Convened {
 		result, err = h.commitAgain(p, commit)
 	}
+	if a, _ := h.orders(); err == nil && pending.Ends() && (!a.Run || commit.Ending != wire.Ending_RELEASE) {
+		h.standby.Forget(h.cfg.Session.Context())
+	}
 	if err != nil || pending.Ends() {
 		return errNotHeld
 	}
 	if result.Rejected {
 		h.log.Warn("commit rejected", "token", h.token, "why", result.Why)
-		h.standby.Leave(h.cfg.Copies)
 		return errNotHeld
 	}
 	p.Committed(time.Now(), pending, result)

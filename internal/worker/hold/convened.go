@@ -81,7 +81,6 @@ func (h *holder) commitAgain(p *partition.Partition, commit *wire.Commit) (*wire
 
 // restart gives up a partition that cannot go on in a new epoch, and asks to get it back under a new token.
 func (h *holder) restart() {
-	h.standby.Leave(h.cfg.Copies)
 	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Ending: wire.Ending_RELEASE, Successor: h.cfg.Session.Lease()}
 	_, _ = h.cfg.Shipper.Commit(h.cfg.Session.Context(), commit) // If it is rejected, the head has another token already.
 }

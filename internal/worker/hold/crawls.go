@@ -50,7 +50,7 @@ type Config struct {
 	Health    *health.Monitor // its Store is the way to the store
 	Network   rpc.Network
 	Frontiers *frontier.Pool
-	Copies    *standby.Copies              // of the logs of crawls for which this worker stands by
+	Copies    *standby.Copies              // of the logs of crawls that this worker holds, or stands by for
 	Grants    *atomic.Pointer[wire.Grants] // the leader's latest, under any lease
 
 	// ReportNow is called when a crawl's demand has grown, so that the leader should plan again.
@@ -134,9 +134,6 @@ func (c *Crawls) dropLocked(crawl string) {
 
 func (c *Crawls) holdLocked(a *wire.Assignment) {
 	c.windDownLocked(a.Crawl)
-	for _, earlier := range c.holders[a.Crawl] {
-		earlier.standby.Leave(c.cfg.Copies)
-	}
 	if a.TrialMs > 0 && a.Run && c.cfg.Trial != nil {
 		ctx, cancel := context.WithCancel(c.cfg.Session.Context())
 		c.trials[a.Crawl] = cancel

@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
 	"github.com/harborlight/fairshare/internal/worker/session"
 	"github.com/harborlight/fairshare/internal/worker/ship"
+	"github.com/harborlight/fairshare/internal/worker/standby"
 )
 
 // A fakeLedger renews every lease, and accepts every commit but those of the crawl called "moved".
@@ -62,7 +63,7 @@ func withCrawls(t *testing.T, test func(*testing.T, *Crawls, *storetest.Store)) 
 		s := session.New(ctx, client, session.Config{OutOfTouch: monitor.OutOfTouch})
 		c := New(Config{
 			Session: s, Shipper: ship.New(ctx, s, monitor.Store, time.Second), Repacker: ship.NewRepacker(0),
-			Resources: pipeline.NewResources(pipeline.Config{Slots: 1, Memory: memory.NewTree(3 << 20), Patterns: crawl.NewPatternCache(0)}), Health: monitor, Frontiers: frontiers,
+			Resources: pipeline.NewResources(pipeline.Config{Slots: 1, Memory: memory.NewTree(3 << 20), Patterns: crawl.NewPatternCache(0)}), Health: monitor, Copies: &standby.Copies{}, Frontiers: frontiers,
 		})
 		var running sync.WaitGroup
 		defer c.Wait()

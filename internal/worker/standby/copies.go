@@ -22,6 +22,8 @@ const (
 	refreshEvery = 10 * time.Second
 	copyLifetime = 3 * refreshEvery
 
+	// maxCopyBytes is the largest log that is copied. While a checkpoint is committed, the old log and the new one count together.
+	maxCopyBytes       = 16 << 20
 	pieceOverheadBytes = 256
 )
 
@@ -66,9 +68,24 @@ func (c *Copies) Keep(request *wire.CopyRequest) *wire.CopyReply {
 		c.byCrawl = map[string]*logCopy{}
 	}
 	c.byCrawl[request.Crawl], c.bytes = next, c.bytes-old.bytes+next.bytes
+	if next.bytes > maxCopyBytes || len(request.Pieces) == 0 {
+		c.dropLocked(request.Crawl)
+	}
 	c.trimLocked()
 	reply.Refused = c.byCrawl[request.Crawl] == nil
 	return reply
+}
+
+// refresh keeps a holder's own copy from expiring, and returns it.
+func (c *Copies) refresh(crawl string, token int64) []*wire.LogPiece {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	kept := c.byCrawl[crawl]
+	if kept == nil || kept.token != token {
+		return nil
+	}
+	kept.heard = time.Now()
+	return kept.pieces
 }
 
 func find(pieces []*wire.LogPiece, ref *wire.Ref) *wire.LogPiece {

@@ -12,31 +12,31 @@ import (
 )
 
 const (
-	// maxCopyBytes is the largest log that is copied. While a checkpoint is committed, the old log and the new one count together.
-	maxCopyBytes = 16 << 20
-	sendTimeout  = timing.LeaseTTL
-	firstPause   = 100 * time.Millisecond // after a failure; it grows to maxPause
-	maxPause     = 2 * time.Second
+	sendTimeout = timing.LeaseTTL
+	firstPause  = 100 * time.Millisecond // after a failure; it grows to maxPause
+	maxPause    = 2 * time.Second
 )
 
 // A Sender keeps one holder's standby up to date. No commit waits for it, and it
-// has one call open at a time, with the latest log. It is safe for concurrent use.
+// has one call open at a time, with the latest log. It keeps that among its own worker's copies, which bounds
+// its memory, and serves a later holder on the same worker too. It is safe for concurrent use.
 type Sender struct {
 	crawl   string
 	token   int64
+	own     *Copies
 	network rpc.Network
 	settled func()
 	changed wait.Signal
 
 	mu      sync.Mutex
 	address string
-	pieces  []*wire.LogPiece
-	tried   string // the address of the latest call that has ended
+	pieces  []*wire.LogPiece // without their bytes
+	tried   string           // the address of the latest call that has ended
 }
 
 // NewSender returns a sender that has no standby yet. It calls settled when a new one has a copy, or has failed to take it.
-func NewSender(crawl string, token int64, network rpc.Network, settled func()) *Sender {
-	return &Sender{crawl: crawl, token: token, network: network, settled: settled, changed: wait.NewSignal()}
+func NewSender(crawl string, token int64, own *Copies, network rpc.Network, settled func()) *Sender {
+	return &Sender{crawl: crawl, token: token, own: own, network: network, settled: settled, changed: wait.NewSignal()}
 }
 
 // SetStandby takes the address that the ledger has named. It is empty if the crawl has no standby.
@@ -53,18 +53,23 @@ func (s *Sender) SetStandby(address string) {
 func (s *Sender) Logged(pieces []*wire.LogPiece) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pieces = pieces; s.address != "" {
+	s.own.Keep(&wire.CopyRequest{Crawl: s.crawl, Token: s.token, Pieces: pieces})
+	s.pieces = make([]*wire.LogPiece, len(pieces))
+	for i, piece := range pieces {
+		s.pieces[i] = &wire.LogPiece{Ref: piece.Ref}
+	}
+	if s.address != "" {
 		s.changed.Raise()
 	}
 }
 
-// Leave puts the log among the worker's own copies, in case the crawl is given to this worker again.
-func (s *Sender) Leave(own *Copies) {
+// Forget drops both copies of a crawl that has stopped running. If that fails, the standby's expires.
+func (s *Sender) Forget(ctx context.Context) {
+	s.Logged(nil)
 	s.mu.Lock()
-	pieces := s.pieces
-	s.mu.Unlock()
-	if len(pieces) > 0 {
-		own.Keep(&wire.CopyRequest{Crawl: s.crawl, Token: s.token, Pieces: pieces})
+	defer s.mu.Unlock()
+	if s.address != "" {
+		go s.send(ctx, s.address, nil, nil, nil)
 	}
 }
 
@@ -81,19 +86,22 @@ func (s *Sender) Run(ctx context.Context) {
 		to       string
 		has      map[place]bool // as far as is known
 		failures int
-		next     time.Time // of the next call, if nothing changes
+		next     = time.Now().Add(refreshEvery) // of the next call, if nothing changes
 	)
 	for s.changed.Await(ctx, next) {
 		s.mu.Lock()
-		address, pieces := s.address, s.pieces
+		address, pieces, kept := s.address, s.pieces, s.own.refresh(s.crawl, s.token)
 		s.mu.Unlock()
 		if address != to {
 			to, has, failures, next = address, nil, 0, time.Time{}
 		}
+		if to == "" {
+			next = time.Now().Add(refreshEvery)
+		}
 		if to == "" || failures > 0 && time.Now().Before(next) {
 			continue
 		}
-		switch reply, err := s.send(ctx, to, pieces, has); {
+		switch reply, err := s.send(ctx, to, pieces, kept, has); {
 		case reply.GetRefused():
 			has, failures, next = nil, failures+1, time.Now().Add(refreshEvery)
 		case err != nil || reply.Incomplete:
@@ -108,16 +116,16 @@ func (s *Sender) Run(ctx context.Context) {
 	}
 }
 
-func (s *Sender) send(ctx context.Context, to string, pieces []*wire.LogPiece, has map[place]bool) (*wire.CopyReply, error) {
-	request, size := &wire.CopyRequest{Crawl: s.crawl, Token: s.token}, 0
+func (s *Sender) send(ctx context.Context, to string, pieces, kept []*wire.LogPiece, has map[place]bool) (*wire.CopyReply, error) {
+	request := &wire.CopyRequest{Crawl: s.crawl, Token: s.token}
 	for _, piece := range pieces {
-		if size += len(piece.Data); has[placeOf(piece.Ref)] {
-			piece = &wire.LogPiece{Ref: piece.Ref}
+		if !has[placeOf(piece.Ref)] {
+			piece = find(kept, piece.Ref)
+		}
+		if piece == nil { // This worker had no room for it.
+			return &wire.CopyReply{Refused: true}, nil
 		}
 		request.Pieces = append(request.Pieces, piece)
-	}
-	if size > maxCopyBytes {
-		return &wire.CopyReply{Refused: true}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()

@@ -77,17 +77,20 @@ func TestEachPieceIsSentOnceUnlessTheStandbyHasLostIt(t *testing.T) {
 		defer net.Close()
 		r.SetLimit(1 << 20)
 		rpc.RegisterLenderServer(net.Listen("standby:1"), r)
-		s := NewSender("a", 1, net.From("holder"), func() {})
+		var own Copies
+		own.SetLimit(1 << 20)
+		s := NewSender("a", 1, &own, net.From("holder"), func() {})
 		go s.Run(t.Context())
 
 		checkpoint, changes := piece(1, 1000), piece(2, 10)
 		s.Logged([]*wire.LogPiece{checkpoint})
 		s.SetStandby("standby:1")
 		time.Sleep(time.Second)
-		s.Logged([]*wire.LogPiece{checkpoint, changes})
+		s.Logged([]*wire.LogPiece{{Ref: checkpoint.Ref}, changes})
 		for range 5 {
 			time.Sleep(copyLifetime / 2)
 			r.SetLimit(1 << 20)
+			own.SetLimit(1 << 20)
 		}
 		log := []*wire.Ref{checkpoint.Ref, changes.Ref}
 		if n := len(r.Take("a", log)); n != 2 || r.received.Load() != 1010 || !s.Settled() {
