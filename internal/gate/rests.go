@@ -80,8 +80,11 @@ func (e ends) resting(now instant, l limits, keep int) ends {
 // free returns when one more request may start beside those that are open.
 func (e ends) free(l limits, open int) instant {
 	spare := l.connections - open
-	if spare > len(e) {
+	switch {
+	case spare > len(e):
 		return 0
+	case spare > 0 && !l.quick(): // They are over in their order.
+		return e[spare-1].at + l.delay
 	}
 	overs := make([]instant, 0, 8)
 	for _, x := range e {
