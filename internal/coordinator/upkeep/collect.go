@@ -42,7 +42,7 @@ type Collector struct {
 	pace *rate.Limiter // of reading logs
 
 	busy     sync.Mutex // guards the rest
-	damage   wait.Reminder
+	trouble  wait.Reminder
 	held     *holdings
 	surveyed string // the name up to which this round has listed
 	unseen   int64  // the newest generation in which commits may have named objects before it began, or zero once that is listed
@@ -83,12 +83,14 @@ func (c *Collector) Collect(ctx context.Context) error {
 		c.cfg.Log.Info("collecting garbage took long", "took", took.Round(time.Second), "reading", reading.Round(time.Second),
 			"deleted", deleted, "strays", strays)
 	}
-	// Damage does not fail the pass, or the leader would have every coordinator repeat it. Nor
-	// does a log that is out of reach, since another coordinator would have to read them all.
-	if unread != nil && c.damage.Due() {
-		c.cfg.Log.Warn("cannot collect all garbage for now", "error", unread)
+	// After a failure the leader asks another coordinator, which would have to read all logs. So only the loss of all deletes is one.
+	if trouble := errors.Join(unread, err, unlisted); trouble != nil && c.trouble.Due() {
+		c.cfg.Log.Warn("cannot collect all garbage for now", "error", trouble)
 	}
-	return errors.Join(err, unlisted)
+	if deleted > 0 {
+		return nil
+	}
+	return err
 }
 
 func isDamage(err error) bool { return pack.IsDamage(err) }

@@ -47,8 +47,9 @@ type world struct {
 	client  *ledgertest.Client // the keepers'
 	ledger  *ledger.Ledger     // without faults
 	leaders *ledger.Ledger
-	store   *storetest.Store // without faults
-	shaky   *storetest.Store // the keepers' and sealers' view
+	store   *storetest.Store              // without faults
+	shaky   *storetest.Store              // the keepers' and sealers' view
+	wrap    func(store.Store) store.Store // for the next keeper; it may be nil
 	catalog catalog.Catalog
 	keeper  atomic.Pointer[upkeep.Keeper]
 	names   atomic.Int64
@@ -102,6 +103,9 @@ func (w *world) elect() {
 	cfg := upkeep.Config{
 		Policy: w.policy, Ledger: w.leaders, Term: term, Store: w.shaky, Log: slog.New(slog.DiscardHandler),
 		CheckStore: func(ctx context.Context) error { return store.CheckOwner(ctx, w.shaky, "") },
+	}
+	if w.wrap != nil {
+		cfg.Store = w.wrap(cfg.Store)
 	}
 	cfg.Collect = upkeep.NewCollector(cfg).Collect
 	keeper := upkeep.New(cfg)
