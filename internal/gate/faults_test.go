@@ -44,6 +44,9 @@ func (s *sim) storm() *sim {
 		}
 		if s.mixed {
 			c.embedDelay, c.embeds = pick(s, 0, 30*ms, 30*ms, 200*ms), pick(s, 0, 2, 12)
+			if c.embedDelay >= c.Delay { // It names one delay, which stays both when that is changed.
+				c.embedDelay = 0
+			}
 		}
 		s.after(s.between(0, 40*second), func() { s.add(c) })
 	}
