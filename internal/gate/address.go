@@ -29,6 +29,7 @@ const (
 // only its own part, since anyone can point a name at an address, and make its own sites fail.
 type address struct {
 	name   string
+	key    string // its name with addressPrefix
 	tenant string // whose crawls alone have used it, if any
 	timer  place[address]
 	digest uint32
@@ -81,7 +82,8 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 	if h.location == nil {
 		a := g.addresses[r.Address]
 		if a == nil {
-			a = &address{name: r.Address, tenant: c.tenant(), digest: digest(addressPrefix + r.Address)}
+			a = &address{name: r.Address, tenant: c.tenant(), key: addressPrefix + r.Address}
+			a.digest = digest(a.key)
 			a.listed = g.inventory.lists(a.digest)
 			a.timer.owner = a
 			g.addresses[a.name] = a
@@ -128,13 +130,13 @@ func (g *Gate) leaveAddress(h *host) {
 // crowded reports whether the address's hosts could exceed its bound, or use two quick connections, if left to themselves.
 // One that has been widened stays crowded, since only tickets tell the gate how it answers.
 func (g *Gate) crowded(a *address) bool {
-	return a.inUse > 1 && (a.asked > min(g.bound(a), addressWidth) || a.quick.asked > 1)
+	return a.inUse > 1 && (a.quick.asked > 1 || a.asked > addressWidth || a.asked > g.bound(a))
 }
 
 // bound is the address's width, but no less than any one of its hosts may have.
 func (g *Gate) bound(a *address) int {
 	connections := addressWidth
-	if w := g.widths[addressPrefix+a.name]; w != nil {
+	if w := g.widths[a.key]; w != nil {
 		connections = min(w.connections, g.addressCeiling())
 	}
 	if len(a.widest) > 0 {
@@ -197,7 +199,7 @@ func (g *Gate) countAtAddress(h *host) instant {
 }
 
 func (g *Gate) widthOf(a *address) *width {
-	return g.width(addressPrefix+a.name, addressWidth, a.tenant)
+	return g.width(a.key, addressWidth, a.tenant)
 }
 
 // observeAtAddress takes one answer a second from each host, so that no single site, however

@@ -31,13 +31,14 @@ type Agent struct {
 	timers    queue[entry]
 	outbox    outbox[entry]
 
-	epoch    int64
-	sequence int64    // of the latest request
-	answered int64    // the latest request whose reply arrived
-	inFlight []*entry // reported in the latest request, until that is answered
-	untold   int      // entries that this epoch's gate may not know
-	complete bool     // this epoch's gate is known to have heard of every entry
-	retryAt  instant
+	epoch     int64
+	sequence  int64    // of the latest request
+	answered  int64    // the latest request whose reply arrived
+	inFlight  []*entry // reported in the latest request, until that is answered
+	untold    int      // entries that this epoch's gate may not know
+	complete  bool     // this epoch's gate is known to have heard of every entry
+	retryAt   instant
+	allowance int // as in the latest reply
 
 	sentAt    instant       // of the latest request
 	roundTrip time.Duration // a moving mean
@@ -73,7 +74,7 @@ func (a *Agent) Request(now time.Time, leaderEpoch int64) *wire.GateRequest {
 	a.follow(leaderEpoch)
 	a.sequence++
 	a.retryAt, a.sentAt = never, at
-	a.inFlight = a.outbox.take()
+	a.inFlight = a.outbox.take(a.allowance)
 
 	req := &wire.GateRequest{Lease: a.lease, Epoch: a.epoch, Sequence: a.sequence, Answered: a.answered}
 	sections := map[*Table]*wire.GateTable{}
@@ -109,6 +110,9 @@ func (a *Agent) Deliver(now time.Time, reply *wire.GateReply) {
 		return
 	}
 	a.answered, a.complete = a.sequence, a.untold == 0
+	if a.allowance = 0; a.complete {
+		a.allowance = int(reply.Allowance)
+	}
 	a.roundTrip = blend(a.roundTrip, at-a.sentAt, 4)
 	for _, e := range a.inFlight {
 		if e.gone && e.posted == unposted && e.ends.latest()+e.table.limits.delay <= at {
@@ -159,9 +163,22 @@ func (a *Agent) runTimers(at instant) {
 }
 
 // post lists an entry for the next request.
-func (a *Agent) post(e *entry) {
+func (a *Agent) post(e *entry) { a.postAs(e, e.urgency()) }
+
+// postTurn is post for a turn that has ended or is wanted. Those are nearly all reports, and a late one costs only time. So
+// an overloaded gate has them wait here, where an entry's count as one, and its queue stays short for crawls that are starting.
+func (a *Agent) postTurn(e *entry) {
+	if e.shared != nil && e.urls > 0 && e.table.lastEnd != 0 {
+		a.postAs(e, routine)
+	} else {
+		a.post(e)
+	}
+}
+
+func (a *Agent) postAs(e *entry, u urgency) {
 	idle := a.outbox.size == 0
-	a.outbox.post(e, &e.posted, e.urgency())
+	a.outbox.post(e, &e.posted, u)
+	e.wasRoutine = e.posted == routine
 	if idle {
 		a.notify()
 	}
@@ -176,7 +193,11 @@ func (a *Agent) resend() {
 }
 
 func (a *Agent) retell(e *entry) {
-	a.outbox.post(e, &e.posted, e.urgency())
+	u := e.urgency()
+	if e.wasRoutine && e.urls > 0 && a.complete {
+		u = routine
+	}
+	a.outbox.post(e, &e.posted, u)
 	if !a.complete && !e.untold {
 		e.untold = true
 		a.untold++
@@ -189,7 +210,7 @@ func (a *Agent) follow(epoch int64) {
 	if epoch <= a.epoch {
 		return
 	}
-	a.epoch, a.complete = epoch, false
+	a.epoch, a.complete, a.allowance = epoch, false, 0
 	for _, id := range slices.Sorted(maps.Keys(a.tables)) {
 		for _, e := range a.tables[id].sorted() {
 			a.retell(e)

@@ -49,6 +49,7 @@ type entry struct {
 	idle       bool // it has neither URLs nor turns
 	gone       bool // the gate is to forget it, and then its table, unless that has a long rest to keep
 	untold     bool // see Agent.untold
+	wasRoutine bool // when it was last posted
 	posted     urgency
 	toldEmbeds bool   // what the gate takes wantsEmbeds to be
 	toldWant   uint16 // likewise for want
@@ -141,8 +142,8 @@ func (e *entry) settle(at instant) {
 		t.agent.post(e)
 	}
 	if want, told := e.want(), int(e.toldWant); !e.exclusive && (want > told || want == 0 && told > 0 || want > 0 && e.wantsEmbeds() != e.toldEmbeds) ||
-		e.exclusive && e.sites() > int(e.toldSites) {
-		t.agent.post(e)
+		e.exclusive && e.sites() > int(e.toldSites) || e.posted == routine && e.urls == 0 {
+		t.agent.postTurn(e)
 	}
 
 	demand := e.demandAt(at, e.estimate())

@@ -46,6 +46,7 @@ type flow[T any] struct {
 
 	ready, early place[flow[T]] // in its team's queues while it waits for a turn
 	jumped       bool           // its latest turn went before its rank
+	ledUntil     instant        // see chargeLeads
 	advance      time.Duration  // what such turns have added to the leads
 }
 
@@ -173,7 +174,7 @@ func (f *flow[T]) charge(now instant, used time.Duration, b bid, connections int
 	f.charged, q.turn = true, blend(q.turn, used, 8)
 	q.fair = max(q.fair, q.clock) + scale(used, 1/(float64(q.weight)+f.effectiveWeight()))
 	if f.jumped {
-		f.chargeLeads(now, used/time.Duration(connections))
+		f.chargeLeads(now, used, connections)
 	}
 	f.team.charge(used)
 }

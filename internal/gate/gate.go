@@ -227,7 +227,7 @@ func (g *Gate) hearRequest(s *session, req *wire.GateRequest) {
 }
 
 func (g *Gate) giveOrders(s *session, reply *wire.GateReply) {
-	for _, c := range s.outbox.take() {
+	for _, c := range s.outbox.take(0) {
 		switch {
 		case !c.live():
 		case c.granted && c.host.touched: // It is put off, so the rests that the grant must wait for may not all be known.

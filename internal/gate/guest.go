@@ -140,7 +140,7 @@ func (g *Gate) settleAddress(a *address) {
 		return wants(t) && (!g.crowded(a) || a.present == 1 || t.occupied < largestPart(g.bound(a)))
 	}
 	next := never
-	for !g.crowded(a) || a.occupied < g.bound(a) {
+	for len(a.ready) > 0 && (!g.crowded(a) || a.occupied < g.bound(a)) {
 		f, jumps := a.next(g.now, hasRoom)
 		if f == nil {
 			break

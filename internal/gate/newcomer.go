@@ -14,9 +14,9 @@ const (
 
 	// All newcomers together may be serverLead ahead, in the time of all the server's connections. One tenant's
 	// leave some of that to the others', and the last startLead is only for a crawl's first turn.
-	serverLead, tenantLead, startLead = 19 * time.Second, 16 * time.Second, 2 * time.Second
+	serverLead, tenantLead, startLead = 20 * time.Second, 17 * time.Second, 2 * time.Second
 	// A second of lead is forgiven in so many seconds.
-	serverForgives, tenantForgives = 36, 48
+	serverForgives, tenantForgives = 40, 54
 )
 
 // A lead is the time that newcomers have had before their ranks, and have not made up for.
@@ -70,7 +70,12 @@ func (q *fairQueue[T]) next(now instant, hasRoom func(*team[T]) bool) (f *flow[T
 }
 
 // chargeLeads counts no more than the whole lead for one turn, which may have been charged with a rest that is never taken.
-func (f *flow[T]) chargeLeads(now instant, d time.Duration) {
+func (f *flow[T]) chargeLeads(now instant, used time.Duration, connections int) {
+	d := used / time.Duration(connections)
+	if connections == 1 { // Embeds go within the delay that their page has been charged with.
+		d = min(d, max(now+used-f.ledUntil, 0))
+		f.ledUntil = max(f.ledUntil, now+used)
+	}
 	d = min(d, tenantLead)
 	f.advance += d
 	f.team.lead.add(now, d, tenantForgives)

@@ -1,6 +1,9 @@
 package gate
 
-import "container/heap"
+import (
+	"cmp"
+	"container/heap"
+)
 
 // A place is where its owner stands in at most one queue. Owners embed their
 // places, so that queueing allocates nothing.
@@ -107,7 +110,8 @@ type urgency uint8
 const (
 	unposted urgency = iota
 	bulk             // a large table taking and returning exclusive grants
-	urgent           // somebody is waiting: a small crawl, or others at a shared host
+	routine          // a crawl that is under way taking its next turn
+	urgent           // a small crawl is starting, or the gate must stop or slow somebody
 )
 
 // An outbox lists the claims that the next messages must speak of, urgent ones
@@ -133,10 +137,14 @@ func (o *outbox[T]) post(claim *T, mark *urgency, u urgency) {
 }
 
 // take returns the claims for one message. Bulk always gets part of it, so that
-// a stream of urgent claims cannot keep a new gate from relearning.
-func (o *outbox[T]) take() []*T {
-	batch := o.drain(nil, urgent, maxBatch*3/4)
-	return o.drain(batch, bulk, maxBatch)
+// a stream of urgent claims cannot keep a new gate from relearning. Unless allowance
+// is zero, it bounds the routine claims, and the bulk.
+func (o *outbox[T]) take(allowance int) []*T {
+	allowance = cmp.Or(allowance, maxBatch)
+	batch := o.drain(nil, urgent, maxBatch/2)
+	batch = o.drain(batch, routine, min(len(batch)+allowance, maxBatch*3/4))
+	batch = o.drain(batch, urgent, maxBatch*3/4)
+	return o.drain(batch, bulk, min(len(batch)+allowance, maxBatch))
 }
 
 func (o *outbox[T]) drain(batch []*T, u urgency, limit int) []*T {

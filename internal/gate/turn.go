@@ -192,7 +192,7 @@ func (e *entry) end(at instant, turn *Turn, ended instant) {
 		e.charge(at, turn, last)
 	}
 	if !e.exclusive {
-		e.table.agent.post(e)
+		e.table.agent.postTurn(e)
 	}
 	e.settle(at)
 }

@@ -651,6 +651,7 @@ type GateReply struct {
 	Sequence      int64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // of the request; zero if the gate did not take it
 	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`         // further orders did not fit
 	Orders        []*GateOrder           `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	Allowance     int32                  `protobuf:"varint,5,opt,name=allowance,proto3" json:"allowance,omitempty"` // unless 0, the gate is overloaded, and the next request may have only so many reports that are not urgent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +712,13 @@ func (x *GateReply) GetOrders() []*GateOrder {
 		return x.Orders
 	}
 	return nil
+}
+
+func (x *GateReply) GetAllowance() int32 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
 }
 
 // GateOrder is the gate's whole will for one claim.
@@ -1161,12 +1169,13 @@ const file_gate_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.fairshare.FailureR\afailure\"=\n" +
 	"\tGateEmbed\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x18\n" +
-	"\afetched\x18\x02 \x01(\bR\afetched\"\x7f\n" +
+	"\afetched\x18\x02 \x01(\bR\afetched\"\x9d\x01\n" +
 	"\tGateReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
-	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xb3\x04\n" +
+	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\x12\x1c\n" +
+	"\tallowance\x18\x05 \x01(\x05R\tallowance\"\xb3\x04\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +

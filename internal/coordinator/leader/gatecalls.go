@@ -18,6 +18,9 @@ const (
 	replyMargin = 300 * time.Millisecond
 	// batchReports closes a batch, so that the gate is done with it well within replyMargin.
 	batchReports = 4096
+	// While calls wait for longer than usualWait, agents are allowed fewer and fewer reports that are not urgent, down to leastAllowance.
+	usualWait                     = 75 * time.Millisecond
+	leastAllowance, fullAllowance = 8, 1024
 )
 
 var errTooLate = status.Error(codes.ResourceExhausted, "the gate is too busy to answer in time")
@@ -29,16 +32,18 @@ type gateCalls struct {
 
 	mu    sync.Mutex
 	calls []gateCall
+	cut   int // by how much the allowance is below fullAllowance
 }
 
 type gateCall struct {
 	ctx     context.Context
+	came    time.Time
 	request *wire.GateRequest
 	reply   chan *wire.GateReply // gets nil if the call is dropped, which to its agent is a lost request
 }
 
 func (q *gateCalls) add(ctx context.Context, request *wire.GateRequest) gateCall {
-	call := gateCall{ctx, request, make(chan *wire.GateReply, 1)}
+	call := gateCall{ctx, time.Now(), request, make(chan *wire.GateReply, 1)}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.calls = append(q.calls, call)
@@ -51,6 +56,9 @@ func (q *gateCalls) take(now time.Time) (batch []gateCall, requests []*wire.Gate
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting.Lower()
+	if len(q.calls) > 0 {
+		q.adjustLocked(now.Sub(q.calls[0].came))
+	}
 	taken := 0
 	for reports := 0; taken < len(q.calls) && reports < batchReports; taken++ {
 		call := q.calls[taken]
@@ -67,4 +75,24 @@ func (q *gateCalls) take(now time.Time) (batch []gateCall, requests []*wire.Gate
 		q.waiting.Raise()
 	}
 	return batch, requests
+}
+
+func (q *gateCalls) adjustLocked(waited time.Duration) {
+	allowance := fullAllowance - q.cut
+	if waited > usualWait {
+		allowance = max(allowance*3/4, leastAllowance)
+	} else {
+		allowance = min(allowance+1+allowance/32, fullAllowance)
+	}
+	q.cut = fullAllowance - allowance
+}
+
+// allowance is as in a wire.GateReply.
+func (q *gateCalls) allowance() int32 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.cut == 0 {
+		return 0
+	}
+	return int32(fullAllowance - q.cut)
 }

@@ -45,3 +45,16 @@ func TestABatchForTheGateIsBoundedAndLeavesNoCallBehind(t *testing.T) {
 		t.Errorf("%d calls were served", served)
 	}
 }
+
+func TestAgentsAreAllowedLessWhileCallsWaitLong(t *testing.T) {
+	q := gateCalls{waiting: wait.NewSignal()}
+	after := func(batches int, waited time.Duration) int32 {
+		for range batches {
+			q.take(q.add(t.Context(), &wire.GateRequest{}).came.Add(waited))
+		}
+		return q.allowance()
+	}
+	if calm, slow, again := after(10, usualWait), after(20, 2*usualWait), after(200, 0); calm != 0 || slow != leastAllowance || again != 0 {
+		t.Errorf("the allowance was %d, then %d, and then %d", calm, slow, again)
+	}
+}

@@ -82,7 +82,9 @@ func (k *gatekeeper) serve() {
 	defer k.mu.Unlock()
 	now := time.Now()
 	calls, requests := k.calls.take(now)
+	allowance := k.calls.allowance()
 	for i, reply := range k.gate.HandleAll(now, requests) {
+		reply.Allowance = allowance
 		calls[i].reply <- reply
 	}
 	if next := k.gate.Tick(now); !next.IsZero() {
