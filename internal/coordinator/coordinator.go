@@ -73,9 +73,9 @@ type Parts struct {
 	Identity func() string
 	// HandOver asks the coordinator at an address of Names to lead. It may be nil.
 	HandOver func(ctx context.Context, address string)
-	// QuorumEnded is as in witness.Config.
-	QuorumEnded func() time.Time
-	Log         *slog.Logger
+	// Convening is as in witness.Config.
+	Convening func() witness.Convening
+	Log       *slog.Logger
 }
 
 // Coordinator answers that it is unavailable unless Run is running.

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -20,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -106,8 +106,8 @@ func Run(ctx context.Context, cfg Config) error {
 	identity.Store(new(""))
 	var joined atomic.Pointer[member.Member] // set before the coordinator can lead
 	c := New(Parts{
-		HandOver:    func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
-		QuorumEnded: func() time.Time { return joined.Load().QuorumEnded() }, LedgerStore: ledgerStore,
+		HandOver:  func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
+		Convening: func() witness.Convening { return joined.Load().Convening() }, LedgerStore: ledgerStore,
 		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,

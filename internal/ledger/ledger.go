@@ -67,6 +67,9 @@ const SafeRunning = rules.SafeRunning
 // leaves time for the rest of a call within the second that the API promises.
 const witnessPatience = 900 * time.Millisecond
 
+// confirmTimeout is how much longer the answer to a change waits if a coordinator lacks it too.
+const confirmTimeout = 3 * time.Second
+
 // Config is what a Ledger needs.
 type Config struct {
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
@@ -101,6 +104,7 @@ type witness interface {
 	StoreStalls() bool
 	StoreIsFull() bool
 	CheckInCharge() error
+	CheckEverywhere(ctx context.Context, group uint64, revision int64) error
 }
 
 // sharedSource makes a rand.Rand that is safe for concurrent use.
@@ -141,18 +145,57 @@ func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 // before the call. It fails at once if the quorum has been lost for a while.
 func (l *Ledger) Sync(ctx context.Context) error { return l.mirror.Sync(ctx) }
 
-// Confirm waits for the store to witness all that this coordinator knows. It gives up when the
+// AllowWitness waits for the store to witness all that this coordinator knows. It gives up when the
 // witness has been stuck for witnessPatience, so during an outage it does not wait at all.
-// It fails only if other coordinators may have taken over the store, for they would lack the change.
-func (l *Ledger) Confirm(ctx context.Context) error {
-	revision, since := view2(l, (*rules.State).LastChange)
-	ctx, cancel := context.WithDeadline(ctx, since.Add(witnessPatience))
+func (l *Ledger) AllowWitness(ctx context.Context) {
+	change, since := view2(l, (*rules.State).LastChange)
+	l.witnessedBy(ctx, change, since.Add(witnessPatience))
+}
+
+// witnessedBy reports whether the store gets a change before a deadline.
+func (l *Ledger) witnessedBy(ctx context.Context, change rules.Mark, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessed(revision) })
-	if w := l.witness.Load(); err != nil && w != nil {
-		return (*w).CheckInCharge()
+	return l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessedMark(change) }) == nil
+}
+
+// Confirm returns nil once all that this coordinator knows will outlast any convening that has one good
+// disk. That is when the store has it, or after AllowWitness has given up, when every coordinator has.
+func (l *Ledger) Confirm(ctx context.Context) error {
+	change, since := view2(l, (*rules.State).LastChange)
+	w := l.witness.Load()
+	if l.witnessedBy(ctx, change, since.Add(witnessPatience)) || w == nil {
+		return nil
+	}
+	if err := (*w).CheckInCharge(); err != nil { // Coordinators that have taken over the store would lack the change.
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	var everywhere atomic.Bool
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		if wait.RetryEvery(ctx, witnessPatience/4, nil, func() error { return (*w).CheckEverywhere(ctx, change.Group, change.Revision) }) == nil {
+			everywhere.Store(true)
+			cancel()
+		}
+	})
+	witnessed := l.witnessedBy(ctx, change, time.Now().Add(confirmTimeout))
+	cancel()
+	if asking.Wait(); !witnessed && !everywhere.Load() {
+		return errUnconfirmed
 	}
 	return nil
+}
+
+var errUnconfirmed = fmt.Errorf("%w: the change has been made, but the store and a coordinator both lack it, so it could still be lost", ErrUnavailable)
+
+// CheckHealth is Sync, but does not wait for a coordinator that is still starting.
+func (l *Ledger) CheckHealth(ctx context.Context) error {
+	if !view(l, (*rules.State).IsLoaded) {
+		return ErrUnavailable
+	}
+	return l.Sync(ctx)
 }
 
 // awaitShown is for an answer that would mislead without the witness. It waits until shown is true, or the
@@ -161,7 +204,7 @@ func (l *Ledger) awaitShown(ctx context.Context, shown func(*rules.State) bool) 
 	if view(l, shown) {
 		return nil
 	}
-	for l.Confirm(ctx); !view(l, shown); {
+	for l.AllowWitness(ctx); !view(l, shown); {
 		if w := l.witness.Load(); w == nil || (*w).StoreStalls() {
 			break
 		}

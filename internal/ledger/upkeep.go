@@ -20,11 +20,11 @@ func (term *Term) AwaitWitness(ctx context.Context) error {
 
 // AwaitWitness does the same in any coordinator, for all that was read since Leader returned the epoch.
 func (l *Ledger) AwaitWitness(ctx context.Context, epoch int64) error {
-	revision, _ := view2(l, (*rules.State).LastChange)
+	change, _ := view2(l, (*rules.State).LastChange)
 	deposed := false
 	err := l.mirror.Await(ctx, func(s *rules.State) bool {
 		deposed = s.ConvenedSince(epoch)
-		return deposed || s.HasWitnessed(revision)
+		return deposed || s.HasWitnessedMark(change)
 	})
 	if deposed {
 		return ErrDeposed

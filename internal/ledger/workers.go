@@ -95,10 +95,8 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 // holdBackNewCrawls waits until the store has the crawls that are about to start, so that no site gets a
 // request of a crawl which a restore would not know. A store that is slow or away holds them up only briefly.
 func (l *Ledger) holdBackNewCrawls(ctx context.Context, assignments []*wire.Assignment) {
-	revision, since := view2(l, func(s *rules.State) (int64, time.Time) { return s.LastCreation(assignments) })
-	ctx, cancel := context.WithDeadline(ctx, since.Add(startPatience))
-	defer cancel()
-	_ = l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessed(revision) })
+	creation, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.LastCreation(assignments) })
+	l.witnessedBy(ctx, creation, since.Add(startPatience))
 }
 
 // Commit advances heads, each one if it passes its own checks, and renews the lease.

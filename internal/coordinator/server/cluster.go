@@ -18,7 +18,7 @@ func (s *Server) addClusterRoutes() {
 }
 
 func (s *Server) health(ctx context.Context, _ Caller, _ *struct{}) (*reply[api.Health], error) {
-	if s.cfg.Ledger.Sync(ctx) != nil {
+	if s.cfg.Ledger.CheckHealth(ctx) != nil {
 		// This is routine while starting, and anyone may ask, so it is neither logged nor explained.
 		return nil, errUnavailable
 	}

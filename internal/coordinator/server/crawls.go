@@ -76,7 +76,7 @@ func (s *Server) Crawl(ctx context.Context, caller Caller, id string) (api.Crawl
 // confirmShown has a read wait as the answer to a change does, if it shows one that the loss of disks could still undo.
 func (s *Server) confirmShown(ctx context.Context, crawls ...ledger.Crawl) {
 	if slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.Unwitnessed }) {
-		s.Confirm(ctx)
+		s.cfg.Ledger.AllowWitness(ctx)
 	}
 }
 
@@ -196,7 +196,7 @@ func (s *Server) listPartitions(ctx context.Context, caller Caller, in *CrawlPat
 func (s *Server) Partitions(ctx context.Context, caller Caller, id string) ([]api.Partition, error) {
 	c, err := s.owned(ctx, caller, id)
 	if err == nil && c.Token != c.Head.Token { // Its new holder may be fetching already, but is shown only once the store has it.
-		_ = s.cfg.Ledger.Confirm(ctx) // If these coordinators are replaced, the read fails too.
+		s.cfg.Ledger.AllowWitness(ctx)
 		c, err = s.owned(ctx, caller, id)
 	}
 	if err != nil {

@@ -109,7 +109,7 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 }
 
 // Confirm must follow each change, before it is answered. It returns once the store has
-// witnessed the change, or within a second if the store is away. It fails if other coordinators have taken over.
+// witnessed the change, or within a second if the store is away and every coordinator has it.
 func (s *Server) Confirm(ctx context.Context) error { return s.cfg.Ledger.Confirm(ctx) }
 
 // admit lets a call through once its caller is known and has a turn.

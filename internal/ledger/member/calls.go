@@ -179,12 +179,20 @@ func (c *caller) stream(ctx context.Context, address, path string, timeout time.
 	return json.Unmarshal(answer, reply)
 }
 
-func (c *caller) status(ctx context.Context, address string) (Status, error) {
+func (c *caller) status(ctx context.Context, address string, timeout time.Duration) (Status, error) {
 	var status Status
-	if err := c.call(ctx, address, statusPath, statusTimeout, struct{}{}, &status); err != nil {
+	if err := c.call(ctx, address, statusPath, timeout, struct{}{}, &status); err != nil {
 		return status, fmt.Errorf("ask %s: %w", address, err)
 	}
 	return status, nil
+}
+
+// patience is how long another member has for an answer. It is short at first, so that one which is cut off
+// does not hold up a restart, and grows in case the machines are merely slow.
+func (m *Member) patience() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return min(max(time.Since(m.waitBegan)/3, statusTimeout/5), statusTimeout)
 }
 
 // survey asks all members at once how they are.
@@ -196,7 +204,7 @@ func (m *Member) survey(ctx context.Context) survey {
 			continue
 		}
 		asking.Go(func() {
-			status, err := m.caller.status(ctx, address)
+			status, err := m.caller.status(ctx, address, m.patience())
 			if err != nil || status.Name != name {
 				m.cfg.Log.Debug("ledger: no answer", "member", name, "answered_as", status.Name, "error", err)
 				return

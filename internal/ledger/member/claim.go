@@ -25,6 +25,8 @@ const (
 	recheckTimeout = time.Second
 )
 
+var errNeedsRestore = errors.New("no coordinator has any data")
+
 // clusterForEmptyDisks returns the cluster that members without any data may begin: a
 // new one if nobody has claimed the store. Restoring the store's own cluster takes the
 // operator's instruction, since these may be new coordinators with a mistyped --store,
@@ -50,8 +52,8 @@ func (m *Member) clusterForEmptyDisks(ctx context.Context, s survey) (string, er
 		return "", fmt.Errorf("no coordinator has any data, and the store's gateways lead to the clusters %v; check --store", owners)
 	}
 	if !s.restoreWanted() && known != owners[0] {
-		return "", fmt.Errorf("no coordinator has any data, but the store belongs to cluster %s; "+
-			"to bring that back, run `fairshare ledger restore %s`; or start afresh with an empty store", owners[0], m.cfg.Advertise)
+		return "", fmt.Errorf("%w, but the store belongs to cluster %s; "+
+			"to bring that back, run `fairshare ledger restore %s`; or start afresh with an empty store", errNeedsRestore, owners[0], m.cfg.Advertise)
 	}
 	store.Bind(m.cfg.Store, owners[0], m.cfg.Log)
 	return owners[0], m.checkWitnessed(ctx)
@@ -112,7 +114,7 @@ func (m *Member) awaitStore(ctx context.Context, cluster string, step func(conte
 // the others. Members that convene leave that to the witness. Once it has served, a wrong store is an
 // outage like any other, and so is one wrong gateway: store.Bind keeps calls from those.
 func (m *Member) recheckStore(ctx context.Context, cluster string) error {
-	if wait.Closed(m.ready) || !m.QuorumEnded().IsZero() {
+	if wait.Closed(m.ready) || !m.Convening().QuorumEnded.IsZero() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)

@@ -34,6 +34,11 @@ type epoch struct {
 	Number  uint64   `json:"number"`
 	Group   uint64   `json:"group"`  // etcd's cluster ID, by which it ignores other epochs
 	Roster  []string `json:"roster"` // every coordinator's name, sorted
+
+	Convener   string `json:"convener,omitempty"`
+	Shared     bool   `json:"shared,omitempty"`     // as in DiskStatus; so are all from format 8 on
+	Overridden bool   `json:"overridden,omitempty"` // its quorum began as less than a majority of the roster
+	Doubtful   bool   `json:"doubtful,omitempty"`   // it began with one disk lost and another absent, so it may lack the last writes
 }
 
 // identity is what a member runs raft as, once.

@@ -18,9 +18,7 @@
 // # Convening
 //
 // If there is no quorum, and can be none again, every member stops and waits for
-// all the others. A majority is not enough: it may consist of one member that
-// missed a write and one that forgot it. When all are waiting, the one with the
-// freshest log starts a new epoch, which is a new raft group whose members all
+// the others. The one with the freshest log then starts a new epoch, which is a new raft group whose members all
 // begin with a copy of that log. It takes two steps, as in Paxos:
 //
 //  1. Offer. Each member stores the copy beside its own data and promises,
@@ -34,6 +32,10 @@
 // log that is at least as fresh. So it is in the copy. Freshness is compared by
 // epoch, then last term, then last index; a crash at any point leaves each
 // member with one complete log, and they simply convene again.
+//
+// A majority may consist of one member that missed a write and one that forgot it. So it goes on without the others
+// only if the store answers (majority.go). That is enough, because users are told of no change until it is in the
+// store or on every disk (see ledger.Ledger.Confirm), and workers cope with the loss of their latest writes.
 //
 // Founding a cluster is convening with an empty log, allowed only over a store
 // that no cluster has claimed, or on the operator's instruction (see Restore). A lone

@@ -13,6 +13,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -94,7 +95,8 @@ type Member struct {
 	status      Status // all but what raft knows
 	raft        *raftNode
 	waiverUntil time.Time
-	quorumEnded time.Time
+	waitBegan   time.Time // for its present or next identity
+	convening   witness.Convening
 }
 
 // Start returns once this member has caught up and may answer. Until then it
@@ -178,12 +180,12 @@ func (m *Member) IsLeader() bool {
 	return m.status.Serving && m.raft.leads()
 }
 
-// QuorumEnded returns a time by which the last raft group had lost its quorum for good. It is zero
-// unless this member saw that while it waited for its present identity, and so whenever it has joined as a learner.
-func (m *Member) QuorumEnded() time.Time {
+// Convening says how this member's epoch began. Its QuorumEnded is zero unless the member saw
+// that while it waited for its present identity, and so whenever it has joined as a learner.
+func (m *Member) Convening() witness.Convening {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.quorumEnded
+	return m.convening
 }
 
 // HandOver asks the member of that name to lead in this one's place. It may fail without a word.
@@ -224,7 +226,7 @@ func (m *Member) Status() Status {
 		s.Waived, s.Restore = nil, false
 	}
 	m.mu.Unlock()
-	s.Unled = node != nil && !node.hasLeader()
+	s.Unled, s.Seated = node != nil && !node.hasLeader(), node != nil && node.isSeated()
 	if node != nil && node.leads() {
 		s.Leads = node.seats()
 	}

@@ -32,7 +32,7 @@ func Inspect(ctx context.Context, secret, address string) (Status, error) {
 	}
 	c := newCaller(security)
 	defer c.close()
-	return c.status(ctx, address)
+	return c.status(ctx, address, statusTimeout)
 }
 
 // Override tells coordinators that have no quorum to go on without the disks of
@@ -59,7 +59,7 @@ func instruct(ctx context.Context, secret, address, path string, request any) er
 	if err := c.call(ctx, address, path, storeTimeout, request, nil); err != nil {
 		return fmt.Errorf("the coordinator at %s: %w", address, err)
 	}
-	for wait.Sleep(ctx, watchInterval) {
+	for wait.Sleep(ctx, pollInterval) {
 		var status Status
 		err := c.call(ctx, address, statusPath, storeTimeout, struct{}{}, &status) // It is busy convening, and may be slow to answer.
 		switch {

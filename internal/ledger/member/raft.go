@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -150,6 +151,10 @@ func (n *raftNode) currentSeats(ctx context.Context) ([]Seat, error) {
 		return nil, err
 	}
 	return n.seats(), nil
+}
+
+func (n *raftNode) isSeated() bool {
+	return slices.ContainsFunc(n.seats(), func(seat Seat) bool { return seat.ID == n.id.ID })
 }
 
 func (n *raftNode) hasLeader() bool { return n.server.Lead() != 0 }

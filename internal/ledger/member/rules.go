@@ -26,12 +26,14 @@ type Status struct {
 	Disk    DiskStatus `json:"disk,omitzero"`
 	Offered uint64     `json:"offered,omitempty"` // the identity that it will have if the promised epoch begins
 	Waived  []string   `json:"waived,omitempty"`  // members whose disks the operator has given up
+	Willing bool       `json:"willing,omitempty"` // it could begin an epoch with only a majority
 	Restore bool       `json:"restore,omitempty"` // the operator wants the store's cluster restored to empty disks
 
 	ID      uint64 `json:"id,omitempty"`    // its raft identity; zero while it waits
 	Leads   []Seat `json:"leads,omitempty"` // the membership, if it is the leader
 	Serving bool   `json:"serving"`
 	Unled   bool   `json:"unled,omitempty"`   // it runs raft, but hears no leader
+	Seated  bool   `json:"seated,omitempty"`  // it has applied the entry that gives it its seat
 	Waiting string `json:"waiting,omitempty"` // for what, in words
 }
 
@@ -42,6 +44,7 @@ type DiskStatus struct {
 	Index  uint64   `json:"index"`
 	Roster []string `json:"roster,omitempty"` // of that epoch
 	Lost   bool     `json:"lost,omitempty"`   // unreadable, or never used
+	Shared bool     `json:"shared,omitempty"` // whatever its epoch acknowledged is in the store, or on every disk
 
 	Applied  uint64 `json:"applied,omitempty"`  // the last entry that its database includes
 	Revision int64  `json:"revision,omitempty"` // of that database
@@ -88,10 +91,10 @@ func (s survey) waiting() (n int) {
 	return n
 }
 
-// unled counts the members that run raft, and hear no leader.
-func (s survey) unled() (n int) {
+// electors counts the members that could vote, and hear no leader.
+func (s survey) electors() (n int) {
 	for _, status := range s {
-		if status.Unled {
+		if status.Unled && status.Seated {
 			n++
 		}
 	}
@@ -138,7 +141,7 @@ func (s survey) claimedCluster() string {
 func (s survey) convener(roster []string) (Status, error) {
 	waived := s.waived()
 	if absent := s.absent(roster, waived); len(absent) > 0 {
-		return Status{}, fmt.Errorf("there is no quorum, so every coordinator must be here before the ledger goes on; no answer from %s. "+
+		return Status{}, fmt.Errorf("there is no quorum, so the ledger needs every coordinator, or most of them and the store; no answer from %s. "+
 			"If running: it may have another FAIRSHARE_TOKEN, or be a release of another format. "+
 			"If lost for good: start an empty one in its place, or see `fairshare ledger override`", strings.Join(absent, ", "))
 	}

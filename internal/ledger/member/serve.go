@@ -72,14 +72,14 @@ func (m *Member) serve(life context.Context, id identity) error {
 	return context.Cause(ctx)
 }
 
-// callFirstElection spares a new epoch the election timeout. All its members have the same log, so the first
-// in the roster stands as soon as a majority can vote. To a learner the prompt means nothing.
+// callFirstElection spares a new epoch the election timeout. All its members have the same log, so its
+// convener stands as soon as a majority can vote. To a learner the prompt means nothing.
 func (m *Member) callFirstElection(ctx context.Context, node *raftNode) {
 	roster := node.id.Epoch.Roster
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
-	for roster[0] == m.cfg.Name && wait.Sleep(ctx, pollInterval/5) && !node.hasLeader() {
-		if m.survey(ctx).unled() >= majority(len(roster)) && !node.hasLeader() {
+	for node.id.Epoch.Convener == m.cfg.Name && wait.Sleep(ctx, pollInterval/5) && !node.hasLeader() {
+		if m.survey(ctx).electors() >= majority(len(roster)) && !node.hasLeader() {
 			node.campaign(ctx)
 		}
 	}
@@ -124,7 +124,7 @@ func (m *Member) trySeat(ctx context.Context, node *raftNode) (seated bool, err 
 		return false, errors.New("no leader is known")
 	}
 	// Asking a quorum before this would lose the answer, and 500 ms with it.
-	if !slices.ContainsFunc(node.seats(), func(seat Seat) bool { return seat.ID == node.id.ID }) {
+	if !node.isSeated() {
 		return false, errors.New("the log has not arrived")
 	}
 	ctx, cancel := node.underThisLeader(ctx)
@@ -175,6 +175,9 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 		}
 		s := m.survey(ctx)
 		why := s.whyHopeless(node.id.ID, node.seats(), time.Since(began) < stalemate)
+		if why == "" && s.couldConveneWithout(node.seats(), len(m.cfg.Peers)) && m.checkWitnessed(ctx) == nil {
+			why = "those that answer can form a quorum only by convening"
+		}
 		hopeless++
 		if why == "" {
 			hopeless = 0
@@ -184,7 +187,7 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 			stuck = 0
 		}
 		switch {
-		case hopeless >= hopelessChecks:
+		case hopeless >= hopelessChecks, why != "" && s.waiting() >= majority(len(m.cfg.Peers)):
 			return identityLost(why)
 		case stuck >= stalemate:
 			return identityLost("all members are here, but elect no leader")

@@ -78,7 +78,7 @@ func (m *Member) mendStreams(ctx context.Context, node *raftNode, name string) {
 				address = seat.Address // it may have moved
 			}
 		}
-		status, err := m.caller.status(ctx, address)
+		status, err := m.caller.status(ctx, address, statusTimeout)
 		if err == nil && !reached {
 			node.streams.Range(func(conn, reader any) bool {
 				if reader == types.ID(status.ID).String() {

@@ -35,6 +35,8 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 	var logged string
 	loggedAt := time.Now().Add(time.Second - wait.RemindEvery) // most waits are over before they are worth a line
 	m.noteQuorum(nil)                                          // What it saw in its last wait was of an earlier group.
+	m.update(func(*Status) { m.waitBegan = time.Now() })
+	var short stopgap
 	for {
 		if id, ok := m.adopted(); ok {
 			return id, nil
@@ -45,6 +47,8 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 		m.noteQuorum(s)
 		switch {
 		case len(s.leaders()) > 0:
+			short.since = time.Time{}
+			m.update(func(s *Status) { s.Willing = false })
 			err = m.join(ctx, s)
 			if err != nil {
 				pause = retryInterval / 2
@@ -53,7 +57,12 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 			own, err = m.beginSession()
 			pause = retryInterval
 		default:
-			pause, err = m.tryConvening(ctx, s, *own)
+			var tried bool
+			if tried, err = m.tryMajority(ctx, s, *own, &short); tried {
+				pause = retryInterval / 2
+			} else {
+				pause, err = m.tryConvening(ctx, s, *own)
+			}
 		}
 		if err == nil {
 			continue
@@ -75,10 +84,10 @@ func (m *Member) noteQuorum(s survey) {
 	quorum, promised := majority(len(m.cfg.Peers)), m.status.Offered != 0 || m.status.ID != 0
 	switch {
 	case s.waiting() >= quorum:
-		m.quorumEnded = cmp.Or(m.quorumEnded, time.Now())
+		m.convening.QuorumEnded = cmp.Or(m.convening.QuorumEnded, time.Now())
 	case promised && len(s) >= quorum && len(s.leaders()) == 0: // The others are beginning the new epoch.
 	default:
-		m.quorumEnded = time.Time{}
+		m.convening.QuorumEnded = time.Time{}
 	}
 }
 
@@ -98,14 +107,26 @@ func (m *Member) tryConvening(ctx context.Context, s survey, own history) (time.
 	cluster := convener.Cluster
 	if convener.Disk.Epoch == 0 {
 		cluster, err = m.clusterForEmptyDisks(ctx, s)
-		if err != nil {
+		if errors.Is(err, errNeedsRestore) {
+			m.update(func(s *Status) { s.Waiting = err.Error() })
+			m.awaitInstruction(ctx)
+			return 0, err
+		} else if err != nil {
 			return retryInterval, err
 		}
 	}
 	if convener.Name != m.cfg.Name {
 		return pollInterval, fmt.Errorf("%s has the freshest log, and is to send it", convener.Name)
 	}
-	return retryInterval, m.convene(ctx, s, own, cluster)
+	return retryInterval / 2, m.convene(ctx, s, own, cluster)
+}
+
+// awaitInstruction returns when the operator wants a restore, or it is time to ask the store again.
+func (m *Member) awaitInstruction(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, retryInterval)
+	defer cancel()
+	for wait.Sleep(ctx, pollInterval) && !m.survey(ctx).restoreWanted() {
+	}
 }
 
 func (m *Member) adopted() (identity, bool) {
@@ -137,6 +158,7 @@ func (m *Member) beginSession() (*history, error) {
 			status.Lost = true
 		} else {
 			status.Epoch, status.Roster = r.Epoch.Number, r.Epoch.Roster
+			status.Shared = r.Epoch.Shared
 			status.Term, status.Index = own.last()
 			status.Applied, status.Revision = own.Index, max(own.revision, 1) // as an empty ledger has
 		}
@@ -158,7 +180,8 @@ func (m *Member) adoptLocked(id identity, claimed bool) error {
 	m.publishRecord()
 	m.update(func(s *Status) {
 		s.ID, s.Waiting = id.ID, "catching up"
-		s.Session, s.Disk, s.Offered, s.Waived, s.Restore = "", DiskStatus{}, 0, nil, false
+		s.Session, s.Disk, s.Offered, s.Waived, s.Restore, s.Willing = "", DiskStatus{}, 0, nil, false, false
+		m.convening.Overridden, m.convening.Doubtful = id.Epoch.Overridden, id.Epoch.Doubtful
 	})
 	return nil
 }
@@ -212,23 +235,32 @@ func offerTimeout(size int64) time.Duration {
 	return 10*time.Second + time.Duration(size/2e6)*time.Second
 }
 
-// convene begins a new epoch, on all the surveyed members, from this one's log.
+// convene begins a new epoch, on all the surveyed members, from this one's log. The absent ones get
+// seats that nobody ever takes, so that a quorum is still a majority of all, unless the operator has given them up.
 func (m *Member) convene(ctx context.Context, s survey, own history, cluster string) error {
 	self := s[m.cfg.Name]
-	next := epoch{Cluster: cluster, Number: s.nextEpoch(), Group: mathrand.Uint64(), Roster: self.Roster}
-	var seats []Seat
+	absent := s.absent(self.Roster, s.waived())
+	next := epoch{
+		Cluster: cluster, Number: s.nextEpoch(), Group: mathrand.Uint64(), Roster: self.Roster,
+		Convener: self.Name, Shared: true, Overridden: len(s)+len(absent) < len(self.Roster),
+	}
+	var seats, vacant []Seat
 	for _, name := range sortedNames(s) {
 		if s.hidesValues(s[name]) {
 			m.cfg.Log.Error("ledger: a member's database lacks values, and counts as empty", "member", name)
 		}
+		next.Doubtful = next.Doubtful || len(absent) > 0 && (s[name].Disk.Lost || s.hidesValues(s[name]))
 		seats = append(seats, Seat{ID: newID(next.Roster, name), Name: name, Address: s[name].Address})
 	}
-	seed, err := own.reseat(seats)
+	for _, name := range absent {
+		vacant = append(vacant, Seat{ID: newID(next.Roster, name), Name: name, Address: m.cfg.Peers[name]})
+	}
+	seed, err := own.reseat(slices.Concat(seats, vacant))
 	if err != nil {
 		return err
 	}
 	dissents := make([][]string, len(seats))
-	if err := each(seats, func(seat Seat) (err error) {
+	if err := m.each(ctx, seats, func(ctx context.Context, seat Seat) (err error) {
 		o := offer{Session: s[seat.Name].Session, Identity: identity{next, seat.ID}, History: seed, From: self.Disk.Epoch}
 		dissents[slices.Index(seats, seat)], err = m.sendOffer(ctx, seat.Name, o)
 		return err
@@ -242,7 +274,7 @@ func (m *Member) convene(ctx context.Context, s survey, own history, cluster str
 	}
 	m.cfg.Log.Info("ledger: beginning an epoch from this member's log", "epoch", next.Number,
 		"members", sortedNames(s), "last_index", self.Disk.Index)
-	return each(seats, func(seat Seat) error {
+	return m.each(ctx, seats, func(ctx context.Context, seat Seat) error {
 		request := beginRequest{seat.ID, self.Claimed && self.Disk.Epoch > 0}
 		if seat.Name == m.cfg.Name {
 			return m.begin(request)
@@ -252,11 +284,11 @@ func (m *Member) convene(ctx context.Context, s survey, own history, cluster str
 }
 
 // each calls f for all seats at once.
-func each(seats []Seat, f func(Seat) error) error {
+func (m *Member) each(ctx context.Context, seats []Seat, f func(context.Context, Seat) error) error {
 	var group errgroup.Group
 	for _, seat := range seats {
 		group.Go(func() error {
-			if err := f(seat); err != nil {
+			if err := m.whileAnswering(ctx, seat.Name, func(ctx context.Context) error { return f(ctx, seat) }); err != nil {
 				return fmt.Errorf("%s: %w", seat.Name, err)
 			}
 			return nil

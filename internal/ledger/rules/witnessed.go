@@ -213,21 +213,35 @@ func (s *State) StopIsShown(id string) bool {
 	return c == nil || !s.hidesStop(c) && !s.othersMayHideStop(c)
 }
 
-// LastChange returns the revision of the latest change that the store must witness, and
-// since when the witness has made no progress towards it.
-func (s *State) LastChange() (revision int64, since time.Time) {
-	return s.witness.lastChange, s.witness.since
+// A Mark is a revision of one raft group's ledger.
+type Mark struct {
+	Group    uint64
+	Revision int64
+}
+
+// LastChange returns the latest change that the store must witness, and since when the witness has made no progress towards it.
+func (s *State) LastChange() (change Mark, since time.Time) {
+	return Mark{s.witness.record.GetGroup(), s.witness.lastChange}, s.witness.since
 }
 
 // LastCreation is LastChange for the records of those assigned crawls that have yet to commit. The revision is zero if there are none.
-func (s *State) LastCreation(assignments []*wire.Assignment) (revision int64, since time.Time) {
+func (s *State) LastCreation(assignments []*wire.Assignment) (change Mark, since time.Time) {
+	change.Group = s.witness.record.GetGroup()
 	for _, a := range assignments {
 		if a.Run && a.Head.Position.GetSequence() == 0 {
-			revision = max(revision, s.stamps[keyCrawl+a.Crawl].revision)
+			change.Revision = max(change.Revision, s.stamps[keyCrawl+a.Crawl].revision)
 		}
 	}
-	return revision, s.witness.since
+	return change, s.witness.since
 }
+
+// HasWitnessedMark is false for any mark of an earlier group, since its revisions say nothing of this one's.
+func (s *State) HasWitnessedMark(m Mark) bool {
+	return m.Group == s.witness.record.GetGroup() && s.HasWitnessed(m.Revision)
+}
+
+// IsLoaded is false until the State has first been read from the ledger.
+func (s *State) IsLoaded() bool { return s.revision > 0 }
 
 // HasWitnessed reports whether the store holds a revision of this epoch.
 func (s *State) HasWitnessed(revision int64) bool { return revision <= s.witness.revision() }

@@ -50,7 +50,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if err = cmp.Or(stop(), err); err != nil {
 		return err
 	}
-	if p.restored != "" {
+	if p.restored != "" || w.cfg.Convening().Doubtful {
 		rules.MarkLostLeases(p.values, p.epoch.number, time.Since(p.renewed))
 	} else if w.record.GetOpen() { // An opening that was cut short may have deleted some of it.
 		rules.KeepInventory(p.values, entries)
@@ -129,13 +129,10 @@ func (w *Witness) plan(ctx context.Context, entries []kv.Entry, revision int64) 
 }
 
 func (w *Witness) lastRenewal(former *notice) time.Time {
-	switch {
-	case former.mayRun.Load():
+	if former.mayRun.Load() {
 		return time.Now()
-	case w.cfg.QuorumEnded == nil:
-		return w.attachedAt
 	}
-	return cmp.Or(w.cfg.QuorumEnded(), w.attachedAt)
+	return cmp.Or(w.cfg.Convening().QuorumEnded, w.attachedAt)
 }
 
 // lacks reports whether the ledger must be restored from the store's latest objects.

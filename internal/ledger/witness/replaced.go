@@ -97,7 +97,7 @@ type notice struct {
 
 	calls    sync.WaitGroup
 	deadline time.Time   // by when the store will have told them all
-	mayRun   atomic.Bool // one of them has not answered, or was still at work
+	mayRun   atomic.Bool // too few of them have said that they have left it
 }
 
 // give begins to call the coordinators of an epoch that has just been closed.
@@ -114,24 +114,32 @@ func (n *notice) give(ctx context.Context, closed epoch) {
 			<-ctx.Done()
 		}
 		var calls sync.WaitGroup
+		var left atomic.Int32
+		quorumEnded := func() bool { return 2*int(left.Load()) > len(claim.GetCoordinators()) }
 		for _, address := range claim.GetCoordinators() {
-			calls.Go(func() { n.call(ctx, address, closed.group) })
+			calls.Go(func() {
+				if n.hasLeft(ctx, address, closed.group) && left.Add(1) > 0 && quorumEnded() {
+					cancel() // The rest can neither answer nor renew a lease without those.
+				}
+			})
 		}
 		calls.Wait()
+		if len(claim.GetCoordinators()) > 0 && !quorumEnded() {
+			n.mayRun.Store(true)
+		}
 	})
 }
 
-func (n *notice) call(ctx context.Context, address string, group uint64) {
+// hasLeft reports whether a coordinator says that it is no longer of a group.
+func (n *notice) hasLeft(ctx context.Context, address string, group uint64) bool {
 	concerned, err := n.tell(ctx, address, group)
 	for err != nil && wait.Sleep(ctx, repeatPause) {
 		concerned, err = n.tell(ctx, address, group)
 	}
-	if concerned || err != nil {
-		n.mayRun.Store(true)
-	}
 	if err != nil {
 		n.untold.Store(predecessor{address, group}, nil)
 	}
+	return err == nil && !concerned
 }
 
 // A predecessor is a coordinator of a closed epoch.

@@ -59,9 +59,18 @@ type Config struct {
 	Coordinators []string
 	// Tell calls Doubt at the coordinator that has such an address.
 	Tell func(ctx context.Context, address string, group uint64) (concerned bool, err error)
-	// QuorumEnded returns a time by which this set's last raft group had lost its quorum for good, or zero. It may be nil.
-	QuorumEnded func() time.Time
-	Log         *slog.Logger
+	// Ask calls Holds there. It may be nil for a lone coordinator.
+	Ask func(ctx context.Context, address string, group uint64, revision int64) error
+	// Convening says how the attached group began. It may be nil.
+	Convening func() Convening
+	Log       *slog.Logger
+}
+
+// A Convening is the beginning of a raft group.
+type Convening struct {
+	QuorumEnded time.Time // by when this set's last group had lost its quorum for good; zero if that is not known
+	Overridden  bool      // fewer than most of the coordinators make a quorum
+	Doubtful    bool      // the ledger may lack its last writes, even if the store has none of them
 }
 
 // A Witness is a kv.KV that has caught up with the store, and that copies its
@@ -72,6 +81,7 @@ type Witness struct {
 	objects objects
 
 	group      atomic.Uint64
+	seen       atomic.Pointer[position] // the latest that this coordinator has of the ledger
 	attachedAt time.Time
 	record     record // as of the last Snapshot
 	reminder   wait.Reminder
@@ -94,6 +104,9 @@ func (w *Witness) StoreIsFull() bool { return w.full.Load() }
 
 // New returns a Witness over cfg.KV.
 func New(cfg Config) *Witness {
+	if cfg.Convening == nil {
+		cfg.Convening = func() Convening { return Convening{} }
+	}
 	opening := repeats{lanes: 3, during: openerTimeout} // The whole cluster waits for it, and it starts over if a call fails.
 	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store, cfg.Coordinators, opening}}
 }
@@ -133,6 +146,9 @@ func (w *Witness) Attach(ctx context.Context) (uint64, error) {
 	if err == nil && w.group.Swap(group) != group {
 		w.attachedAt = time.Now()
 		w.doubts.Store(0)
+		if w.objects.coordinators = w.cfg.Coordinators; w.cfg.Convening().Overridden {
+			w.objects.coordinators = nil // Successors would take the word of most of them for the end of this group.
+		}
 	}
 	return group, err
 }
@@ -174,11 +190,14 @@ func whyWaiting(err error) string {
 // Watch records the changes that it delivers. It fails with kv.ErrSuperseded
 // if the epoch has been closed although its raft group is still at work.
 func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
-	r := newRecorder(w.KV, objects{w.cfg.Store, w.cfg.Coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, after)
+	r := newRecorder(w.KV, objects{w.cfg.Store, w.objects.coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, after)
+	group := w.group.Load()
+	w.seen.Store(&position{group, after})
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
 			r.note(entries)
+			w.seen.Store(&position{group, entries[len(entries)-1].Revision})
 			if slices.ContainsFunc(entries, isRecord) { // Another coordinator may have found room.
 				w.full.Store(false)
 			}

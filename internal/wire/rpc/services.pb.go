@@ -774,6 +774,94 @@ func (x *Standing) GetWaitingFor() string {
 	return ""
 }
 
+type HoldsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldsRequest) Reset() {
+	*x = HoldsRequest{}
+	mi := &file_rpc_services_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldsRequest) ProtoMessage() {}
+
+func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
+func (*HoldsRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HoldsRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *HoldsRequest) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type HoldsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldsReply) Reset() {
+	*x = HoldsReply{}
+	mi := &file_rpc_services_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldsReply) ProtoMessage() {}
+
+func (x *HoldsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
+func (*HoldsReply) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{16}
+}
+
 var File_rpc_services_proto protoreflect.FileDescriptor
 
 const file_rpc_services_proto_rawDesc = "" +
@@ -839,7 +927,12 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\tR\x05limit\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x01(\tR\n" +
-	"waitingFor2\xd0\x05\n" +
+	"waitingFor\"@\n" +
+	"\fHoldsRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\f\n" +
+	"\n" +
+	"HoldsReply2\xd0\x05\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x127\n" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
@@ -852,9 +945,10 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply\x12?\n" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x129\n" +
 	"\x06Locate\x12\x1a.fairshare.ManifestRequest\x1a\x13.fairshare.Manifest\x12=\n" +
-	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2B\n" +
+	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2{\n" +
 	"\aWitness\x127\n" +
-	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply2\xa4\x03\n" +
+	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x127\n" +
+	"\x05Holds\x12\x17.fairshare.HoldsRequest\x1a\x15.fairshare.HoldsReply2\xa4\x03\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
@@ -887,7 +981,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),    // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),      // 1: fairshare.AwaitVisitReply
@@ -904,114 +998,118 @@ var file_rpc_services_proto_goTypes = []any{
 	(*WorkerStanding)(nil),       // 12: fairshare.WorkerStanding
 	(*Start)(nil),                // 13: fairshare.Start
 	(*Standing)(nil),             // 14: fairshare.Standing
-	nil,                          // 15: fairshare.StandingsReply.CrawlsEntry
-	nil,                          // 16: fairshare.StandingsReply.LoadsEntry
-	nil,                          // 17: fairshare.StandingsReply.StoreFullEntry
-	nil,                          // 18: fairshare.StandingsReply.WorkersEntry
-	(*wire.RendererReport)(nil),  // 19: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),    // 20: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),    // 21: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 22: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 23: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),   // 24: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),     // 25: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 26: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 27: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),     // 28: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil), // 29: fairshare.ManifestRequest
-	(*wire.Usage)(nil),           // 30: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 31: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 32: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 33: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),     // 34: fairshare.CopyRequest
-	(*wire.RenderJob)(nil),       // 35: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),  // 36: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 37: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 38: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 39: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 40: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 41: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 42: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 43: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 44: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 45: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),       // 46: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),   // 47: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),        // 48: fairshare.Manifest
-	(*wire.Grants)(nil),          // 49: fairshare.Grants
-	(*wire.GateReply)(nil),       // 50: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 51: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 52: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),       // 53: fairshare.CopyReply
-	(*wire.RenderReply)(nil),     // 54: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),    // 55: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 56: fairshare.PreviewReply
+	(*HoldsRequest)(nil),         // 15: fairshare.HoldsRequest
+	(*HoldsReply)(nil),           // 16: fairshare.HoldsReply
+	nil,                          // 17: fairshare.StandingsReply.CrawlsEntry
+	nil,                          // 18: fairshare.StandingsReply.LoadsEntry
+	nil,                          // 19: fairshare.StandingsReply.StoreFullEntry
+	nil,                          // 20: fairshare.StandingsReply.WorkersEntry
+	(*wire.RendererReport)(nil),  // 21: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),    // 22: fairshare.RenewRequest
+	(*wire.LeaveRequest)(nil),    // 23: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 24: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 25: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),   // 26: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),     // 27: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 28: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 29: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),     // 30: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil), // 31: fairshare.ManifestRequest
+	(*wire.Usage)(nil),           // 32: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 33: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 34: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 35: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),     // 36: fairshare.CopyRequest
+	(*wire.RenderJob)(nil),       // 37: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),  // 38: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 39: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 40: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 41: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 42: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 43: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 44: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 45: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 46: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 47: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),       // 48: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),   // 49: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),        // 50: fairshare.Manifest
+	(*wire.Grants)(nil),          // 51: fairshare.Grants
+	(*wire.GateReply)(nil),       // 52: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 53: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 54: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),       // 55: fairshare.CopyReply
+	(*wire.RenderReply)(nil),     // 56: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),    // 57: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 58: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	15, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	16, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	17, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	18, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	17, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	18, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	19, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	20, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
 	13, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	19, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	21, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
 	14, // 6: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
 	12, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	20, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	21, // 9: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	22, // 10: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	23, // 11: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	24, // 12: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	25, // 13: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	26, // 14: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	27, // 15: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	28, // 16: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	19, // 17: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	29, // 18: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	22, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	23, // 9: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	24, // 10: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	25, // 11: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	26, // 12: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	27, // 13: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	28, // 14: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	29, // 15: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	30, // 16: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	21, // 17: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	31, // 18: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
 	8,  // 19: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
 	6,  // 20: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	30, // 21: fairshare.Leader.Report:input_type -> fairshare.Usage
-	31, // 22: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 23: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	28, // 24: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	19, // 25: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	32, // 26: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	10, // 27: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	33, // 28: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 29: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 30: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	34, // 31: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	35, // 32: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	36, // 33: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	37, // 34: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	38, // 35: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	39, // 36: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	40, // 37: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	41, // 38: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	42, // 39: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	43, // 40: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	44, // 41: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	45, // 42: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	46, // 43: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	47, // 44: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	48, // 45: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	9,  // 46: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 47: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	49, // 48: fairshare.Leader.Report:output_type -> fairshare.Grants
-	50, // 49: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 50: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	46, // 51: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	47, // 52: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	51, // 53: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 54: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	52, // 55: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 56: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 57: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	53, // 58: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	54, // 59: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	55, // 60: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	56, // 61: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	35, // [35:62] is the sub-list for method output_type
-	8,  // [8:35] is the sub-list for method input_type
+	15, // 21: fairshare.Witness.Holds:input_type -> fairshare.HoldsRequest
+	32, // 22: fairshare.Leader.Report:input_type -> fairshare.Usage
+	33, // 23: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 24: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	30, // 25: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	21, // 26: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	34, // 27: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	10, // 28: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	35, // 29: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 30: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 31: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	36, // 32: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	37, // 33: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	38, // 34: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	39, // 35: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	40, // 36: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	41, // 37: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	42, // 38: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	43, // 39: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	44, // 40: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	45, // 41: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	46, // 42: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	47, // 43: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	48, // 44: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	49, // 45: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	50, // 46: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	9,  // 47: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 48: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	16, // 49: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
+	51, // 50: fairshare.Leader.Report:output_type -> fairshare.Grants
+	52, // 51: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 52: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	48, // 53: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	49, // 54: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	53, // 55: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 56: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	54, // 57: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 58: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 59: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	55, // 60: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	56, // 61: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	57, // 62: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	58, // 63: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	36, // [36:64] is the sub-list for method output_type
+	8,  // [8:36] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1028,7 +1126,7 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   6,
 		},

@@ -1,0 +1,118 @@
+package member
+
+// This file lets a majority convene without the others, with the store in their place: see the package's comment.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+const (
+	// silentGrace is how long a majority waits for members that do not answer. New crawls wait with it.
+	silentGrace = 300 * time.Millisecond
+	// busyGrace is for those that answer, but still run raft or are reading their disks.
+	busyGrace = 3 * time.Second
+)
+
+// majorityAround returns the waiting members whose logs are no fresher than this one's, or nil unless it may begin
+// an epoch with them alone. A change of the roster or of the release needs everybody.
+func (s survey) majorityAround(name string) survey {
+	self, around := s[name], survey{}
+	if self.Session == "" || !self.Claimed || !self.Disk.Shared || s.hidesValues(self) || !slices.Equal(self.Disk.Roster, self.Roster) {
+		return nil
+	}
+	for name, other := range s {
+		alike := slices.Equal(other.Roster, self.Roster) && (!other.Claimed || other.Cluster == self.Cluster)
+		if alike && other.Session != "" && (other.Disk.compare(self.Disk) <= 0 || s.hidesValues(other)) {
+			around[name] = other
+		}
+	}
+	if len(around) < majority(len(self.Roster)) {
+		return nil
+	}
+	return around
+}
+
+// yields reports whether a member with a better claim is willing to convene.
+func (s survey) yields(name string) bool {
+	for _, other := range s {
+		if order := other.Disk.compare(s[name].Disk); other.Willing && (order > 0 || order == 0 && other.Name < name) {
+			return true
+		}
+	}
+	return false
+}
+
+// grace is how long a majority waits for the others.
+func (s survey) grace() time.Duration {
+	for _, status := range s {
+		if status.Session == "" {
+			return busyGrace
+		}
+	}
+	return silentGrace
+}
+
+// A stopgap is what one member remembers, while it waits, of the chance to convene with only a majority.
+type stopgap struct {
+	since   time.Time // it has had a majority around it; zero while it has none
+	retryAt time.Time // after the store has failed it, which leaves the turn to others
+}
+
+// tryMajority begins an epoch without the members that are out of reach, once that falls to this one. It reports whether it tried.
+func (m *Member) tryMajority(ctx context.Context, s survey, own history, g *stopgap) (tried bool, err error) {
+	around, now := s.majorityAround(m.cfg.Name), time.Now()
+	if around == nil {
+		g.since = time.Time{}
+	} else if g.since.IsZero() {
+		g.since = now
+	}
+	willing := around != nil && now.After(g.retryAt)
+	m.update(func(s *Status) { s.Willing = willing })
+	if !willing || now.Sub(g.since) < s.grace() || s.yields(m.cfg.Name) {
+		return false, nil
+	}
+	if m.checkWitnessed(ctx) != nil {
+		g.retryAt = time.Now().Add(2 * retryInterval)
+		return false, nil
+	}
+	return true, m.convene(ctx, around, own, s[m.cfg.Name].Cluster)
+}
+
+// couldConveneWithout reports whether a leaderless member that gives up its identity would complete a waiting
+// majority, while those that answer could elect nobody.
+func (s survey) couldConveneWithout(seats []Seat, coordinators int) bool {
+	var voters, able int
+	for _, seat := range seats {
+		if !seat.Learner {
+			voters++
+			if status := s[seat.Name]; status.ID == seat.ID || status.Offered == seat.ID {
+				able++
+			}
+		}
+	}
+	return len(s.leaders()) == 0 && len(s) >= majority(coordinators) && able < majority(voters)
+}
+
+// whileAnswering makes a long call to a member, and gives it up if that stops answering short ones.
+func (m *Member) whileAnswering(ctx context.Context, name string, call func(context.Context) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	silent := errors.New("it has stopped answering")
+	go func() {
+		for name != m.cfg.Name && wait.Sleep(ctx, 2*pollInterval) {
+			if _, err := m.caller.status(ctx, m.cfg.Peers[name], m.patience()); err != nil {
+				stop(silent)
+			}
+		}
+	}()
+	err := call(ctx)
+	if err != nil && context.Cause(ctx) == silent {
+		return silent
+	}
+	return err
+}

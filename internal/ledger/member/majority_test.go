@@ -1,0 +1,64 @@
+package member_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+// pretendWitnessed leaves an object in the store that looks like the ledger's copy. These tests run no witness.
+func (c *cluster) pretendWitnessed() {
+	folder := filepath.Join(c.dir, "store", "ledger", "0000000001-0000000000000001")
+	c.must(os.MkdirAll(folder, 0o700))
+	c.must(os.WriteFile(filepath.Join(folder, "0000000000001-0000000000000.snapshot"), nil, 0o600))
+}
+
+func TestTwoCoordinatorsOfThreeOutlastARestartOfOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.pretendWitnessed()
+	a, b := c.nodes[0], c.nodes[1]
+	c.kill(c.nodes[2])
+	for _, n := range []*node{b, a} {
+		c.write(a, 1)
+		c.kill(n)
+		c.start(n)
+		c.check(a, b)
+	}
+	c.start(c.nodes[2])
+	c.check(c.nodes...)
+}
+
+func TestAMajorityConvenesWithoutAFrozenMemberWhichJoinsLater(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.pretendWitnessed()
+	nodes := c.byRole()
+	c.signal(syscall.SIGSTOP, nodes[0])
+	c.write(nodes[1], 5)
+	c.kill(nodes[1:]...)
+	c.wipe(nodes[2])
+	c.start(nodes[1:]...)
+	c.check(nodes[1:]...)
+	c.signal(syscall.SIGCONT, nodes[0])
+	c.check(c.nodes...)
+}
+
+// Had the absent ones no seats, two of the three could go on, beside a second majority.
+func TestThreeOfFiveThatHaveConvenedNeedAllThree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.pretendWitnessed()
+	c.kill(c.nodes[3:]...)
+	c.write(c.nodes[0], 1)
+	c.kill(c.nodes...)
+	c.start(c.nodes[:3]...)
+	c.check(c.nodes[:3]...)
+	c.kill(c.nodes[2])
+	if c.tryWrite(c.nodes[0]) || c.tryWrite(c.nodes[1]) {
+		t.Error("two coordinators of five have acknowledged a write")
+	}
+	c.start(c.nodes[2:]...)
+	c.check(c.nodes...)
+}
