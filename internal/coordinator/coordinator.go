@@ -80,22 +80,26 @@ type Parts struct {
 
 // Coordinator answers that it is unavailable unless Run is running.
 type Coordinator struct {
-	parts    Parts
-	ledger   *ledger.Ledger
-	leader   *leader.Service
-	observer *monitor.Observer
-	server   *server.Server
-	witness  atomic.Pointer[witness.Witness] // set by Run
+	parts     Parts
+	addresses []string // of all coordinators
+	ledger    *ledger.Ledger
+	leader    *leader.Service
+	observer  *monitor.Observer
+	server    *server.Server
+	witness   atomic.Pointer[witness.Witness] // set by Run
 }
 
 // New returns a Coordinator that is yet to Run.
 func New(parts Parts) *Coordinator {
 	parts.Upkeep = parts.Upkeep.WithDefaults()
-	c := &Coordinator{parts: parts}
+	c := &Coordinator{parts: parts, addresses: slices.Sorted(maps.Keys(parts.Names))}
+	if len(c.addresses) == 0 {
+		c.addresses = []string{parts.Address}
+	}
 	retired := catalog.NewCache(parts.Upkeep.CacheBytes)
 	cipher := ledger.Cipher{Secret: parts.Secret, OldSecret: parts.OldSecret}
-	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Cipher: cipher, Log: parts.Log})
-	others := slices.DeleteFunc(slices.Sorted(maps.Keys(parts.Names)), func(address string) bool { return address == parts.Address })
+	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Cipher: cipher, Coordinators: c.quietAskers(), Log: parts.Log})
+	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == parts.Address })
 	c.leader = leader.New(leader.Config{
 		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore, HandOver: parts.HandOver,
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Log: parts.Log,

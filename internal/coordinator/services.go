@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -31,9 +32,38 @@ type ledgerService struct{ *Coordinator }
 func (s ledgerService) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewReply, error) {
 	reply, err := s.ledger.Renew(ctx, request)
 	if err == nil {
-		reply.GenerationMs = s.parts.Upkeep.CollectEvery.Milliseconds()
+		reply.GenerationMs, reply.Coordinators = s.parts.Upkeep.CollectEvery.Milliseconds(), s.addresses
 	}
 	return withStatus(reply, err)
+}
+
+func (s ledgerService) Beat(_ context.Context, request *wire.BeatRequest) (*wire.BeatReply, error) {
+	return withStatus(&wire.BeatReply{}, s.ledger.Beat(request.Lease))
+}
+
+func (s ledgerService) Quiet(_ context.Context, request *rpc.QuietRequest) (*rpc.QuietReply, error) {
+	reply := new(rpc.QuietReply)
+	for _, quiet := range s.ledger.Quiet(request.Leases) {
+		reply.QuietNs = append(reply.QuietNs, int64(quiet))
+	}
+	return reply, nil
+}
+
+// quietAskers returns the ledger's way to each coordinator's Quiet.
+func (c *Coordinator) quietAskers() (askers []ledger.AskQuiet) {
+	for _, address := range c.addresses {
+		askers = append(askers, func(ctx context.Context, leases []string) (quiet []time.Duration) {
+			if address == c.parts.Address {
+				return c.ledger.Quiet(leases)
+			}
+			reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Quiet(ctx, &rpc.QuietRequest{Leases: leases})
+			for _, ns := range reply.GetQuietNs() {
+				quiet = append(quiet, time.Duration(ns))
+			}
+			return quiet
+		})
+	}
+	return askers
 }
 
 func (s ledgerService) Leave(ctx context.Context, request *wire.LeaveRequest) (*wire.LeaveReply, error) {

@@ -268,10 +268,11 @@ func (g *Gate) afterLoss(c *claim) instant {
 	if c.table.token <= 1 {
 		return 0
 	}
+	end := max(g.lastLoss, c.table.frozenUntil)
 	if l, ok := g.losses[c.table.crawl]; ok && l.delay < c.limits.delay {
-		return max(g.lastLoss, l.at) + c.limits.delay
+		end = max(end, l.at)
 	}
-	return g.lastLoss + c.limits.delay
+	return end + c.limits.delay
 }
 
 // order says what the gate wants of a claim, and counts its offers as given.

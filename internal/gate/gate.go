@@ -18,6 +18,8 @@ type Gate struct {
 	// Tenant returns a crawl's tenant, and the most connections that its crawls may ask for,
 	// or zero if it has no such limit.
 	Tenant func(crawl string) (name string, maxConnections int)
+	// FrozenUntil returns until when a crawl's last holder may have had requests open beyond its lease, or zero.
+	FrozenUntil func(crawl string) time.Time
 
 	epoch int64
 	clock clock
@@ -94,6 +96,7 @@ type remoteTable struct {
 	expiry  place[remoteTable]
 
 	ignoresRobots bool
+	frozenUntil   instant // see Gate.FrozenUntil
 }
 
 // New returns the gate of a new leader. leases are all that exist, read after the leader was
@@ -105,7 +108,8 @@ type remoteTable struct {
 func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate {
 	g := &Gate{
 		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 },
-		epoch: epoch, inventory: newInventory(), unheard: map[taker]int{},
+		FrozenUntil: func(string) time.Time { return time.Time{} },
+		epoch:       epoch, inventory: newInventory(), unheard: map[taker]int{},
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
 		kin: map[kinship]*kin{}, hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
@@ -336,6 +340,9 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 	if t == nil {
 		t = &remoteTable{session: s, id: section.Id, crawl: section.Crawl, token: section.Token, claims: map[string]*claim{}}
 		t.expiry.owner = t
+		if until := g.FrozenUntil(t.crawl); !until.IsZero() {
+			t.frozenUntil = g.clock.instant(until)
+		}
 		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}

@@ -77,7 +77,9 @@ type Config struct {
 	MaxRunning  int
 	Retirements rules.RetirementListener // may be nil
 	Cipher      Cipher
-	Log         *slog.Logger
+	// Coordinators has one entry for each, this one included. Without any, every lease lasts for timing.LeaseTTL.
+	Coordinators []AskQuiet
+	Log          *slog.Logger
 }
 
 // Ledger is one coordinator's access to the ledger. It is safe for concurrent use, and works
@@ -89,6 +91,9 @@ type Ledger struct {
 	mirror *kv.Mirror[*rules.State]
 	// Each kind of write has its own lane, so that none waits behind another kind.
 	renewals, commits, control *kv.Lane
+
+	coordinators []AskQuiet
+	beats        beats
 
 	applicants chan *applicant
 	random     *rand.Rand
@@ -115,14 +120,16 @@ func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 // New returns a Ledger that is unavailable until it is Run.
 func New(config Config) *Ledger {
 	l := &Ledger{
-		log:        config.Log,
-		cipher:     config.Cipher,
-		mirror:     kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements}), config.Log),
-		renewals:   kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
-		commits:    kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),
-		control:    kv.NewLane(8, 0, kv.CallTimeout),
-		applicants: make(chan *applicant, kv.Backlog),
-		random:     rand.New(sharedSource{}),
+		log:          config.Log,
+		cipher:       config.Cipher,
+		mirror:       kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements}), config.Log),
+		renewals:     kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
+		commits:      kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),
+		control:      kv.NewLane(8, 0, kv.CallTimeout),
+		applicants:   make(chan *applicant, kv.Backlog),
+		random:       rand.New(sharedSource{}),
+		coordinators: config.Coordinators,
+		beats:        beats{forgot: time.Now(), last: map[string]time.Time{}},
 	}
 	l.SetLoads(nil)
 	return l
@@ -190,9 +197,9 @@ func (l *Ledger) Confirm(ctx context.Context) error {
 
 var errUnconfirmed = fmt.Errorf("%w: the change has been made, but the store and a coordinator both lack it, so it could still be lost", ErrUnavailable)
 
-// CheckHealth is Sync, but does not wait for a coordinator that is still starting.
+// CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening.
 func (l *Ledger) CheckHealth(ctx context.Context) error {
-	if !view(l, (*rules.State).IsLoaded) {
+	if !l.mirror.IsAttached() {
 		return ErrUnavailable
 	}
 	return l.Sync(ctx)

@@ -172,7 +172,8 @@ func (term *Term) watchLeases(ctx context.Context) error {
 // actOnSilence does not read the clock, so a freeze or an outage in its middle is not held against anyone.
 func (term *Term) actOnSilence(ctx context.Context, from, to time.Time) error {
 	var expired []string
-	if err := term.update(ctx, func(t *rules.Tx) { expired = t.ExpireLeases(from, to) }); err != nil {
+	unbeating := term.ledger.unbeating(ctx, view(term.ledger, func(s *rules.State) []string { return s.Overdue(from, to) }))
+	if err := term.update(ctx, func(t *rules.Tx) { expired = t.ExpireLeases(from, to, unbeating) }); err != nil {
 		return err
 	}
 	if len(expired) > 0 {

@@ -207,3 +207,8 @@ func (l *Ledger) Reloaded() time.Time { return view(l, (*rules.State).Reloaded) 
 
 // LastLeave returns a time no earlier than the end of any lease, or zero if none has ended for hours.
 func (l *Ledger) LastLeave() time.Time { return view(l, (*rules.State).LastLeave) }
+
+// FrozenUntil is as in rules.State.
+func (l *Ledger) FrozenUntil(crawl string) time.Time {
+	return view(l, func(s *rules.State) time.Time { return s.FrozenUntil(crawl) })
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // Demand describes the crawl to the leader. It is nil once the partition is closed.
@@ -19,6 +20,11 @@ func (p *Partition) Demand(now time.Time) *wire.Demand {
 		p.demand.Store(p.measureDemand(now))
 	}
 	return proto.CloneOf(p.demand.Load())
+}
+
+// IsSlow reports whether the crawl's requests can outlast a short lease, as of its last demand. It waits for no lock.
+func (p *Partition) IsSlow() bool {
+	return p.demand.Load().GetLatencyS() > timing.SlowRequest.Seconds()
 }
 
 // BackgroundTime is how long the frontier has computed by itself. It waits for no lock.

@@ -90,6 +90,7 @@ type Lease struct {
 	// so that a renewal which arrives late cannot take that back.
 	Lending       int64 `protobuf:"varint,20,opt,name=lending,proto3" json:"lending,omitempty"`
 	MaxCrawls     int32 `protobuf:"varint,21,opt,name=max_crawls,json=maxCrawls,proto3" json:"max_crawls,omitempty"` // that its memory holds; zero if it does not say
+	Strained      int64 `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`                    // odd while it wants the long lease; it grows like lending
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *Lease) GetLending() int64 {
 func (x *Lease) GetMaxCrawls() int32 {
 	if x != nil {
 		return x.MaxCrawls
+	}
+	return 0
+}
+
+func (x *Lease) GetStrained() int64 {
+	if x != nil {
+		return x.Strained
 	}
 	return 0
 }
@@ -420,6 +428,8 @@ type RenewReply struct {
 	Replaced      bool             `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`                                                                     // a newer lease has the same name
 	Epoch         int64            `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                                           // of the ledger, as in WitnessRecord
 	FormerEndedMs int64            `protobuf:"varint,22,opt,name=former_ended_ms,json=formerEndedMs,proto3" json:"former_ended_ms,omitempty"`                                    // for how long, at least, no earlier epoch has been able to end a lease
+	Coordinators  []string         `protobuf:"bytes,23,rep,name=coordinators,proto3" json:"coordinators,omitempty"`                                                              // where it may beat
+	Witnessed     bool             `protobuf:"varint,24,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                                                   // the store has the lease, so that beats count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +548,101 @@ func (x *RenewReply) GetFormerEndedMs() int64 {
 	return 0
 }
 
+func (x *RenewReply) GetCoordinators() []string {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
+func (x *RenewReply) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
+	}
+	return false
+}
+
+// BeatRequest says that a worker lives, although its renewal is late.
+type BeatRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeatRequest) Reset() {
+	*x = BeatRequest{}
+	mi := &file_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeatRequest) ProtoMessage() {}
+
+func (x *BeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeatRequest.ProtoReflect.Descriptor instead.
+func (*BeatRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BeatRequest) GetLease() string {
+	if x != nil {
+		return x.Lease
+	}
+	return ""
+}
+
+type BeatReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeatReply) Reset() {
+	*x = BeatReply{}
+	mi := &file_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeatReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeatReply) ProtoMessage() {}
+
+func (x *BeatReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeatReply.ProtoReflect.Descriptor instead.
+func (*BeatReply) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{7}
+}
+
 // LeaveRequest ends a lease early. The worker has no request open at any site,
 // and no visit on loan.
 type LeaveRequest struct {
@@ -550,7 +655,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +667,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +680,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaveRequest) GetLease() string {
@@ -601,7 +706,7 @@ type LeaveReply struct {
 
 func (x *LeaveReply) Reset() {
 	*x = LeaveReply{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +718,7 @@ func (x *LeaveReply) String() string {
 func (*LeaveReply) ProtoMessage() {}
 
 func (x *LeaveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +731,7 @@ func (x *LeaveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveReply.ProtoReflect.Descriptor instead.
 func (*LeaveReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaveReply) GetRefused() bool {
@@ -649,7 +754,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +766,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +779,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchRequest) GetLease() string {
@@ -709,7 +814,7 @@ type AssignmentVersion struct {
 
 func (x *AssignmentVersion) Reset() {
 	*x = AssignmentVersion{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +826,7 @@ func (x *AssignmentVersion) String() string {
 func (*AssignmentVersion) ProtoMessage() {}
 
 func (x *AssignmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +839,7 @@ func (x *AssignmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentVersion.ProtoReflect.Descriptor instead.
 func (*AssignmentVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AssignmentVersion) GetToken() int64 {
@@ -769,7 +874,7 @@ type WatchReply struct {
 
 func (x *WatchReply) Reset() {
 	*x = WatchReply{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +886,7 @@ func (x *WatchReply) String() string {
 func (*WatchReply) ProtoMessage() {}
 
 func (x *WatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +899,7 @@ func (x *WatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReply.ProtoReflect.Descriptor instead.
 func (*WatchReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchReply) GetRevision() int64 {
@@ -839,7 +944,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +956,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +969,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Assignment) GetCrawl() string {
@@ -963,7 +1068,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1080,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1093,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitRequest) GetLease() string {
@@ -1022,13 +1127,14 @@ type Commit struct {
 	WantsStandby  bool   `protobuf:"varint,20,opt,name=wants_standby,json=wantsStandby,proto3" json:"wants_standby,omitempty"`
 	Epoch         int64  `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // of the last assignment whose head the holder has compared with its own commits
 	CatchesUp     bool   `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
+	Slow          bool   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                            // as in Head
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1146,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1159,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Commit) GetCrawl() string {
@@ -1133,6 +1239,13 @@ func (x *Commit) GetCatchesUp() bool {
 	return false
 }
 
+func (x *Commit) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*CommitResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each commit, in order
@@ -1142,7 +1255,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1267,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1280,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitReply) GetResults() []*CommitResult {
@@ -1198,7 +1311,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1323,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1336,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitResult) GetRejected() bool {
@@ -1287,7 +1400,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xe9\x01\n" +
+	"head.proto\"\x85\x02\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1298,7 +1411,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04cell\x18\a \x01(\v2\x0f.fairshare.CellR\x04cell\x12\x18\n" +
 	"\alending\x18\x14 \x01(\x03R\alending\x12\x1d\n" +
 	"\n" +
-	"max_crawls\x18\x15 \x01(\x05R\tmaxCrawls\"2\n" +
+	"max_crawls\x18\x15 \x01(\x05R\tmaxCrawls\x12\x1a\n" +
+	"\bstrained\x18\x16 \x01(\x03R\bstrained\"2\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\"u\n" +
@@ -1314,7 +1428,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2!.fairshare.RenewRequest.HeldEntryR\x04held\x1aU\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\xcd\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\x8f\x04\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -1331,11 +1445,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05newer\x18\r \x03(\v2 .fairshare.RenewReply.NewerEntryR\x05newer\x12\x1a\n" +
 	"\breplaced\x18\x14 \x01(\bR\breplaced\x12\x14\n" +
 	"\x05epoch\x18\x15 \x01(\x03R\x05epoch\x12&\n" +
-	"\x0fformer_ended_ms\x18\x16 \x01(\x03R\rformerEndedMs\x1a8\n" +
+	"\x0fformer_ended_ms\x18\x16 \x01(\x03R\rformerEndedMs\x12\"\n" +
+	"\fcoordinators\x18\x17 \x03(\tR\fcoordinators\x12\x1c\n" +
+	"\twitnessed\x18\x18 \x01(\bR\twitnessed\x1a8\n" +
 	"\n" +
 	"NewerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"#\n" +
+	"\vBeatRequest\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\tR\x05lease\"\v\n" +
+	"\tBeatReply\"K\n" +
 	"\fLeaveRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12%\n" +
 	"\x0eunless_lending\x18\x02 \x01(\bR\runlessLending\"&\n" +
@@ -1375,7 +1494,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
-	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xda\x02\n" +
+	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xee\x02\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\x12/\n" +
@@ -1391,7 +1510,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05epoch\x18\t \x01(\x03R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"catches_up\x18\n" +
-	" \x01(\bR\tcatchesUp\"@\n" +
+	" \x01(\bR\tcatchesUp\x12\x12\n" +
+	"\x04slow\x18\x19 \x01(\bR\x04slow\"@\n" +
 	"\vCommitReply\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xf7\x01\n" +
 	"\fCommitResult\x12\x1a\n" +
@@ -1423,7 +1543,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
@@ -1432,42 +1552,44 @@ var file_ledger_proto_goTypes = []any{
 	(*AccuseReply)(nil),       // 4: fairshare.AccuseReply
 	(*RenewRequest)(nil),      // 5: fairshare.RenewRequest
 	(*RenewReply)(nil),        // 6: fairshare.RenewReply
-	(*LeaveRequest)(nil),      // 7: fairshare.LeaveRequest
-	(*LeaveReply)(nil),        // 8: fairshare.LeaveReply
-	(*WatchRequest)(nil),      // 9: fairshare.WatchRequest
-	(*AssignmentVersion)(nil), // 10: fairshare.AssignmentVersion
-	(*WatchReply)(nil),        // 11: fairshare.WatchReply
-	(*Assignment)(nil),        // 12: fairshare.Assignment
-	(*CommitRequest)(nil),     // 13: fairshare.CommitRequest
-	(*Commit)(nil),            // 14: fairshare.Commit
-	(*CommitReply)(nil),       // 15: fairshare.CommitReply
-	(*CommitResult)(nil),      // 16: fairshare.CommitResult
-	nil,                       // 17: fairshare.RenewRequest.HeldEntry
-	nil,                       // 18: fairshare.RenewReply.NewerEntry
-	nil,                       // 19: fairshare.WatchRequest.KnownEntry
-	(*Head)(nil),              // 20: fairshare.Head
-	(*Owner)(nil),             // 21: fairshare.Owner
-	(*SeedListRef)(nil),       // 22: fairshare.SeedListRef
-	(*Position)(nil),          // 23: fairshare.Position
-	(*Gap)(nil),               // 24: fairshare.Gap
+	(*BeatRequest)(nil),       // 7: fairshare.BeatRequest
+	(*BeatReply)(nil),         // 8: fairshare.BeatReply
+	(*LeaveRequest)(nil),      // 9: fairshare.LeaveRequest
+	(*LeaveReply)(nil),        // 10: fairshare.LeaveReply
+	(*WatchRequest)(nil),      // 11: fairshare.WatchRequest
+	(*AssignmentVersion)(nil), // 12: fairshare.AssignmentVersion
+	(*WatchReply)(nil),        // 13: fairshare.WatchReply
+	(*Assignment)(nil),        // 14: fairshare.Assignment
+	(*CommitRequest)(nil),     // 15: fairshare.CommitRequest
+	(*Commit)(nil),            // 16: fairshare.Commit
+	(*CommitReply)(nil),       // 17: fairshare.CommitReply
+	(*CommitResult)(nil),      // 18: fairshare.CommitResult
+	nil,                       // 19: fairshare.RenewRequest.HeldEntry
+	nil,                       // 20: fairshare.RenewReply.NewerEntry
+	nil,                       // 21: fairshare.WatchRequest.KnownEntry
+	(*Head)(nil),              // 22: fairshare.Head
+	(*Owner)(nil),             // 23: fairshare.Owner
+	(*SeedListRef)(nil),       // 24: fairshare.SeedListRef
+	(*Position)(nil),          // 25: fairshare.Position
+	(*Gap)(nil),               // 26: fairshare.Gap
 }
 var file_ledger_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
 	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	17, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
-	18, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
-	19, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
-	12, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	20, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
-	21, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
-	22, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
-	14, // 9: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	23, // 10: fairshare.Commit.position:type_name -> fairshare.Position
+	19, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
+	20, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
+	21, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	14, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
+	22, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
+	23, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
+	24, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
+	16, // 9: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
+	25, // 10: fairshare.Commit.position:type_name -> fairshare.Position
 	0,  // 11: fairshare.Commit.ending:type_name -> fairshare.Ending
-	16, // 12: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	24, // 13: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
-	10, // 14: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	10, // 15: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	18, // 12: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	26, // 13: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	12, // 14: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	12, // 15: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1487,7 +1609,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1162,9 +1162,10 @@ type ExchangeRequest struct {
 	Want          int32                  `protobuf:"varint,5,opt,name=want,proto3" json:"want,omitempty"` // visits
 	Ends          []*VisitEnd            `protobuf:"bytes,6,rep,name=ends,proto3" json:"ends,omitempty"`
 	Results       []*Result              `protobuf:"bytes,7,rep,name=results,proto3" json:"results,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`      // stored already; they hold exactly the records of the results
-	Last          bool                   `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`       // no visit is running, and no result will follow
-	Receipt       string                 `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"` // of the holder's replies; empty until one has arrived
+	Spans         []*Span                `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`         // stored already; they hold exactly the records of the results
+	Last          bool                   `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`          // no visit is running, and no result will follow
+	Receipt       string                 `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`    // of the holder's replies; empty until one has arrived
+	Strained      bool                   `protobuf:"varint,20,opt,name=strained,proto3" json:"strained,omitempty"` // the borrower needs its holder to have the long lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1270,13 @@ func (x *ExchangeRequest) GetReceipt() string {
 	return ""
 }
 
+func (x *ExchangeRequest) GetStrained() bool {
+	if x != nil {
+		return x.Strained
+	}
+	return false
+}
+
 type ExchangeReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Gone     bool                   `protobuf:"varint,1,opt,name=gone,proto3" json:"gone,omitempty"`                      // the loan is over, and its results are refused
@@ -1282,6 +1290,7 @@ type ExchangeReply struct {
 	Receipt       string  `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	NameAhead     bool    `protobuf:"varint,8,opt,name=name_ahead,json=nameAhead,proto3" json:"name_ahead,omitempty"` // the holder has had a commit rejected as too old
 	Cut           []int64 `protobuf:"varint,9,rep,packed,name=cut,proto3" json:"cut,omitempty"`                       // visits that must cut their open request short too
+	BeginNs       int64   `protobuf:"varint,20,opt,name=begin_ns,json=beginNs,proto3" json:"begin_ns,omitempty"`      // for how long from the call's sending requests may begin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,6 +1386,13 @@ func (x *ExchangeReply) GetCut() []int64 {
 		return x.Cut
 	}
 	return nil
+}
+
+func (x *ExchangeReply) GetBeginNs() int64 {
+	if x != nil {
+		return x.BeginNs
+	}
+	return 0
 }
 
 var File_visit_proto protoreflect.FileDescriptor
@@ -1493,7 +1509,7 @@ const file_visit_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x12\n" +
 	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x16\n" +
-	"\x06listed\x18( \x01(\bR\x06listed\"\xbb\x02\n" +
+	"\x06listed\x18( \x01(\bR\x06listed\"\xd7\x02\n" +
 	"\x0fExchangeRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04loan\x18\x02 \x01(\tR\x04loan\x12\x1a\n" +
@@ -1505,7 +1521,8 @@ const file_visit_proto_rawDesc = "" +
 	"\x05spans\x18\b \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x12\n" +
 	"\x04last\x18\t \x01(\bR\x04last\x12\x18\n" +
 	"\areceipt\x18\n" +
-	" \x01(\tR\areceipt\"\x8d\x02\n" +
+	" \x01(\tR\areceipt\x12\x1a\n" +
+	"\bstrained\x18\x14 \x01(\bR\bstrained\"\xa8\x02\n" +
 	"\rExchangeReply\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\bR\x04gone\x12\x19\n" +
 	"\bvalid_ns\x18\x02 \x01(\x03R\avalidNs\x12&\n" +
@@ -1516,7 +1533,8 @@ const file_visit_proto_rawDesc = "" +
 	"\areceipt\x18\a \x01(\tR\areceipt\x12\x1d\n" +
 	"\n" +
 	"name_ahead\x18\b \x01(\bR\tnameAhead\x12\x10\n" +
-	"\x03cut\x18\t \x03(\x03R\x03cut*B\n" +
+	"\x03cut\x18\t \x03(\x03R\x03cut\x12\x19\n" +
+	"\bbegin_ns\x18\x14 \x01(\x03R\abeginNs*B\n" +
 	"\x06Answer\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\n" +
 	"\n" +

@@ -56,6 +56,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 		inventoryDue: wait.NewSignal(), calls: gateCalls{waiting: wait.NewSignal()},
 	}
 	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
+	k.gate.FrozenUntil = l.FrozenUntil
 	if hosts, ok := term.Inherited(); ok && term.IsFirst() {
 		k.gate.InheritAcrossRestart(hosts)
 	} else if ok {

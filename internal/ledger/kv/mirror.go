@@ -115,6 +115,13 @@ func (m *Mirror[S]) detach() {
 	m.attached = false
 }
 
+// IsAttached reports whether the state is of the raft group that is at work, as far as this coordinator knows.
+func (m *Mirror[S]) IsAttached() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.attached
+}
+
 // View lends read the state as it is here, which may be behind the KV's. Call Sync first if that matters.
 func (m *Mirror[S]) View(read func(S)) {
 	m.mu.RLock()

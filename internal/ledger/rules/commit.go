@@ -51,7 +51,7 @@ func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 			t.put(keyHead+c.id, head)
 			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
 		}
-		head.Position = commit.Position
+		head.Position, head.Slow = commit.Position, commit.Slow
 		if t.env.Now.Sub(time.Unix(0, head.Losses.GetSince())) > lossMemory {
 			head.Losses = nil
 		}

@@ -93,10 +93,10 @@ func (l *leaseState) hear(now time.Time, pulse int64) {
 	l.heard, l.pulse = now, pulse
 }
 
-// workersAreBack reports whether half of the workers have renewed since writes got through again, and no more are returning.
-func (t *Tx) workersAreBack(from, to time.Time) bool {
+// workersAreBack reports whether half of the workers have renewed since writes got through again, and none has returned for a while.
+func (s *State) workersAreBack(from, to time.Time, while time.Duration) bool {
 	back, last := 0, from
-	for _, lease := range t.workers {
+	for _, lease := range s.workers {
 		if to.Sub(lease.heard) < timing.SilentAfter {
 			back++
 		}
@@ -104,22 +104,41 @@ func (t *Tx) workersAreBack(from, to time.Time) bool {
 			last = lease.back
 		}
 	}
-	return 2*back >= len(t.workers) && to.Sub(last) > timing.SilentAfter
+	return 2*back >= len(s.workers) && to.Sub(last) > while
 }
 
-// ExpireLeases ends leases that were silent for timing.LeaseTTL or more, and returns their workers' names.
+// Overdue returns the short leases that no renewal covers, unless most workers are in that case. They end unless they beat.
+// Its arguments are as for ExpireLeases.
+func (s *State) Overdue(from, to time.Time) (leases []string) {
+	for id, lease := range s.leases {
+		if lease.isOverdue(to) {
+			leases = append(leases, id)
+		}
+	}
+	if len(leases) == 0 || !s.workersAreBack(from, to, timing.BeatEvery) {
+		return nil
+	}
+	return leases
+}
+
+func (l *leaseState) isOverdue(now time.Time) bool {
+	return !l.isStrained() && now.Sub(l.heard) >= timing.ShortTTL
+}
+
+// ExpireLeases ends leases that were silent for timing.LeaseTTL or more, and overdue ones that are unbeating. It returns their workers' names.
 // Only silence between from and to counts, which is a time in which writes got through, until the other workers are back.
 //
 // That is safe because a lease's clock starts when this State sees its renewal, which is
 // after the worker sent it, and because the expiry depends on that renewal being the last.
-func (t *Tx) ExpireLeases(from, to time.Time) (workers []string) {
-	othersAreBack := t.workersAreBack(from, to)
+func (t *Tx) ExpireLeases(from, to time.Time, unbeating map[string]bool) (workers []string) {
+	othersAreBack := t.workersAreBack(from, to, timing.SilentAfter)
 	for id, lease := range t.leases {
 		silent := to.Sub(lease.heard)
 		if !othersAreBack { // Workers need a moment to find a coordinator again after a time in which nobody could write.
 			silent = min(silent, to.Sub(from)-timing.SilentAfter)
 		}
-		if silent >= timing.LeaseTTL && silent >= lease.patience && len(workers) < leasesPerTxn {
+		over := silent >= timing.LeaseTTL && silent >= lease.patience || unbeating[id] && lease.isOverdue(to)
+		if over && len(workers) < leasesPerTxn {
 			t.depend(keyRenewal + id)
 			t.endLease(id)
 			workers = append(workers, lease.Lease.Name)

@@ -34,7 +34,7 @@ func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
 		}
 	case known.Dismissed:
 		return false, errDismissed
-	case lease.Lending >= known.Lease.Lending && !proto.Equal(known.Lease, lease):
+	case lease.Lending >= known.Lease.Lending && lease.Strained >= known.Lease.Strained && !proto.Equal(known.Lease, lease):
 		t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})
 	}
 	t.touch(keyRenewal + lease.Id)
@@ -45,8 +45,13 @@ func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
 func (s *State) RenewReply(request *wire.RenewRequest, expired bool, now time.Time) *wire.RenewReply {
 	lease := s.leases[request.Lease.Id]
 	reply := &wire.RenewReply{
-		TtlMs: timing.LeaseTTL.Milliseconds(), Expired: expired, Replaced: lease != nil && lease.replaced,
+		TtlMs: timing.ShortTTL.Milliseconds(), Expired: expired, Replaced: lease != nil && lease.replaced,
 		Generation: s.Generation(), RoundMs: int64(1000 * s.count("", crawl.Running) / commitsPerSecond),
+	}
+	// A restore waits only timing.ShortTTL for what the store has not witnessed.
+	reply.Witnessed = lease != nil && s.HasWitnessed(lease.begun)
+	if reply.Witnessed && lease.isStrained() && s.HasWitnessed(lease.strainedAt) {
+		reply.TtlMs = timing.LeaseTTL.Milliseconds()
 	}
 	reply.Epoch, reply.FormerEndedMs = s.epoch(), now.Sub(s.reloaded).Milliseconds()
 	reply.LeaderAddress, reply.LeaderEpoch = s.Leader()
@@ -230,7 +235,7 @@ func (s *State) Reloaded() time.Time { return s.reloaded }
 // MarkLostLeases adds to the values of a ledger that is being restored the end of any lease that they lack.
 // No lease has been renewed for a time. If that is short, the end is yet to come, and the mark's age is negative.
 func MarkLostLeases(values map[string][]byte, epoch int64, unrenewed time.Duration) {
-	values[fmt.Sprint(keyEnded, "before-epoch-", epoch)] = []byte((unrenewed - timing.LeaseTTL).String())
+	values[fmt.Sprint(keyEnded, "before-epoch-", epoch)] = []byte((unrenewed - timing.ShortTTL).String())
 }
 
 // Cluster is the capacity that crawls share.

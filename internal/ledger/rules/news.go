@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // maxRecoveries bounds the news that nobody has taken.
@@ -28,17 +29,29 @@ type Recovery struct {
 
 // noteLoss records that a lease has ended, while its crawls' heads still name it. It
 // begins a recovery for each, unless the crawl has yet to recover from an earlier loss.
-func (s *State) noteLoss(lease *leaseState) {
+func (s *State) noteLoss(now time.Time, lease *leaseState) {
 	loss := &Loss{heard: lease.heard, cell: lease.cell() != nil, heads: map[string]*wire.Head{}}
 	for id, c := range s.held(lease.Lease.Id) {
 		if c.state() != crawl.Running {
 			continue
 		}
 		c.loss, loss.heads[id] = loss, c.head
+		if c.head.Slow && now.Sub(lease.heard) >= timing.ShortTTL {
+			c.frozenUntil = lease.heard.Add(timing.LeaseTTL)
+		}
 		if c.recovery == nil {
 			c.recovery = &Recovery{Crawl: id, Worker: lease.Lease.Name, From: lease.heard}
 		}
 	}
+}
+
+// FrozenUntil returns until when a slow crawl's last holder should be taken to have had requests open, or zero.
+// A frozen worker closes none, and most freezes are short. So such a crawl gains nothing by the short lease.
+func (s *State) FrozenUntil(id string) time.Time {
+	if c := s.crawls[id]; c != nil {
+		return c.frozenUntil
+	}
+	return time.Time{}
 }
 
 // noteHead compares a crawl's next head with the one that it has.

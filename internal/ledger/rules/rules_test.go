@@ -139,7 +139,7 @@ func TestACommitDecidedBeforeItsLeaseExpiredDoesNotHold(t *testing.T) {
 
 	b.env.Now = began.Add(10 * time.Second)
 	b.do(b.renewal("b"))
-	b.do(func(t *rules.Tx) { t.ExpireLeases(began, b.env.Now) })
+	b.do(func(t *rules.Tx) { t.ExpireLeases(began, b.env.Now, nil) })
 	if b.write(late) {
 		t.Fatal("the commit held after its lease had expired")
 	}
@@ -161,7 +161,7 @@ func TestALeaseExpiresOnlyAfterSilenceWhileWritesGotThrough(t *testing.T) {
 		b := newBook(t, 10)
 		b.do(b.renewal("a"))
 		b.env.Now = b.env.Now.Add(c.silent)
-		expiry := b.plan(func(t *rules.Tx) { t.ExpireLeases(b.env.Now.Add(-c.writable), b.env.Now) })
+		expiry := b.plan(func(t *rules.Tx) { t.ExpireLeases(b.env.Now.Add(-c.writable), b.env.Now, nil) })
 		if expires := len(expiry.Then) > 0; expires != c.expires {
 			t.Errorf("%+v: got %v", c, expires)
 		}

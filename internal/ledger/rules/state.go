@@ -122,8 +122,9 @@ type crawlState struct {
 
 	specApart []byte // the value of its keySpec, if it has one. The record here has the spec all the same
 
-	recovery *Recovery // from the loss of its holder until its next saved page
-	loss     *Loss     // of the holder that its head still names
+	recovery    *Recovery // from the loss of its holder until its next saved page
+	frozenUntil time.Time // see FrozenUntil
+	loss        *Loss     // of the holder that its head still names
 }
 
 func (c *crawlState) state() crawl.State { return crawl.State(c.record.GetState()) }
@@ -137,14 +138,17 @@ func (s *State) crawlInQueue(key string) *crawlState { return s.crawls[key[32:]]
 
 type leaseState struct {
 	*wire.LeaseRecord
-	begun    int64          // a revision no earlier than its first
-	heard    time.Time      // when this State saw the last renewal, which is after it was sent
-	back     time.Time      // when it last renewed after a silence
-	pulse    int64          // the leader's latest at that moment; zero before the first
-	patience time.Duration  // for its silence, if that is more than timing.LeaseTTL
-	replaced bool           // a newer lease has its worker's name, so its process has probably died
-	assigned wait.Broadcast // its assignments changed
+	begun      int64          // a revision no earlier than its first
+	strainedAt int64          // likewise for its present count of Strained
+	heard      time.Time      // when this State saw the last renewal, which is after it was sent
+	back       time.Time      // when it last renewed after a silence
+	pulse      int64          // the leader's latest at that moment; zero before the first
+	patience   time.Duration  // for its silence, if that is more than timing.LeaseTTL
+	replaced   bool           // a newer lease has its worker's name, so its process has probably died
+	assigned   wait.Broadcast // its assignments changed
 }
+
+func (l *leaseState) isStrained() bool { return l.Lease.Strained%2 == 1 }
 
 func (l *leaseState) usable() bool { return !l.Lease.Draining && !l.Barred && !l.replaced }
 
@@ -482,12 +486,15 @@ func (s *State) setLease(now time.Time, id string, revision int64, record *wire.
 	switch l := s.leases[id]; {
 	case record == nil:
 		if l != nil {
-			s.noteLoss(l)
+			s.noteLoss(now, l)
 		}
 		delete(s.leases, id)
 	case l == nil:
-		s.leases[id] = &leaseState{LeaseRecord: record, begun: revision, heard: now}
+		s.leases[id] = &leaseState{LeaseRecord: record, begun: revision, strainedAt: revision, heard: now}
 	default:
+		if record.Lease.Strained != l.Lease.Strained {
+			l.strainedAt = revision
+		}
 		l.LeaseRecord = record
 	}
 	for _, c := range s.held(id) {

@@ -240,9 +240,6 @@ func (s *State) HasWitnessedMark(m Mark) bool {
 	return m.Group == s.witness.record.GetGroup() && s.HasWitnessed(m.Revision)
 }
 
-// IsLoaded is false until the State has first been read from the ledger.
-func (s *State) IsLoaded() bool { return s.revision > 0 }
-
 // HasWitnessed reports whether the store holds a revision of this epoch.
 func (s *State) HasWitnessed(revision int64) bool { return revision <= s.witness.revision() }
 

@@ -862,6 +862,94 @@ func (*HoldsReply) Descriptor() ([]byte, []int) {
 	return file_rpc_services_proto_rawDescGZIP(), []int{16}
 }
 
+type QuietRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leases        []string               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuietRequest) Reset() {
+	*x = QuietRequest{}
+	mi := &file_rpc_services_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuietRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuietRequest) ProtoMessage() {}
+
+func (x *QuietRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuietRequest.ProtoReflect.Descriptor instead.
+func (*QuietRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *QuietRequest) GetLeases() []string {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+type QuietReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	QuietNs       []int64                `protobuf:"varint,1,rep,packed,name=quiet_ns,json=quietNs,proto3" json:"quiet_ns,omitempty"` // for each, in order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuietReply) Reset() {
+	*x = QuietReply{}
+	mi := &file_rpc_services_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuietReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuietReply) ProtoMessage() {}
+
+func (x *QuietReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuietReply.ProtoReflect.Descriptor instead.
+func (*QuietReply) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *QuietReply) GetQuietNs() []int64 {
+	if x != nil {
+		return x.QuietNs
+	}
+	return nil
+}
+
 var File_rpc_services_proto protoreflect.FileDescriptor
 
 const file_rpc_services_proto_rawDesc = "" +
@@ -932,9 +1020,16 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"\f\n" +
 	"\n" +
-	"HoldsReply2\xd0\x05\n" +
+	"HoldsReply\"&\n" +
+	"\fQuietRequest\x12\x16\n" +
+	"\x06leases\x18\x01 \x03(\tR\x06leases\"'\n" +
+	"\n" +
+	"QuietReply\x12\x19\n" +
+	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs2\xbf\x06\n" +
 	"\x06Ledger\x127\n" +
-	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x127\n" +
+	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x124\n" +
+	"\x04Beat\x12\x16.fairshare.BeatRequest\x1a\x14.fairshare.BeatReply\x127\n" +
+	"\x05Quiet\x12\x17.fairshare.QuietRequest\x1a\x15.fairshare.QuietReply\x127\n" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
 	"\x05Watch\x12\x17.fairshare.WatchRequest\x1a\x15.fairshare.WatchReply\x12:\n" +
 	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply\x12:\n" +
@@ -981,7 +1076,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),    // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),      // 1: fairshare.AwaitVisitReply
@@ -1000,116 +1095,124 @@ var file_rpc_services_proto_goTypes = []any{
 	(*Standing)(nil),             // 14: fairshare.Standing
 	(*HoldsRequest)(nil),         // 15: fairshare.HoldsRequest
 	(*HoldsReply)(nil),           // 16: fairshare.HoldsReply
-	nil,                          // 17: fairshare.StandingsReply.CrawlsEntry
-	nil,                          // 18: fairshare.StandingsReply.LoadsEntry
-	nil,                          // 19: fairshare.StandingsReply.StoreFullEntry
-	nil,                          // 20: fairshare.StandingsReply.WorkersEntry
-	(*wire.RendererReport)(nil),  // 21: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),    // 22: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),    // 23: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 24: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 25: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),   // 26: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),     // 27: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 28: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 29: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),     // 30: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil), // 31: fairshare.ManifestRequest
-	(*wire.Usage)(nil),           // 32: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 33: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 34: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 35: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),     // 36: fairshare.CopyRequest
-	(*wire.RenderJob)(nil),       // 37: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),  // 38: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 39: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 40: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 41: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 42: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 43: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 44: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 45: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 46: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 47: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),       // 48: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),   // 49: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),        // 50: fairshare.Manifest
-	(*wire.Grants)(nil),          // 51: fairshare.Grants
-	(*wire.GateReply)(nil),       // 52: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 53: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 54: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),       // 55: fairshare.CopyReply
-	(*wire.RenderReply)(nil),     // 56: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),    // 57: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 58: fairshare.PreviewReply
+	(*QuietRequest)(nil),         // 17: fairshare.QuietRequest
+	(*QuietReply)(nil),           // 18: fairshare.QuietReply
+	nil,                          // 19: fairshare.StandingsReply.CrawlsEntry
+	nil,                          // 20: fairshare.StandingsReply.LoadsEntry
+	nil,                          // 21: fairshare.StandingsReply.StoreFullEntry
+	nil,                          // 22: fairshare.StandingsReply.WorkersEntry
+	(*wire.RendererReport)(nil),  // 23: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),    // 24: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),     // 25: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),    // 26: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 27: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 28: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),   // 29: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),     // 30: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 31: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 32: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),     // 33: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil), // 34: fairshare.ManifestRequest
+	(*wire.Usage)(nil),           // 35: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 36: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 37: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 38: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),     // 39: fairshare.CopyRequest
+	(*wire.RenderJob)(nil),       // 40: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),  // 41: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 42: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 43: fairshare.RenewReply
+	(*wire.BeatReply)(nil),       // 44: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),      // 45: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 46: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 47: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 48: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 49: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 50: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 51: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),       // 52: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),   // 53: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),        // 54: fairshare.Manifest
+	(*wire.Grants)(nil),          // 55: fairshare.Grants
+	(*wire.GateReply)(nil),       // 56: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 57: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 58: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),       // 59: fairshare.CopyReply
+	(*wire.RenderReply)(nil),     // 60: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),    // 61: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 62: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	17, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	18, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	19, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	20, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	19, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	20, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	21, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	22, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
 	13, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	21, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	23, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
 	14, // 6: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
 	12, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	22, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	23, // 9: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	24, // 10: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	25, // 11: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	26, // 12: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	27, // 13: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	28, // 14: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	29, // 15: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	30, // 16: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	21, // 17: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	31, // 18: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	8,  // 19: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	6,  // 20: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	15, // 21: fairshare.Witness.Holds:input_type -> fairshare.HoldsRequest
-	32, // 22: fairshare.Leader.Report:input_type -> fairshare.Usage
-	33, // 23: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 24: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	30, // 25: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	21, // 26: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	34, // 27: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	10, // 28: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	35, // 29: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 30: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 31: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	36, // 32: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	37, // 33: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	38, // 34: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	39, // 35: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	40, // 36: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	41, // 37: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	42, // 38: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	43, // 39: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	44, // 40: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	45, // 41: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	46, // 42: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	47, // 43: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	48, // 44: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	49, // 45: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	50, // 46: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	9,  // 47: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 48: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	16, // 49: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
-	51, // 50: fairshare.Leader.Report:output_type -> fairshare.Grants
-	52, // 51: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 52: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	48, // 53: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	49, // 54: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	53, // 55: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 56: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	54, // 57: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 58: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 59: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	55, // 60: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	56, // 61: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	57, // 62: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	58, // 63: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	36, // [36:64] is the sub-list for method output_type
-	8,  // [8:36] is the sub-list for method input_type
+	24, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	25, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
+	17, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
+	26, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	27, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	28, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	29, // 14: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	30, // 15: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	31, // 16: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	32, // 17: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	33, // 18: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	23, // 19: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	34, // 20: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	8,  // 21: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	6,  // 22: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	15, // 23: fairshare.Witness.Holds:input_type -> fairshare.HoldsRequest
+	35, // 24: fairshare.Leader.Report:input_type -> fairshare.Usage
+	36, // 25: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 26: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	33, // 27: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	23, // 28: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	37, // 29: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	10, // 30: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	38, // 31: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 32: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 33: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	39, // 34: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	40, // 35: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	41, // 36: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	42, // 37: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	43, // 38: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	44, // 39: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 40: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	45, // 41: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	46, // 42: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	47, // 43: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	48, // 44: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	49, // 45: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	50, // 46: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	51, // 47: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	52, // 48: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	53, // 49: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	54, // 50: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	9,  // 51: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 52: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	16, // 53: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
+	55, // 54: fairshare.Leader.Report:output_type -> fairshare.Grants
+	56, // 55: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 56: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	52, // 57: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	53, // 58: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	57, // 59: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 60: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	58, // 61: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 62: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 63: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	59, // 64: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	60, // 65: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	61, // 66: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	62, // 67: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	38, // [38:68] is the sub-list for method output_type
+	8,  // [8:38] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1126,7 +1229,7 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   6,
 		},

@@ -21,6 +21,8 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Ledger_Renew_FullMethodName    = "/fairshare.Ledger/Renew"
+	Ledger_Beat_FullMethodName     = "/fairshare.Ledger/Beat"
+	Ledger_Quiet_FullMethodName    = "/fairshare.Ledger/Quiet"
 	Ledger_Leave_FullMethodName    = "/fairshare.Ledger/Leave"
 	Ledger_Watch_FullMethodName    = "/fairshare.Ledger/Watch"
 	Ledger_Commit_FullMethodName   = "/fairshare.Ledger/Commit"
@@ -41,6 +43,9 @@ const (
 // Ledger is a worker's way to the ledger. Any coordinator serves it.
 type LedgerClient interface {
 	Renew(ctx context.Context, in *wire.RenewRequest, opts ...grpc.CallOption) (*wire.RenewReply, error)
+	Beat(ctx context.Context, in *wire.BeatRequest, opts ...grpc.CallOption) (*wire.BeatReply, error)
+	// Quiet is for the leader. It says for how long the coordinator has heard no beat of some leases.
+	Quiet(ctx context.Context, in *QuietRequest, opts ...grpc.CallOption) (*QuietReply, error)
 	Leave(ctx context.Context, in *wire.LeaveRequest, opts ...grpc.CallOption) (*wire.LeaveReply, error)
 	Watch(ctx context.Context, in *wire.WatchRequest, opts ...grpc.CallOption) (*wire.WatchReply, error)
 	Commit(ctx context.Context, in *wire.CommitRequest, opts ...grpc.CallOption) (*wire.CommitReply, error)
@@ -70,6 +75,26 @@ func (c *ledgerClient) Renew(ctx context.Context, in *wire.RenewRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.RenewReply)
 	err := c.cc.Invoke(ctx, Ledger_Renew_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Beat(ctx context.Context, in *wire.BeatRequest, opts ...grpc.CallOption) (*wire.BeatReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.BeatReply)
+	err := c.cc.Invoke(ctx, Ledger_Beat_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Quiet(ctx context.Context, in *QuietRequest, opts ...grpc.CallOption) (*QuietReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(QuietReply)
+	err := c.cc.Invoke(ctx, Ledger_Quiet_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -193,6 +218,9 @@ func (c *ledgerClient) Collect(ctx context.Context, in *CollectRequest, opts ...
 // Ledger is a worker's way to the ledger. Any coordinator serves it.
 type LedgerServer interface {
 	Renew(context.Context, *wire.RenewRequest) (*wire.RenewReply, error)
+	Beat(context.Context, *wire.BeatRequest) (*wire.BeatReply, error)
+	// Quiet is for the leader. It says for how long the coordinator has heard no beat of some leases.
+	Quiet(context.Context, *QuietRequest) (*QuietReply, error)
 	Leave(context.Context, *wire.LeaveRequest) (*wire.LeaveReply, error)
 	Watch(context.Context, *wire.WatchRequest) (*wire.WatchReply, error)
 	Commit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
@@ -219,6 +247,12 @@ type UnimplementedLedgerServer struct{}
 
 func (UnimplementedLedgerServer) Renew(context.Context, *wire.RenewRequest) (*wire.RenewReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Renew not implemented")
+}
+func (UnimplementedLedgerServer) Beat(context.Context, *wire.BeatRequest) (*wire.BeatReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Beat not implemented")
+}
+func (UnimplementedLedgerServer) Quiet(context.Context, *QuietRequest) (*QuietReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Quiet not implemented")
 }
 func (UnimplementedLedgerServer) Leave(context.Context, *wire.LeaveRequest) (*wire.LeaveReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Leave not implemented")
@@ -287,6 +321,42 @@ func _Ledger_Renew_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Renew(ctx, req.(*wire.RenewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Beat_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.BeatRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Beat(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Beat_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Beat(ctx, req.(*wire.BeatRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Quiet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QuietRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Quiet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Quiet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Quiet(ctx, req.(*QuietRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -499,6 +569,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Renew",
 			Handler:    _Ledger_Renew_Handler,
+		},
+		{
+			MethodName: "Beat",
+			Handler:    _Ledger_Beat_Handler,
+		},
+		{
+			MethodName: "Quiet",
+			Handler:    _Ledger_Quiet_Handler,
 		},
 		{
 			MethodName: "Leave",

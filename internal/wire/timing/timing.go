@@ -15,8 +15,20 @@ const (
 	// SilentAfter is two missed renewals. The worker has probably died and is given
 	// nothing new, although its lease must stand for longer.
 	SilentAfter = 2 * RenewEvery
-	// LeaseTTL is the least time for which a lease outlives the sending of its last acknowledged renewal.
+	// LeaseTTL is the longest that a renewal lets requests stay open, counted from its sending.
 	LeaseTTL = 6 * RenewEvery
+	// ShortTTL takes its place for a worker that is not strained, and counts from its last renewal or beat.
+	ShortTTL = 3 * RenewEvery
+	// BeatBelow is what is left of a short lease when a renewal is late, and the worker begins to beat.
+	BeatBelow = ShortTTL - ClockMargin - RenewEvery - StrainedAfter
+	// LenderBeatsBelow takes its place while the worker lends.
+	LenderBeatsBelow = ShortTTL - ClockMargin - BeatEvery
+	// BeatEvery is the least time between two beats.
+	BeatEvery = RenewEvery / 2
+	// StrainedAfter is the delay of a timer, or of a beat, after which a worker asks for the long lease.
+	StrainedAfter = 150 * time.Millisecond
+	// SlowRequest is the mean time of a crawl's requests from which some outlast a short lease if their worker freezes.
+	SlowRequest = (ShortTTL - RenewEvery) * 6 / 10
 	// RenewTimeout is how long a worker waits for an answer, since a later one would be of little use.
 	RenewTimeout = LeaseTTL - RenewEvery
 	// ClockMargin is how long before its lease could end that a worker stops its requests.
@@ -40,9 +52,8 @@ const (
 const (
 	// ObeyedWithin is the API's promise of how soon after a change no request is begun against it.
 	ObeyedWithin = 2 * time.Second
-	// StaleFor is the end of a lease or a loan in which open requests go on, but none is begun.
-	// The last renewal was sent ObeyedWithin before then, so it may have missed an order that is due.
-	StaleFor = LeaseTTL - ObeyedWithin
+	// BeginFor is how long after a renewal was sent requests may begin. After that it may have missed an order that is due.
+	BeginFor = ObeyedWithin - ClockMargin
 	// AwaitHolderFor is how long a coordinator holds that answer back until the holder has obeyed.
 	AwaitHolderFor = LeaseTTL + SilentAfter - ObeyedWithin
 	// CountLinksFor is how long a cancel waits for a large crawl to count its links.

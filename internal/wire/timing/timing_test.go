@@ -13,6 +13,9 @@ func TestDeadlinesAreInOrder(t *testing.T) {
 		{RenewEvery, SilentAfter, "a healthy worker looks dead between two renewals"},
 		{SilentAfter, LeaseTTL, "new crawls wait on a dead worker until its lease ends"},
 		{SilentAfter + RenewEvery, LeaseTTL - ClockMargin, "two lost renewals abort every open request"},
+		{SilentAfter, ShortTTL, "new crawls wait on a dead worker until its short lease ends"},
+		{2 * BeatEvery, BeatBelow, "two lost beats abort every open request"},
+		{BeatBelow, ShortTTL - ClockMargin - RenewEvery, "a worker beats although its renewals are in time"},
 		{RenewTimeout, LeaseTTL - ClockMargin, "a renewal is awaited after it has become useless"},
 
 		{ExchangeEvery, BorrowerStopsAfter, "a healthy borrower stops between two exchanges"},
@@ -22,8 +25,8 @@ func TestDeadlinesAreInOrder(t *testing.T) {
 		{LoanOverAfter, BorrowerGivesUpAfter, "a borrower throws away pages that the holder still waits for"},
 
 		{LeaseTTL, AwaitHolderFor + ObeyedWithin, "a silent holder makes requests after a user was promised none"},
-		{SilentAfter + RenewEvery, LeaseTTL - ClockMargin - StaleFor, "two lost renewals stop every crawl"},
-		{ExchangeEvery + RenewEvery, LeaseTTL - ClockMargin - StaleFor, "a healthy holder's borrower stops between two exchanges"},
+		{SilentAfter + RenewEvery, BeginFor, "two lost renewals stop every crawl"},
+		{ExchangeEvery + RenewEvery, BeginFor, "a healthy holder's borrower stops between two exchanges"},
 		{BorrowerStopsAfter, ObeyedWithin, "a borrower that is cut off ignores a Retry-After"},
 
 		{WatchWait, RenewTimeout, "a worker takes a coordinator without news for a dead one"},

@@ -238,9 +238,10 @@ func (b *borrower) keepExchanging() error {
 	defer crash.Recover(b.Crashed)
 	var terms *partition.Terms
 	var receipt string
+	var slow bool // the last exchange took long, or the next is late
 	for sequence := int64(1); ; sequence++ {
 		request, charges := b.takeNews()
-		request.Sequence, request.Receipt = sequence, receipt
+		request.Sequence, request.Receipt, request.Strained = sequence, receipt, slow
 		if terms != nil {
 			request.TermsVersion = terms.Version
 		}
@@ -249,7 +250,7 @@ func (b *borrower) keepExchanging() error {
 		if err != nil || reply.Gone {
 			return err
 		}
-		receipt = reply.Receipt
+		receipt, slow = reply.Receipt, time.Since(firstSent) > 2*timing.StrainedAfter
 		memory.ReleaseAll(charges)
 		if reply.Terms != nil {
 			terms, err = partition.DecodeTerms(reply.Terms)
@@ -267,6 +268,7 @@ func (b *borrower) keepExchanging() error {
 		if !b.awaitNews(satisfied, lastSent) || !wait.Sleep(b.ctx, minExchangeGap-time.Since(lastSent)) {
 			return b.ctx.Err()
 		}
+		slow = slow || time.Since(lastSent) > b.longestGap(lastSent)+timing.StrainedAfter
 	}
 }
 
@@ -340,7 +342,7 @@ func (b *borrower) call(request *wire.ExchangeRequest) (reply *wire.ExchangeRepl
 // accept carries out the holder's reply. The permit counts from the request's last sending. The
 // recalls may be as old as its first, since the holder answers a repeat with the same reply.
 func (b *borrower) accept(reply *wire.ExchangeReply, firstSent, lastSent time.Time, terms *partition.Terms) {
-	b.permit.Set(lastSent.Add(time.Duration(reply.ValidNs)))
+	b.permit.Set(session.Leeway{Begin: lastSent.Add(time.Duration(reply.BeginNs)), Open: lastSent.Add(time.Duration(reply.ValidNs))})
 	if reply.NameAhead {
 		b.cfg.Shipper.Names.UseHeadStart()
 	}
@@ -367,7 +369,7 @@ func (b *borrower) accept(reply *wire.ExchangeReply, firstSent, lastSent time.Ti
 func (b *borrower) awaitNews(mayAsk bool, lastSent time.Time) bool {
 	for {
 		b.mu.Lock()
-		gap := timing.ExchangeEvery
+		gap := b.longestGap(lastSent)
 		if len(b.ends) > 0 || len(b.stored) > 0 || b.woundDownLocked() || b.called || mayAsk && b.wantLocked() > 0 {
 			gap = min(gap, b.patienceLocked(mayAsk))
 		}
@@ -379,6 +381,11 @@ func (b *borrower) awaitNews(mayAsk bool, lastSent time.Time) bool {
 			return false
 		}
 	}
+}
+
+// longestGap is the time between two exchanges without news. A short loan is renewed sooner.
+func (b *borrower) longestGap(lastSent time.Time) time.Duration {
+	return min(max(b.permit.Leeway().Open.Sub(lastSent)/4, timing.BeatEvery), timing.ExchangeEvery)
 }
 
 // patienceLocked is how long after an exchange news can wait for more. A crawl with visits to spare

@@ -84,6 +84,7 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 		commit = pending.Write(w)
 		commit.Epoch = h.epoch
 		h.askForStandby(commit)
+		commit.Slow = h.partition.Load().IsSlow()
 		return commit
 	}
 	if pending.OnlyReleases() {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
-	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
@@ -41,10 +40,14 @@ func (h *holder) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeRe
 	// whoever has seen the longer permit will also see that.
 	p, lendable := h.partition.Load(), h.cfg.Session.Lendable(start)
 	h.stopLendingIfOutdated(p)
-	if lendable <= timing.StaleFor {
+	if request.Strained {
+		h.cfg.Session.Strain()
+	}
+	if !lendable.MayBegin() {
 		request.Want = 0 // it could begin none of them
 	}
-	reply = p.Exchange(start, request, lendable)
+	reply = p.Exchange(start, request, max(0, lendable.Open.Sub(start)))
+	reply.BeginNs = int64(max(0, lendable.Begin.Sub(start)))
 	reply.NameAhead = h.cfg.Shipper.Names.HasHeadStart()
 	if len(reply.Visits) > 0 && h.takeover != nil {
 		h.takeover.finish()

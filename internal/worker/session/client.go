@@ -29,6 +29,7 @@ type Client struct {
 	log          *slog.Logger
 	coordinators []coordinator
 	retryAfters  retryAfters
+	strained     declaration
 	advertised   atomic.Pointer[string]
 
 	mu      sync.Mutex // also guards each coordinator's calls and hangUp

@@ -32,13 +32,18 @@ type Assignments interface {
 type renewal struct {
 	choice choice
 	sent   time.Time
+	long   bool // the worker may rely on the long lease, if the reply grants it
 	reply  *wire.RenewReply
 	err    error
 }
 
-// permitsUntil is safe, as the leader counts from when it saw the renewal, which is after it was sent.
-func (r *renewal) permitsUntil() time.Time {
-	return r.sent.Add(time.Duration(r.reply.TtlMs)*time.Millisecond - timing.ClockMargin)
+// leeway is safe, as the leader counts from when it saw the renewal, which is after it was sent.
+func (r *renewal) leeway() Leeway {
+	ttl := time.Duration(r.reply.TtlMs) * time.Millisecond
+	if !r.long {
+		ttl = min(ttl, timing.ShortTTL)
+	}
+	return Leeway{Begin: r.sent.Add(timing.BeginFor), Open: r.sent.Add(ttl - timing.ClockMargin)}
 }
 
 // RenewNow brings the next renewal forward.
@@ -124,7 +129,8 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 		Slots: int32(s.cfg.Slots), MaxCrawls: int32(s.cfg.MaxCrawls), Cell: s.cfg.Cell, Lending: s.lending.declare(time.Now()),
 		Draining: s.draining.Load() || s.cfg.Cell != nil || s.beganOutOfTouch && s.cfg.OutOfTouch(),
 	}
-	r := renewal{choice: ch, sent: time.Now()}
+	r := renewal{choice: ch, sent: time.Now(), long: s.isStrained()}
+	lease.Strained = s.client.strained.declare(r.sent)
 	request := &wire.RenewRequest{Lease: lease, First: first, Held: held.Held()}
 	r.reply, r.err = s.client.ledger(ch).Renew(ctx, request)
 	if r.err == nil && !r.reply.Expired {
@@ -143,14 +149,14 @@ func (s *Session) extend(r renewal, held Assignments) {
 	earlier := s.latest.Swap(&r)
 	// A restored ledger cannot tell whether the lease had expired, and the gate had given its hosts to others.
 	formerEnded := time.Now().Add(-time.Duration(r.reply.FormerEndedMs) * time.Millisecond)
-	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(earlier.permitsUntil()) {
+	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(s.permit.Leeway().Open) {
 		s.gate.agent.Surrender(time.Now(), r.reply.LeaderEpoch)
 	}
 	if s.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch) {
 		s.gate.news.Raise()
 	}
-	lapsed := s.permit.Set(r.permitsUntil())
-	if lapsed || time.Until(earlier.permitsUntil()) <= timing.StaleFor {
+	lapsed, stopped := s.permit.renew(r.leeway())
+	if lapsed || stopped {
 		held.Resume()
 	}
 	if !wait.Closed(s.joined) {

@@ -7,7 +7,7 @@
 // The rule that everything else rests on is this: a worker has no request open at any site
 // when the leader could give its crawls to another. Each renewal extends the session's
 // [Permit], counting from when it was sent, and when the permit runs out it cuts the
-// requests short. A renewal also names the assignments that it does not cover, so even a
+// requests short. Beats keep it through an election (beat.go). A renewal also names the assignments that it does not cover, so even a
 // worker that can do nothing but renew obeys a change at once, and one that cannot renew begins no request after 2 s.
 //
 // Calls go one of two ways. Any coordinator serves the ledger, and a [Client], which
@@ -58,7 +58,7 @@ type Session struct {
 	permit  *Permit
 	leader  *leader
 	gate    *gateLink
-	lending lending
+	lending declaration
 
 	joined   chan struct{} // closed by the first renewal
 	renewNow wait.Signal
@@ -94,6 +94,7 @@ func (s *Session) Run(held Assignments) {
 	case <-s.joined:
 		loops.Go(func() { s.gate.send(s.ctx) })
 		loops.Go(s.keepRouting)
+		loops.Go(func() { s.keepBeating(held) })
 		s.gate.listen(s.ctx)
 	case <-s.ctx.Done():
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-const ttl = 3 * time.Second
+const ttl = timing.ShortTTL
 
 // A fakeCoordinator answers after its latency.
 type fakeCoordinator struct {

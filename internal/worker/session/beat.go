@@ -1,0 +1,59 @@
+package session
+
+// A short lease would not outlast an election. So a worker whose renewal is late beats: it tells every
+// coordinator that it lives, which needs neither a leader nor a write. The leader ends no lease before timing.LeaseTTL
+// unless most coordinators have heard no beat of it for timing.ShortTTL (see ledger/beats.go). A beat
+// that most of them have answered therefore prolongs the permit, though only a renewal brings back one that has run out.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// keepBeating beats whenever the permit runs low, until the session ends. It goes on after
+// the permit has run out, so that the lease outlasts a time without a ledger.
+func (s *Session) keepBeating(held Assignments) {
+	for s.ctx.Err() == nil {
+		low := timing.BeatBelow
+		if s.lending.standsAt(time.Now()) { // Its borrowers get what is left, and need time to come back for more.
+			low = timing.LenderBeatsBelow
+		}
+		pause := s.permit.Leeway().Left() - low
+		if pause <= 0 {
+			s.beat(held)
+			pause = timing.BeatEvery
+		}
+		due := time.Now().Add(pause)
+		if wait.Sleep(s.ctx, pause) && time.Since(due) > timing.StrainedAfter {
+			s.Strain()
+		}
+	}
+}
+
+func (s *Session) beat(held Assignments) {
+	sent, last := time.Now(), s.latest.Load()
+	open := wait.Earliest(sent.Add(timing.ShortTTL), last.sent.Add(timing.LeaseTTL)).Add(-timing.ClockMargin)
+	var answers atomic.Int32
+	for _, address := range last.reply.Coordinators {
+		go func() {
+			ctx, cancel := context.WithTimeout(s.ctx, timing.ShortTTL)
+			defer cancel()
+			_, err := rpc.NewLedgerClient(s.client.network.Conn(address)).Beat(ctx, &wire.BeatRequest{Lease: s.lease})
+			if err != nil || int(answers.Add(1)) != len(last.reply.Coordinators)/2+1 {
+				return
+			}
+			if time.Since(sent) > timing.StrainedAfter {
+				s.Strain()
+			}
+			if last.reply.Witnessed && s.permit.prolong(open) {
+				held.Resume()
+			}
+		}()
+	}
+}
