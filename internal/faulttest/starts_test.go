@@ -1,8 +1,6 @@
 package faulttest
 
 import (
-	"cmp"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -10,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
@@ -82,20 +79,6 @@ func arriveAt(n int, from, to time.Duration) func(*run) {
 	}
 }
 
-// expectLateStarts marks the test with P2, and returns what judges the starts of a run in place of judgeStarts.
-func expectLateStarts(t *testing.T) (judge func(*run)) {
-	var breach atomic.Pointer[error]
-	t.Cleanup(func() { knownbug.MayShow(t, "P2", *cmp.Or(breach.Load(), new(error))) })
-	return func(r *run) {
-		log := r.web.requests()
-		for _, u := range r.users {
-			if i := slices.IndexFunc(log, func(q request) bool { return q.site == u.site }); i >= 0 && log[i].start-u.arrival > 2*second {
-				breach.Store(new(fmt.Errorf("a crawl started after %v", log[i].start-u.arrival)))
-			}
-		}
-	}
-}
-
 // blindNextHolder cuts whichever worker next goes to a site off from the web, until the crawls have ended.
 func (r *run) blindNextHolder(cut route) {
 	var victim atomic.Value
@@ -121,11 +104,10 @@ func TestCrawlsStartInTimeBesideAWorkerWhoseConnectionsAreRefused(t *testing.T) 
 
 // Its packets vanish, so nothing fails until a connection times out after 10 s.
 func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
-	judge := expectLateStarts(t)
-	forSeeds(t, 1, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
+	forSeeds(t, seeds(t)/4, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.blindNextHolder(dropping)
-		judge(r)
+		r.judgeStarts(2 * second)
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -253,17 +252,18 @@ func TestCrawlThatKillsWithoutEvidenceIsStoppedAlone(t *testing.T) {
 	}
 }
 
-// Its holders die as seldom as they do in TestKillsFromOutsideCostNoCrawlAnything, where no crawl may be tried.
+// For the first ten minutes it looks like TestKillsFromOutsideCostNoCrawlAnything, where no crawl may be tried.
 func TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped(t *testing.T) {
+	long.AndWithRace(t)
 	simulate(t, options{maxRunning: 100}, func(c *cluster) {
 		w := newWard(c, 3)
 		innocents, guilty := w.unleash([]habit{{savesAfter: 100 * time.Millisecond, killsAfter: 10 * time.Second}}, true)
-		time.Sleep(10 * time.Minute)
-		var breach error
-		if c.crawl(guilty[0]).Record.State != string(crawl.Paused) {
-			breach = fmt.Errorf("it still runs, after %v", w.harmTo(innocents))
+		time.Sleep(40 * time.Minute)
+		c.Log(w.harmTo(innocents))
+		c.wantState(guilty[0], crawl.Paused)
+		for _, id := range innocents {
+			c.wantState(id, crawl.Running)
 		}
-		knownbug.Shows(c, "H11", breach)
 	})
 }
 

@@ -190,12 +190,13 @@ func (l *Ledger) Confirm(ctx context.Context) error {
 	witnessed := l.witnessedBy(ctx, change, time.Now().Add(confirmTimeout))
 	cancel()
 	if asking.Wait(); !witnessed && !everywhere.Load() {
-		return errUnconfirmed
+		return ErrUnconfirmed
 	}
 	return nil
 }
 
-var errUnconfirmed = fmt.Errorf("%w: the change has been made, but the store and a coordinator both lack it, so it could still be lost", ErrUnavailable)
+// ErrUnconfirmed is the ErrUnavailable of Confirm.
+var ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store and a coordinator both lack it, so it could still be lost", ErrUnavailable)
 
 // CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening.
 func (l *Ledger) CheckHealth(ctx context.Context) error {

@@ -347,7 +347,7 @@ type Losses struct {
 	QuarantineNs  int64                  `protobuf:"varint,3,opt,name=quarantine_ns,json=quarantineNs,proto3" json:"quarantine_ns,omitempty"` // for how long it waits before its trial, after a cell died with its worker
 	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`                                   // when that ends, or it began to run; zero while it has no holder
 	Saved         int64                  `protobuf:"varint,5,opt,name=saved,proto3" json:"saved,omitempty"`                                   // by then
-	Streak        int32                  `protobuf:"varint,6,opt,name=streak,proto3" json:"streak,omitempty"`                                 // no longer used
+	Streak        int32                  `protobuf:"varint,6,opt,name=streak,proto3" json:"streak,omitempty"`                                 // of holders that it has lost, each within a minute
 	TrialNs       int64                  `protobuf:"varint,7,opt,name=trial_ns,json=trialNs,proto3" json:"trial_ns,omitempty"`                // for how long it must run in a cell, or zero
 	Trials        int32                  `protobuf:"varint,8,opt,name=trials,proto3" json:"trials,omitempty"`                                 // that it has served in full
 	unknownFields protoimpl.UnknownFields

@@ -63,6 +63,7 @@ type worker struct {
 	store, disk, web, unanswered time.Duration // for how long each had been failing then
 	answer                       answer
 	failedHost                   string
+	unconnected                  bool  // to the store, so that it is not just waiting its turn
 	stall                        stall // its latest
 
 	// When a failure could last have been the cluster's and not its own.
@@ -125,7 +126,7 @@ func (w *worker) hear(now time.Time, usage *wire.Usage) {
 	if w.store >= timing.BarAfter/2 && ms(usage.StoreFailingMs) < w.store {
 		w.stall = stall{w.heard.Add(-w.store), w.heard}
 	}
-	w.reported, w.heard, w.failedHost = true, now, usage.FailedHost
+	w.reported, w.heard, w.failedHost, w.unconnected = true, now, usage.FailedHost, usage.StoreUnconnected
 	w.store, w.disk, w.web, w.unanswered = ms(usage.StoreFailingMs), ms(usage.DiskFailingMs), ms(usage.WebFailingMs), ms(usage.UnansweredMs)
 	if a := usage.Answered; a != nil {
 		w.answer = answer{a.Origin, now.Add(-ms(a.AgoMs))}
@@ -206,7 +207,7 @@ func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 
 func (w *worker) reasonToBar(storePatience time.Duration) string {
 	switch {
-	case w.store >= storePatience:
+	case w.store >= storePatience, w.store >= timing.BarAfter && w.unconnected:
 		return "cannot reach the store"
 	case w.disk >= timing.BarAfter:
 		return "cannot write to its disk"

@@ -97,7 +97,7 @@ func (s *Server) problemFor(operation string, err error) *huma.ErrorModel {
 	switch {
 	case field != nil:
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.location, Message: field.message}}
-	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete):
+	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete), errors.Is(err, ledger.ErrUnconfirmed):
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, context.Canceled):
 		p.Detail = errUnavailable.Error()
 	case pack.IsDamage(err):

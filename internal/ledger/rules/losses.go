@@ -22,6 +22,9 @@ const (
 	suddenLoss     = 2 * time.Second
 	suddenPoints   = 4
 	trialPoints    = 16
+	// A crawl that needs longer to kill looks just like one whose holders are killed from outside. So it is tried
+	// only after longestStreak losses in a row, which is more than any such storm that we test.
+	longestStreak = 120
 	// After lossMemory under one holder no point is left, and the head drops the record.
 	lossMemory = time.Minute
 
@@ -60,7 +63,10 @@ func Judge(lost *Loss) map[string]*wire.Losses {
 		default:
 			v.Points = v.Points>>(ran/pointsHalfLife) + 1
 		}
-		if v.Points >= trialPoints && v.TrialNs == 0 && ran >= 0 {
+		if ran >= 0 && !lost.cell && old.TrialNs == 0 {
+			v.Streak = old.Streak + 1
+		}
+		if (v.Points >= trialPoints || v.Streak >= longestStreak) && v.TrialNs == 0 && ran >= 0 {
 			suspects = append(suspects, suspect{id, v, doubled(shortestTrial+2*ran, v.Trials)})
 		}
 	}

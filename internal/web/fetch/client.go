@@ -82,6 +82,8 @@ type Request struct {
 	SampleLive bool
 	// MaySend, unless nil, is asked last of all, since connecting can take long. If it says no, Do returns ErrWithheld.
 	MaySend func() bool
+	// Stuck, unless nil, is called if a connection has had no reply for StuckAfter, and no other has had one either.
+	Stuck func()
 
 	forwarded bool // by a proxy, which may have a cache
 }
@@ -170,7 +172,11 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 			return err
 		}
 	}
-	conn, err := c.dialer.connect(ctx, to, reader.deadline())
+	dialing := ctx
+	if req.Stuck != nil {
+		dialing = context.WithValue(ctx, stuckKey{}, req.Stuck)
+	}
+	conn, err := c.dialer.connect(dialing, to, reader.deadline())
 	if OutOfSockets(err) && c.idle.shed() { // Another crawl's idle connections must not keep this one waiting.
 		conn, err = c.dialer.connect(ctx, to, reader.deadline())
 	}

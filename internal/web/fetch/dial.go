@@ -31,6 +31,7 @@ var errConnect = errors.New("no connection")
 
 // A dialer opens connections, and only to where it may.
 type dialer struct {
+	dials   dialWatch
 	routes  []route
 	proxy   *proxy // nil for none
 	policy  addressPolicy
@@ -251,6 +252,7 @@ func lacksRoute(err error) bool {
 func (d *dialer) dialWithin(ctx context.Context, timeout time.Duration, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer d.dials.watch(ctx)()
 	return d.dial(ctx, "tcp", address)
 }
 

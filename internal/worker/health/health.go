@@ -66,6 +66,7 @@ func (m *Monitor) Report(usage *wire.Usage) {
 	m.leader.begin()
 	usage.UnansweredMs = m.leader.length().Milliseconds()
 	usage.StoreFailingMs, usage.StoreFull = m.Store.Failing().Milliseconds(), m.Store.full()
+	usage.StoreUnconnected = m.Store.unconnected()
 	usage.DiskFailingMs = m.disk.length().Milliseconds()
 	usage.WebFailingMs, usage.Answered = m.Web.failing().Milliseconds(), m.Web.share()
 	usage.FailedHost = m.Web.failedHost()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,7 @@ type Store struct {
 	garbled        streak       // reads succeed, but bring other bytes than were written
 	trickling      streak       // small uploads get through, and larger ones hardly do
 	overdue        atomic.Int32 // uploads that have been running for long
+	dialing        streak       // of probes
 	doubted        atomic.Bool
 	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
 }
@@ -128,6 +130,22 @@ func (s *Store) watchForTrickle(ctx context.Context, newName func() string) {
 	}
 }
 
+// traced has a probe note whether it gets as far as the store. One that is swamped still takes connections.
+func (s *Store) traced(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectStart:         func(string, string) { s.dialing.begin() },
+		GotFirstResponseByte: s.dialing.end,
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil {
+				s.dialing.end()
+			}
+		},
+	})
+}
+
+// unconnected reports whether probes have been trying in vain to connect for a while.
+func (s *Store) unconnected() bool { return s.dialing.length() > timing.WellBelow }
+
 func (s *Store) full() bool {
 	at := s.fullAt.Load()
 	return at != nil && time.Since(*at) < fullMemory
@@ -146,6 +164,7 @@ func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger
 			probes.Go(func() { s.Garbles(ctx, newName()) })
 		}
 		if max(s.uploads.length(), s.reads.length()) <= timing.ProbeAfter {
+			s.dialing.end()
 			continue
 		}
 		warn := time.Now().After(warnAt)
@@ -155,7 +174,7 @@ func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger
 		probes.Go(func() {
 			bounded, cancel := context.WithTimeout(ctx, timing.BorrowerUploadTimeout)
 			defer cancel()
-			if err := store.Probe(bounded, s, newName()); err != nil && warn && ctx.Err() == nil {
+			if err := store.Probe(s.traced(bounded), s, newName()); err != nil && warn && ctx.Err() == nil {
 				log.Warn("calls to the store are not getting through", "for", s.Failing().Round(time.Second), "error", err)
 			}
 		})

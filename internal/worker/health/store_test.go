@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -71,5 +73,24 @@ func TestUploadsThatOnlyTrickleCountAsFailing(t *testing.T) {
 				t.Errorf("%s still fails once the link is good", name)
 			}
 		})
+	}
+}
+
+func TestAProbeTellsAStoreThatKeepsItWaitingFromOneThatIsOutOfReach(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	swamped := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer swamped.Close()
+	objects, err := store.Open(t.Context(), "s3://archive?endpoint="+swamped.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &Store{Store: objects}
+	for _, reachable := range []bool{true, false} {
+		err := store.Probe(s.traced(t.Context()), s, "probe")
+		if dialing := s.dialing.since.Load() != nil; err == nil || dialing == reachable {
+			t.Errorf("reachable: %v; it waits for a connection: %v; the probe's error is %v", reachable, dialing, err)
+		}
+		swamped.Close()
 	}
 }

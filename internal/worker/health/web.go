@@ -103,6 +103,18 @@ func (w *Web) Observe(tenant, crawl, url string, x *fetch.Exchange, err error) {
 	}
 }
 
+// Stuck takes a call of fetch.Request.Stuck. It raises a doubt, and reports true, unless a site has
+// answered meanwhile. Without another site to compare with, the likelier cause is a dead one.
+func (w *Web) Stuck(url string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.sites) == 0 || time.Since(w.latest.answered) < fetch.StuckAfter {
+		return false
+	}
+	w.failed(weburl.Host(url), fetch.NoAnswer)
+	return true
+}
+
 func (w *Web) failed(host string, cause fetch.Cause) {
 	if cause == fetch.Local || cause == fetch.NoSuchName {
 		return

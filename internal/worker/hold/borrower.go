@@ -97,6 +97,7 @@ func newBorrower(cfg *Config, grant *wire.Grant) *borrower {
 	b.permit = session.NewPermit(b.ctx)
 	b.openPipeline(pipeline.Options{
 		Tenant: grant.Tenant, Weight: int(grant.Weight), Sink: b, MayRequest: b.mayRequest, Borrowed: true,
+		Stuck:         func(url string) { cfg.Health.Web.Stuck(url) },
 		FailureCounts: cfg.Health.Web.Reachable, // the holder cannot know whether this worker reaches the web
 	})
 	return b

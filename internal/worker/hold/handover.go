@@ -26,6 +26,9 @@ const (
 // errStuck makes a holder release its partition without the pages that it has failed to save.
 var errStuck = fmt.Errorf("a hand-over cannot wait for the store any longer: %w", frontier.ErrLost)
 
+// errUnconnected does the same for a new crawl, which has none.
+var errUnconnected = fmt.Errorf("its first connection gets no reply, so it tries another worker: %w", frontier.ErrLost)
+
 func (h *holder) handOver(successor string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -83,8 +86,7 @@ func (h *holder) nameSuccessor(named chan struct{}) {
 // leaveIfBlind hands over a new crawl that no site has answered yet, if this worker reaches none. The leader would
 // take ten seconds over that, since it must be sure. Such a crawl has nothing to lose by a needless move.
 func (h *holder) leaveIfBlind(p *partition.Partition) {
-	a, _ := h.orders()
-	if h.token > maxBlindHolders || a.Head.GetPosition().GetSaved() > 0 || time.Since(h.began) > timing.BarAfter || p.AnsweredSite() != "" {
+	if !h.isUntried(p) {
 		return
 	}
 	if !h.hurried.Load() { // A probe costs some site a connection.
@@ -93,4 +95,17 @@ func (h *holder) leaveIfBlind(p *partition.Partition) {
 	if h.cfg.Health.Web.Down() {
 		h.handOver("")
 	}
+}
+
+// leaveIfStuck lets go of such a crawl if the worker's packets seem to vanish. If it is only the site that is dead, the crawl loses a second.
+func (h *holder) leaveIfStuck(url string) {
+	if p := h.partition.Load(); h.cfg.Health.Web.Stuck(url) && p != nil && h.isUntried(p) {
+		h.stop(errUnconnected)
+	}
+}
+
+// isUntried reports whether the crawl is new, has had no answer, and may try another worker.
+func (h *holder) isUntried(p *partition.Partition) bool {
+	a, _ := h.orders()
+	return h.token <= maxBlindHolders && a.Head.GetPosition().GetSaved() == 0 && time.Since(h.began) <= timing.BarAfter && p.AnsweredSite() == ""
 }

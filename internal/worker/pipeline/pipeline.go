@@ -78,6 +78,8 @@ type Options struct {
 
 	// MayRequest is asked before each request. If it says no, the visit ends.
 	MayRequest func() bool
+	// Stuck is as in fetch.Request. It may be nil.
+	Stuck func(url string)
 	// Wake is called when the pipeline may want another visit, or has become idle.
 	Wake func()
 	// FirstRequest, unless nil, is called before the pipeline's first request.

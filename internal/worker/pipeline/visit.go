@@ -256,6 +256,9 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Tenant, p.opts.Crawl)
 	request.Disk, request.MaySend = disk, p.opts.MayRequest
+	if p.opts.Stuck != nil {
+		request.Stuck = func() { p.opts.Stuck(task.Url) }
+	}
 	x, err := p.shared.cfg.Fetcher.Do(v.ctx, request)
 	if _, located := errors.AsType[fetch.Located](err); !located && v.ctx.Err() == nil && !errors.Is(err, fetch.ErrWithheld) {
 		p.shared.cfg.Observe(p.opts.Tenant, p.opts.Crawl, task.Url, x, err)
