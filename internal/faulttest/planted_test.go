@@ -169,6 +169,12 @@ func plantedBugs() map[string][]plant.Edit {
 		"leases expire early": {
 			plant.Replace("internal/ledger/rules/leader.go", "silent >= timing.LeaseTTL", "silent >= timing.LeaseTTL/2"),
 		},
+		"a beat that one coordinator has answered counts": {
+			plant.Replace("internal/worker/session/beat.go", "len(last.reply.Coordinators)/2+1", "1"),
+		},
+		"one coordinator's word ends a short lease": {
+			plant.Replace("internal/ledger/beats.go", "2*votes[i] > len(l.coordinators)", "true"),
+		},
 		"the reaper counts an outage as silence": {
 			plant.Replace("internal/ledger/term.go", "if now.Sub(lastPulse) > maxPulseGap {", "if false {"),
 		},

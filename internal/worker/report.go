@@ -15,6 +15,9 @@ import (
 
 const minReportGap = timing.RenewEvery / 5 // over less, use cannot be measured
 
+// strainingWait is the mean wait for a CPU at which a worker may soon be late for its short lease.
+const strainingWait = 25 * time.Millisecond
+
 // reports is what the other goroutines of a session share with the one that reports to the leader.
 type reports struct {
 	due wait.Signal // the next report should not wait for its interval
@@ -67,6 +70,9 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 		r.complete(usage)
 		last = now
 		w.health.Report(usage)
+		if usage.CpuWaitS > strainingWait.Seconds() {
+			s.Strain()
+		}
 		w.cpu.report(usage)
 		usage.Withheld = w.grants.Load().GetWithheld()
 		reply := s.Report(usage)

@@ -62,6 +62,9 @@ type Disk struct {
 	revision int64
 }
 
+// Has reports whether it holds a key.
+func (d Disk) Has(key string) bool { return d.entries[key].Version > 0 }
+
 // Disk copies the data.
 func (c *Cluster) Disk() Disk {
 	c.mu.Lock()
