@@ -15,8 +15,8 @@ import (
 
 const minReportGap = timing.RenewEvery / 5 // over less, use cannot be measured
 
-// strainingWait is the mean wait for a CPU at which a worker may soon be late for its short lease.
-const strainingWait = 25 * time.Millisecond
+// A worker may soon be late for its short lease if it waits so long for a CPU, on cores that have so little idle time.
+const strainingWait, strainingIdle = 25 * time.Millisecond, 0.2
 
 // reports is what the other goroutines of a session share with the one that reports to the leader.
 type reports struct {
@@ -70,10 +70,10 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 		r.complete(usage)
 		last = now
 		w.health.Report(usage)
-		if usage.CpuWaitS > strainingWait.Seconds() {
+		w.cpu.report(usage)
+		if usage.CpuWaitS > strainingWait.Seconds() && usage.CpuIdle < strainingIdle {
 			s.Strain()
 		}
-		w.cpu.report(usage)
 		usage.Withheld = w.grants.Load().GetWithheld()
 		reply := s.Report(usage)
 		w.health.Heard(reply)

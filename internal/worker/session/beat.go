@@ -30,7 +30,8 @@ func (s *Session) keepBeating(held Assignments) {
 			pause = timing.BeatEvery
 		}
 		due := time.Now().Add(pause)
-		if wait.Sleep(s.ctx, pause) && time.Since(due) > timing.StrainedAfter {
+		wait.Sleep(s.ctx, pause)
+		if late := time.Since(due); late > timing.StrainedAfter && late < timing.LeaseTTL { // No lease outlasts a freeze.
 			s.Strain()
 		}
 	}
