@@ -24,16 +24,17 @@ import (
 const (
 	maxTries = 3 // of one call, hedges and repeats together
 
-	hedgeAfter     = time.Second // and the time that its bytes take at hedgeByteRate
-	hedgeByteRate  = 10 << 20
-	stallAfter     = 15 * time.Second // without a byte sent or an answer
-	minByteRate    = 256 << 10        // a try that trickles on more slowly is ended too
-	repeatAfter    = 100 * time.Millisecond
-	minAvoid       = 2 * time.Second // doubles with each failure in a row
-	maxAvoid       = 30 * time.Second
-	maxBudget      = 16              // tries
-	budgetPerCall  = 0.1             // earned by each that succeeds
-	budgetInterval = 5 * time.Second // earns one more, so that an idle client can still fail over
+	hedgeAfter        = time.Second // and the time that its bytes take at hedgeByteRate
+	hurriedHedgeAfter = 150 * time.Millisecond
+	hedgeByteRate     = 10 << 20
+	stallAfter        = 15 * time.Second // without a byte sent or an answer
+	minByteRate       = 256 << 10        // a try that trickles on more slowly is ended too
+	repeatAfter       = 100 * time.Millisecond
+	minAvoid          = 2 * time.Second // doubles with each failure in a row
+	maxAvoid          = 30 * time.Second
+	maxBudget         = 16              // tries
+	budgetPerCall     = 0.1             // earned by each that succeeds
+	budgetInterval    = 5 * time.Second // earns one more, so that an idle client can still fail over
 )
 
 var errStalled = errors.New("the store did not answer in time")
@@ -177,7 +178,11 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 			}
 		}()
 	}
-	patience := hedgeAfter + timeFor(size, hedgeByteRate)
+	patience := hedgeAfter
+	if isHurried(ctx) {
+		patience = hurriedHedgeAfter
+	}
+	patience += timeFor(size, hedgeByteRate)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	var failure error
@@ -214,7 +219,7 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 }
 
 func pauseBeforeRepeat(ctx context.Context) time.Duration {
-	if ctx.Value(hurriedKey{}) != nil {
+	if isHurried(ctx) {
 		return 0
 	}
 	return rand.N(repeatAfter)

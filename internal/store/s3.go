@@ -66,7 +66,7 @@ func OpenS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (Store
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", u.Redacted(), err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	ctx, cancel := context.WithTimeout(Hurried(ctx), openTimeout)
 	defer cancel()
 	// Any call shows whether the keys are right, but only a GET says why it failed. It must not be a listing: see CheckClaim.
 	_, err = Read(ctx, s, noClaim)

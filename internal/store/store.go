@@ -68,8 +68,10 @@ func Probe(ctx context.Context, s Store, name string) error {
 	return err
 }
 
-// Hurried returns a context under which a call that fails is repeated, or given up, without a pause.
+// Hurried returns a context under which a call that fails is repeated, or given up, without a pause, and a slow one is hedged sooner.
 // It is for a caller that the whole cluster waits for, and that paces its own repeats.
 func Hurried(ctx context.Context) context.Context { return context.WithValue(ctx, hurriedKey{}, true) }
 
 type hurriedKey struct{}
+
+func isHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }

@@ -32,7 +32,7 @@ var errNeedsRestore = errors.New("no coordinator has any data")
 // operator's instruction, since these may be new coordinators with a mistyped --store,
 // unless one of them remembers that it is of that cluster.
 func (m *Member) clusterForEmptyDisks(ctx context.Context, s survey) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(store.Hurried(ctx), storeTimeout)
 	defer cancel()
 	owners, err := store.Owners(ctx, m.cfg.Store)
 	if err != nil {
@@ -61,7 +61,7 @@ func (m *Member) clusterForEmptyDisks(ctx context.Context, s survey) (string, er
 
 // checkWitnessed returns nil if the store has a copy of the ledger.
 func (m *Member) checkWitnessed(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(store.Hurried(ctx), storeTimeout)
 	defer cancel()
 	exists, err := witness.Exists(ctx, m.cfg.Store)
 	if err == nil && !exists {
@@ -130,7 +130,7 @@ func (m *Member) recheckStore(ctx context.Context, cluster string) error {
 }
 
 func (m *Member) claim(ctx context.Context, cluster string) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(store.Hurried(ctx), storeTimeout)
 	defer cancel()
 	return store.Claim(ctx, m.cfg.Store, cluster)
 }

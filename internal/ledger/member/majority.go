@@ -76,11 +76,18 @@ func (m *Member) tryMajority(ctx context.Context, s survey, own history, g *stop
 	if !willing || now.Sub(g.since) < s.grace() || s.yields(m.cfg.Name) {
 		return false, nil
 	}
-	if m.checkWitnessed(ctx) != nil {
+	if !m.storeStandsIn(ctx) {
 		g.retryAt = time.Now().Add(2 * retryInterval)
 		return false, nil
 	}
 	return true, m.convene(ctx, around, own, s[m.cfg.Name].Cluster)
+}
+
+// storeStandsIn reports whether the store soon shows a copy of the ledger.
+func (m *Member) storeStandsIn(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 4*m.patience())
+	defer cancel()
+	return m.checkWitnessed(ctx) == nil
 }
 
 // couldConveneWithout reports whether a leaderless member that gives up its identity would complete a waiting

@@ -175,7 +175,7 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 		}
 		s := m.survey(ctx)
 		why := s.whyHopeless(node.id.ID, node.seats(), time.Since(began) < stalemate)
-		if why == "" && s.couldConveneWithout(node.seats(), len(m.cfg.Peers)) && m.checkWitnessed(ctx) == nil {
+		if why == "" && s.couldConveneWithout(node.seats(), len(m.cfg.Peers)) && m.storeStandsIn(ctx) {
 			why = "those that answer can form a quorum only by convening"
 		}
 		hopeless++
