@@ -28,7 +28,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
@@ -378,7 +377,7 @@ func TestALeaderHandsOverOnlyIfAnotherHasTheStoreThatItLacks(t *testing.T) {
 	}
 }
 
-func TestACrawlOfManySeedsStartsWhileTheStoreIsAway(t *testing.T) {
+func TestACrawlOfManySeedsIsRefusedWhileTheStoreIsAway(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		for _, view := range c.stores {
 			view.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
@@ -388,6 +387,8 @@ func TestACrawlOfManySeedsStartsWhileTheStoreIsAway(t *testing.T) {
 			spec.Seeds = append(spec.Seeds, fmt.Sprint("http://news.test/", i))
 		}
 		_, err := c.servers[0].CreateCrawl(c.Context(), server.Caller{Tenant: "operator", Operator: true}, spec, "")
-		knownbug.Shows(t, "H11 (seed lists and retries need the store)", err)
+		if err == nil {
+			t.Error("it was accepted, although its seeds lie nowhere")
+		}
 	})
 }

@@ -7,17 +7,18 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-func TestCoordinatorsThatRestartWhileTheStoreIsAwayServe(t *testing.T) {
+func TestCoordinatorsThatRestartWhileTheStoreIsAwayServeNothing(t *testing.T) {
 	simulate(t, func(s *set) {
 		s.submit()
 		s.restart(s.kv.Disk())
 		s.cutStore()
 		time.Sleep(time.Minute)
-		knownbug.Shows(t, "H11 (a restart of all while the store is away)", s.members[0].Sync(s.ctx))
+		if s.members[0].Sync(s.ctx) == nil {
+			t.Error("they serve from disks that might be old")
+		}
 	})
 }
 
