@@ -40,7 +40,7 @@ The second of notice before a restore stays, since the former set may run on oth
 
 ## No site hears of a crawl before the store does
 A crawl that started just before all disks were lost had made requests under an id that no answer ever had. [We had rejected](24-the-store-witnesses-the-ledger.md#later-fixes-from-a-thousand-seeds) a wait for the store, since it could not hold in an outage.
-It need not: a new crawl's assignment waits for the witness only until that has been stuck for 0.4 s. STARTCOST
+It need not: a new crawl's assignment waits for the witness only until that has been stuck for 0.4 s.
 
 ## Wrong guesses
 - The first prompt to campaign came as soon as most members ran raft. A member that had yet to apply its seat could not answer the vote, and the election took its timeout all the same.

@@ -75,6 +75,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 65 | [Short rests](65-short-rests.md) |
 | 66 | [A connection for each site](66-connections-for-sites.md) |
 | 67 | [The gate remembers a minute](67-a-minute-of-memory.md) |
+| 71 | [Most coordinators convene, with the store in the others' place](71-most-coordinators-convene.md) |
+| 72 | [A lease of 1.5 s, kept by beats](72-the-short-lease.md) |
+| 73 | [Three verdicts that came late, or never](73-three-late-verdicts.md) |
 | 88 | [Proxies, Amazon's habits, and other people's machines](88-proxies-and-other-machines.md) |
 | 89 | [No work twice on a real URL](89-no-work-twice.md) |
 
