@@ -53,6 +53,15 @@ type address struct {
 	refusals     int // hosts that have been overloaded since refusalsFrom
 	refusalsFrom instant
 	refused      *team[guest] // that has all of them, if one has
+	lately       turnMix
+}
+
+// A turnMix counts an address's latest turns, and the refusals among them by hosts that were not serving. Both fade.
+type turnMix struct{ turns, refusals float64 }
+
+func (m *turnMix) addTurn() {
+	const fading = 1 - 1.0/64
+	m.turns, m.refusals = m.turns*fading+1, m.refusals*fading
 }
 
 // A location is a host's place at its address.
@@ -227,14 +236,21 @@ func (h *host) setServing(serving bool) {
 
 // overloadedAtAddress halves an address's width if several of its hosts are overloaded: two,
 // or one for every eight connections. A single site's trouble is usually its own. So is that
-// of a site that goes on refusing everything, while most of the others there are served.
+// of a site that goes on refusing everything, while most of the others there are served, or most turns are.
 func (g *Gate) overloadedAtAddress(h *host, seen instant) {
 	if h.location == nil || seen < h.refusedAt+refusalWindow {
 		return
 	}
 	a := h.address
-	if !h.serving && 2*a.serving > a.inUse {
-		return
+	if !h.serving {
+		if 2*a.serving > a.inUse {
+			return
+		}
+		// In a broad crawl most hosts are still waiting for their first page, so those that are served are few.
+		if a.lately.refusals++; g.crowded(a) && 3*a.lately.refusals < a.lately.turns {
+			h.refusedAt = g.now
+			return
+		}
 	}
 	if g.now >= a.refusalsFrom+refusalWindow {
 		a.refusals, a.refusalsFrom = 0, g.now

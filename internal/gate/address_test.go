@@ -331,3 +331,16 @@ func TestSitesThatAreDownDoNotKeepNarrowingTheirAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewSitesThatAreDownDoNotNarrowAnAddressForABroadCrawl(t *testing.T) {
+	s, names := oneAddress(t, 2000, site{latency: 200 * ms})
+	s.leader().gate.MaxWidth = 8
+	for i := 0; i < len(names); i += 10 {
+		s.sites[names[i]].server = &server{limit: -1}
+	}
+	c := s.add(simCrawl{Policy: polite, hosts: names, pages: endless})
+	s.run(2 * time.Minute)
+	if got, all := s.requests(c, time.Minute, s.now), 8*60/1.2; got < 0.8*all {
+		t.Errorf("it made %.0f of %.0f requests", got, all)
+	}
+}

@@ -84,6 +84,7 @@ func (g *Gate) passAddress(c *claim) bool {
 	v := g.guestOf(c)
 	if h.passed {
 		h.passed = false
+		h.address.lately.addTurn()
 		return true
 	}
 	if h.awaitedBy != v {

@@ -12,7 +12,7 @@ import (
 
 // hasIdeal reports whether the plan alone says how long the crawl should take.
 func (s *story) hasIdeal() bool {
-	return s.predictable() && !s.site.Dead() && s.Plan.MustEnd() && s.Plan.MaxFrontier == 0 && len(s.Plan.Actions) == 0 &&
+	return s.predictable() && !s.site.Dead() && s.site.Registry == 0 && s.Plan.MustEnd() && s.Plan.MaxFrontier == 0 && len(s.Plan.Actions) == 0 &&
 		s.Plan.How != workload.Retry && !s.Plan.Impatient() && !s.Skipped
 }
 
