@@ -327,19 +327,32 @@ func (f *folder) List(ctx context.Context, prefix, after string) iter.Seq2[Objec
 // walk lists the directory dir, which is empty or ends in a slash, and reports
 // whether to go on.
 func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func(Object, error) bool) bool {
-	names, err := f.readDir(dir)
-	if err = errors.Join(err, ctx.Err(), f.prove()); err != nil {
-		yield(Object{}, folderError("list", dir, err))
-		return false
+	for last := ""; ; {
+		names, more, err := f.readDir(dir, func(name string) bool {
+			if strings.HasSuffix(name, "/") {
+				matches := strings.HasPrefix(name, prefix) || strings.HasPrefix(prefix, name)
+				return name > last && matches && (name >= after || strings.HasPrefix(after, name))
+			}
+			return name > max(last, after) && strings.HasPrefix(name, prefix)
+		}, namesAtOnce)
+		if err = errors.Join(err, ctx.Err(), f.prove()); err != nil {
+			yield(Object{}, folderError("list", dir, err))
+			return false
+		}
+		if goOn := f.visit(ctx, names, prefix, after, yield); !goOn || !more {
+			return goOn
+		}
+		last = names[len(names)-1]
 	}
+}
+
+func (f *folder) visit(ctx context.Context, names []string, prefix, after string, yield func(Object, error) bool) bool {
 	for _, name := range names {
 		if strings.HasSuffix(name, "/") {
-			matches := strings.HasPrefix(name, prefix) || strings.HasPrefix(prefix, name)
-			passed := name < after && !strings.HasPrefix(after, name)
-			if matches && !passed && !f.walk(ctx, name, prefix, after, yield) {
+			if !f.walk(ctx, name, prefix, after, yield) {
 				return false
 			}
-		} else if strings.HasPrefix(name, prefix) && name > after {
+		} else {
 			info, err := os.Stat(f.path(name))
 			if errors.Is(err, fs.ErrNotExist) {
 				if err = f.prove(); err == nil {
@@ -358,25 +371,38 @@ func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func
 	return true
 }
 
-// readDir returns the full names in dir. A directory's ends in a slash, so that
+// namesAtOnce bounds the memory of a listing, since a directory may have an entry for each crawl.
+const namesAtOnce = 200_000
+
+// readDir returns, in order, the first n of the wanted full names in dir. A directory's ends in a slash, so that
 // it sorts where its objects do.
-func (f *folder) readDir(dir string) ([]string, error) {
-	entries, err := os.ReadDir(f.path(dir))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return nil, nil
+func (f *folder) readDir(dir string, wanted func(name string) bool, n int) (names []string, more bool, _ error) {
+	file, err := os.Open(f.path(dir))
+	if err == nil {
+		defer file.Close()
 	}
-	names := make([]string, 0, len(entries))
-	for _, entry := range entries {
-		switch name := dir + entry.Name(); {
-		case strings.HasPrefix(name, "."):
-		case entry.IsDir():
-			names = append(names, name+"/")
-		default:
-			names = append(names, name)
+	for beyond := ""; err == nil; {
+		var entries []fs.DirEntry
+		entries, err = file.ReadDir(1024)
+		for _, entry := range entries {
+			name := dir + entry.Name()
+			if entry.IsDir() {
+				name += "/"
+			}
+			if !strings.HasPrefix(name, ".") && (!more || name < beyond) && wanted(name) {
+				names = append(names, name)
+			}
+		}
+		if len(names) > 2*n || err != nil {
+			if slices.Sort(names); len(names) > n {
+				names, beyond, more = names[:n], names[n], true
+			}
 		}
 	}
-	slices.Sort(names)
-	return names, err
+	if err == io.EOF || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		err = nil
+	}
+	return names, more, err
 }
 
 // Delete does not sync. What a power loss brings back is garbage still.

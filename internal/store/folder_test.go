@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -196,5 +197,27 @@ func TestNFSIsRefusedIfItRemembersWhatIsAbsent(t *testing.T) {
 		if err := checkMount(root, mounts); (err != nil) != refused {
 			t.Errorf("%s: %v", root, err)
 		}
+	}
+}
+
+func TestALargeDirectoryIsReadAPartAtATime(t *testing.T) {
+	root := t.TempDir()
+	f := mustOpenFolder(t, root)
+	var want, got []string
+	for i := range 3000 {
+		want = append(want, fmt.Sprintf("many/%04d", i))
+		if err := errors.Join(os.MkdirAll(f.path("many"), 0o700), os.WriteFile(f.path(want[i]), nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for last, more := "", true; more; last = got[len(got)-1] {
+		names, further, err := f.readDir("many/", func(name string) bool { return name > last }, 400)
+		if err != nil || len(names) > 400 {
+			t.Fatalf("%d names, %v", len(names), err)
+		}
+		got, more = append(got, names...), further
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("it has read %d names of %d", len(got), len(want))
 	}
 }

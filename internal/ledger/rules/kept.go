@@ -16,15 +16,23 @@ import (
 type catalogState struct {
 	root      *wire.Catalog
 	kept      map[string]*wire.KeptCrawl
+	keptOf    sortedSets[string]         // by tenant
 	doubted   map[string]*wire.KeptCrawl // those that are not known to be needed
 	unapplied map[string]bool            // deleted crawls that the catalog may still list
 }
 
 func newCatalogState() catalogState {
-	return catalogState{kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{}}
+	return catalogState{keptOf: sortedSets[string]{}, kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{}}
 }
 
 func (s *State) setKept(id string, kept *wire.KeptCrawl) {
+	if old := s.catalog.kept[id]; old != nil && kept == nil {
+		s.catalog.keptOf.edit(old.Tenant, id, (*sortedSet).remove)
+		s.footprints[old.Tenant] -= bytesPerRequest
+	} else if old == nil && kept != nil {
+		s.catalog.keptOf.edit(kept.Tenant, id, (*sortedSet).add)
+		s.footprints[kept.Tenant] += bytesPerRequest
+	}
 	setOrDelete(s.catalog.kept, id, kept)
 	if delete(s.catalog.doubted, id); kept != nil && !kept.Needed {
 		s.catalog.doubted[id] = kept
@@ -84,15 +92,18 @@ func (k Kept) IsIdle(id string) bool { return k.idle[id] }
 // Kept returns what the leader needs to examine the kept crawls, apart from those that it passes over.
 func (s *State) Kept(passOver func(id, tenant string) bool) Kept {
 	k := Kept{s.catalog.root, map[string]*wire.KeptCrawl{}, map[string]bool{}, map[string]bool{}}
+	tenants := map[string]bool{}
 	for id, kept := range s.catalog.doubted {
 		if !s.isInUse(id) && !passOver(id, kept.Tenant) {
-			k.Doubted[id], k.InLedger[id] = kept, s.crawls[id] != nil
+			k.Doubted[id], k.InLedger[id], tenants[kept.Tenant] = kept, s.crawls[id] != nil, true
 		}
 	}
-	if len(k.Doubted) > 0 {
-		for id := range s.catalog.kept {
+	for tenant := range tenants {
+		for _, id := range s.catalog.keptOf[tenant] {
 			k.idle[id] = !s.isInUse(id)
 		}
+	}
+	if len(tenants) > 0 {
 		for id := range s.catalog.unapplied {
 			k.idle[id] = k.idle[id] || s.IsDeleted(id)
 		}
