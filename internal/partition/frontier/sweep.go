@@ -29,7 +29,8 @@ var never = time.Unix(1<<40, 0)
 type sweep struct {
 	position  uint64
 	ended     time.Time // of its last step
-	emptyLaps int
+	emptyLaps int       // in which nothing has changed the count of waiting URLs:
+	waiting   int64
 	searchAt  time.Time // when it may next search the tree only for postponed hosts
 
 	// No postponed host is due before dueAt. The same holds for lapDueAt and the hosts before position.
@@ -229,7 +230,7 @@ func (s *stretch) wants(r record) bool {
 }
 
 func (f *Frontier) applySweep(found *stretch, cost time.Duration) error {
-	s, hosts, waiting := &f.sweep, f.window.hosts, f.window.waiting
+	s, hosts, before := &f.sweep, f.window.hosts, f.window.waiting
 	for _, r := range found.found {
 		if !f.hasRoom() {
 			found.next, found.lapped = r.id, false
@@ -237,8 +238,8 @@ func (f *Frontier) applySweep(found *stretch, cost time.Duration) error {
 		}
 		f.bringIn(r)
 	}
-	if f.window.waiting != waiting || waiting == 0 {
-		s.emptyLaps = 0
+	if f.window.waiting != before || before != s.waiting || before == 0 {
+		s.emptyLaps, s.waiting = 0, f.window.waiting
 	}
 	if s.ended = time.Now(); found.outOfTurn {
 		return nil
@@ -265,6 +266,9 @@ func (f *Frontier) complete(r hostRecord) *host {
 		h.whole = true
 		f.noteBytes += int64(len(h.note))
 	}
+	if h.postponed != nil {
+		f.countLatecomers(h)
+	}
 	return h
 }
 
@@ -273,7 +277,6 @@ func (f *Frontier) bringIn(r hostRecord) {
 	h := f.complete(r)
 	defer f.forget(h)
 	if h.postponed != nil {
-		f.countLatecomers(h)
 		if at := f.window.recall.dueAt(h.postponed); at.After(f.window.recall.Now) {
 			f.sweep.lapDueAt = earlier(f.sweep.lapDueAt, at)
 			return
