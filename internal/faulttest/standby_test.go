@@ -81,6 +81,23 @@ func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T)
 	})
 }
 
+func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsAway(t *testing.T) {
+	forSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
+		r.awaitSpill(r.users[0])
+		r.during("the store is away, and both are cut from the coordinators", func() {
+			defer r.impose(storeOutage(d))()
+			r.sleep(second)
+			r.heads.mu.Lock()
+			both := r.heads.latest[r.users[0].crawlID()].Copies
+			r.heads.mu.Unlock()
+			from := r.now()
+			r.endure(12*second, dropCalls(func(from, to, _ string) bool { return slices.Contains(both, from+nodePort) && !isWorker(to) }, true))
+			r.judgeStandstill(from, timing.LeaseTTL+2*second)
+		})
+		r.awaitCrawls()
+	})
+}
+
 func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 	twoCrawls := func(r *run) {
 		other := r.users[1]

@@ -156,6 +156,7 @@ type Head struct {
 	Losses          *Losses                `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`                                           // absent unless it has lately lost a holder
 	Gaps            []*Gap                 `protobuf:"bytes,21,rep,name=gaps,proto3" json:"gaps,omitempty"`                                               // below sealed_bytes, in order
 	Standby         string                 `protobuf:"bytes,22,opt,name=standby,proto3" json:"standby,omitempty"`                                         // the id of a lease to which the holder copies the log, if any
+	Copies          []string               `protobuf:"bytes,23,rep,name=copies,proto3" json:"copies,omitempty"`                                           // the addresses of the holder and the standby at its last commit, if it had one
 	Slow            bool                   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                                              // its requests can outlast a short lease, if their worker freezes
 	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
@@ -261,6 +262,13 @@ func (x *Head) GetStandby() string {
 		return x.Standby
 	}
 	return ""
+}
+
+func (x *Head) GetCopies() []string {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
 }
 
 func (x *Head) GetSlow() bool {
@@ -2897,7 +2905,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xa0\x03\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xb8\x03\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -2909,7 +2917,8 @@ const file_head_proto_rawDesc = "" +
 	"\x10settled_sequence\x18\v \x01(\x03R\x0fsettledSequence\x12)\n" +
 	"\x06losses\x18\x14 \x01(\v2\x11.fairshare.LossesR\x06losses\x12\"\n" +
 	"\x04gaps\x18\x15 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12\x18\n" +
-	"\astandby\x18\x16 \x01(\tR\astandby\x12\x12\n" +
+	"\astandby\x18\x16 \x01(\tR\astandby\x12\x16\n" +
+	"\x06copies\x18\x17 \x03(\tR\x06copies\x12\x12\n" +
 	"\x04slow\x18\x19 \x01(\bR\x04slow\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"K\n" +
 	"\x03Gap\x12\x14\n" +

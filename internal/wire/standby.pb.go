@@ -186,6 +186,103 @@ func (x *CopyReply) GetIncomplete() bool {
 	return false
 }
 
+// ReadCopyRequest is for a new holder that lacks a copy, and waits for the store.
+type ReadCopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Log           []*Ref                 `protobuf:"bytes,2,rep,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCopyRequest) Reset() {
+	*x = ReadCopyRequest{}
+	mi := &file_standby_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCopyRequest) ProtoMessage() {}
+
+func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_standby_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
+func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
+	return file_standby_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadCopyRequest) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *ReadCopyRequest) GetLog() []*Ref {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+type ReadCopyReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pieces        []*LogPiece            `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCopyReply) Reset() {
+	*x = ReadCopyReply{}
+	mi := &file_standby_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCopyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCopyReply) ProtoMessage() {}
+
+func (x *ReadCopyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_standby_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCopyReply.ProtoReflect.Descriptor instead.
+func (*ReadCopyReply) Descriptor() ([]byte, []int) {
+	return file_standby_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadCopyReply) GetPieces() []*LogPiece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 var File_standby_proto protoreflect.FileDescriptor
 
 const file_standby_proto_rawDesc = "" +
@@ -203,7 +300,12 @@ const file_standby_proto_rawDesc = "" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x02 \x01(\bR\n" +
-	"incompleteB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"incomplete\"I\n" +
+	"\x0fReadCopyRequest\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12 \n" +
+	"\x03log\x18\x02 \x03(\v2\x0e.fairshare.RefR\x03log\"<\n" +
+	"\rReadCopyReply\x12+\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x13.fairshare.LogPieceR\x06piecesB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_standby_proto_rawDescOnce sync.Once
@@ -217,21 +319,25 @@ func file_standby_proto_rawDescGZIP() []byte {
 	return file_standby_proto_rawDescData
 }
 
-var file_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_standby_proto_goTypes = []any{
-	(*CopyRequest)(nil), // 0: fairshare.CopyRequest
-	(*LogPiece)(nil),    // 1: fairshare.LogPiece
-	(*CopyReply)(nil),   // 2: fairshare.CopyReply
-	(*Ref)(nil),         // 3: fairshare.Ref
+	(*CopyRequest)(nil),     // 0: fairshare.CopyRequest
+	(*LogPiece)(nil),        // 1: fairshare.LogPiece
+	(*CopyReply)(nil),       // 2: fairshare.CopyReply
+	(*ReadCopyRequest)(nil), // 3: fairshare.ReadCopyRequest
+	(*ReadCopyReply)(nil),   // 4: fairshare.ReadCopyReply
+	(*Ref)(nil),             // 5: fairshare.Ref
 }
 var file_standby_proto_depIdxs = []int32{
 	1, // 0: fairshare.CopyRequest.pieces:type_name -> fairshare.LogPiece
-	3, // 1: fairshare.LogPiece.ref:type_name -> fairshare.Ref
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: fairshare.LogPiece.ref:type_name -> fairshare.Ref
+	5, // 2: fairshare.ReadCopyRequest.log:type_name -> fairshare.Ref
+	1, // 3: fairshare.ReadCopyReply.pieces:type_name -> fairshare.LogPiece
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_standby_proto_init() }
@@ -246,7 +352,7 @@ func file_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_standby_proto_rawDesc), len(file_standby_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

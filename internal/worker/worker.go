@@ -296,6 +296,10 @@ func (l *lender) Copy(_ context.Context, request *wire.CopyRequest) (*wire.CopyR
 	return l.copies.Keep(request), nil
 }
 
+func (l *lender) ReadCopy(_ context.Context, request *wire.ReadCopyRequest) (*wire.ReadCopyReply, error) {
+	return &wire.ReadCopyReply{Pieces: l.copies.Read(request.Crawl, request.Log)}, nil
+}
+
 func (l *lender) AwaitVisit(ctx context.Context, request *rpc.AwaitVisitRequest) (*rpc.AwaitVisitReply, error) {
 	if crawls := l.crawls.Load(); crawls != nil {
 		crawls.AwaitVisit(ctx, request.Crawl)

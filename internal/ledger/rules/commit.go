@@ -61,7 +61,9 @@ func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 		return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps}
 	}
 	if commit.WantsStandby {
-		t.nameStandby(head, commit.Successor)
+		if t.nameStandby(head, commit.Successor); head.Standby != "" {
+			head.Copies = []string{lease.Lease.Address, t.standbyAddress(head)}
+		}
 	}
 	if advances || head.Standby != c.head.Standby {
 		t.put(keyHead+c.id, head)
@@ -105,13 +107,13 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 	case c.record.Cancelling:
 		t.cancel(c, head)
 	case c.state() != crawl.Running:
-		head.Standby = ""
+		head.Standby, head.Copies = "", nil
 		t.put(keyHead+c.id, head)
 	case commit.Ending == wire.Ending_RELEASE || commit.Version != t.version(c):
 		t.handOver(head, t.successor(head, holder, commit.Successor))
 		t.put(keyHead+c.id, head)
 	default:
-		head.Standby = ""
+		head.Standby, head.Copies = "", nil
 		record := proto.CloneOf(c.record)
 		record.State, record.Reason = string(crawl.Paused), commit.Reason
 		if commit.Ending == wire.Ending_FINISH {

@@ -1051,13 +1051,14 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply\x12?\n" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x124\n" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
-	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x93\x02\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\xd5\x02\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12F\n" +
 	"\n" +
 	"AwaitVisit\x12\x1c.fairshare.AwaitVisitRequest\x1a\x1a.fairshare.AwaitVisitReply\x12I\n" +
 	"\vAwaitOrders\x12\x1d.fairshare.AwaitOrdersRequest\x1a\x1b.fairshare.AwaitOrdersReply\x124\n" +
-	"\x04Copy\x12\x16.fairshare.CopyRequest\x1a\x14.fairshare.CopyReply2B\n" +
+	"\x04Copy\x12\x16.fairshare.CopyRequest\x1a\x14.fairshare.CopyReply\x12@\n" +
+	"\bReadCopy\x12\x1a.fairshare.ReadCopyRequest\x1a\x18.fairshare.ReadCopyReply2B\n" +
 	"\bRenderer\x126\n" +
 	"\x06Render\x12\x14.fairshare.RenderJob\x1a\x16.fairshare.RenderReply2\x89\x01\n" +
 	"\tInspector\x12=\n" +
@@ -1118,29 +1119,31 @@ var file_rpc_services_proto_goTypes = []any{
 	(*wire.WorkRequest)(nil),     // 37: fairshare.WorkRequest
 	(*wire.ExchangeRequest)(nil), // 38: fairshare.ExchangeRequest
 	(*wire.CopyRequest)(nil),     // 39: fairshare.CopyRequest
-	(*wire.RenderJob)(nil),       // 40: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),  // 41: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 42: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 43: fairshare.RenewReply
-	(*wire.BeatReply)(nil),       // 44: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),      // 45: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 46: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 47: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 48: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 49: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 50: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 51: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),       // 52: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),   // 53: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),        // 54: fairshare.Manifest
-	(*wire.Grants)(nil),          // 55: fairshare.Grants
-	(*wire.GateReply)(nil),       // 56: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 57: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 58: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),       // 59: fairshare.CopyReply
-	(*wire.RenderReply)(nil),     // 60: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),    // 61: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 62: fairshare.PreviewReply
+	(*wire.ReadCopyRequest)(nil), // 40: fairshare.ReadCopyRequest
+	(*wire.RenderJob)(nil),       // 41: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),  // 42: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 43: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 44: fairshare.RenewReply
+	(*wire.BeatReply)(nil),       // 45: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),      // 46: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 47: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 48: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 49: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 50: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 51: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 52: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),       // 53: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),   // 54: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),        // 55: fairshare.Manifest
+	(*wire.Grants)(nil),          // 56: fairshare.Grants
+	(*wire.GateReply)(nil),       // 57: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 58: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 59: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),       // 60: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),   // 61: fairshare.ReadCopyReply
+	(*wire.RenderReply)(nil),     // 62: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),    // 63: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 64: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	19, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -1178,41 +1181,43 @@ var file_rpc_services_proto_depIdxs = []int32{
 	0,  // 32: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
 	2,  // 33: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
 	39, // 34: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	40, // 35: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	41, // 36: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	42, // 37: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	43, // 38: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	44, // 39: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 40: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	45, // 41: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	46, // 42: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	47, // 43: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	48, // 44: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	49, // 45: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	50, // 46: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	51, // 47: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	52, // 48: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	53, // 49: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	54, // 50: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	9,  // 51: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 52: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	16, // 53: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
-	55, // 54: fairshare.Leader.Report:output_type -> fairshare.Grants
-	56, // 55: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 56: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	52, // 57: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	53, // 58: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	57, // 59: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 60: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	58, // 61: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 62: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 63: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	59, // 64: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	60, // 65: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	61, // 66: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	62, // 67: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	38, // [38:68] is the sub-list for method output_type
-	8,  // [8:38] is the sub-list for method input_type
+	40, // 35: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	41, // 36: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	42, // 37: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	43, // 38: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	44, // 39: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	45, // 40: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 41: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	46, // 42: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	47, // 43: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	48, // 44: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	49, // 45: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	50, // 46: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	51, // 47: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	52, // 48: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	53, // 49: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	54, // 50: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	55, // 51: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	9,  // 52: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 53: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	16, // 54: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
+	56, // 55: fairshare.Leader.Report:output_type -> fairshare.Grants
+	57, // 56: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 57: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	53, // 58: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	54, // 59: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	58, // 60: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 61: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	59, // 62: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 63: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 64: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	60, // 65: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	61, // 66: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	62, // 67: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	63, // 68: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	64, // 69: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	39, // [39:70] is the sub-list for method output_type
+	8,  // [8:39] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

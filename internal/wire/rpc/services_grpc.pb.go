@@ -1116,6 +1116,7 @@ const (
 	Lender_AwaitVisit_FullMethodName  = "/fairshare.Lender/AwaitVisit"
 	Lender_AwaitOrders_FullMethodName = "/fairshare.Lender/AwaitOrders"
 	Lender_Copy_FullMethodName        = "/fairshare.Lender/Copy"
+	Lender_ReadCopy_FullMethodName    = "/fairshare.Lender/ReadCopy"
 )
 
 // LenderClient is the client API for Lender service.
@@ -1133,6 +1134,7 @@ type LenderClient interface {
 	AwaitOrders(ctx context.Context, in *AwaitOrdersRequest, opts ...grpc.CallOption) (*AwaitOrdersReply, error)
 	// Copy is a holder's call to its crawl's standby.
 	Copy(ctx context.Context, in *wire.CopyRequest, opts ...grpc.CallOption) (*wire.CopyReply, error)
+	ReadCopy(ctx context.Context, in *wire.ReadCopyRequest, opts ...grpc.CallOption) (*wire.ReadCopyReply, error)
 }
 
 type lenderClient struct {
@@ -1183,6 +1185,16 @@ func (c *lenderClient) Copy(ctx context.Context, in *wire.CopyRequest, opts ...g
 	return out, nil
 }
 
+func (c *lenderClient) ReadCopy(ctx context.Context, in *wire.ReadCopyRequest, opts ...grpc.CallOption) (*wire.ReadCopyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ReadCopyReply)
+	err := c.cc.Invoke(ctx, Lender_ReadCopy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LenderServer is the server API for Lender service.
 // All implementations should embed UnimplementedLenderServer
 // for forward compatibility.
@@ -1198,6 +1210,7 @@ type LenderServer interface {
 	AwaitOrders(context.Context, *AwaitOrdersRequest) (*AwaitOrdersReply, error)
 	// Copy is a holder's call to its crawl's standby.
 	Copy(context.Context, *wire.CopyRequest) (*wire.CopyReply, error)
+	ReadCopy(context.Context, *wire.ReadCopyRequest) (*wire.ReadCopyReply, error)
 }
 
 // UnimplementedLenderServer should be embedded to have
@@ -1218,6 +1231,9 @@ func (UnimplementedLenderServer) AwaitOrders(context.Context, *AwaitOrdersReques
 }
 func (UnimplementedLenderServer) Copy(context.Context, *wire.CopyRequest) (*wire.CopyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Copy not implemented")
+}
+func (UnimplementedLenderServer) ReadCopy(context.Context, *wire.ReadCopyRequest) (*wire.ReadCopyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadCopy not implemented")
 }
 func (UnimplementedLenderServer) testEmbeddedByValue() {}
 
@@ -1311,6 +1327,24 @@ func _Lender_Copy_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lender_ReadCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.ReadCopyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LenderServer).ReadCopy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lender_ReadCopy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LenderServer).ReadCopy(ctx, req.(*wire.ReadCopyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lender_ServiceDesc is the grpc.ServiceDesc for Lender service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1333,6 +1367,10 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Copy",
 			Handler:    _Lender_Copy_Handler,
+		},
+		{
+			MethodName: "ReadCopy",
+			Handler:    _Lender_ReadCopy_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

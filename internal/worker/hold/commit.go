@@ -47,6 +47,7 @@ func (h *holder) takeCharges() []*memory.Charge {
 
 // commit returns nil if the pages are saved and the partition is still held here.
 func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit) error {
+	defer time.AfterFunc(copyIfLate, h.standby.Send).Stop()
 	hopeless := func(err error) bool {
 		return partition.Damaged(err) || errors.Is(err, frontier.ErrLost) || errors.Is(err, frontier.ErrPanic)
 	}
@@ -84,6 +85,7 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 		commit = pending.Write(w)
 		commit.Epoch = h.epoch
 		h.askForStandby(commit)
+		h.copyIfWorthIt(commit)
 		commit.Slow = h.partition.Load().IsSlow()
 		return commit
 	}

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/harborlight/fairshare/internal/worker/health"
 
@@ -66,6 +67,7 @@ type Config struct {
 
 	// New makes these.
 	takeoverReads *semaphore.Weighted
+	freeCopies    *rate.Limiter
 }
 
 // Crawls are the holders and borrowers under one lease. They all stop when its session ends.
@@ -87,6 +89,7 @@ type Crawls struct {
 // New returns an empty set of crawls.
 func New(cfg Config) *Crawls {
 	cfg.takeoverReads = semaphore.NewWeighted(maxTakeoverReads)
+	cfg.freeCopies = rate.NewLimiter(freeCopies, freeCopies)
 	return &Crawls{
 		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},
 		trials: map[string]context.CancelFunc{},

@@ -17,6 +17,10 @@ import (
 const (
 	// standbyAfter is how long a crawl runs before it gets a standby. Many have ended by then.
 	standbyAfter = 10 * time.Second
+	// A call to the standby costs a sixth of a page. It is made at once for a commit of copyPages, for a crawl
+	// with as many visits, and for freeCopies others of each worker in a second. The rest are copied if they take copyIfLate.
+	copyPages, freeCopies = 4, 4
+	copyIfLate            = timing.RenewEvery / 2
 	// successorPatience is how long a hand-over waits for that copy. Without one, the successor reads the store.
 	successorPatience = timing.SilentAfter
 	// maxBlindHolders bounds the moves of a new crawl while no worker reaches any site.
@@ -41,6 +45,15 @@ func (h *holder) askForStandby(commit *wire.Commit) {
 	commit.WantsStandby = commit.Position.GetRanMs() >= standbyAfter.Milliseconds()
 	if _, successor := h.orders(); successor != nil {
 		commit.WantsStandby, commit.Successor = true, *successor
+	}
+}
+
+// copyIfWorthIt sends the standby a commit that has just been written.
+func (h *holder) copyIfWorthIt(commit *wire.Commit) {
+	pages := commit.Position.GetSaved() - h.saved
+	h.saved = max(h.saved, commit.Position.GetSaved())
+	if _, successor := h.orders(); successor != nil || commit.WantsStandby && (pages >= copyPages || h.pipeline.Visits() >= copyPages || h.cfg.freeCopies.Allow()) {
+		h.standby.Send()
 	}
 }
 

@@ -13,12 +13,18 @@ import (
 
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/standby"
 )
 
 // maxTakeoverReads is how many reads a worker has open for all the crawls that it is resuming. When the
 // coordinators convene every crawl is resumed at once, and without a bound the store would serve none of them.
 const maxTakeoverReads = 16
+
+// askOthersAfter is ample for a read of the store.
+const askOthersAfter = 200 * time.Millisecond
 
 // A takeover measures what it costs to resume a crawl, from the arrival of the assignment
 // to the first request. That should not grow with the crawl. The partition reads the store through it.
@@ -51,9 +57,34 @@ func (t *takeover) Get(ctx context.Context, name string, offset, length int64) (
 	return t.Store.Get(ctx, name, offset, length)
 }
 
-func (t *takeover) noteLoaded() {
-	t.loaded = time.Since(t.began)
-	t.copied.Store(nil)
+// load calls open, which gets the log from this worker's copy if it can. If it has to wait for
+// the store, and another worker has a copy, it is interrupted and called again with that.
+func (t *takeover) load(ctx context.Context, cfg *Config, a *wire.Assignment, open func(context.Context) error) error {
+	own := cfg.Copies.Read(a.Crawl, a.Head.Position.Log)
+	t.copied.Store(&own)
+	defer func() {
+		t.loaded = time.Since(t.began)
+		t.copied.Store(nil)
+	}()
+	if len(own) == len(a.Head.Position.Log) || len(a.Head.Copies) == 0 {
+		return open(ctx)
+	}
+	first, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	found := make(chan standby.Pieces, 1)
+	go func() {
+		for pause := askOthersAfter; wait.Sleep(first, pause); pause = min(2*pause, timing.BarAfter) {
+			if pieces := standby.Ask(first, cfg.Network, a.Crawl, a.Head); pieces != nil {
+				found <- pieces
+				interrupt()
+			}
+		}
+	}()
+	if err := open(first); err == nil || len(found) == 0 {
+		return err
+	}
+	t.copied.Store(new(<-found))
+	return open(ctx)
 }
 
 // finish logs the cost, the first time that the crawl makes a request here or lends a visit.

@@ -3,18 +3,21 @@
 //
 // The ledger chooses that worker, in another rack, and prefers it as the next holder. The holder's
 // [Sender] gives it each piece of log while the same bytes are on their way to the store. It keeps them among its [Copies].
+// Should a third worker get the crawl, and wait for the store, it can [Ask] both for theirs.
 //
 // A copy decides nothing. The next holder goes by the ledger's head like any other, and takes from the copy only
 // bytes that have the place and the checksum which the head names. So a copy that is late, stale or wrong costs a read, and no more.
 package standby
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -103,21 +106,43 @@ type place struct {
 
 func placeOf(ref *wire.Ref) place { return place{ref.GetObject(), ref.GetOffset(), ref.GetLength()} }
 
-// Take removes a crawl's copy, and returns those of its pieces that a head's log consists of.
-func (c *Copies) Take(crawl string, log []*wire.Ref) (sound Pieces) {
+// Read returns those pieces of a crawl's copy that a head's log consists of.
+func (c *Copies) Read(crawl string, log []*wire.Ref) Pieces {
+	var pieces []*wire.LogPiece
 	c.mu.Lock()
-	taken := c.byCrawl[crawl]
-	c.dropLocked(crawl)
-	c.mu.Unlock()
-	if taken == nil {
-		return nil
+	if kept := c.byCrawl[crawl]; kept != nil {
+		pieces = kept.pieces
 	}
+	c.mu.Unlock()
+	return sound(pieces, log)
+}
+
+func sound(pieces []*wire.LogPiece, log []*wire.Ref) (passed Pieces) {
 	for _, ref := range log {
-		if p := find(taken.pieces, ref); p != nil && int64(len(p.Data)) == ref.Length && pack.Checksum(0, p.Data) == ref.Crc {
-			sound = append(sound, p)
+		if p := find(pieces, ref); p != nil && int64(len(p.Data)) == ref.Length && pack.Checksum(0, p.Data) == ref.Crc {
+			passed = append(passed, p)
 		}
 	}
-	return sound
+	return passed
+}
+
+// Ask returns a head's whole log from the first of the workers that its last commit left a copy with, or nil if none has it.
+func Ask(ctx context.Context, network rpc.Network, crawl string, head *wire.Head) Pieces {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	log, answers := head.Position.GetLog(), make(chan Pieces, len(head.Copies))
+	for _, address := range head.Copies {
+		go func() {
+			reply, _ := rpc.NewLenderClient(network.Conn(address)).ReadCopy(ctx, &wire.ReadCopyRequest{Crawl: crawl, Log: log})
+			answers <- sound(reply.GetPieces(), log)
+		}()
+	}
+	for range head.Copies {
+		if pieces := <-answers; len(pieces) == len(log) {
+			return pieces
+		}
+	}
+	return nil
 }
 
 // Pieces have passed their checksums.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	sendTimeout = timing.LeaseTTL
+	callTimeout = timing.LeaseTTL
 	firstPause  = 100 * time.Millisecond // after a failure; it grows to maxPause
 	maxPause    = 2 * time.Second
 )
@@ -58,6 +58,12 @@ func (s *Sender) Logged(pieces []*wire.LogPiece) {
 	for i, piece := range pieces {
 		s.pieces[i] = &wire.LogPiece{Ref: piece.Ref}
 	}
+}
+
+// Send has the standby get the log now. Otherwise it does only every refreshEvery.
+func (s *Sender) Send() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.address != "" {
 		s.changed.Raise()
 	}
@@ -127,7 +133,7 @@ func (s *Sender) send(ctx context.Context, to string, pieces, kept []*wire.LogPi
 		}
 		request.Pieces = append(request.Pieces, piece)
 	}
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return rpc.NewLenderClient(s.network.Conn(to)).Copy(ctx, request)
 }

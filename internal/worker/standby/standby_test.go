@@ -33,9 +33,9 @@ func TestOnlyBytesThatTheHeadNamesAreTakenFromACopy(t *testing.T) {
 	if !keep(&c, "a", 1, missed).Refused {
 		t.Error("an earlier holder has replaced the copy")
 	}
-	taken := c.Take("a", []*wire.Ref{sound.Ref, spoilt.Ref, missed.Ref})
-	if len(taken) != 1 || !bytes.Equal(taken.At(sound.Ref.Object, 0, 100), sound.Data) || taken.At(sound.Ref.Object, 0, 99) != nil || c.Size() != 0 {
-		t.Errorf("took %v, and %d bytes are left", taken, c.Size())
+	taken := c.Read("a", []*wire.Ref{sound.Ref, spoilt.Ref, missed.Ref})
+	if len(taken) != 1 || !bytes.Equal(taken.At(sound.Ref.Object, 0, 100), sound.Data) || taken.At(sound.Ref.Object, 0, 99) != nil {
+		t.Errorf("took %v", taken)
 	}
 }
 
@@ -48,7 +48,7 @@ func TestALargeLogDisplacesNoSmallerOneAndForgottenOnesGo(t *testing.T) {
 		if !keep(&c, "large", 1, piece(2, 8000)).Refused || keep(&c, "medium", 1, piece(3, 5000)).Refused || keep(&c, "tiny", 1, piece(4, 2000)).Refused {
 			t.Error("the wrong copy was refused")
 		}
-		if c.Size() > 10_000 || len(c.Take("small", []*wire.Ref{small.Ref})) != 1 {
+		if c.Size() > 10_000 || len(c.Read("small", []*wire.Ref{small.Ref})) != 1 {
 			t.Errorf("the small copy is lost, among %d bytes", c.Size())
 		}
 		time.Sleep(copyLifetime + time.Second)
@@ -87,17 +87,19 @@ func TestEachPieceIsSentOnceUnlessTheStandbyHasLostIt(t *testing.T) {
 		s.SetStandby("standby:1")
 		time.Sleep(time.Second)
 		s.Logged([]*wire.LogPiece{{Ref: checkpoint.Ref}, changes})
+		s.Send()
 		for range 5 {
 			time.Sleep(copyLifetime / 2)
 			r.SetLimit(1 << 20)
 			own.SetLimit(1 << 20)
 		}
 		log := []*wire.Ref{checkpoint.Ref, changes.Ref}
-		if n := len(r.Take("a", log)); n != 2 || r.received.Load() != 1010 || !s.Settled() {
+		if n := len(r.Read("a", log)); n != 2 || r.received.Load() != 1010 || !s.Settled() {
 			t.Errorf("the standby has %d pieces, for %d bytes", n, r.received.Load())
 		}
+		keep(&r.Copies, "a", 1)
 		time.Sleep(refreshEvery + time.Second)
-		if n := len(r.Take("a", log)); n != 2 {
+		if n := len(r.Read("a", log)); n != 2 {
 			t.Errorf("the standby has got %d pieces back", n)
 		}
 	})
