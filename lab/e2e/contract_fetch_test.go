@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -361,10 +362,20 @@ func crawlDelay(u user) {
 
 func politeness(u user) {
 	byDefault := u.submit(u.web.site("default.test", routes{"/": linksTo("/1 http://default.test:81/")}))
+	inFull := u.submit(u.web.site("full.test", routes{"/": linksTo("/1 http://full.test:81/")}), fullRests)
 	u.submit(u.web.site("four.test", broad(40, 200*time.Millisecond)), `"politeness": {"delay_ms": 100, "connections": 4}`).until("finished")
 	same(u.T, "connections", mostAtOnce(u.web.requests("four.test", ""), 100*time.Millisecond), 4)
 	byDefault.until("finished")
-	same(u.T, "requests in a second, to any port", mostAtOnce(u.web.requests("default.test", ""), time.Second), 1)
+	same(u.T, "pages in a second, to any port", mostAtOnce(withoutRobots(u.web.requests("default.test", "")), time.Second), 1)
+	same(u.T, "requests in 30 ms", mostAtOnce(u.web.requests("default.test", ""), 30*time.Millisecond), 1)
+	inFull.until("finished")
+	same(u.T, "requests in a second, to any port", mostAtOnce(u.web.requests("full.test", ""), time.Second), 1)
+}
+
+const fullRests = `"politeness": {"delay_ms": 1000}`
+
+func withoutRobots(hits []hit) []hit {
+	return slices.DeleteFunc(hits, func(h hit) bool { return h.path == "/robots.txt" })
 }
 
 func sharedPoliteness(u user) {

@@ -117,23 +117,25 @@ func loopbackDNS(t *testing.T) string {
 func oneAddress(s shell) {
 	u := s.up("--workers", "2", "--max-width", "1", "--resolver", loopbackDNS(s.T), "--allow-net", "127.0.0.0/8")
 	_, port, _ := net.SplitHostPort(s.web.Listener.Addr().String())
-	connections := func(suffix string) int {
+	crawl := func(suffix string, fields ...string) (hits []hit) {
 		var jobs []job
-		var hits []hit
 		for i := range 30 {
 			host := fmt.Sprint("site", i, suffix)
 			s.web.site(host, broad(2, 0))
-			jobs = append(jobs, u.submit("http://"+host+":"+port+"/"))
+			jobs = append(jobs, u.submit("http://"+host+":"+port+"/", fields...))
 		}
 		for i, j := range jobs {
 			j.until("finished").has(s.T, "progress.saved", 3)
 			hits = append(hits, s.web.requests(fmt.Sprint("site", i, suffix), "")...)
 		}
 		slices.SortFunc(hits, func(a, b hit) int { return a.start.Compare(b.start) })
-		return mostAtOnce(hits, time.Second)
+		return hits
 	}
-	same(s.T, "connections to one address", connections(".example"), 8)
-	if exempt := connections(".test"); exempt <= 8 {
+	same(s.T, "connections to one address", mostAtOnce(crawl(".example", fullRests), time.Second), 8)
+	byDefault := crawl(".quick.example")
+	same(s.T, "at most 8 connections with short rests", mostAtOnce(byDefault, 30*time.Millisecond) <= 8, true)
+	same(s.T, "at most 8 pages in a second", mostAtOnce(withoutRobots(byDefault), time.Second) <= 8, true)
+	if exempt := mostAtOnce(crawl(".test", fullRests), time.Second); exempt <= 8 {
 		s.Errorf("only %d connections to the address of --connect-to", exempt)
 	}
 }
