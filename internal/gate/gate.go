@@ -15,6 +15,8 @@ import (
 type Gate struct {
 	// MaxWidth is the operator's cap on the connections of a widened host or address.
 	MaxWidth int
+	// Lag is for how long calls have lately waited for the gate.
+	Lag time.Duration
 	// Tenant returns a crawl's tenant, and the most connections that its crawls may ask for,
 	// or zero if it has no such limit.
 	Tenant func(crawl string) (name string, maxConnections int)

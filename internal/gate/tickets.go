@@ -9,8 +9,8 @@ const (
 	// notice is how long before a rest ends the next ticket is given: enough to tell the agent
 	// and for its call, and too little for a newcomer to miss much.
 	notice = 50 * time.Millisecond
-	// offerPatience is how long a ticket that is due waits for its agent to call.
-	offerPatience = 150 * time.Millisecond
+	// leastPatience is how long a ticket that is due waits for its agent to call.
+	leastPatience = 150 * time.Millisecond
 	// An agent with an open turn at a host whose users differ in their limits is asked to
 	// call after probeAfter of silence. After doubtAfter its limits no longer count.
 	probeAfter = 100 * time.Millisecond
@@ -77,6 +77,9 @@ func (g *Gate) rotate(h *host) instant {
 	return next
 }
 
+// offerPatience allows for the agent's call that is under way, and for its next. To withdraw offers because the gate is slow would slow it further.
+func (g *Gate) offerPatience() time.Duration { return leastPatience + 2*g.Lag }
+
 // review ends an exclusive grant, and deals with an agent that stays silent.
 func (g *Gate) review(c *claim) {
 	s := c.table.session
@@ -84,7 +87,7 @@ func (g *Gate) review(c *claim) {
 		c.granted = false
 		g.recall(c)
 	}
-	if len(c.offers) > 0 && c.offers[0].begin+offerPatience <= g.now {
+	if len(c.offers) > 0 && c.offers[0].begin+g.offerPatience() <= g.now {
 		s.silent = true
 		c.withdraw()
 		g.reindex(c)
@@ -140,7 +143,7 @@ func (g *Gate) nextReview(c *claim) instant {
 		}
 	}
 	if len(c.offers) > 0 {
-		next = min(next, c.offers[0].begin+offerPatience)
+		next = min(next, c.offers[0].begin+g.offerPatience())
 	}
 	return next
 }

@@ -32,7 +32,8 @@ type gateCalls struct {
 
 	mu    sync.Mutex
 	calls []gateCall
-	cut   int // by how much the allowance is below fullAllowance
+	lag   time.Duration // a moving mean of the wait of each batch's oldest call
+	cut   int           // by how much the allowance is below fullAllowance
 }
 
 type gateCall struct {
@@ -78,6 +79,7 @@ func (q *gateCalls) take(now time.Time) (batch []gateCall, requests []*wire.Gate
 }
 
 func (q *gateCalls) adjustLocked(waited time.Duration) {
+	q.lag += (waited - q.lag) / 4
 	allowance := fullAllowance - q.cut
 	if waited > usualWait {
 		allowance = max(allowance*3/4, leastAllowance)
@@ -87,12 +89,12 @@ func (q *gateCalls) adjustLocked(waited time.Duration) {
 	q.cut = fullAllowance - allowance
 }
 
-// allowance is as in a wire.GateReply.
-func (q *gateCalls) allowance() int32 {
+// load returns the lag, and the allowance as in a wire.GateReply.
+func (q *gateCalls) load() (lag time.Duration, allowance int32) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.cut == 0 {
-		return 0
+		return q.lag, 0
 	}
-	return int32(fullAllowance - q.cut)
+	return q.lag, int32(fullAllowance - q.cut)
 }

@@ -52,7 +52,8 @@ func TestAgentsAreAllowedLessWhileCallsWaitLong(t *testing.T) {
 		for range batches {
 			q.take(q.add(t.Context(), &wire.GateRequest{}).came.Add(waited))
 		}
-		return q.allowance()
+		_, allowance := q.load()
+		return allowance
 	}
 	if calm, slow, again := after(10, usualWait), after(20, 2*usualWait), after(200, 0); calm != 0 || slow != leastAllowance || again != 0 {
 		t.Errorf("the allowance was %d, then %d, and then %d", calm, slow, again)

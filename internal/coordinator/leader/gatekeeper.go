@@ -83,7 +83,8 @@ func (k *gatekeeper) serve() {
 	defer k.mu.Unlock()
 	now := time.Now()
 	calls, requests := k.calls.take(now)
-	allowance := k.calls.allowance()
+	lag, allowance := k.calls.load()
+	k.gate.Lag = lag
 	for i, reply := range k.gate.HandleAll(now, requests) {
 		reply.Allowance = allowance
 		calls[i].reply <- reply
