@@ -130,9 +130,11 @@ func (g *Gate) refund(h *host) {
 			continue
 		}
 		h.prepaid[i].rest = taken
-		p.claim.team.charge(time.Duration(p.turns) * (taken - p.rest))
-		if r := h.rotation; r != nil && h.users <= maxRivals {
-			r.divideAt = 0 // That bounds what the claim itself is ahead by. In a crowd it will not have another turn before the next division anyway.
+		c, back := p.claim, time.Duration(p.turns)*(p.rest-taken)
+		c.team.charge(-back)
+		c.usage = min(c.usage, max(c.usage-scale(back, 1/c.bid().share), h.clock))
+		if c.isWaiting() {
+			c.getReady()
 		}
 	}
 	h.prepaid = slices.DeleteFunc(h.prepaid, func(p prepayment) bool { return p.from+p.rest <= g.now })

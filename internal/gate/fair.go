@@ -9,6 +9,8 @@ import (
 const (
 	// creditTurns is how many turns a crawl may make up for after an absence.
 	creditTurns = 4
+	// debtTurns is how many a new one may begin behind, for what others left unpaid.
+	debtTurns = 16
 	// A five-minute window can end just before a turn, and the lightest crawls have so few in
 	// one that this matters. All get extraWeight, which only they notice.
 	extraWeight = 0.025
@@ -101,9 +103,8 @@ type bid struct {
 // stride is how much one turn adds to the flow's usage.
 func (b bid) stride() time.Duration { return scale(b.length, 1/b.share) }
 
-// maxDebt is the most usage that a flow begins with, for what others left unpaid.
 func (f *flow[T]) maxDebt(b bid) time.Duration {
-	return scale(b.length, 2*creditTurns/f.effectiveWeight())
+	return scale(b.length, debtTurns/f.effectiveWeight())
 }
 
 // debt is what a flow that has yet to pay for a turn takes over. Short crawls get their turns early, and leave before they

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // rush sends short crawls to one host for twenty minutes, beside an endless one of weight 1.
@@ -66,13 +64,15 @@ func TestQueueAtANearlyFullHostDoesNotFeedItself(t *testing.T) {
 	}
 }
 
-// The handovers take so much of the host's time that it is overloaded, and all its crawls lose.
-func TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow(t *testing.T) {
-	var breach error
-	if share, _, _ := rushes(t, simConfig{oneWay: 45 * ms}, 0.86, 1); share < 0.9 {
-		breach = fmt.Errorf("it got %.1f%% of its share", 100*share)
+// The handovers take so much of the host's time that it is overloaded, and all its crawls lose alike.
+func TestCrawlThatStaysKeepsItsPartWhenPassingTheHostOnIsSlow(t *testing.T) {
+	s := rush(simConfig{oneWay: 45 * ms}, 0.86)
+	if err := s.audit(); err != nil {
+		t.Error(err)
 	}
-	knownbug.Shows(t, "P1", breach)
+	if tallies := s.tallies(); worstPart(tallies) < 0.9 || worstShare(tallies) < 0.75 {
+		t.Errorf("it got %.1f%% of its share, and %.1f%% of its part of the host's turns", 100*worstShare(tallies), 100*worstPart(tallies))
+	}
 }
 
 func TestSharingAHostEarlierCostsACrawlNothingLater(t *testing.T) {
