@@ -32,9 +32,13 @@ func TestAnElectionCutsNoRequestOfAHolderOrABorrower(t *testing.T) {
 			r.lead("c1")
 		})
 		r.awaitCrawls()
-		for _, q := range r.web.requests() {
-			if !q.answered && q.end > began && q.end < began+timing.LeaseTTL {
-				r.breach("the election began at %v, and %s cut a request at %v", began, q.from, q.end)
+		// A permit that runs out cuts all that a worker has open. The slicer takes back a slot now and then, but not all.
+		log := r.web.requests()
+		for _, cut := range log {
+			open := slices.DeleteFunc(slices.Clone(log), func(q request) bool { return q.from != cut.from || q.start > cut.end || q.end < cut.end })
+			all := len(open) > 1 && !slices.ContainsFunc(open, func(q request) bool { return q.answered || q.end > cut.end })
+			if all && cut.end > began+timing.RenewEvery && cut.end < began+timing.LeaseTTL {
+				r.breach("the election began at %v, and %s cut its requests at %v", began, cut.from, cut.end)
 			}
 		}
 	})

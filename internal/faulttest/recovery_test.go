@@ -7,6 +7,7 @@ import (
 
 func TestACrawlSavesAgainWithinThreeSecondsOfLosingItsHolderWithTheLeader(t *testing.T) {
 	loseHolder(t, func(r *run) {
+		r.sleep(20 * ms) // A write that was on its way would otherwise land after the election, and count as a sign of life.
 		r.lead()
 		r.endure(700*ms, cutLedger(everyone))
 		r.lead("c1")

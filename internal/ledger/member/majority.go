@@ -61,31 +61,42 @@ func (s survey) grace() time.Duration {
 type stopgap struct {
 	since   time.Time // it has had a majority around it; zero while it has none
 	retryAt time.Time // after the store has failed it, which leaves the turn to others
+	asking  chan bool // the store, unless nil. The others may arrive meanwhile
 }
 
 // tryMajority begins an epoch without the members that are out of reach, once that falls to this one. It reports whether it tried.
 func (m *Member) tryMajority(ctx context.Context, s survey, own history, g *stopgap) (tried bool, err error) {
 	around, now := s.majorityAround(m.cfg.Name), time.Now()
 	if around == nil {
-		g.since = time.Time{}
+		g.since, g.asking = time.Time{}, nil
 	} else if g.since.IsZero() {
 		g.since = now
 	}
 	willing := around != nil && now.After(g.retryAt)
 	m.update(func(s *Status) { s.Willing = willing })
 	if !willing || now.Sub(g.since) < s.grace() || s.yields(m.cfg.Name) {
+		g.asking = nil
 		return false, nil
 	}
-	if !m.storeStandsIn(ctx) {
+	if g.asking == nil {
+		answer := make(chan bool, 1)
+		g.asking = answer
+		go func() { answer <- m.storeStandsIn(ctx) }()
+	}
+	select {
+	case standsIn := <-g.asking:
+		if g.asking = nil; standsIn {
+			return true, m.convene(ctx, around, own, s[m.cfg.Name].Cluster)
+		}
 		g.retryAt = time.Now().Add(2 * retryInterval)
-		return false, nil
+	case <-time.After(pollInterval):
 	}
-	return true, m.convene(ctx, around, own, s[m.cfg.Name].Cluster)
+	return false, nil
 }
 
 // storeStandsIn reports whether the store soon shows a copy of the ledger.
 func (m *Member) storeStandsIn(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, 4*m.patience())
+	ctx, cancel := context.WithTimeout(ctx, 8*m.patience())
 	defer cancel()
 	return m.checkWitnessed(ctx) == nil
 }

@@ -91,7 +91,7 @@ func (s *Session) Settle(request *wire.SettleRequest) error {
 // call, so while there is no answer it logs what an operator should check.
 func (c *Client) ClusterID(ctx context.Context) (id string, err error) {
 	complaints := c.newComplaints()
-	err = wait.RetryEvery(ctx, retryEvery, nil, func() error {
+	err = wait.RetryEvery(ctx, renewRetry, nil, func() error { // After a restart of all, new crawls wait for this.
 		ch := c.chosen()
 		reply, err := call(ctx, c, callTimeout, rpc.LedgerClient.Identify, &wire.IdentifyRequest{})
 		if err != nil && ctx.Err() == nil {
