@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -49,13 +50,13 @@ func (s busyStore) List(ctx context.Context, prefix, after string) iter.Seq2[sto
 	}
 }
 
-// commitEachSecond plays a worker whose ten crawls share a pack. They repack each minute, and their repacks are sealed each fifth.
-func (w *world) commitEachSecond(holders []*holder, generation *atomic.Int64, until time.Time) {
+// commitEachSecond plays a worker whose crawls share a pack. They repack each minute, and their repacks are sealed each fifth.
+func (w *world) commitEachSecond(lease string, crawls []string, generation *atomic.Int64, until time.Time) {
 	var packs, repacks []string
 	phase := int64(w.intN(300))
 	for sequence := int64(1); time.Now().Before(until); sequence++ {
 		next := time.After(time.Second)
-		name := pack.Name(generation.Load(), fmt.Sprint(holders[0].id, "-", sequence))
+		name := pack.Name(generation.Load(), fmt.Sprint(lease, "-", sequence))
 		added := &wire.Added{}
 		if (sequence+phase)%300 == 0 {
 			repacks = nil
@@ -72,8 +73,8 @@ func (w *world) commitEachSecond(holders []*holder, generation *atomic.Int64, un
 		position.OldestGeneration = pack.Generation(slices.Concat(repacks, packs[:1])[0])
 		position.Added = added
 		request := &wire.CommitRequest{Lease: lease}
-		for _, h := range holders {
-			request.Commits = append(request.Commits, &wire.Commit{Crawl: h.id, Token: 1, Position: position, Generation: pack.Generation(name)})
+		for _, id := range crawls {
+			request.Commits = append(request.Commits, &wire.Commit{Crawl: id, Token: 1, Position: position, Generation: pack.Generation(name)})
 		}
 		if result := must(w.ledger.Commit(w.ctx, request)).Results[0]; result.Rejected {
 			panic(result.Why)
@@ -97,16 +98,32 @@ func TestGarbageStaysFlatOnAStoreThatListsMoreSlowlyThanItFills(t *testing.T) {
 			return busyStore{s, min(10*time.Second, 2500*time.Second/time.Duration(workers)), make(chan struct{}, 1), &listed}
 		}
 		w.elect()
-		generation.Store(w.generation())
 		var running sync.WaitGroup
+		for i := range workers - 1 {
+			running.Go(func() {
+				must(w.ledger.Renew(w.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: fmt.Sprint(i), Name: fmt.Sprint(i), Slots: 64}, First: true}))
+			})
+		}
+		running.Wait()
+		for range workers {
+			running.Go(func() {
+				for range 10 {
+					w.submit("library", "")
+				}
+			})
+		}
+		running.Wait()
+		held := map[string][]string{}
+		all, _, err := w.ledger.Crawls(w.ctx, ledger.Query{Limit: 10 * workers})
+		for _, c := range all {
+			held[c.Head.Holder] = append(held[c.Head.Holder], c.ID)
+		}
+		check(err)
+		generation.Store(w.generation())
 		defer running.Wait()
 		until := time.Now().Add(minutes * time.Minute)
-		for range workers {
-			var holders []*holder
-			for range 10 {
-				holders = append(holders, w.submit("library", ""))
-			}
-			running.Go(func() { w.commitEachSecond(holders, &generation, until) })
+		for lease, crawls := range held {
+			running.Go(func() { w.commitEachSecond(lease, crawls, &generation, until) })
 		}
 		for minute, last := 1, w.store.Stats(); minute <= minutes; minute++ {
 			for range 60 {
