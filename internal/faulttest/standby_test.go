@@ -3,6 +3,7 @@ package faulttest
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,6 +94,32 @@ func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsA
 			from := r.now()
 			r.endure(12*second, dropCalls(func(from, to, _ string) bool { return slices.Contains(both, from+nodePort) && !isWorker(to) }, true))
 			r.judgeStandstill(from, timing.LeaseTTL+2*second)
+		})
+		r.awaitCrawls()
+	})
+}
+
+func TestAStandbyGivesACrawlUpIfItIsCutFromTheStoreButNotForOneLongUpload(t *testing.T) {
+	forSeeds(t, 2, oneLargeCrawl, func(r *run, _ *dice) {
+		u, cut := r.users[0], r.seed%2 == 0
+		r.awaitSpill(u)
+		r.during("the holder is lost, and the next one's upload hangs", func() {
+			r.heads.mu.Lock()
+			standby := nodeOf(r.heads.latest[u.crawlID()].Copies[1])
+			r.heads.mu.Unlock()
+			var struck atomic.Bool
+			defer r.impose(condition{store: func(node string, op storetest.Op, f *storetest.Fault) {
+				if node == standby && op == storetest.Put && r.holderOf(u) == node && (cut || !struck.Swap(true)) {
+					f.Delay = 20 * second
+				}
+			}})()
+			lost := r.holderOf(u)
+			r.process(lost).kill()
+			r.sleep(timing.LeaseTTL + 5*second)
+			if stays := r.holderOf(u) == standby; stays == cut {
+				r.breach("the crawl is on %s, and its standby was %s", r.holderOf(u), standby)
+			}
+			r.start(lost)
 		})
 		r.awaitCrawls()
 	})

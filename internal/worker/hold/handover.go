@@ -17,9 +17,9 @@ import (
 const (
 	// standbyAfter is how long a crawl runs before it gets a standby. Many have ended by then.
 	standbyAfter = 10 * time.Second
-	// A call to the standby costs a sixth of a page. It is made at once for a commit of copyPages, for a crawl
+	// A call to the standby costs up to a quarter of a page. It is made at once for a commit of copyPages, for a crawl
 	// with as many visits, and for freeCopies others of each worker in a second. The rest are copied if they take copyIfLate.
-	copyPages, freeCopies = 4, 4
+	copyPages, freeCopies = 4, 2
 	copyIfLate            = timing.RenewEvery / 2
 	// successorPatience is how long a hand-over waits for that copy. Without one, the successor reads the store.
 	successorPatience = timing.SilentAfter

@@ -30,14 +30,14 @@ const askOthersAfter = 200 * time.Millisecond
 // to the first request. That should not grow with the crawl. The partition reads the store through it.
 type takeover struct {
 	store.Store
-	open         *semaphore.Weighted // the reads of all takeovers
-	log          *slog.Logger
-	began        time.Time
-	loaded       time.Duration // until the log had been read and replayed
-	reads, bytes atomic.Int64
-	finished     atomic.Bool
-	copied       atomic.Pointer[standby.Pieces] // of the log, while that is being loaded
-	committed    atomic.Bool
+	open               *semaphore.Weighted // the reads of all takeovers
+	log                *slog.Logger
+	began              time.Time
+	loaded             time.Duration // until the log had been read and replayed
+	reads, bytes       atomic.Int64
+	finished           atomic.Bool
+	copied             atomic.Pointer[standby.Pieces] // of the log, while that is being loaded
+	committed, probing atomic.Bool                    // see AbandonTakeovers
 }
 
 func (t *takeover) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
@@ -94,11 +94,30 @@ func (t *takeover) finish() {
 	}
 }
 
-// AbandonTakeovers releases the crawls that have saved nothing since they came here, so little is lost.
+// AbandonTakeovers is for a worker that seems to be cut from the store. It releases the crawls that are still being
+// resumed, which loses nothing. Those that have fetched here, and saved nothing yet, go only if a probe fails
+// too: their first upload may just be a large one, and would be so at each holder.
 func (c *Crawls) AbandonTakeovers() {
+	cut := fmt.Errorf("this worker cannot reach the store: %w", frontier.ErrLost)
+	var fetching []*holder
 	for _, h := range c.allHolders() {
-		if h.takeover != nil && !h.takeover.committed.Load() {
-			h.stop(fmt.Errorf("this worker cannot reach the store: %w", frontier.ErrLost))
+		if t := h.takeover; t != nil && !t.finished.Load() {
+			h.stop(cut)
+		} else if t != nil && !t.committed.Load() && !t.probing.Swap(true) {
+			fetching = append(fetching, h)
 		}
 	}
+	if len(fetching) == 0 {
+		return
+	}
+	c.running.Go(func() {
+		ctx, cancel := context.WithTimeout(c.cfg.Session.Context(), timing.SilentAfter)
+		defer cancel()
+		err := store.Probe(ctx, c.cfg.Health.Store, c.cfg.Shipper.Names.Name())
+		for _, h := range fetching {
+			if h.takeover.probing.Store(false); err != nil && !h.takeover.committed.Load() {
+				h.stop(cut)
+			}
+		}
+	})
 }

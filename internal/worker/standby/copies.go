@@ -22,8 +22,8 @@ import (
 
 const (
 	// A holder calls at least every refreshEvery, and a copy is dropped after copyLifetime without a call.
-	refreshEvery = 10 * time.Second
-	copyLifetime = 3 * refreshEvery
+	refreshEvery = 30 * time.Second
+	copyLifetime = 2 * refreshEvery
 
 	// maxCopyBytes is the largest log that is copied. While a checkpoint is committed, the old log and the new one count together.
 	maxCopyBytes       = 16 << 20

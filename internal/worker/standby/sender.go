@@ -109,7 +109,7 @@ func (s *Sender) Run(ctx context.Context) {
 		}
 		switch reply, err := s.send(ctx, to, pieces, kept, has); {
 		case reply.GetRefused():
-			has, failures, next = nil, failures+1, time.Now().Add(refreshEvery)
+			has, failures, next = nil, failures+1, time.Now().Add(refreshEvery/3)
 		case err != nil || reply.Incomplete:
 			has, failures, next = nil, failures+1, time.Now().Add(wait.Backoff(failures, firstPause, maxPause))
 		default:
