@@ -166,6 +166,9 @@ func (c *PendingCommit) nameObjects() {
 	for _, b := range f.backlog.blocks {
 		needed[b.object] = true
 	}
+	for _, t := range f.filed.late {
+		needed[t.object] = true
+	}
 	var kept []*object
 	for _, o := range f.objects {
 		if !needed[o] {

@@ -2,15 +2,17 @@ package frontier
 
 // Links that are out of reach are filed: stored in runs, in the order of the seen tree, until the lap comes by (see lap.go).
 //
-// Those that lie ahead of the lap are in one tree, and those behind it in another, for the next lap. A link is filed before it
-// leaves the backlog, and is passed in the step that admits it. So a crash may file a link twice, and loses none.
+// Those that lie ahead of the lap are in one tree, and those behind it in another, for the next lap; a new table is shared by both.
+// A link is filed before it leaves the backlog, and is passed in the step that admits it. So a crash may file a link twice, and loses none.
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"sort"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -30,8 +32,9 @@ type filed struct {
 	passed lapPosition // the links before it are dealt with. Only this is stored, and only the sieve changes it
 	read   lapPosition // the lap has taken up those before it
 
-	inUse      *semaphore.Weighted // keeps links from being filed ahead of the lap while it moves past them
-	candidates []*candidates       // between passed and read
+	candidates []*candidates // between passed and read
+	takingUp   bool          // the lap is reading on, in the trees as they were when it began to
+	late       []filedTable  // were filed meanwhile
 
 	candidateBytes, scratchBytes int64
 	creditBytes                  int64 // that the lap may read
@@ -89,64 +92,83 @@ func appendFiled(b []byte, l link) []byte {
 
 func (d *decoder) filedRank() crawl.Rank { return crawl.Rank(binary.LittleEndian.Uint16(d.fixed(2))) }
 
-// file stores the links of a batch that were out of reach.
-func (s *sieve) file(j *job, batch []*block, found *findings) error {
-	var links pile
-	var position int
+// file stores the links of a batch that were out of reach. It gathers the next pile while the last are uploaded.
+func (s *sieve) file(j *job, batch []*block, found *findings) (err error) {
 	var mostBytes, paidBytes int64
-	defer s.locked(func() { s.filed.creditBytes += paidBytes })
-	s.locked(func() { mostBytes = min(s.budget.pileBytes(), maxBlockBytes/4) })
-	for i, b := range batch {
-		err := s.visit(j, b, func(l link) {
+	s.locked(func() { mostBytes = min(s.budget.pileBytes()/2, maxBlockBytes/4) })
+	var uploads errgroup.Group
+	uploads.SetLimit(2)
+	links, position := &pile{}, 0
+	for i := 0; i < len(batch) && err == nil; i++ {
+		err = s.visit(j, batch[i], func(l link) {
 			if v := found.verdicts[position]; v&outOfReach != 0 && s.fitToScope(&l, v) {
 				links.add(s.hasher.fingerprintOf(l).ranked(l.rank()), appendFiled(links.values, l))
 				paidBytes += l.urgency().payBytes()
 			}
 			position++
 		})
-		if err == nil && len(links.keys) > 0 && (links.bytes() > mostBytes || i == len(batch)-1) {
-			err = s.storePile(j, &links)
-			links = pile{links.keys[:0], links.ends[:0], links.values[:0]}
-		}
-		if err != nil {
-			return err
+		if full := links; err == nil && len(full.keys) > 0 && (full.bytes() > mostBytes || i == len(batch)-1) {
+			links = &pile{}
+			err = j.wait(func(ctx context.Context) error {
+				uploads.Go(func() error {
+					_, err := s.newJob(ctx, false).do(func(j *job) (time.Duration, error) { return 0, s.storePile(j, full) })
+					return err
+				})
+				return nil
+			})
 		}
 	}
-	return nil
+	err = errors.Join(err, j.wait(func(context.Context) error { return uploads.Wait() }))
+	s.locked(func() { s.filed.creditBytes += paidBytes })
+	return err
 }
 
-func (s *sieve) storePile(j *job, links *pile) error {
-	if err := s.awaitMerges(j); err != nil {
+func (f *Frontier) storePile(j *job, links *pile) error {
+	if err := f.awaitMerges(j); err != nil {
 		return err
 	}
-	s.locked(func() { s.scratchBytes += 2 * links.bytes() })
-	defer s.locked(func() { s.scratchBytes -= 2 * links.bytes() })
+	f.locked(func() { f.scratchBytes += 2 * links.bytes() })
+	defer f.locked(func() { f.scratchBytes -= 2 * links.bytes() })
 	sorted := inOrder(j, len(links.keys), func(i int) key { return links.keys[i] })
-	if err := j.acquire(s.filed.inUse); err != nil {
-		return err
-	}
-	defer s.filed.inUse.Release(1)
-	var read lapPosition
-	s.locked(func() { read = s.filed.read })
-	at := s.filed.passed
-	behind := sort.Search(len(sorted), func(i int) bool { return read.lap == at.lap && !sorted[i].less(read.key) })
 	b := j.newBuilder(len(links.values) + len(sorted)*keyBytes + 2*recordBlockBytes)
-	write := func(k kind, part []probe) []table {
-		b.begin(k)
-		for _, p := range part {
-			b.add(p.key, links.value(int(p.position)))
-		}
-		return b.end()
+	b.begin(evenLapTree)
+	for _, p := range sorted {
+		b.add(p.key, links.value(int(p.position)))
 	}
-	var tables [kinds][]table
-	tables[at.behind()], tables[at.ahead()] = write(at.behind(), sorted[:behind]), write(at.ahead(), sorted[behind:])
+	stored := filedTable{b.end()[0], sorted}
 	if err := b.upload(); err != nil {
 		return err
 	}
-	s.locked(func() {
-		s.addObject(b.object)
-		s.addRuns(tables)
-		s.lapper.wake()
+	f.locked(func() {
+		filed := &f.filed
+		f.addObject(b.object)
+		f.addFiled(filed.passed.behind(), stored, lapPosition{lap: filed.passed.lap}, filed.read)
+		if filed.read.lap == filed.passed.lap {
+			f.addFiled(filed.passed.ahead(), stored, filed.read, lapPosition{lap: filed.read.lap + 1})
+		}
+		if filed.takingUp {
+			filed.late = append(filed.late, stored)
+		}
+		f.lapper.wake()
 	})
 	return nil
+}
+
+// A filedTable is a pile that has been stored.
+type filedTable struct {
+	table
+	sorted []probe
+}
+
+// addFiled adds a run to a tree, with those links of a table that a lap meets from one position up to another.
+func (f *Frontier) addFiled(k kind, t filedTable, from, to lapPosition) {
+	before := func(p lapPosition) int {
+		return sort.Search(len(t.sorted), func(i int) bool { return p.lap == from.lap && !t.sorted[i].less(p.key) })
+	}
+	if links := t.sorted[before(from):before(to)]; len(links) > 0 {
+		t.first, t.last = links[0].key, links[len(links)-1].key
+		t.bytes, t.records = t.bytes*int64(len(links))/int64(len(t.sorted)), int64(len(links))
+		f.addRun(k, run{tables: []table{t.table}, floor: t.first})
+		f.countFiled()
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -141,6 +143,45 @@ func TestACheckpointDoesNotNameTheTablesOfLongRuns(t *testing.T) {
 		}
 		if g.reopen(); g.drainCount() != 30_000 {
 			t.Errorf("%+v", g.Stats())
+		}
+	})
+}
+
+// The lap's first read is held up while more links are filed, merged and committed.
+func TestLinksThatAreFiledUnderTheLapAreNotLost(t *testing.T) {
+	const old, each, hosts = 20_000, 200, 1000
+	withGiant(t, 2<<20, old, hosts, func(t *testing.T, g giant) {
+		g.Close()
+		g.pool.running.Wait()
+		g.pool.makeAllLarge()
+		g.pool.setDiskLimit(0)
+		g.reopen()
+		rest()
+		var held atomic.Bool
+		goOn := make(chan struct{})
+		g.objects.SetHook(func(c storetest.Call) storetest.Fault {
+			if c.Op == storetest.Get && g.isTakingUp() && !held.Swap(true) {
+				<-goOn
+			}
+			return storetest.Fault{}
+		})
+		page := old
+		for range 2 * maxInputs {
+			for range each {
+				g.Add(crawl.Entry{}, linksOf(pageURL(page%hosts, page)))
+				page++
+			}
+			time.Sleep(usualRest / 2)
+			synctest.Wait()
+			g.commit()
+			os.RemoveAll(g.dir)
+		}
+		if !g.isTakingUp() || g.Stats().Filed < 10*each {
+			t.Errorf("the lap was not held up: %+v", g.Stats())
+		}
+		close(goOn)
+		if got := g.drainCount(); got != page {
+			t.Errorf("%d URLs came out of %d: %+v", got, page, g.Stats())
 		}
 	})
 }

@@ -92,19 +92,18 @@ func (f *Frontier) addObject(o *object) {
 	f.delta.needCheckpoint = true
 }
 
-// addRuns appends a run to each tree that has new tables.
-func (f *Frontier) addRuns(tables [kinds][]table) {
-	for k := range kinds {
-		if end := len(f.trees[k]); len(tables[k]) > 0 {
-			f.trees = f.trees.replace(k, end, end, run{tables: tables[k], below: f.young.end()})
-			f.mergerOf(k).wake()
-		}
-	}
-	f.countFiled()
+func (f *Frontier) addRun(k kind, r run) {
+	end := len(f.trees[k])
+	f.trees, f.delta.needCheckpoint = f.trees.replace(k, end, end, r), true
+	f.mergerOf(k).wake()
 }
 
 func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
-	f.addRuns(tables)
+	for k := range kinds {
+		if len(tables[k]) > 0 {
+			f.addRun(k, run{tables: tables[k], below: f.young.end()})
+		}
+	}
 	f.young = young{first: f.young.end()}
 	f.flushedEpoch, f.editedHosts, f.noteBytes = epoch, 0, 0
 	depthBytes := f.depthBytes()

@@ -438,7 +438,7 @@ func (f *Frontier) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	f.spilled, f.stop, f.hostsInUse = true, stop, semaphore.NewWeighted(1)
 	f.loader, f.siever, f.merger, f.filer = f.newJob(ctx, false), f.newJob(ctx, true), f.newJob(ctx, true), f.newJob(ctx, true)
-	f.lapper, f.filed.inUse = f.newJob(ctx, true), semaphore.NewWeighted(1)
+	f.lapper = f.newJob(ctx, true)
 	f.backlog.recent = make([]key, 1) // The sieve sizes it.
 	f.charge()                        // A spilled frontier has another budget.
 	f.cfg.Pool.running.Go(func() {

@@ -36,3 +36,9 @@ func (f *Frontier) lap() uint64 {
 	defer f.mu.Unlock()
 	return f.filed.passed.lap
 }
+
+func (f *Frontier) isTakingUp() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.filed.takingUp
+}

@@ -102,21 +102,20 @@ func (l *lapper) check(j *job, from lapPosition) (*candidates, error) {
 	return found, err
 }
 
-// takeUp reads the links that the lap comes to next. From then on, a link that is filed among them waits for the next lap.
+// takeUp reads the links that the lap comes to next. A link that is filed among them meanwhile, or later, waits for the next lap.
 func (l *lapper) takeUp(j *job, from lapPosition) (*candidates, error) {
-	var mostBytes int64
-	l.locked(func() { j.reading, mostBytes = l.trees, l.budget.pileBytes() })
-	if err := j.prefetch(j.reading[from.ahead()], []key{from.key}, min(int64(l.stride)*filedBytes, mostBytes)); err != nil {
-		return nil, err
-	}
-	if err := j.acquire(l.filed.inUse); err != nil {
-		return nil, err
-	}
-	defer l.filed.inUse.Release(1)
 	all := &candidates{next: lapPosition{lap: from.lap + 1}}
-	l.locked(func() { j.reading, all.below, all.mindDepth = l.trees, l.young.first, l.ranks.mindDepth })
-	inputs := j.newCursors(from.ahead(), j.reading[from.ahead()])
-	err := inputs.seek(from.key)
+	var mostBytes int64
+	l.locked(func() {
+		j.reading, l.filed.takingUp = l.trees, true
+		all.below, all.mindDepth, mostBytes = l.young.first, l.ranks.mindDepth, l.budget.pileBytes()
+	})
+	runs := j.reading[from.ahead()]
+	inputs := j.newCursors(from.ahead(), runs)
+	err := j.prefetch(runs, []key{from.key}, min(int64(l.stride)*filedBytes, mostBytes))
+	if err == nil {
+		err = inputs.seek(from.key)
+	}
 	for c := inputs.least(); c != nil && err == nil; c = inputs.least() {
 		if n := len(all.keys); n == 0 || c.key != all.keys[n-1] {
 			if n >= l.stride || all.bytes() > mostBytes {
@@ -127,7 +126,16 @@ func (l *lapper) takeUp(j *job, from lapPosition) (*candidates, error) {
 		}
 		err = c.next()
 	}
-	l.locked(func() { l.filed.read, l.filed.scratchBytes = all.next, all.bytes() })
+	l.locked(func() {
+		filed := &l.filed
+		if err == nil {
+			filed.read, filed.scratchBytes = all.next, all.bytes()
+			for _, t := range filed.late {
+				l.addFiled(from.behind(), t, from, all.next)
+			}
+		}
+		filed.takingUp, filed.late = false, nil
+	})
 	return all, err
 }
 

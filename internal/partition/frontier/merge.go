@@ -226,7 +226,9 @@ func (m merge) after(written []table, stopped *cursor) tree {
 		if stopped == nil {
 			break
 		}
-		r.floor = stopped.key
+		if r.floor.less(stopped.key) {
+			r.floor = stopped.key
+		}
 		if i := slices.IndexFunc(r.tables, func(t table) bool { return !t.last.less(r.floor) }); i >= 0 {
 			r.tables = slices.Clone(r.tables[i:])
 			left = append(left, r)

@@ -221,6 +221,10 @@ func (c *cursor) next() error {
 	case c.block+1 < c.index.blocks():
 		return c.enter(c.block + 1)
 	}
+	return c.nextTable()
+}
+
+func (c *cursor) nextTable() error {
 	c.tables, c.index, c.block = c.tables[1:], c.index[:0], -1
 	return c.seek(key{})
 }
@@ -251,7 +255,9 @@ func (c *cursor) decode() error {
 		c.key = key{hi: c.key.hi + step}
 	}
 	c.key.lo += d.uint()
-	c.value, c.rest = d.bytes(), d.rest
+	if c.value, c.rest = d.bytes(), d.rest; !d.bad && c.tables[0].last.less(c.key) { // Two trees may share a table.
+		return c.nextTable()
+	}
 	return c.check(&d)
 }
 
