@@ -27,7 +27,7 @@
 //
 // Runs are immutable and the local disk only caches them. Finishing a URL
 // changes its host's record and nothing else, so the queue needs no tombstones.
-// From then on three goroutines work for the frontier:
+// From then on some goroutines work for the frontier:
 //
 //	Add -> backlog -> sieve -> young -> flush -> trees <-> merge
 //	                             |                 |
@@ -46,10 +46,21 @@
 // A host that cannot be fetched for now can be postponed. It then leaves memory, and
 // its record says when the loader is to bring it back: see postpone.go.
 //
-// A checkpoint lists the trees' tables and holds only the young URLs and the
-// records changed since the last flush, and the front of the queue (front.go). Open
+// # Large
+//
+// A seen tree of over 2 GiB is not downloaded. The sieve reads the pieces that a batch's links pay for (reach.go), and
+// files the other links in runs of their own (filed.go), with which a lap goes round the tree (lap.go):
+//
+//	sieve -> filed -> lap -> sieve
+//
+// Such a link is admitted after later ones. That changes which of its ways a URL is fetched by, and not what the crawl fetches.
+//
+// # Commits
+//
+// A checkpoint lists the trees' tables, most of them by their shelves (shelf.go), and holds only the young
+// URLs and the records changed since the last flush, and the front of the queue (front.go). Open
 // therefore reads nothing, and has its first URLs at once, whatever the crawl's size.
 //
-// Checksums form a chain: a commit covers the indexes of its tables, and an index
-// covers its blocks.
+// Checksums form a chain: a commit covers its shelves, these and the commit cover the indexes of tables,
+// and an index covers its blocks.
 package frontier

@@ -160,7 +160,7 @@ func (s *sweep) idle() bool { return !s.Widened && !s.committing && s.Until+s.Ne
 // next returns the part of the archive to list now, or zeros.
 func (s *sweep) next(now time.Time, stats frontier.Stats) (from, until int64) {
 	// The pages that were listed last may still be among the unsieved links, and so in no count.
-	uncounted := stats.Unsieved > 0 && now.Sub(s.listedAt) < time.Second
+	uncounted := stats.Unsieved > stats.Filed && now.Sub(s.listedAt) < time.Second
 	if stats.Again >= ListedAtOnce || uncounted || stats.Unread {
 		return 0, 0
 	}
