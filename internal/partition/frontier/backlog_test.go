@@ -12,8 +12,7 @@ func TestSmallPagesDoNotEachCopyASmallBacklogsOpenBlock(t *testing.T) {
 	const pages = 5000
 	pool := newPool(t, t.TempDir(), 2<<20)
 	defer pool.Close()
-	turn := <-pool.turn // Nothing is sieved meanwhile.
-	defer func() { pool.turn <- turn }()
+	defer pool.stall()() // Nothing is sieved meanwhile.
 	f := pool.open("")
 	defer f.Close()
 	from := crawl.Entry{URL: pageURL(0, 0)}

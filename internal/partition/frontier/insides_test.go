@@ -42,3 +42,15 @@ func (f *Frontier) isTakingUp() bool {
 	defer f.mu.Unlock()
 	return f.filed.takingUp
 }
+
+// stall keeps all jobs from computing, until its result is called.
+func (p *Pool) stall() (end func()) {
+	for range cap(p.turn) {
+		<-p.turn
+	}
+	return func() {
+		for range cap(p.turn) {
+			p.turn <- 0
+		}
+	}
+}

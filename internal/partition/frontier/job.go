@@ -26,7 +26,7 @@ const (
 )
 
 // A job is one goroutine's background work for a frontier. The jobs of a pool
-// compute one at a time, a slice each in order of arrival, and wait for the
+// take turns to compute, a slice each in order of arrival, and wait for the
 // store side by side.
 type job struct {
 	f    *Frontier

@@ -2,6 +2,7 @@ package frontier
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,7 @@ type Pool struct {
 	seenBytes atomic.Int64 // of all its frontiers
 
 	yield   func()
-	turn    chan time.Duration  // the right to compute, and how long it was used since its last rest
+	turn    chan time.Duration  // the rights to compute, one for two cores, and how long each was used since its last rest
 	merging *semaphore.Weighted // bounds the tables being built by merges
 	// Jobs take turns, so without these a crowd's would all have their buffers at once, which no account holds.
 	flushing, encoding *semaphore.Weighted
@@ -78,7 +79,7 @@ func NewPool(dir string, mostBytes int64, yield func()) (*Pool, error) {
 		sizes:     sizes{cacheBytes / 2, reachPieces, lapPieces, shelfTables},
 		mostBytes: mostBytes,
 		yield:     yield,
-		turn:      make(chan time.Duration, 1),
+		turn:      make(chan time.Duration, max(runtime.GOMAXPROCS(0)/2, 1)),
 		merging:   semaphore.NewWeighted(2),
 		flushing:  semaphore.NewWeighted(maxFlushingBytes),
 		encoding:  semaphore.NewWeighted(maxEncodings),
@@ -87,7 +88,9 @@ func NewPool(dir string, mostBytes int64, yield func()) (*Pool, error) {
 		encoder:   encoder,
 		decoder:   decoder,
 	}
-	p.turn <- 0
+	for range cap(p.turn) {
+		p.turn <- 0
+	}
 	return p, nil
 }
 

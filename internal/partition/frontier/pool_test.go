@@ -38,8 +38,7 @@ func TestCrawlsStopWhileTheirTenantsFrontiersWaitToBeFlushed(t *testing.T) {
 	const limit = 64 << 20
 	pool := newPool(t, t.TempDir(), limit)
 	defer pool.Close()
-	turn := <-pool.turn
-	defer func() { pool.turn <- turn }()
+	defer pool.stall()()
 	var urls []string
 	for i := range 8000 {
 		urls = append(urls, pageURL(0, i))
@@ -66,8 +65,7 @@ func TestCrawlsStopWhileTheirTenantsFrontiersWaitToBeFlushed(t *testing.T) {
 func TestAFrontierThatOthersHaveStoppedIsWoken(t *testing.T) {
 	pool := newPool(t, t.TempDir(), 1<<20)
 	defer pool.Close()
-	turn := <-pool.turn // Nothing is flushed meanwhile.
-	defer func() { pool.turn <- turn }()
+	defer pool.stall()() // Nothing is flushed meanwhile.
 	var woken atomic.Bool
 	f := New(Config{Pool: pool.Pool, Memory: pool.tree.Open("", func() { woken.Store(true) }), Store: storetest.New(), NewName: rand.Text, Wake: func() {}})
 	defer f.Close()
