@@ -206,14 +206,14 @@ func (e *Earlier) locate(ctx context.Context, age time.Duration) (m Manifest, wh
 	return m, whole, err
 }
 
-// layout is locate for where the records lie. An archive that is all sealed has no log, and never changes.
+// layout is locate for where the records lie. An archive that is all sealed has no log, and changes only if it is thinned.
 func (e *Earlier) layout(ctx context.Context, age time.Duration) (_ Manifest, tail []*wire.Span, err error) {
 	if err := e.locating.Acquire(ctx, 1); err != nil {
 		return Manifest{}, nil, err
 	}
 	defer e.locating.Release(1)
 	final := e.manifest.Head.GetSealedBytes() > 0 && len(e.manifest.Head.GetPosition().GetLog()) == 0
-	if !final && time.Since(e.located) > age {
+	if (!final || age < earlierLife) && time.Since(e.located) > age {
 		err = retry(ctx, func(int) error { return e.refresh(ctx) })
 	}
 	return e.manifest, e.tail, err

@@ -1,36 +1,166 @@
 package archive
 
+// A crawl that has been deleted is kept only for the records that other crawls' revisits name. So it is thinned: those
+// are copied into new files, at the offsets that they had, and its manifest has holes in place of the rest.
+
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"slices"
+	"sort"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// Originals returns those among some crawls in which a complete archive's revisits have their originals.
-// It reads the whole index, unless it has found them all.
-func (x *Index) Originals(ctx context.Context, m Manifest, among map[string]bool) (named []string, _ error) {
-	if !pack.AllSealed(m.Head) {
-		return nil, errors.New("the archive is not complete")
-	} else if len(among) == 0 || m.Head.GetSealedBytes() == 0 {
-		return nil, nil
+const (
+	// maxRuns bounds what is known of one crawl's originals, and so its manifest. The shortest holes count as needed.
+	maxRuns = 4096
+	// maxThinnedBytes is the most that is copied out of one file. It is held in memory.
+	maxThinnedBytes = 32 << 20
+)
+
+// ErrThinned is for a record of a deleted crawl that nothing needed.
+var ErrThinned = errors.New("the record has been deleted")
+
+// A run is whole records, by their offsets in the WARC.
+type run struct{ start, end int64 }
+
+// Runs are the needed parts of one archive.
+type Runs struct{ runs []run }
+
+// Add notes a record.
+func (r *Runs) Add(record index.Place) {
+	if r.runs = append(r.runs, run{record.Offset, record.Offset + record.Length}); len(r.runs) > 4*maxRuns {
+		r.join()
 	}
-	v, err := x.View(ctx, func(context.Context) (Manifest, error) { return m, nil }, m.Size(), nil, nil)
+}
+
+// join sorts the runs, and leaves at most maxRuns.
+func (r *Runs) join() {
+	slices.SortFunc(r.runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
+	for hole := int64(0); ; hole = max(2*hole, 256) {
+		joined := r.runs[:0]
+		for _, next := range r.runs {
+			if n := len(joined); n > 0 && next.start <= joined[n-1].end+hole {
+				joined[n-1].end = max(joined[n-1].end, next.end)
+			} else {
+				joined = append(joined, next)
+			}
+		}
+		if r.runs = joined; len(joined) <= maxRuns {
+			return
+		}
+	}
+}
+
+// Bytes is how much is needed.
+func (r *Runs) Bytes() (n int64) {
+	r.join()
+	for _, run := range r.runs {
+		n += run.end - run.start
+	}
+	return n
+}
+
+// within returns the parts of the joined runs that lie in another.
+func (r *Runs) within(outer run) (parts []run) {
+	for i := sort.Search(len(r.runs), func(i int) bool { return r.runs[i].end > outer.start }); i < len(r.runs) && r.runs[i].start < outer.end; i++ {
+		parts = append(parts, run{max(r.runs[i].start, outer.start), min(r.runs[i].end, outer.end)})
+	}
+	return parts
+}
+
+// EachOriginal calls see with the original of each revisit in a complete archive.
+func (x *Index) EachOriginal(ctx context.Context, m Manifest, see func(index.Place)) error {
+	if !pack.AllSealed(m.Head) {
+		return errors.New("the archive is not complete")
+	} else if m.Head.GetSealedBytes() == 0 {
+		return nil
+	}
+	v, err := x.View(ctx, m.source, m.Size(), nil, nil)
+	if err != nil {
+		return err
+	}
+	for row, err := range index.Each(v.Rows(ctx, index.ByURL)) {
+		if err != nil {
+			return err
+		}
+		if e := index.Decode(row.Value); e.IsRevisit() {
+			original := e.Payload(m.Crawl)
+			original.Crawl = strings.Clone(original.Crawl)
+			see(original)
+		}
+	}
+	return nil
+}
+
+func (m Manifest) source(context.Context) (Manifest, error) { return m, nil }
+
+// IsWorthThinning reports whether a quarter of something is not needed. So no byte is copied more than a few times, on average.
+func IsWorthThinning(needed, size int64) bool { return needed <= size-max(size/4, 1) }
+
+// Thin stores the needed records of a complete archive anew, and returns the files that its manifest can have from then on.
+// It leaves as they are those that are not worth it, and returns nil if that is all. It deletes nothing.
+func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files []*wire.SealedFile, _ error) {
+	all, err := Files(ctx, s, m.Files, func(*wire.SealedFile) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	found := map[string]bool{}
-	for row, err := range index.Each(v.Rows(ctx, index.ByURL)) {
-		if err != nil {
-			return nil, err
+	needed.join()
+	base, changed := int64(len(m.info())), false
+	for len(all) > 0 {
+		var parts []run
+		var n int
+		var size, need int64
+		for ; n < len(all) && all[n].Object == all[0].Object; n++ { // An earlier thinning has left several runs in one.
+			size, parts = size+all[n].Length, append(parts, needed.within(run{base + all[n].Start, base + fileEnd(all[n])})...)
 		}
-		e := index.Decode(row.Value)
-		if crawl := e.Payload(m.Crawl).Crawl; among[crawl] && !found[crawl] {
-			if found[crawl], named = true, append(named, crawl); len(named) == len(among) {
-				break
+		for _, part := range parts {
+			need += part.end - part.start
+		}
+		kept := all[:n]
+		if all = all[n:]; IsWorthThinning(need, size) && need <= maxThinnedBytes {
+			if kept, err = copyRuns(ctx, s, m, parts); err != nil {
+				return nil, err
 			}
+			changed = true
+		}
+		for _, f := range kept {
+			files = append(files, &wire.SealedFile{Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs})
 		}
 	}
-	return named, nil
+	if !changed {
+		return nil, nil
+	}
+	return files, nil
+}
+
+// copyRuns stores one object, and returns a file for each run. Its HeaderBytes are those of the runs before it.
+func copyRuns(ctx context.Context, s store.Store, m Manifest, runs []run) (files []*wire.SealedFile, _ error) {
+	if len(runs) == 0 {
+		return nil, nil
+	}
+	r, err := Open(ctx, s, m.source)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	base := int64(len(m.info()))
+	w := pack.NewWriter(uniqueName(Folder(m.Crawl)+"kept-", runs[0].start-base) + ".warc.gz")
+	for _, run := range runs {
+		data, checksums := make([]byte, run.end-run.start), new(pack.Splitter)
+		_, _ = r.Seek(run.start, io.SeekStart) // it fails only before the start
+		if _, err := io.ReadFull(io.TeeReader(r, checksums), data); err != nil {
+			return nil, err
+		}
+		ref := w.Section(data)
+		files = append(files, &wire.SealedFile{Object: ref.Object, Start: run.start - base, Length: ref.Length, HeaderBytes: ref.Offset, Crcs: checksums.Checksums()})
+	}
+	return files, w.Upload(ctx, s)
 }

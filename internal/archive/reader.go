@@ -138,6 +138,9 @@ func (r *Reader) findSpans(at int64) error {
 		r.spans = fileSpans(file)
 		return err
 	}
+	if len(r.tail)+len(r.gaps) == 0 && len(r.files) > 0 {
+		return finalError{ErrThinned}
+	}
 	spans, err := pack.ReadShelves(r.ctx, r.store, r.shelves, r.gaps, at, at+1)
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -139,19 +140,15 @@ func (l *curator) await(id string) {
 // judge finds each revisit's original by the standard's fields alone, and then deletes the crawls, oldest first.
 func (l *curator) judge() {
 	log, bodies, revisits := l.web.requests(), map[string][]byte{}, 0
-	for _, id := range l.made {
+	for _, id := range l.kept {
 		data, err := insist(l.cluster, func(ctx context.Context, b *server.Server) ([]byte, error) {
-			archive, err := archive.Open(ctx, l.objects.Store, b.NeededManifests(l.caller, id))
+			archive, err := b.OpenArchive(ctx, l.caller, id)
 			if err != nil {
 				return nil, err
 			}
 			defer archive.Close()
 			return io.ReadAll(archive)
 		})
-		isKept := slices.Contains(l.kept, id)
-		if !isKept && errors.Is(err, ledger.ErrNotFound) {
-			continue
-		}
 		records, unreadable := readRecords(data)
 		if err := errors.Join(err, unreadable); err != nil {
 			l.breach("%s cannot be downloaded: %v", id, err)
@@ -159,10 +156,10 @@ func (l *curator) judge() {
 		u, outcomes := &user{id: id}, map[string]int{}
 		for _, r := range records {
 			switch {
-			case r.header.Get("WARC-Type") == "revisit" && !isKept: // Its originals may be gone.
-				outcomes[r.url()]++
-				continue
 			case r.header.Get("WARC-Type") == "revisit":
+				if place := (&index.Entry{Original: r.header.Get("Fairshare-Original")}).Payload(id); !slices.Contains(l.kept, place.Crawl) {
+					l.readDeleted(place, bodies)
+				}
 				r.block = slices.Concat(r.block, bodies[r.header.Get("WARC-Refers-To-Target-URI")+r.header.Get("WARC-Refers-To-Date")])
 				revisits++
 			case r.isPage():
@@ -188,5 +185,21 @@ func (l *curator) judge() {
 		if !l.delete(id) {
 			l.breach("%s cannot be deleted", id)
 		}
+	}
+}
+
+// readDeleted adds the body of an original whose crawl has been deleted.
+func (l *curator) readDeleted(place index.Place, bodies map[string][]byte) {
+	data := make([]byte, place.Length)
+	_, err := insist(l.cluster, func(ctx context.Context, b *server.Server) (none struct{}, _ error) {
+		sources := func(id string) archive.Source { return b.NeededManifests(l.caller, id) }
+		return none, archive.NewRecords(ctx, l.objects.Store, sources).Read(data, place, 0)
+	})
+	records, unreadable := readRecords(data)
+	if err := errors.Join(err, unreadable); err != nil {
+		l.breach("the original %s cannot be read: %v", place, err)
+	}
+	for _, r := range records {
+		_, bodies[r.url()+r.header.Get("WARC-Date")], _ = bytes.Cut(r.block, []byte("\r\n\r\n"))
 	}
 }

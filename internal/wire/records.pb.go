@@ -1426,9 +1426,10 @@ func (x *RetiredRetry) GetOf() []string {
 type KeptCrawl struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`   // that its tenant is charged for it, once it has retired
-	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"` // the catalog has it in no list
-	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"` // by a later crawl of its chain that users have
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`     // that its tenant is charged for it, once it has retired
+	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`   // the catalog has it in no list
+	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"`   // by a later crawl of its chain that users have
+	Thinned       bool                   `protobuf:"varint,5,opt,name=thinned,proto3" json:"thinned,omitempty"` // its files have only the records that were needed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1487,6 +1488,13 @@ func (x *KeptCrawl) GetHidden() bool {
 func (x *KeptCrawl) GetNeeded() bool {
 	if x != nil {
 		return x.Needed
+	}
+	return false
+}
+
+func (x *KeptCrawl) GetThinned() bool {
+	if x != nil {
+		return x.Thinned
 	}
 	return false
 }
@@ -2265,12 +2273,13 @@ const file_records_proto_rawDesc = "" +
 	"\breviewed\x18\x03 \x01(\bR\breviewedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02of\x18\x02 \x03(\tR\x02of\"i\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"\x83\x01\n" +
 	"\tKeptCrawl\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06hidden\x18\x03 \x01(\bR\x06hidden\x12\x16\n" +
-	"\x06needed\x18\x04 \x01(\bR\x06needed\"$\n" +
+	"\x06needed\x18\x04 \x01(\bR\x06needed\x12\x18\n" +
+	"\athinned\x18\x05 \x01(\bR\athinned\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"L\n" +
 	"\bDeletion\x12\x16\n" +

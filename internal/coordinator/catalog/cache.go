@@ -23,8 +23,8 @@ const nodeBytes = 64 << 20
 // A Cache holds the crawls that this coordinator has lately seen retire, so that it needs no
 // store to list or read them. It is the ledger's RetirementListener.
 //
-// It is never out of date, because a retired crawl changes only by its deletion, of which
-// the ledger tells it too. For each list it knows a floor: every retired crawl of that
+// It is never out of date, because the ledger tells it too when a retired crawl
+// changes or is deleted. For each list it knows a floor: every retired crawl of that
 // list which it lacks has an id at or below the floor.
 type Cache struct {
 	limitBytes int64
@@ -127,6 +127,16 @@ func (c *Cache) Deleted(id string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.remove(id)
+}
+
+// Changed leaves a crawl to the store.
+func (c *Cache) Changed(id string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i, found := position(c.byTenant[""], id); found {
+		c.raiseFloors(c.byTenant[""][i])
+		c.remove(id)
+	}
 }
 
 func position(entries []*entry, id string) (index int, found bool) {

@@ -6,13 +6,20 @@ package catalog
 // crawl must keep for all who follow it is known from the nearest of them that still count.
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -76,37 +83,89 @@ func (c Catalog) checkLast(ctx context.Context, id string) error {
 	})
 }
 
-// Originals returns those among some crawls that a crawl's revisits name.
-type Originals func(ctx context.Context, crawl string, among map[string]bool) ([]string, error)
-
-// Examine decides on a kept crawl that is in doubt, and on all that are kept next to it in its chain.
-// It returns those that can go, and those that a crawl needs which users still have.
-func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, originals Originals) (unneeded, needed []string, _ error) {
+// Examine decides on a kept crawl that is in doubt, and on all that are kept next to it in its chain. It returns
+// what crawls that count need of each. That is nil for those that can go.
+func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, indexes *archive.Index) (map[string]*archive.Runs, error) {
+	needs := map[string]*archive.Runs{id: nil}
 	if kept.InLedger[id] { // Whatever follows it would be in the ledger too, and use it.
-		return []string{id}, nil, nil
+		return needs, nil
 	}
 	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) {
-		return []string{id}, nil, err
+		return needs, err
 	}
 	idle, counting, err := c.surroundings(ctx, kept, id)
-	if err != nil {
-		return nil, nil, err
+	for _, id := range idle {
+		needs[id] = nil
 	}
-	for _, user := range counting {
-		named, err := originals(ctx, user, idle)
+	for i := 0; err == nil && i < len(counting); i++ {
+		var user ledger.Crawl
+		if user, err = c.Needed(ctx, "", counting[i]); err == nil {
+			err = indexes.EachOriginal(ctx, Manifest(user), func(original archiveindex.Place) {
+				if runs, idle := needs[original.Crawl]; idle {
+					needs[original.Crawl] = cmp.Or(runs, new(archive.Runs))
+					needs[original.Crawl].Add(original)
+				}
+			})
+		}
+	}
+	return needs, err
+}
+
+// Manifest returns that of a crawl's archive.
+func Manifest(c ledger.Crawl) archive.Manifest {
+	return archive.Manifest{Crawl: c.ID, Created: time.Unix(0, c.Record.GetCreated()).UTC(), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files}
+}
+
+// A Thinning is a kept crawl as it was read, and the files that can replace its own.
+type Thinning struct {
+	Crawl ledger.Crawl
+	Files []*wire.SealedFile
+}
+
+// Thin makes those replacements. All else in the crawls' folders becomes garbage.
+func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
+	return e.edit(ctx, func(c *change) error {
+		c.applied.Thinned = map[string]int64{}
+		for _, t := range all {
+			id, same := t.Crawl.ID, func(a, b *wire.SealedFile) bool { return proto.Equal(a, b) }
+			now, err := e.Needed(ctx, "", id)
+			if errors.Is(err, ledger.ErrNoCrawl) || err == nil && (e.Ledger.HasCrawl(id) || !slices.EqualFunc(now.Files, t.Crawl.Files, same)) {
+				continue
+			} else if err = errors.Join(err, c.load(ctx, id)); err != nil {
+				return err
+			}
+			now.Files = t.Files
+			c.hide(id)
+			if err := errors.Join(c.putRecord(now), c.dropOthers(ctx, now)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *change) dropOthers(ctx context.Context, thinned ledger.Crawl) error {
+	needed := map[string]bool{}
+	for _, file := range thinned.Files {
+		needed[file.Object] = true
+		c.applied.Thinned[thinned.ID] += file.Length
+	}
+	for object, err := range c.Store.List(ctx, archive.Folder(thinned.ID), "") {
 		if err != nil {
-			return nil, nil, err
+			return err
+		} else if !needed[object.Name] {
+			c.garbage = append(c.garbage, object.Name)
 		}
-		for _, id := range named {
-			needed = append(needed, id)
-			delete(idle, id)
-		}
+		delete(needed, object.Name)
 	}
-	return slices.Collect(maps.Keys(idle)), needed, nil
+	if len(needed) > 0 {
+		return fmt.Errorf("a file of crawl %s: %w", thinned.ID, store.ErrNotFound)
+	}
+	return nil
 }
 
 // surroundings returns the deleted crawls that hang together with one in a chain, and the crawls that follow them and count.
-func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) (idle map[string]bool, counting []string, _ error) {
+func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) (idle, counting []string, _ error) {
 	x, top := c.indexOf(kept.Catalog), ""
 	for above := id; kept.IsIdle(above); {
 		entries, err := x.entries(ctx, above)
@@ -120,7 +179,6 @@ func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) 
 	if top == "" { // It has an old record.
 		return nil, nil, errFollowed
 	}
-	idle = map[string]bool{}
 	for ids := []string{top}; len(ids) > 0; ids = ids[1:] {
 		if !kept.IsIdle(ids[0]) {
 			counting = append(counting, ids[0])
@@ -130,7 +188,7 @@ func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) 
 		if err = errors.Join(err, c.checkNoOldChild(ctx, ids[0])); err != nil {
 			return nil, nil, err
 		}
-		idle[ids[0]], ids = true, append(ids, children...)
+		idle, ids = append(idle, ids[0]), append(ids, children...)
 	}
 	if kept.Catalog.GetOld() != wire.OldRecords_OLD_GONE && c.Ledger.Catalog().GetVersion() != kept.Catalog.GetVersion() {
 		return nil, nil, errors.New("old records have moved meanwhile")

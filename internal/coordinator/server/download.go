@@ -94,15 +94,11 @@ func (s *Server) Manifests(caller Caller, id string) archive.Source {
 	}
 }
 
-// readable is manifestOf for whoever reads the archive, and so may meet damage.
+// readable is catalog.Manifest for whoever reads the archive, and so may meet damage.
 func (s *Server) readable(c ledger.Crawl) archive.Manifest {
-	m := manifestOf(c)
+	m := catalog.Manifest(c)
 	m.Damaged = s.damageReporter(c.ID)
 	return m
-}
-
-func manifestOf(c ledger.Crawl) archive.Manifest {
-	return archive.Manifest{Crawl: c.ID, Created: timeOf(c.Record.GetCreated()), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files}
 }
 
 func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {

@@ -38,6 +38,9 @@ var (
 
 // unlessDeleted returns a call's error, unless the call missed an object because its crawl was deleted meanwhile.
 func (s *Server) unlessDeleted(ctx context.Context, caller Caller, input any, err error) error {
+	if errors.Is(err, archive.ErrThinned) {
+		return ledger.ErrNoCrawl
+	}
 	if in, ok := input.(interface{ crawlID() string }); ok && errors.Is(err, store.ErrNotFound) {
 		if _, gone := s.owned(ctx, caller, in.crawlID()); errors.Is(gone, ledger.ErrNotFound) {
 			return gone

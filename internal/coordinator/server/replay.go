@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
@@ -29,7 +30,7 @@ func (s *Server) createReplayLink(ctx context.Context, caller Caller, in *CrawlP
 		return nil, err
 	}
 	expiry := time.Now().Add(replayLife).Truncate(time.Second).UTC()
-	link, err := s.linkTo(ctx, c, "replay.json", manifestOf(c).Size(), expiry)
+	link, err := s.linkTo(ctx, c, "replay.json", catalog.Manifest(c).Size(), expiry)
 	return replyWith(api.DownloadLink{URL: link, ExpiresAt: expiry}, err)
 }
 
@@ -66,7 +67,7 @@ func (s *Server) listReplay(ctx context.Context, caller Caller, in *replayInput)
 	if in.Signature != "" {
 		_, expiry = claimOf(in.Signature)
 	}
-	version := cmp.Or(in.Version, manifestOf(c).Size())
+	version := cmp.Or(in.Version, catalog.Manifest(c).Size())
 	link, err := s.linkTo(ctx, c, "wacz", version, expiry)
 	hash := fmt.Sprintf("%s-%d-whole", c.ID, version) // The viewer puts it into URLs as it is.
 	file := replayFile{c.ID + ".wacz", link + "&originals=true", hash}

@@ -1,6 +1,8 @@
 package upkeep_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
@@ -44,7 +48,7 @@ type chain struct {
 	*world
 	visible, all []string
 	running      []*holder
-	names        map[string][]string // by crawl: where its originals are
+	names        map[string][]index.Place // by crawl: its originals
 }
 
 // add starts a crawl against one that may still be running.
@@ -56,16 +60,51 @@ func (c *chain) add() {
 	}
 	h := &holder{world: c.world, id: must(c.ledger.Submit(c.ctx, "library", spec, "")).ID, tamper: func(*wire.Commit) {}}
 	if base := spec.DedupAgainst; base != "" {
-		h.revisit = func() string {
-			choice := append([]string{base}, c.names[base]...)
-			named := choice[c.intN(len(choice))]
-			if c.names[h.id] = append(c.names[h.id], named); !c.hasPages(named) {
-				c.Errorf("%s, which runs, finds %s in its base, and that is gone", h.id, named)
+		h.revisit = func() index.Place {
+			choice := append(c.recordsOf(base), c.names[base]...)
+			if len(choice) == 0 {
+				return index.Place{Crawl: "none"}
 			}
+			named := choice[c.intN(len(choice))]
+			c.names[h.id] = append(c.names[h.id], named)
+			c.read(named)
 			return named
 		}
 	}
 	c.visible, c.all, c.running = append(c.visible, h.id), append(c.all, h.id), append(c.running, h)
+}
+
+// recordsOf returns the places of a crawl's own records, which is whole.
+func (w *world) recordsOf(id string) (places []index.Place) {
+	source, lookups := w.manifests(id), archive.NewIndex(w.store, 1<<20)
+	for i := range must(source(w.ctx)).Head.Position.Spans {
+		e, _, err := lookups.Find(w.ctx, source, fmt.Sprint("http://news.test/", i))
+		check(err)
+		places = append(places, index.Place{Crawl: id, Offset: e.Offset, Length: e.Length})
+	}
+	return places
+}
+
+func (w *world) manifests(id string) archive.Source {
+	return func(ctx context.Context) (archive.Manifest, error) {
+		c, err := w.catalog.Needed(ctx, "", id)
+		return catalog.Manifest(c), err
+	}
+}
+
+// read wants a record to have the bytes that were committed.
+func (w *world) read(record index.Place) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	got := make([]byte, record.Length)
+	m, err := w.manifests(record.Crawl)(ctx)
+	if err == nil {
+		err = archive.NewRecords(ctx, w.store, w.manifests).Read(got, record, 0)
+	}
+	start := record.Offset - (m.Size() - m.Head.GetPosition().GetArchiveBytes())
+	if err != nil || !bytes.Equal(got, (&holder{id: record.Crawl}).records(start, record.Length)) {
+		w.Fatalf("the original %v cannot be read: %v", record, err)
+	}
 }
 
 func (c *chain) hasPages(id string) bool {
@@ -97,10 +136,17 @@ func (c *chain) step(grow bool) {
 
 // check wants all that is needed to be there. Once nothing runs and the leader has had time, nothing else may be.
 func (c *chain) check(settled bool) {
-	needed := map[string]bool{}
+	needed, records := map[string]bool{}, map[index.Place]bool{}
 	for _, id := range c.visible {
-		for _, id := range append([]string{id}, c.names[id]...) {
-			needed[id] = true
+		needed[id] = true
+		for _, original := range c.names[id] {
+			needed[original.Crawl], records[original] = true, true
+		}
+	}
+	neededBytes := map[string]int64{}
+	for original := range records {
+		if neededBytes[original.Crawl] += original.Length; settled || c.intN(10) == 0 {
+			c.read(original)
 		}
 	}
 	var bytes int64
@@ -113,8 +159,15 @@ func (c *chain) check(settled bool) {
 		}
 		visible := slices.Contains(c.visible, id)
 		if found, err := c.catalog.Needed(c.ctx, "", id); err == nil {
-			if bytes += found.Head.Position.ArchiveBytes; !visible && found.Spec.Encrypted != "" {
-				c.Errorf("%s is deleted, and still has its secrets", id)
+			var size int64
+			for _, file := range found.Files {
+				size += file.Length
+			}
+			if bytes += size; visible {
+				continue
+			}
+			if _, stored := c.objects(archive.Folder(id) + "kept-"); found.Spec.Encrypted != "" || archive.IsWorthThinning(neededBytes[id], size) || stored > size {
+				c.Errorf("%s is deleted. It has %d bytes, %d in the store, for %d, and the secrets %q", id, size, stored, neededBytes[id], found.Spec.Encrypted)
 			}
 		}
 		if !needed[id] && i%3 == 0 && c.storeHas(fmt.Sprint("run-", i, "-of-all")) {
@@ -141,7 +194,7 @@ func TestAnyCrawlOfAChainCanBeDeletedAndItsPagesLastExactlyAsLongAsTheyAreNeeded
 			w.client.SetFaults(ledgertest.Faults{Delay: 50 * time.Millisecond, LostRate: 0.02, LateRate: 0.02, LateBy: 3 * time.Second})
 			w.shaky.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: w.upTo(20 * time.Millisecond)} })
 			w.indexed = true
-			c := &chain{world: w, names: map[string][]string{}}
+			c := &chain{world: w, names: map[string][]index.Place{}}
 			for step := 1; step < 120 || len(c.visible) > 0; step++ {
 				time.Sleep(time.Millisecond + w.upTo(2*time.Second))
 				c.step(step < 120)
@@ -170,7 +223,7 @@ func TestAnOlderReleasesChainKeepsWhatIsNeededWhetherOrNotItHasBeenMoved(t *test
 		simulate(t, seed, upkeep.Policy{KeepEnded: time.Second, Grace: 10 * time.Second}, func(w *world) {
 			must(w.ledger.CreateTenant(w.ctx, "library", &wire.TenantLimits{}))
 			w.indexed = true
-			c := &chain{world: w, names: map[string][]string{}}
+			c := &chain{world: w, names: map[string][]index.Place{}}
 			for range 10 {
 				time.Sleep(time.Millisecond)
 				c.add()
@@ -234,6 +287,7 @@ func TestADependentThatRacesWithADeletionHasItsOriginalOrIsRefused(t *testing.T)
 			other.Store = w.store.View(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: delay} })
 			doomed, spec := must(w.catalog.Crawl(w.ctx, base)), crawl.DefaultSpec()
 			spec.Seeds, spec.DedupAgainst = doomed.Spec.Seeds, base
+			original := w.recordsOf(base)[0]
 			var refusal error
 			var both sync.WaitGroup
 			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, doomed)) })
@@ -241,7 +295,7 @@ func TestADependentThatRacesWithADeletionHasItsOriginalOrIsRefused(t *testing.T)
 				time.Sleep(w.upTo(100 * time.Millisecond))
 				var made ledger.Crawl
 				if made, refusal = w.ledger.Submit(w.ctx, "library", spec, ""); refusal == nil {
-					(&holder{world: w, id: made.ID, tamper: func(*wire.Commit) {}, revisit: func() string { return base }}).commit(0, wire.Ending_FINISH)
+					(&holder{world: w, id: made.ID, tamper: func(*wire.Commit) {}, revisit: func() index.Place { return original }}).commit(0, wire.Ending_FINISH)
 				}
 			})
 			both.Wait()
@@ -258,7 +312,7 @@ func TestAnIndexThatHasLostAnyOfItsNodesIsMadeAgain(t *testing.T) {
 		simulate(t, seed, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Minute, Grace: time.Minute, Shape: tiny()}, func(w *world) {
 			must(w.ledger.CreateTenant(w.ctx, "library", &wire.TenantLimits{}))
 			w.indexed = true
-			c := &chain{world: w, names: map[string][]string{}}
+			c := &chain{world: w, names: map[string][]index.Place{}}
 			for step := range 30 {
 				time.Sleep(time.Second)
 				c.add()

@@ -172,7 +172,7 @@ type holder struct {
 	*world
 	id      string
 	tamper  func(*wire.Commit) // plants a bug
-	revisit func() string      // the crawl in which the next record has its original, if any
+	revisit func() index.Place // the original of the next record; it may be nil
 	shelves bool               // every span of a gap
 }
 
@@ -208,7 +208,7 @@ func (h *holder) commit(delay time.Duration, ending wire.Ending) {
 	if h.indexed {
 		e := index.Entry{URL: fmt.Sprint("http://news.test/", old.Spans), Length: run.Size()}
 		if h.revisit != nil {
-			e.Original = index.Place{Crawl: h.revisit()}.String()
+			e.Original = h.revisit().String()
 		}
 		run.Entries = e.Append(nil)
 	}

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -20,13 +22,15 @@ const (
 	examinedAtOnce = 16
 	// A crawl that could not be examined stays, and is tried again after twice as long each time.
 	firstExamRest, longestExamRest = 5 * time.Second, time.Hour
+	thinnedAtOnce                  = 128
 	examinedIndexBytes             = 8 << 20
 )
 
-// An examiner finds out which of the crawls that have been deleted are no longer needed by others.
+// An examiner finds out what others still need of the crawls that have been deleted, and lets go of the rest.
 type examiner struct {
 	cfg     Config
 	catalog catalog.Catalog
+	retirer *retirer
 	index   *archive.Index
 	running sync.WaitGroup
 
@@ -40,8 +44,8 @@ type failedExam struct {
 	again time.Time
 }
 
-func newExaminer(cfg Config, c catalog.Catalog) *examiner {
-	return &examiner{cfg: cfg, catalog: c, index: archive.NewIndex(cfg.Store, examinedIndexBytes), busy: map[string]bool{}, failed: map[string]failedExam{}}
+func newExaminer(cfg Config, r *retirer) *examiner {
+	return &examiner{cfg: cfg, catalog: r.editor.Catalog, retirer: r, index: archive.NewIndex(cfg.Store, examinedIndexBytes), busy: map[string]bool{}, failed: map[string]failedExam{}}
 }
 
 // start begins with the tenants that have crawls in doubt.
@@ -69,15 +73,8 @@ func (e *examiner) examineAll(ctx context.Context, kept ledger.Kept, tenant stri
 		if decided[id] || time.Since(began) > examineInterval {
 			continue
 		}
-		var unneeded, needed []string
-		err := e.cfg.CheckStore(ctx)
-		if err == nil {
-			unneeded, needed, err = e.catalog.Examine(ctx, kept, id, e.originals)
-		}
-		if err == nil {
-			err = e.cfg.Term.Examined(ctx, kept, unneeded, needed)
-		}
-		for _, id := range slices.Concat(unneeded, needed) {
+		needs, err := e.examine(ctx, kept, id)
+		for id := range needs {
 			decided[id] = true
 		}
 		e.note(ctx, id, err)
@@ -102,11 +99,49 @@ func (e *examiner) note(ctx context.Context, id string, err error) {
 	e.cfg.Log.Info("a deleted crawl's files stay, since it is not known yet whether others need them", "crawl", id, "error", err)
 }
 
-// originals is a catalog.Originals.
-func (e *examiner) originals(ctx context.Context, id string, among map[string]bool) ([]string, error) {
-	c, err := e.catalog.Needed(ctx, "", id)
-	if err != nil {
-		return nil, err
+func (e *examiner) examine(ctx context.Context, kept ledger.Kept, id string) (needs map[string]*archive.Runs, err error) {
+	if err = e.cfg.CheckStore(ctx); err == nil {
+		needs, err = e.catalog.Examine(ctx, kept, id, e.index)
 	}
-	return e.index.Originals(ctx, archive.Manifest{Crawl: id, Created: time.Unix(0, c.Record.Created), Info: c.Record.Info, Head: c.Head, Files: c.Files}, among)
+	if err != nil {
+		return needs, err
+	}
+	var unneeded, needed, thick []string
+	for id, runs := range needs {
+		if runs == nil {
+			unneeded = append(unneeded, id)
+		} else if needed = append(needed, id); archive.IsWorthThinning(runs.Bytes(), kept.Bytes[id]) {
+			thick = append(thick, id)
+		}
+	}
+	// Erasing needs no room in the store, and thinning does. A crawl that has been thinned stays in doubt, and is found thin the next time.
+	if err := e.cfg.Term.Examined(ctx, kept, unneeded, nil); err != nil {
+		return needs, err
+	}
+	for some := range slices.Chunk(thick, thinnedAtOnce) {
+		err = errors.Join(err, e.thin(ctx, some, needs))
+	}
+	if err != nil {
+		return needs, err
+	}
+	return needs, e.cfg.Term.Examined(ctx, kept, nil, needed)
+}
+
+// thin lets no crawl that fails hold up another.
+func (e *examiner) thin(ctx context.Context, ids []string, needs map[string]*archive.Runs) (failure error) {
+	var all []catalog.Thinning
+	for _, id := range ids {
+		c, err := e.catalog.Needed(ctx, "", id)
+		var files []*wire.SealedFile
+		if err == nil {
+			files, err = archive.Thin(ctx, e.cfg.Store, catalog.Manifest(c), needs[id])
+		}
+		if failure = cmp.Or(failure, err); len(files) > 0 {
+			all = append(all, catalog.Thinning{Crawl: c, Files: files})
+		}
+	}
+	if len(all) == 0 {
+		return failure
+	}
+	return errors.Join(failure, e.retirer.inTurn(ctx, func() error { return e.retirer.editor.Thin(ctx, all) }))
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -35,7 +37,8 @@ const (
 type retirer struct {
 	cfg      Config
 	jobs     *jobs
-	editor   *catalog.Editor // belongs to keepCatalog
+	editor   *catalog.Editor
+	editing  *semaphore.Weighted
 	review   review
 	began    time.Time
 	rechecks map[string]recheck // by crawl; belongs to keepCatalog
@@ -53,20 +56,31 @@ func newRetirer(cfg Config, jobs *jobs) *retirer {
 		Catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store},
 		Term:    cfg.Term, Shape: *cmp.Or(cfg.Shape, new(catalog.DefaultShape())), Grace: cfg.Grace, CheckStore: cfg.CheckStore,
 	}
-	return &retirer{cfg: cfg, jobs: jobs, editor: editor, began: time.Now(), rechecks: map[string]recheck{}}
+	return &retirer{cfg: cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]recheck{}}
 }
 
-// keepCatalog makes all changes of the catalog, one after the other.
+// keepCatalog makes the changes of the catalog that are due.
 func (r *retirer) keepCatalog(ctx context.Context) error {
 	if !r.review.ledgerDone.Load() {
 		return nil
 	}
-	failure := r.changeCatalog(ctx)
-	mended, err := r.editor.Mend(ctx, failure)
-	if mended {
-		r.cfg.Log.Warn("both copies of a part of the catalog's index were lost, and it has been made again")
+	return r.inTurn(ctx, func() error {
+		failure := r.changeCatalog(ctx)
+		mended, err := r.editor.Mend(ctx, failure)
+		if mended {
+			r.cfg.Log.Warn("both copies of a part of the catalog's index were lost, and it has been made again")
+		}
+		return errors.Join(failure, err)
+	})
+}
+
+// inTurn lends edit the editor.
+func (r *retirer) inTurn(ctx context.Context, edit func() error) error {
+	if err := r.editing.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return errors.Join(failure, err)
+	defer r.editing.Release(1)
+	return edit()
 }
 
 // changeCatalog lets no change that fails hold up another.

@@ -126,7 +126,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "keep the catalog", retireInterval, retirer.keepCatalog) })
 	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })
-	examiner := newExaminer(k.cfg, retirer.editor.Catalog)
+	examiner := newExaminer(k.cfg, retirer)
 	defer examiner.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "examine deleted crawls", examineInterval, examiner.start) })
 	loops.Go(func() error { return k.repeat(ctx, "look at damaged objects again", healInterval, k.forgetHealed) })

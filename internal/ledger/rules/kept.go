@@ -33,6 +33,9 @@ func (s *State) setKept(id string, kept *wire.KeptCrawl) {
 		s.catalog.keptOf.edit(kept.Tenant, id, (*sortedSet).add)
 		s.footprints[kept.Tenant] += bytesPerRequest
 	}
+	if kept.GetThinned() {
+		s.config.Retirements.Changed(id)
+	}
 	setOrDelete(s.catalog.kept, id, kept)
 	if delete(s.catalog.doubted, id); kept != nil && !kept.Needed {
 		s.catalog.doubted[id] = kept
@@ -83,15 +86,18 @@ type Kept struct {
 	Catalog  *wire.Catalog
 	Doubted  map[string]*wire.KeptCrawl // that are idle
 	InLedger map[string]bool            // of those
-	idle     map[string]bool
+	Bytes    map[string]int64           // of all that are idle
 }
 
 // IsIdle reports whether a crawl has been deleted, and is not in use.
-func (k Kept) IsIdle(id string) bool { return k.idle[id] }
+func (k Kept) IsIdle(id string) bool {
+	_, idle := k.Bytes[id]
+	return idle
+}
 
 // Kept returns what the leader needs to examine the kept crawls, apart from those that it passes over.
 func (s *State) Kept(passOver func(id, tenant string) bool) Kept {
-	k := Kept{s.catalog.root, map[string]*wire.KeptCrawl{}, map[string]bool{}, map[string]bool{}}
+	k := Kept{s.catalog.root, map[string]*wire.KeptCrawl{}, map[string]bool{}, map[string]int64{}}
 	tenants := map[string]bool{}
 	for id, kept := range s.catalog.doubted {
 		if !s.isInUse(id) && !passOver(id, kept.Tenant) {
@@ -100,12 +106,16 @@ func (s *State) Kept(passOver func(id, tenant string) bool) Kept {
 	}
 	for tenant := range tenants {
 		for _, id := range s.catalog.keptOf[tenant] {
-			k.idle[id] = !s.isInUse(id)
+			if !s.isInUse(id) {
+				k.Bytes[id] = s.catalog.kept[id].Bytes
+			}
 		}
 	}
 	if len(tenants) > 0 {
 		for id := range s.catalog.unapplied {
-			k.idle[id] = k.idle[id] || s.IsDeleted(id)
+			if s.IsDeleted(id) {
+				k.Bytes[id] = 0
+			}
 		}
 	}
 	return k
@@ -144,7 +154,8 @@ func (s *State) UnappliedDeletions() (*wire.Catalog, []string) {
 // Applied is what a change of the catalog has done about deleted crawls.
 type Applied struct {
 	Removed, Hidden []string
-	Doubted         []string // the parents of those that it has removed
+	Doubted         []string         // the parents of those that it has removed
+	Thinned         map[string]int64 // the bytes that are left of each
 }
 
 // ChangeCatalog reports false if another change has taken that version.
@@ -158,11 +169,19 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 			t.put(keyDeleted+id, &wire.Deletion{Tenant: t.deleted[id].Tenant, At: t.deleted[id].At, Removed: true})
 		}
 	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(applied.Hidden, applied.Doubted)))) {
+	freed := map[string]int64{}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Concat(applied.Hidden, applied.Doubted), maps.Keys(applied.Thinned))))) {
 		t.editKept(id, func(kept *wire.KeptCrawl) {
+			if left, thinned := applied.Thinned[id]; thinned {
+				freed[kept.Tenant] += kept.Bytes - left
+				kept.Bytes, kept.Thinned = left, true
+			}
 			kept.Hidden = kept.Hidden || slices.Contains(applied.Hidden, id)
 			kept.Needed = kept.Needed && !slices.Contains(applied.Doubted, id)
 		})
+	}
+	for tenant, n := range freed {
+		t.addRetiredBytes(tenant, -n)
 	}
 	return true
 }

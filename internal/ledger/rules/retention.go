@@ -23,12 +23,15 @@ type RetirementListener interface {
 	Loaded(newestRetired string)
 	Retired(Crawl)
 	Deleted(id string)
+	// Changed says that the catalog has another record for a retired crawl.
+	Changed(id string)
 }
 
 type noListener struct{}
 
 func (noListener) Loaded(string)  {}
 func (noListener) Retired(Crawl)  {}
+func (noListener) Changed(string) {}
 func (noListener) Deleted(string) {}
 
 // noteLeaving comes before a crawl's record or head is deleted. The two go in one
