@@ -116,6 +116,7 @@ func TestARetryThatRacesWithADeletionHasItsPagesOrIsRefused(t *testing.T) {
 			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, doomed)) })
 			both.Go(func() { time.Sleep(w.upTo(100 * time.Millisecond)); _, refusal = w.submitRetry(doomed) })
 			both.Wait()
+			time.Sleep(3 * time.Second) // If crawls have retired meanwhile, it is kept until the leader has examined it.
 			if _, err := w.catalog.Needed(w.ctx, "", id); (err == nil) != (refusal == nil) {
 				w.Fatalf("round %d: the retry gets %v, and the crawl is found with %v", round, refusal, err)
 			}
