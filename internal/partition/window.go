@@ -21,7 +21,7 @@ const (
 	// A host that has had no turn for stuckAfter, and cannot tell when it will, is postponed for stuckWait.
 	stuckAfter, stuckWait = 10 * time.Second, 30 * time.Second
 
-	// A review takes time for each host, so a large window has them more rarely.
+	// A review takes time for each host, so a large window has them more rarely, and more rarely still while no host waits.
 	windowReview, windowReviewPerHost = 100 * time.Millisecond, 30 * time.Microsecond
 
 	// Hosts in trouble wait in probeLine. The other lines are digests of what their hosts wait for.
@@ -130,7 +130,6 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 	if now.Before(w.reviewAt) {
 		return w.reviewAt
 	}
-	w.reviewAt = now.Add(windowReview + time.Duration(len(q.hosts))*windowReviewPerHost)
 	if w.turns == nil || now.Sub(w.countedSince) >= time.Second {
 		w.turns, w.earlierTurns, w.countedSince = map[frontier.Line]int{}, w.turns, now
 	}
@@ -138,6 +137,11 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 	w.recallAll[classThirdParty] = p.embedWaitIsOver()
 
 	waiters, lines, probes := p.findWaiters(now)
+	pause := time.Duration(len(q.hosts)) * windowReviewPerHost
+	if len(waiters) == 0 && w.postponed == [frontier.Classes]int64{} {
+		pause *= 4
+	}
+	w.reviewAt = now.Add(windowReview + pause)
 	keep := max(stats.Places/waitersPart, 2)
 	mostProbes := keep
 	if p.isShortOfSlots(now) {

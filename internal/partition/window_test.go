@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -100,6 +101,9 @@ func TestHostsThatCannotBeFetchedKeepOutNoneThatCanAndLoseNoPage(t *testing.T) {
 	} {
 		for _, crashEvery := range []time.Duration{time.Hour, 70 * time.Second} {
 			t.Run(name+"/"+crashEvery.String(), func(t *testing.T) {
+				if crashEvery == time.Hour || name != "503" && name != "Crawl-delay" {
+					long.Only(t)
+				}
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					w := mixedSeeds(t)
@@ -177,6 +181,7 @@ func TestProbesOfHostsThatHangLeaveMostSlotsToThoseThatAreWell(t *testing.T) {
 
 // The sweep takes minutes to go round these hosts, whose pages never end.
 func TestEmbedsDoNotWaitForTheWindowToComeRound(t *testing.T) {
+	long.Only(t)
 	const hosts, within = 3000, time.Minute
 	synctest.Test(t, func(t *testing.T) {
 		w := &sleeper{slots: 16, troubledWeb: newTroubledWeb(t, 1, 100, func(s *crawl.Spec) {

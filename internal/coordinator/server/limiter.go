@@ -69,7 +69,7 @@ func (k callKind) bounds() bounds {
 		return bounds{running: 1, perSecond: 500, burst: 5000}
 	case uploads:
 		return bounds{running: 2, perSecond: 500, burst: 5000}
-	case uploadWork: // a tenth of a core, as for checks, but with enough saved up for the longest list
+	case uploadWork: // a tenth of a core, as for checks, but with enough saved up for tens of millions of seeds
 		return bounds{running: 2, perSecond: 500, burst: int(time.Minute / timePerCall)}
 	case recordReads:
 		return bounds{perSecond: 2000, burst: 50_000}
