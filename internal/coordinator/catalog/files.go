@@ -24,6 +24,8 @@ import (
 const (
 	// maxScanned is how many files are passed over one by one. A farther page is found by counting.
 	maxScanned = 2000
+	// maxChecked is how many of a page's crawls have their records read. The files of a further one that is damaged are listed, and fail when they are fetched.
+	maxChecked = 128
 	// maxUnshown is half of the minute that clients are told to allow.
 	maxUnshown   = 30 * time.Second
 	bytesPerFile = 300
@@ -385,16 +387,12 @@ func (p pager) complete(ctx context.Context) error {
 			p.FilePage.Files[i] = File{e.Files[at], f.Crawl, e.Tenant, e.Name, e.StartedUnix}
 		}
 	}
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(entries)), 4*oldAtOnce) {
-		found, records, err := p.stored(ctx, ids, nil)
-		if err != nil {
-			return err
-		}
-		for _, id := range ids {
-			if found[id] != nil && records[id] == nil {
-				_ = p.noteUnread(id, errDamaged(id)) // it passes on no damage
-			}
+	ids = slices.Sorted(maps.Keys(entries))
+	entries, records, err := p.stored(ctx, ids[:min(len(ids), maxChecked)], nil)
+	for _, id := range ids {
+		if entries[id] != nil && records[id] == nil && err == nil {
+			_ = p.noteUnread(id, errDamaged(id)) // it passes on no damage
 		}
 	}
-	return nil
+	return err
 }
