@@ -119,3 +119,61 @@ func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
 		}
 	})
 }
+
+// The calls between starved workers take longer than an ordinary loan lasts. Then the holder is lost
+// with its loans open, and the run's own checks show that no host is given away meanwhile.
+func TestALateLoanAbortsNothingWhileWorkersAreStarved(t *testing.T) {
+	const latency, starved, late, punctual, lost = 6 * second, 50 * second, 56 * second, 70 * second, 80 * second
+	oneGiant := func(r *run) {
+		r.users = r.users[:1]
+		u := r.users[0]
+		u.site.pages, u.site.hosts, u.site.latency = 900, 64, latency
+		u.plan, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = nil, nil, nil
+		u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 0
+	}
+	for name, lose := range map[string]func(r *run, node string){
+		"restarted": func(r *run, node string) { r.process(node).kill(); r.start(node) },
+		"cut off": func(r *run, node string) {
+			r.endure(20*second, dropCalls(func(from, to, _ string) bool { return from == node || to == node }, true))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forSeeds(t, 1, oneGiant, func(r *run, _ *dice) {
+				r.slots, r.memoryBytes = 64/len(r.workers), 64<<20
+				r.nap = func(_ context.Context, d time.Duration) (wait time.Duration) {
+					if now := r.now(); now > starved && now < lost {
+						wait = 100 * ms
+					}
+					r.sleep(d + wait)
+					return wait
+				}
+				for _, node := range r.workers {
+					r.process(node).kill()
+					r.start(node)
+				}
+				r.during("the workers are starved", func() {
+					r.sleep(late - r.now())
+					r.endure(punctual-late, condition{call: func(from, to, _ string, f *rpctest.Fault) {
+						if isWorker(from) && isWorker(to) {
+							f.Delay += 3 * second
+						}
+					}})
+					r.sleep(lost - r.now())
+					lose(r, r.holderOf(r.users[0]))
+				})
+				r.awaitCrawls()
+				var open, aborted int
+				for _, q := range r.web.requests() {
+					if q.start < punctual && q.end > late && q.end < lost {
+						if open++; !q.answered {
+							aborted++
+						}
+					}
+				}
+				if open < 2*r.slots || aborted > 0 {
+					r.breach("%d of %d requests were aborted while loans were late", aborted, open)
+				}
+			})
+		})
+	}
+}

@@ -91,7 +91,10 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 	}
 	defer p.cfg.Wake()
 	l.heard = now
-	l.expires = now.Add(timing.LoanOverAfter)
+	valid := min(leaseLeft, max(timing.LoanTTL, leaseLeft-timing.RenewEvery)) // longer only if the holder is starved
+	if over := now.Add(max(valid, timing.LoanTTL) + timing.LoanOverAfter - timing.LoanTTL); over.After(l.expires) {
+		l.expires = over
+	}
 	if request.Sequence > l.sequence {
 		l.terms = request.TermsVersion
 		p.applyReport(now, l, request)
@@ -105,7 +108,7 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 		Terms: l.reply.Terms, Visits: l.reply.Visits, Recalled: l.reply.Recalled, Cut: l.reply.Cut, Hurry: l.reply.Hurry, Receipt: l.receipt,
 	}
 	if !p.closed {
-		reply.ValidNs = int64(min(leaseLeft, timing.LoanTTL))
+		reply.ValidNs = int64(valid)
 	}
 	return reply
 }

@@ -91,6 +91,7 @@ type Lease struct {
 	Lending       int64 `protobuf:"varint,20,opt,name=lending,proto3" json:"lending,omitempty"`
 	MaxCrawls     int32 `protobuf:"varint,21,opt,name=max_crawls,json=maxCrawls,proto3" json:"max_crawls,omitempty"` // that its memory holds; zero if it does not say
 	Strained      int64 `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`                    // odd while it wants the long lease; it grows like lending
+	Starved       int64 `protobuf:"varint,23,opt,name=starved,proto3" json:"starved,omitempty"`                      // likewise, while it wants the longest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +192,13 @@ func (x *Lease) GetMaxCrawls() int32 {
 func (x *Lease) GetStrained() int64 {
 	if x != nil {
 		return x.Strained
+	}
+	return 0
+}
+
+func (x *Lease) GetStarved() int64 {
+	if x != nil {
+		return x.Starved
 	}
 	return 0
 }
@@ -646,11 +654,12 @@ func (*BeatReply) Descriptor() ([]byte, []int) {
 // LeaveRequest ends a lease early. The worker has no request open at any site,
 // and no visit on loan.
 type LeaveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	UnlessLending bool                   `protobuf:"varint,2,opt,name=unless_lending,json=unlessLending,proto3" json:"unless_lending,omitempty"` // a dead worker's successor cannot vouch for the loans
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Lease                string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	UnlessLending        bool                   `protobuf:"varint,2,opt,name=unless_lending,json=unlessLending,proto3" json:"unless_lending,omitempty"`                        // a dead worker's successor cannot vouch for the loans
+	UnlessLendingStarved bool                   `protobuf:"varint,3,opt,name=unless_lending_starved,json=unlessLendingStarved,proto3" json:"unless_lending_starved,omitempty"` // nor, for longer, for those of a starved one
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LeaveRequest) Reset() {
@@ -693,6 +702,13 @@ func (x *LeaveRequest) GetLease() string {
 func (x *LeaveRequest) GetUnlessLending() bool {
 	if x != nil {
 		return x.UnlessLending
+	}
+	return false
+}
+
+func (x *LeaveRequest) GetUnlessLendingStarved() bool {
+	if x != nil {
+		return x.UnlessLendingStarved
 	}
 	return false
 }
@@ -1400,7 +1416,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\x85\x02\n" +
+	"head.proto\"\x9f\x02\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1412,7 +1428,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\alending\x18\x14 \x01(\x03R\alending\x12\x1d\n" +
 	"\n" +
 	"max_crawls\x18\x15 \x01(\x05R\tmaxCrawls\x12\x1a\n" +
-	"\bstrained\x18\x16 \x01(\x03R\bstrained\"2\n" +
+	"\bstrained\x18\x16 \x01(\x03R\bstrained\x12\x18\n" +
+	"\astarved\x18\x17 \x01(\x03R\astarved\"2\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\"u\n" +
@@ -1454,10 +1471,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"#\n" +
 	"\vBeatRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"\v\n" +
-	"\tBeatReply\"K\n" +
+	"\tBeatReply\"\x81\x01\n" +
 	"\fLeaveRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12%\n" +
-	"\x0eunless_lending\x18\x02 \x01(\bR\runlessLending\"&\n" +
+	"\x0eunless_lending\x18\x02 \x01(\bR\runlessLending\x124\n" +
+	"\x16unless_lending_starved\x18\x03 \x01(\bR\x14unlessLendingStarved\"&\n" +
 	"\n" +
 	"LeaveReply\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\"\xd2\x01\n" +

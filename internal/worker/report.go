@@ -18,6 +18,9 @@ const minReportGap = timing.RenewEvery / 5 // over less, use cannot be measured
 // A worker may soon be late for its short lease if it waits so long for a CPU, on cores that have so little idle time.
 const strainingWait, strainingIdle = 25 * time.Millisecond, 0.2
 
+// It may be late for the long one if it waits so long, on cores that the leader has found short.
+const starvingWait = 2 * strainingWait
+
 // reports is what the other goroutines of a session share with the one that reports to the leader.
 type reports struct {
 	due wait.Signal // the next report should not wait for its interval
@@ -74,7 +77,9 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 		if usage.CpuWaitS > strainingWait.Seconds() && usage.CpuIdle < strainingIdle {
 			s.Strain()
 		}
-		usage.Withheld = w.grants.Load().GetWithheld()
+		if usage.Withheld = w.grants.Load().GetWithheld(); usage.Withheld > 0 && usage.CpuWaitS > starvingWait.Seconds() {
+			s.Starve()
+		}
 		reply := s.Report(usage)
 		w.health.Heard(reply)
 		if reply != nil {

@@ -137,7 +137,7 @@ func (t *Tx) ExpireLeases(from, to time.Time, unbeating map[string]bool) (worker
 		if !othersAreBack { // Workers need a moment to find a coordinator again after a time in which nobody could write.
 			silent = min(silent, to.Sub(from)-timing.SilentAfter)
 		}
-		over := silent >= timing.LeaseTTL && silent >= lease.patience || unbeating[id] && lease.isOverdue(to)
+		over := silent >= max(timing.LeaseTTL, lease.patience) && (!lease.isStarved() || silent >= timing.StarvedTTL) || unbeating[id] && lease.isOverdue(to)
 		if over && len(workers) < leasesPerTxn {
 			t.depend(keyRenewal + id)
 			t.endLease(id)

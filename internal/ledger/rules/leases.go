@@ -34,7 +34,7 @@ func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
 		}
 	case known.Dismissed:
 		return false, errDismissed
-	case lease.Lending >= known.Lease.Lending && lease.Strained >= known.Lease.Strained && !proto.Equal(known.Lease, lease):
+	case lease.Lending >= known.Lease.Lending && lease.Strained >= known.Lease.Strained && lease.Starved >= known.Lease.Starved && !proto.Equal(known.Lease, lease):
 		t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})
 	}
 	t.touch(keyRenewal + lease.Id)
@@ -50,7 +50,9 @@ func (s *State) RenewReply(request *wire.RenewRequest, expired bool, now time.Ti
 	}
 	// A restore waits only timing.ShortTTL for what the store has not witnessed.
 	reply.Witnessed = lease != nil && s.HasWitnessed(lease.begun)
-	if reply.Witnessed && lease.isStrained() && s.HasWitnessed(lease.strainedAt) {
+	if reply.Witnessed && lease.isStarved() && s.HasWitnessed(lease.starvedAt) {
+		reply.TtlMs = timing.StarvedTTL.Milliseconds()
+	} else if reply.Witnessed && lease.Lease.Strained%2 == 1 && s.HasWitnessed(lease.strainedAt) {
 		reply.TtlMs = timing.LeaseTTL.Milliseconds()
 	}
 	reply.Epoch, reply.FormerEndedMs = s.epoch(), now.Sub(s.reloaded).Milliseconds()
@@ -76,7 +78,7 @@ func (s *State) outdated(lease string, followed map[string]*wire.AssignmentVersi
 // Leave ends a lease, unless it refuses to. The leader finds holders for whatever the lease still held.
 func (t *Tx) Leave(request *wire.LeaveRequest) (refused bool) {
 	known := t.lease(request.Lease)
-	refused = request.UnlessLending && known != nil && known.Lease.Lending%2 == 1
+	refused = known != nil && known.Lease.Lending%2 == 1 && (request.UnlessLending || request.UnlessLendingStarved && known.Lease.Starved%2 == 1)
 	if !refused && !t.hasEnded(request.Lease) {
 		t.endLease(request.Lease)
 	}

@@ -140,6 +140,7 @@ type leaseState struct {
 	*wire.LeaseRecord
 	begun      int64          // a revision no earlier than its first
 	strainedAt int64          // likewise for its present count of Strained
+	starvedAt  int64          // and of Starved
 	heard      time.Time      // when this State saw the last renewal, which is after it was sent
 	back       time.Time      // when it last renewed after a silence
 	pulse      int64          // the leader's latest at that moment; zero before the first
@@ -148,7 +149,9 @@ type leaseState struct {
 	assigned   wait.Broadcast // its assignments changed
 }
 
-func (l *leaseState) isStrained() bool { return l.Lease.Strained%2 == 1 }
+func (l *leaseState) isStrained() bool { return l.Lease.Strained%2 == 1 || l.isStarved() }
+
+func (l *leaseState) isStarved() bool { return l.Lease.Starved%2 == 1 }
 
 func (l *leaseState) usable() bool { return !l.Lease.Draining && !l.Barred && !l.replaced }
 
@@ -490,10 +493,13 @@ func (s *State) setLease(now time.Time, id string, revision int64, record *wire.
 		}
 		delete(s.leases, id)
 	case l == nil:
-		s.leases[id] = &leaseState{LeaseRecord: record, begun: revision, strainedAt: revision, heard: now}
+		s.leases[id] = &leaseState{LeaseRecord: record, begun: revision, strainedAt: revision, starvedAt: revision, heard: now}
 	default:
 		if record.Lease.Strained != l.Lease.Strained {
 			l.strainedAt = revision
+		}
+		if record.Lease.Starved != l.Lease.Starved {
+			l.starvedAt = revision
 		}
 		l.LeaseRecord = record
 	}

@@ -15,10 +15,13 @@ const (
 	// SilentAfter is two missed renewals. The worker has probably died and is given
 	// nothing new, although its lease must stand for longer.
 	SilentAfter = 2 * RenewEvery
-	// LeaseTTL is the longest that a renewal lets requests stay open, counted from its sending.
+	// LeaseTTL is how long a renewal lets requests stay open, counted from its sending.
 	LeaseTTL = 6 * RenewEvery
 	// ShortTTL takes its place for a worker that is not strained, and counts from its last renewal or beat.
 	ShortTTL = 3 * RenewEvery
+	// StarvedTTL takes its place for a worker whose cores are short. Its loans last as long, so that a late call
+	// keeps requests from beginning and aborts none.
+	StarvedTTL = 3 * LeaseTTL
 	// BeatBelow is what is left of a short lease when a renewal is late, and the worker begins to beat.
 	BeatBelow = ShortTTL - ClockMargin - RenewEvery - StrainedAfter
 	// LenderBeatsBelow takes its place while the worker lends.
@@ -40,7 +43,7 @@ const (
 const (
 	// ExchangeEvery is how often, at the least, a borrower calls the holder.
 	ExchangeEvery = RenewEvery
-	// LoanTTL is how long a borrower may keep requests open after it sent an exchange that was answered.
+	// LoanTTL is how long a borrower may keep requests open after it sent an exchange that was answered, unless its holder is starved.
 	LoanTTL = LeaseTTL - RenewEvery
 	// LoanOverAfter is how long after the last exchange the holder is certain that a loan is over.
 	LoanOverAfter = LoanTTL + RenewEvery/2

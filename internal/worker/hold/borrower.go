@@ -53,6 +53,7 @@ type borrower struct {
 	holderAddress string
 	permit        *session.Permit
 	askedAt       atomic.Pointer[time.Time] // when the latest exchange that was answered was first sent
+	grace         time.Duration             // for a starved holder's answers, since a repeat would only add to its work. It belongs to keepExchanging
 	sentAway      wait.Signal               // the holder had fewer visits than were wanted
 
 	mu          sync.Mutex
@@ -328,10 +329,10 @@ func (b *borrower) woundDownLocked() bool {
 
 // call repeats a request until it is answered, and returns when it was last sent.
 func (b *borrower) call(request *wire.ExchangeRequest) (reply *wire.ExchangeReply, sent time.Time, err error) {
-	ctx, cancel := context.WithTimeout(b.ctx, timing.BorrowerGivesUpAfter)
+	ctx, cancel := context.WithTimeout(b.ctx, timing.BorrowerGivesUpAfter+b.grace)
 	defer cancel()
 	err = wait.Retry(ctx, nil, func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, exchangeTimeout+b.grace)
 		defer cancel()
 		sent = time.Now()
 		reply, err = b.holder().Exchange(ctx, request)
@@ -344,6 +345,7 @@ func (b *borrower) call(request *wire.ExchangeRequest) (reply *wire.ExchangeRepl
 // recalls may be as old as its first, since the holder answers a repeat with the same reply.
 func (b *borrower) accept(reply *wire.ExchangeReply, firstSent, lastSent time.Time, terms *partition.Terms) {
 	b.permit.Set(session.Leeway{Begin: lastSent.Add(time.Duration(reply.BeginNs)), Open: lastSent.Add(time.Duration(reply.ValidNs))})
+	b.grace = max(0, time.Duration(reply.ValidNs)-timing.LoanTTL)
 	if reply.NameAhead {
 		b.cfg.Shipper.Names.UseHeadStart()
 	}

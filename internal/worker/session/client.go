@@ -30,6 +30,7 @@ type Client struct {
 	coordinators []coordinator
 	retryAfters  retryAfters
 	strained     declaration
+	starved      declaration
 	advertised   atomic.Pointer[string]
 
 	mu      sync.Mutex // also guards each coordinator's calls and hangUp

@@ -1,6 +1,6 @@
 package session
 
-// This file has what a worker declares in its lease before it may rely on it: that it lends, and that it is strained.
+// This file has what a worker declares in its lease before it may rely on it: that it lends, and that it is strained or starved.
 
 import (
 	"sync"
@@ -36,10 +36,25 @@ func (s *Session) Strain() {
 	}
 }
 
-// isStrained reports whether the worker may rely on a long lease that is granted now. It
+// Starve notes that the worker's cores are short, and that it waits for them. It then asks for the longest lease.
+func (s *Session) Starve() {
+	s.Strain()
+	if _, news := s.client.starved.need(time.Now()); news {
+		s.log.Warn("this worker is short of CPU, and asks for the longest lease")
+		s.RenewNow()
+	}
+}
+
+// reliableTTL is the longest lease that the worker may rely on, if that is granted now. It
 // ceases to do so early enough for that to have run out before the declaration is taken back.
-func (s *Session) isStrained() bool {
-	return s.client.strained.standsAt(time.Now().Add(timing.LeaseTTL))
+func (s *Session) reliableTTL() time.Duration {
+	switch now := time.Now(); {
+	case s.client.starved.standsAt(now.Add(timing.StarvedTTL)):
+		return timing.StarvedTTL
+	case s.client.strained.standsAt(now.Add(timing.LeaseTTL)):
+		return timing.LeaseTTL
+	}
+	return timing.ShortTTL
 }
 
 // A declaration keeps a count in wire.Lease, which is odd while the declaration stands.

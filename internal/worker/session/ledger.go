@@ -157,17 +157,17 @@ func (c *Client) Accuse(ctx context.Context, request *wire.AccuseRequest) {
 
 // EndDeadLease ends the lease of a process that is certain to have died by some time. If the
 // ledger says that the process was lending, its borrowers may still have requests open, so
-// the lease is ended only once their loans must have run out.
+// the lease is ended only once their loans must have run out. If it was starved too, the lease is left to expire.
 func (c *Client) EndDeadLease(ctx context.Context, lease string, died time.Time) {
 	loansOver := died.Add(timing.LoanOverAfter + timing.ClockMargin)
 	for next := died.Add(timing.ClockMargin); wait.Sleep(ctx, time.Until(next)); next = loansOver {
 		var reply *wire.LeaveReply
 		err := wait.RetryEvery(ctx, retryEvery, nil, func() (err error) {
-			request := &wire.LeaveRequest{Lease: lease, UnlessLending: time.Now().Before(loansOver)}
+			request := &wire.LeaveRequest{Lease: lease, UnlessLending: time.Now().Before(loansOver), UnlessLendingStarved: true}
 			reply, err = call(ctx, c, callTimeout, rpc.LedgerClient.Leave, request)
 			return err
 		})
-		if err != nil || !reply.Refused {
+		if err != nil || !reply.Refused || next.Equal(loansOver) {
 			return
 		}
 	}

@@ -32,17 +32,14 @@ type Assignments interface {
 type renewal struct {
 	choice choice
 	sent   time.Time
-	long   bool // the worker may rely on the long lease, if the reply grants it
+	ttl    time.Duration // the longest that the worker may rely on, if the reply grants it
 	reply  *wire.RenewReply
 	err    error
 }
 
 // leeway is safe, as the leader counts from when it saw the renewal, which is after it was sent.
 func (r *renewal) leeway() Leeway {
-	ttl := time.Duration(r.reply.TtlMs) * time.Millisecond
-	if !r.long {
-		ttl = min(ttl, timing.ShortTTL)
-	}
+	ttl := min(r.ttl, time.Duration(r.reply.TtlMs)*time.Millisecond)
 	return Leeway{Begin: r.sent.Add(timing.BeginFor), Open: r.sent.Add(ttl - timing.ClockMargin)}
 }
 
@@ -122,15 +119,15 @@ func (s *Session) keepRenewing(held Assignments) {
 
 // renew makes one call. Only a first call creates the lease, so that none can revive it once it has expired.
 func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<- renewal) {
-	ctx, cancel := context.WithTimeout(s.ctx, timing.RenewTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, max(timing.RenewTimeout, s.permit.Leeway().Left()))
 	defer cancel()
 	lease := &wire.Lease{
 		Id: s.lease, Name: s.cfg.Name, Rack: s.cfg.Rack, Address: s.cfg.Address,
 		Slots: int32(s.cfg.Slots), MaxCrawls: int32(s.cfg.MaxCrawls), Cell: s.cfg.Cell, Lending: s.lending.declare(time.Now()),
 		Draining: s.draining.Load() || s.cfg.Cell != nil || s.beganOutOfTouch && s.cfg.OutOfTouch(),
 	}
-	r := renewal{choice: ch, sent: time.Now(), long: s.isStrained()}
-	lease.Strained = s.client.strained.declare(r.sent)
+	r := renewal{choice: ch, sent: time.Now(), ttl: s.reliableTTL()}
+	lease.Strained, lease.Starved = s.client.strained.declare(r.sent), s.client.starved.declare(r.sent)
 	request := &wire.RenewRequest{Lease: lease, First: first, Held: held.Held()}
 	r.reply, r.err = s.client.ledger(ch).Renew(ctx, request)
 	if r.err == nil && !r.reply.Expired {
