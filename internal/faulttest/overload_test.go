@@ -123,7 +123,7 @@ func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
 // The calls between starved workers take longer than an ordinary loan lasts. Then the holder is lost
 // with its loans open, and the run's own checks show that no host is given away meanwhile.
 func TestALateLoanAbortsNothingWhileWorkersAreStarved(t *testing.T) {
-	const latency, starved, late, punctual, lost = 6 * second, 50 * second, 56 * second, 70 * second, 80 * second
+	const latency, starved, late, punctual, lost = 6 * second, 50 * second, 60 * second, 74 * second, 84 * second
 	oneGiant := func(r *run) {
 		r.users = r.users[:1]
 		u := r.users[0]
@@ -138,7 +138,9 @@ func TestALateLoanAbortsNothingWhileWorkersAreStarved(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			forSeeds(t, 1, oneGiant, func(r *run, _ *dice) {
+			forSeeds(t, 1, oneGiant, func(r *run, d *dice) {
+				r.upkeep.Grace = time.Minute // Otherwise the collector overtakes a pack that is reported late.
+				r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
 				r.slots, r.memoryBytes = 64/len(r.workers), 64<<20
 				r.nap = func(_ context.Context, d time.Duration) (wait time.Duration) {
 					if now := r.now(); now > starved && now < lost {

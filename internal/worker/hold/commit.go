@@ -47,7 +47,9 @@ func (h *holder) takeCharges() []*memory.Charge {
 
 // commit returns nil if the pages are saved and the partition is still held here.
 func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit) error {
-	defer time.AfterFunc(copyIfLate, h.standby.Send).Stop()
+	if !h.cfg.Session.Starved() { // All its commits are late.
+		defer time.AfterFunc(copyIfLate, h.standby.Send).Stop()
+	}
 	hopeless := func(err error) bool {
 		return partition.Damaged(err) || errors.Is(err, frontier.ErrLost) || errors.Is(err, frontier.ErrPanic)
 	}

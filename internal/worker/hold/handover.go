@@ -52,7 +52,7 @@ func (h *holder) askForStandby(commit *wire.Commit) {
 func (h *holder) copyIfWorthIt(commit *wire.Commit) {
 	pages := commit.Position.GetSaved() - h.saved
 	h.saved = max(h.saved, commit.Position.GetSaved())
-	if _, successor := h.orders(); successor != nil || commit.WantsStandby && (pages >= copyPages || h.pipeline.Visits() >= copyPages || h.cfg.freeCopies.Allow()) {
+	if _, successor := h.orders(); successor != nil || commit.WantsStandby && (pages >= copyPages || h.pipeline.Visits() >= copyPages || !h.cfg.Session.Starved() && h.cfg.freeCopies.Allow()) {
 		h.standby.Send()
 	}
 }
@@ -111,8 +111,9 @@ func (h *holder) leaveIfBlind(p *partition.Partition) {
 }
 
 // leaveIfStuck lets go of such a crawl if the worker's packets seem to vanish. If it is only the site that is dead, the crawl loses a second.
+// A starved worker is only slow to see the reply.
 func (h *holder) leaveIfStuck(url string) {
-	if p := h.partition.Load(); h.cfg.Health.Web.Stuck(url) && p != nil && h.isUntried(p) {
+	if p := h.partition.Load(); !h.cfg.Session.Starved() && h.cfg.Health.Web.Stuck(url) && p != nil && h.isUntried(p) {
 		h.stop(errUnconnected)
 	}
 }

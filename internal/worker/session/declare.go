@@ -45,6 +45,9 @@ func (s *Session) Starve() {
 	}
 }
 
+// Starved reports whether that has lately been so. The worker then spares itself the calls that it can do without.
+func (s *Session) Starved() bool { return s.client.starved.standsAt(time.Now()) }
+
 // reliableTTL is the longest lease that the worker may rely on, if that is granted now. It
 // ceases to do so early enough for that to have run out before the declaration is taken back.
 func (s *Session) reliableTTL() time.Duration {

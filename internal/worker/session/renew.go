@@ -15,6 +15,8 @@ const (
 	renewRetry = timing.RenewEvery / 5
 	// A worker that finds itself at the leader tries another coordinator with one renewal in so many.
 	renewalsPerTry = 8
+	// A commit costs more CPU than a polite crawl's page.
+	starvedInterval = 4 * time.Second
 )
 
 // Assignments are the crawls that a worker holds, as far as renewals concern them.
@@ -55,9 +57,13 @@ func (s *Session) Generation() (current int64, length time.Duration) {
 	return reply.Generation, time.Duration(reply.GenerationMs) * time.Millisecond
 }
 
-// AdvisedInterval returns the time between a crawl's commits that the ledger says it can afford.
+// AdvisedInterval returns the time between a crawl's commits that the ledger says it can afford, and the worker's CPU too.
 func (s *Session) AdvisedInterval() time.Duration {
-	return time.Duration(s.latest.Load().reply.RoundMs) * time.Millisecond
+	advised := time.Duration(s.latest.Load().reply.RoundMs) * time.Millisecond
+	if s.Starved() {
+		return max(advised, starvedInterval)
+	}
+	return advised
 }
 
 // keepRenewing takes the lease and keeps it, and ends the session once it has expired.
