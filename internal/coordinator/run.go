@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	objects, err := store.Open(ctx, cfg.StoreURL)
+	objects, err := store.Locate(cfg.StoreURL)
 	if err != nil {
 		return err
 	}
@@ -117,6 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	tasks, running := errgroup.WithContext(ctx)
 	context.AfterFunc(running, nodeServer.Stop)
+	tasks.Go(func() error { return store.CheckKeys(running, objects) }) // The others may be waiting for this one.
 	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
 	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener, secure) })
 	tasks.Go(func() error {

@@ -192,7 +192,7 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 			return none, ctx.Err()
 		case <-timer.C:
 			wanted := len(running) == 0 || size <= maxHedgedBytes
-			if wanted && len(used) < maxTries && (len(running) > 0 && g.stranded(used, launched) || g.spend()) {
+			if wanted && len(used) < maxTries && (len(running) > 0 && g.stranded(used, launched) || len(running) > 0 && isHurried(ctx) || g.spend()) {
 				launch()
 			} else if len(running) == 0 {
 				return none, failure

@@ -16,6 +16,15 @@ import (
 // s3://BUCKET[/PREFIX]?endpoint=URL[&endpoint=URL...] with the usual AWS_* variables.
 // It makes nothing there, and believes whatever answers until Bind is called.
 func Open(ctx context.Context, rawURL string) (Store, error) {
+	s, err := Locate(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	return s, CheckKeys(ctx, s)
+}
+
+// Locate is Open without CheckKeys, and so without a wait for the store.
+func Locate(rawURL string) (Store, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
@@ -28,7 +37,11 @@ func Open(ctx context.Context, rawURL string) (Store, error) {
 		}
 		return openFolder(u.Path), nil
 	case u.Scheme == "s3":
-		return OpenS3(ctx, u, newTransport())
+		s, err := newS3(u, newTransport())
+		if err != nil {
+			return nil, fmt.Errorf("store %s: %w", u.Redacted(), err)
+		}
+		return s, nil
 	default:
 		return nil, fmt.Errorf("store %q: want file:///DIR or s3://BUCKET?endpoint=URL", u.Redacted())
 	}

@@ -66,16 +66,25 @@ func OpenS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (Store
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", u.Redacted(), err)
 	}
+	return s, CheckKeys(ctx, s)
+}
+
+// CheckKeys fails if a store that Locate has returned refuses this machine's keys, but not because it is down.
+func CheckKeys(ctx context.Context, located Store) error {
+	s, ok := located.(*s3)
+	if !ok {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(Hurried(ctx), openTimeout)
 	defer cancel()
 	// Any call shows whether the keys are right, but only a GET says why it failed. It must not be a listing: see CheckClaim.
-	_, err = Read(ctx, s, noClaim)
+	_, err := Read(ctx, s, noClaim)
 	if code := errorCode(err); code == minio.InvalidAccessKeyID || code == minio.SignatureDoesNotMatch {
-		return nil, fmt.Errorf("store %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", u.Redacted(), err)
+		return fmt.Errorf("store s3://%s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", s.bucket, err)
 	} else if code == minio.AccessDenied && !hasKeys(s.keys) {
-		return nil, fmt.Errorf("store %s: it needs keys; %s", u.Redacted(), keysAdvice)
+		return fmt.Errorf("store s3://%s: it needs keys; %s", s.bucket, keysAdvice)
 	}
-	return s, nil
+	return nil
 }
 
 func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
@@ -182,7 +191,7 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	defer abandon(nil)
 	source := &fence{data: data, abandon: abandon}
 	defer source.close()
-	_, err = call(ctx, s.gateways, size, proved(s, true, func(t try) (struct{}, error) {
+	_, err = call(ctx, s.gateways, size, proved(s, ctx.Value(listedKey{}) == nil, func(t try) (struct{}, error) {
 		err := s.upload(t, name, source, parts)
 		if errorCode(err) == minio.NoSuchBucket && s.owner.Load() == nil { // a new cluster is claiming it
 			err = s.uploadToNewBucket(t, name, source, parts)

@@ -75,3 +75,11 @@ func Hurried(ctx context.Context) context.Context { return context.WithValue(ctx
 type hurriedKey struct{}
 
 func isHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
+
+// ToBeListed returns a context under which an upload may succeed at another store than the cluster's. It saves
+// a request for a caller that believes the upload only once a listing has shown it.
+func ToBeListed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, listedKey{}, true)
+}
+
+type listedKey struct{}

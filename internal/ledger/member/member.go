@@ -129,6 +129,9 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	m.stop = stop
+	if r := disk.record; r.Claimed { // The store's gateways prove themselves while the members convene, and not afterwards.
+		go store.CheckClaim(store.Hurried(life), cfg.Store, r.Epoch.Cluster)
+	}
 	go func() {
 		defer close(m.done)
 		m.err = m.run(life)

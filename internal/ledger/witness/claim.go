@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -25,14 +26,16 @@ func (w *Witness) claim(ctx context.Context, revision int64, closed func(epoch))
 	stored := map[object]bool{} // by this call: what is merely listed may not survive a power loss
 	for ; err == nil; all, err = w.objects.list(ctx) {
 		claimed, markers := w.markers(all)
-		markers = slices.DeleteFunc(markers, func(o object) bool { return stored[o] })
+		markers = slices.DeleteFunc(markers, func(o object) bool {
+			return stored[o] && slices.ContainsFunc(all, func(listed object) bool { return listed.epoch == o.epoch && listed.kind == o.kind })
+		})
 		if len(markers) == 0 {
 			return claimed, all, nil
 		}
 		if err := w.agreeOn(ctx, claimed.number, revision, all); err != nil {
 			return epoch{}, nil, err
 		}
-		if err := each(ctx, markers, func(ctx context.Context, _ int, o object) error { return w.objects.put(ctx, o, nil) }); err != nil {
+		if err := each(ctx, markers, func(ctx context.Context, _ int, o object) error { return w.objects.put(store.ToBeListed(ctx), o, nil) }); err != nil {
 			return epoch{}, nil, err
 		}
 		for _, o := range markers {

@@ -224,6 +224,7 @@ func (s objects) getCopy(ctx context.Context, o object, name string) (*wire.Ledg
 func (s objects) read(ctx context.Context, name string, size int64) ([]byte, error) {
 	ctx, cancel := withTimeout(ctx, size)
 	defer cancel()
+	s.repeats.hedges = s.repeats.hedges && size <= 16*requestBytes
 	return ask(ctx, s.repeats, func(ctx context.Context) ([]byte, error) { return store.Read(ctx, s.store, name) })
 }
 

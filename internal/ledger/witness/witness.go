@@ -107,7 +107,7 @@ func New(cfg Config) *Witness {
 	if cfg.Convening == nil {
 		cfg.Convening = func() Convening { return Convening{} }
 	}
-	opening := repeats{lanes: 3, during: openerTimeout} // The whole cluster waits for it, and it starts over if a call fails.
+	opening := repeats{lanes: 3, during: openerTimeout, hedges: true} // The whole cluster waits for it, and it starts over if a call fails.
 	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store, cfg.Coordinators, opening}}
 }
 

@@ -117,7 +117,7 @@ func (c *Client) AwaitStore(ctx context.Context, s store.Store) error {
 	store.Bind(s, cluster, c.log)
 	var reminder wait.Reminder
 	return wait.RetryEvery(ctx, retryEvery, nil, func() error {
-		err := store.CheckClaim(store.Hurried(ctx), s, cluster)
+		err := store.CheckClaim(ctx, s, cluster)
 		if err != nil && ctx.Err() == nil && reminder.Due() {
 			c.log.Warn("waiting for this cluster's store; check --store, and that folders are mounted", "error", err)
 		}
