@@ -63,6 +63,7 @@ type worker struct {
 	store, disk, web, unanswered time.Duration // for how long each had been failing then
 	answer                       answer
 	failedHost                   string
+	failedAtWeb                  bool  // ever
 	unconnected                  bool  // to the store, so that it is not just waiting its turn
 	stall                        stall // its latest
 
@@ -128,6 +129,7 @@ func (w *worker) hear(now time.Time, usage *wire.Usage) {
 	}
 	w.reported, w.heard, w.failedHost, w.unconnected = true, now, usage.FailedHost, usage.StoreUnconnected
 	w.store, w.disk, w.web, w.unanswered = ms(usage.StoreFailingMs), ms(usage.DiskFailingMs), ms(usage.WebFailingMs), ms(usage.UnansweredMs)
+	w.failedAtWeb = w.failedAtWeb || w.web > 0
 	if a := usage.Answered; a != nil {
 		w.answer = answer{a.Origin, now.Add(-ms(a.AgoMs))}
 	}
@@ -184,9 +186,10 @@ func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 	defer b.mu.Unlock()
 	mostInTouch, mostCanWork := b.mostAreWell(now, (*worker).outOfTouch), b.mostAreWell(now, (*worker).cannotWork)
 	storePatience, webWorkedAt := b.storePatience(now), b.gatherSites(now)
+	inVain := b.webWasTriedInVain()
 	for _, w := range b.workers {
 		// An answer that another worker got well after this one's failures began counts for more than a majority.
-		othersCanWork := mostCanWork || w.web > 0 && webWorkedAt.Sub(w.heard.Add(-w.web)) > timing.WellBelow
+		othersCanWork := mostCanWork && !(inVain && w.web > 0) || w.web > 0 && webWorkedAt.Sub(w.heard.Add(-w.web)) > timing.WellBelow
 		if !othersCanWork {
 			w.excusedFromBar = now
 		}
@@ -203,6 +206,18 @@ func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 		}
 	}
 	return verdicts
+}
+
+// webWasTriedInVain reports whether most workers have failed at some site, and no site is known to have answered any.
+// Those that are idle again are then no better than the rest, and a crawl of dead sites would go round them for ever.
+func (b *Board) webWasTriedInVain() bool {
+	failed := 0
+	for _, w := range b.workers {
+		if w.failedAtWeb {
+			failed++
+		}
+	}
+	return len(b.sites) == 0 && 2*failed > len(b.workers)
 }
 
 func (w *worker) reasonToBar(storePatience time.Duration) string {
