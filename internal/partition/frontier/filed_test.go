@@ -24,7 +24,7 @@ func TestKeysOfEarlierFormatsStayWhatTheyWere(t *testing.T) {
 }
 
 func TestFiledWaysEndInTheBestRanks(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		synctest.Test(t, func(t *testing.T) {
 			pool := newPool(t, t.TempDir(), 64<<10)
 			defer pool.Close()

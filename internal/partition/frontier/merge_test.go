@@ -4,6 +4,9 @@ import "testing"
 
 // Ten billion URLs are about 700,000 flushes. Each merge here ends as soon as it begins.
 func TestMergesRewriteARecordSeldomHoweverLargeItsTree(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has nothing for the race detector")
+	}
 	pool := newPool(t, t.TempDir(), 1<<30)
 	defer pool.Close()
 	for k, c := range map[kind]struct{ flushBytes, mostRewrites int64 }{seenTree: {220 << 10, 12}, queueTree: {1400 << 10, 8}} {

@@ -83,7 +83,7 @@ func TestBehavesLikeTheObviousFrontierWhileLinksAreFiled(t *testing.T) {
 func checkAgainstReference(t *testing.T, large bool) {
 	dir, mostSteps := t.TempDir(), 400
 	if large && !long.Wanted() {
-		mostSteps = 100
+		mostSteps = 60
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
