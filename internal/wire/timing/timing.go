@@ -100,3 +100,6 @@ const (
 	// BorrowerUploadTimeout is how long a borrower keeps a crawl waiting for an upload.
 	BorrowerUploadTimeout = BarAfter * 3 / 2
 )
+
+// Strains reports whether a delay is a sign of load. A longer one is that of a freeze or a cut, which says nothing of the time after it.
+func Strains(delay time.Duration) bool { return delay > StrainedAfter && delay < SilentAfter }

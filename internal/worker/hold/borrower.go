@@ -252,7 +252,7 @@ func (b *borrower) keepExchanging() error {
 		if err != nil || reply.Gone {
 			return err
 		}
-		receipt, slow = reply.Receipt, time.Since(firstSent) > 2*timing.StrainedAfter
+		receipt, slow = reply.Receipt, timing.Strains(time.Since(firstSent)-timing.StrainedAfter)
 		memory.ReleaseAll(charges)
 		if reply.Terms != nil {
 			terms, err = partition.DecodeTerms(reply.Terms)
@@ -270,7 +270,7 @@ func (b *borrower) keepExchanging() error {
 		if !b.awaitNews(satisfied, lastSent) || !wait.Sleep(b.ctx, minExchangeGap-time.Since(lastSent)) {
 			return b.ctx.Err()
 		}
-		slow = slow || time.Since(lastSent) > b.longestGap(lastSent)+timing.StrainedAfter
+		slow = slow || timing.Strains(time.Since(lastSent)-b.longestGap(lastSent))
 	}
 }
 

@@ -31,7 +31,7 @@ func (s *Session) keepBeating(held Assignments) {
 		}
 		due := time.Now().Add(pause)
 		wait.Sleep(s.ctx, pause)
-		if late := time.Since(due); late > timing.StrainedAfter && late < timing.LeaseTTL { // No lease outlasts a freeze.
+		if timing.Strains(time.Since(due)) {
 			s.Strain()
 		}
 	}
@@ -49,7 +49,7 @@ func (s *Session) beat(held Assignments) {
 			if err != nil || int(answers.Add(1)) != len(last.reply.Coordinators)/2+1 {
 				return
 			}
-			if time.Since(sent) > timing.StrainedAfter {
+			if timing.Strains(time.Since(sent)) {
 				s.Strain()
 			}
 			if last.reply.Witnessed && s.permit.prolong(open) {

@@ -118,6 +118,9 @@ func (s *Session) keepRenewing(held Assignments) {
 					s.client.confirm(r.choice)
 				}
 				s.extend(r, held)
+				if r.reply.LeaderAddress == "" { // The coordinators have just convened, and no host is granted until their leader has heard from all.
+					timer.Reset(renewRetry)
+				}
 			}
 		}
 	}
