@@ -149,7 +149,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/ledger/rules/crawls.go", "witnessed.last.Token", "c.head.Token"),
 		},
 		"garbage is collected before the store has witnessed why": {
-			plant.Replace("internal/ledger/upkeep.go", "return deposed || s.HasWitnessedMark(change)", "return revision >= 0"),
+			plant.Replace("internal/ledger/upkeep.go", "return deposed || s.HasWitnessedMark(change)", "return true || s.HasWitnessedMark(change)"),
 		},
 		"tokens stay as they were when the coordinators convene": {
 			plant.Replace("internal/ledger/rules/convened.go", "(epoch - 1) * tokensPerEpoch", "0"),
