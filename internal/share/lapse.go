@@ -6,6 +6,7 @@ package share
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -73,15 +74,15 @@ func (a *account) stalls(now time.Time) bool {
 		a.overstated && a.demand.Slots > a.entitled && limit != crawl.ByCPU && limit != crawl.ByHost
 }
 
-// holdSlowCrawlsBack keeps their shares from rising by what others leave in a lapse. They would keep
+// holdSlowCrawlsBack keeps their shares from rising far by what others leave in a lapse. They would keep
 // those slots for long after the others are back. Each account has the vessel of the same index.
 func (p *Planner) holdSlowCrawlsBack(vessels []vessel, capacity float64) {
 	var left float64
 	for id, l := range p.lapses {
 		if a := p.byCrawl[id]; a == nil && (l.faulty || p.planned.Sub(l.began) < reactionTime) {
-			left += l.due
+			left += math.Floor(l.due) // Whole numbers have one sum in any order, so plans can be repeated.
 		} else if a != nil && (l.faulty || a.stalls(p.planned)) {
-			left += max(0, l.due-a.want)
+			left += math.Floor(max(0, l.due-a.want))
 		}
 	}
 	if left == 0 {
@@ -91,7 +92,7 @@ func (p *Planner) holdSlowCrawlsBack(vessels []vessel, capacity float64) {
 	level := p.levelWithinTotals(firm, max(capacity-left, 0))
 	for i, a := range p.accounts {
 		if a.slow() {
-			vessels[i].want = min(a.want, max(firm[i].at(level), a.share, p.lapses[a.demand.Crawl].due-a.padding()))
+			vessels[i].want = min(a.want, max(slowRaise*firm[i].at(level), a.share, p.lapses[a.demand.Crawl].due-a.padding()))
 		}
 	}
 }
