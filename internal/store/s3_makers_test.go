@@ -192,3 +192,17 @@ func TestARolesKeysAreUsedAndRenewed(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeWithoutKeysIsToldSo(t *testing.T) {
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", filepath.Join(t.TempDir(), "none"))
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") && name != "AWS_SHARED_CREDENTIALS_FILE" {
+			t.Setenv(name, "")
+		}
+	}
+	u, _ := url.Parse("s3://bucket?endpoint=http://g0")
+	_, err := OpenS3(t.Context(), u, script(func(*http.Request) (*http.Response, error) { return refuse(http.StatusForbidden, "AccessDenied") }))
+	if err == nil || !strings.Contains(err.Error(), keysAdvice) {
+		t.Errorf("got %v", err)
+	}
+}
