@@ -1,5 +1,7 @@
 # 42. A cluster that is short of CPU begins less
 
+The brake described here has been [replaced](78-cpu-as-slots.md).
+
 A worker that has to wait for a CPU limits how many visits each of its crawls may have. The leader is more patient with a worker that was lately late, and `up` keeps the coordinators ahead of the workers.
 With half the CPU that it needs, a cluster now just gets slower. With a quarter, it still fails: its workers cannot even keep their leases.
 

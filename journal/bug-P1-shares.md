@@ -20,7 +20,7 @@ On real processes, checked independently, the worst share is now 90.9% on worker
 **Cost.** Hosts whose crawls have different delays change hands more often. The gate's orders have a new field. A worker that was cut off is lent nothing for up to 15 s afterwards. A move cuts the giant's slow requests. A worker takes longer to repay an overdraft: in simulation the fullest of two slots averaged 1.04 N, where it averaged 1.03.
 
 ## How low a giant falls when CPU is short
-**A giant can fall to 8 visits, whatever it is owed, and a mild shortage is enough. The cause is [the brake](42-short-of-cpu.md#the-brake).** This is still open.
+**A giant can fall to 8 visits, whatever it is owed, and a mild shortage is enough. The cause is [the brake](42-short-of-cpu.md#the-brake).** It has been [replaced](78-cpu-as-slots.md) since.
 
 In [a run on Ceph](bug-H10-collection-fell-behind.md#on-ceph-with-more-load-than-the-cores-could-carry), the heaviest giant got 5.2% of its share in five minutes, and 1.4% in 30 s. It is owed about 620 slots, of which 8 are 1.3%.
 That window ran from 135 s to 435 s, so it ended before the rack was lost. The run's record was not kept.

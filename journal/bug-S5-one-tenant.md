@@ -31,7 +31,7 @@ Now all that got one of the last eight stay away too, if those followed each oth
 **Test:** `TestTenantsThatTakeTurnsAtProvokingRetryAftersCannotKeepAHostClosed`. **Cost:** an honest tenant whose `Retry-After` is followed at once by another's waits that one out twice too.
 
 ## What stays open
-[The promises](../docs/promises.md#what-one-tenant-can-still-do-to-another) describe each. These tests are expected to fail.
+[The promises](../docs/promises.md#what-one-tenant-can-still-do-to-another) describe each. These tests were expected to fail, and [four of the rows have been dealt with](79-five-more-bounds.md) since.
 
 | what | why | test |
 |---|---|---|

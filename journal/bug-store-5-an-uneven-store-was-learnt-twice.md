@@ -15,7 +15,9 @@ They are still timed apart. The old test is unchanged.
 
 **Checked independently.** All five tests of `Yielding` passed 1,000 times, and over 360 times with `-race -cpu 1`. In eleven simulated floods of 40 minutes, the queue of a congested store was about as long as before the fix, or up to about two thirds longer at times where deletes were slow or uneven. With and without the fix, a flood that lasts is learnt as usual: ten nodes raise the wait from 0.15 s to between 0.6 and 1 s, and thirty to over 3 s.
 
-## What stays open
+## What stayed open
+This has been [mended](79-five-more-bounds.md#a-lasting-flood-at-the-store) since.
+
 **A flood that lasts is learnt as usual** (`TestYieldingDoesNotTakeALastingFloodForUsual`, expected to fail). Ten nodes flood a store that serves 100 calls a second.
 An urgent call waits for 0.5 s after five minutes, 1.1 s after fourteen, and 1.4 s after forty. The bound is 0.3 s, which holds in the first minute.
 A node that is down to one call cannot tell the others' queue from a store that has become slower. It learns that wait and sends more, and the others then learn the longer one.
