@@ -114,6 +114,8 @@ func (a *account) watchLoans(now time.Time) {
 	}
 	if home := a.parts[0]; home.usage.GetBusy() < (1-margin)*home.booked {
 		a.idleLoansAt = time.Time{}
+	} else if a.holder.unreachedBy >= 2 { // That is proof, and needs no watching.
+		a.idleLoansAt = now.Add(-3 * reactionTime)
 	} else if idle >= 2 && a.idleLoansAt.IsZero() {
 		a.idleLoansAt = now
 	}

@@ -120,6 +120,7 @@ func (w *Worker) usage(crawls *hold.Crawls, from, to counters) *wire.Usage {
 		CpuLoad:    (to.cpu - from.cpu).Seconds() / period.Seconds() / float64(runtime.GOMAXPROCS(0)),
 		MemoryLoad: w.resources.Memory.Load(),
 		Warming:    to.downloads > from.downloads || w.frontiers.Warming() > 0,
+		Unreached:  crawls.Unreached(),
 		Demands:    crawls.Demands(to.at, period),
 		Flows:      w.resources.Slots.Usage(),
 	}

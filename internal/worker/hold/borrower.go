@@ -335,7 +335,9 @@ func (b *borrower) call(request *wire.ExchangeRequest) (reply *wire.ExchangeRepl
 		ctx, cancel := context.WithTimeout(ctx, exchangeTimeout+b.grace)
 		defer cancel()
 		sent = time.Now()
-		reply, err = b.holder().Exchange(ctx, request)
+		if reply, err = b.holder().Exchange(ctx, request); err != nil && b.ctx.Err() == nil {
+			b.cfg.unreached.doubt(b.cfg.Session.Context(), b.cfg.Network, b.holderAddress)
+		}
 		return err
 	})
 	return reply, sent, err

@@ -67,6 +67,7 @@ type Config struct {
 
 	// New makes these.
 	takeoverReads *semaphore.Weighted
+	unreached     *unreached
 	freeCopies    *rate.Limiter
 }
 
@@ -90,6 +91,7 @@ type Crawls struct {
 func New(cfg Config) *Crawls {
 	cfg.takeoverReads = semaphore.NewWeighted(maxTakeoverReads)
 	cfg.freeCopies = rate.NewLimiter(freeCopies, freeCopies)
+	cfg.unreached = &unreached{confirmed: map[string]bool{}}
 	return &Crawls{
 		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},
 		trials: map[string]context.CancelFunc{},
