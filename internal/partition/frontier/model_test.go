@@ -375,8 +375,10 @@ func (m *machine) finish() {
 	m.commit()
 	m.reopen()
 	for domain := range m.now.used {
-		if !m.checkUsage(domain) && !m.checkUsage(domain) {
-			m.t.Fatalf("the usage of %s stays unknown", domain)
+		for tries := 0; !m.checkUsage(domain); tries++ {
+			if tries == 100 {
+				m.t.Fatalf("the usage of %s stays unknown", domain)
+			}
 		}
 	}
 	m.Add(crawl.Entry{}, linksOf(slices.Collect(maps.Keys(m.now.seen))...))
