@@ -130,7 +130,7 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 		other := r.users[1]
 		oneLargeCrawl(r)
 		other.site, other.plan, other.arrival = r.web.sites[1], nil, 0
-		other.site.pages, other.site.hosts, other.site.latency, other.site.crawlDelay, other.site.retryAfter, other.site.large = 500, 1, 300*ms, 0, 0, -1
+		other.site.pages, other.site.hosts, other.site.latency, other.site.crawlDelay, other.site.retryAfter, other.site.large = 500, 1, 500*ms, 0, 0, -1
 		other.spec = r.users[0].spec
 		other.spec.Seeds = []string{other.site.url(0)}
 		r.users = append(r.users, other)
@@ -139,7 +139,7 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 		r.awaitSpill(r.users[0])
 		// Only an answer to another worker shows that the fault is the holder's.
 		for r.holderOf(r.users[0]) == r.holderOf(r.users[1]) {
-			r.during("a worker drains", func() { drainWorker(r.cluster, d) })
+			r.users[1].suspend(second)
 			r.sleep(2 * second)
 		}
 		r.during("the store is away, and the holder reaches no site", func() {
