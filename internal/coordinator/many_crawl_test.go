@@ -57,9 +57,9 @@ func (c *manyCrawl) begin(w *manyWorker) func() {
 	if isNew {
 		c.delay, own.left = between(100, 500), int(5*math.Pow(20, rand.Float64()))
 		w.newOpen.Add(1)
-		if !started {
-			w.unstarted.Add(1)
-		}
+	}
+	if !started {
+		w.unstarted.Add(1)
 	}
 	if *manyDelay > 0 {
 		c.delay = *manyDelay
@@ -140,7 +140,7 @@ func (c *manyCrawl) begin(w *manyWorker) func() {
 			if isNew {
 				w.newOpen.Add(-1)
 			}
-			if isNew && !started {
+			if !started {
 				w.unstarted.Add(-1)
 			}
 		}()
@@ -169,9 +169,8 @@ func (c *manyCrawl) begin(w *manyWorker) func() {
 				}
 				h.end = now.Add(time.Duration(h.requests)*(h.latency+h.rest) - h.rest)
 				if !started {
-					if started = true; isNew {
-						w.unstarted.Add(-1)
-					}
+					started = true
+					w.unstarted.Add(-1)
 					w.record("start of "+series, time.Unix(0, sent), true)
 				}
 			}
