@@ -1,5 +1,5 @@
 about: 30,000 crawls are submitted in 30 s; all start within two minutes, and a minute after the burst new ones start within 2 s again
-# Their delays differ and their sites embed the same third parties, which is what loads the gate. Their rests are long, so that one machine can serve the pages.
+# Their delays differ and their sites embed the same third parties, which is what loads the gate. Their rests are long, so that one machine can serve the pages. It needs about 16 cores.
 warmup: 90s
 duration: 3m
 drain: 2m
