@@ -31,6 +31,7 @@ type address struct {
 	name   string
 	key    string // its name with addressPrefix
 	tenant string // whose crawls alone have used it, if any
+	width  *width // nil unless Gate.widths has one
 	timer  place[address]
 	digest uint32
 	listed taker // in the inventory, so that its hosts may be given to those
@@ -92,7 +93,7 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 		a := g.addresses[r.Address]
 		if a == nil {
 			a = &address{name: r.Address, tenant: c.tenant(), key: addressPrefix + r.Address}
-			a.digest = digest(a.key)
+			a.digest, a.width = digest(a.key), g.widths[a.key]
 			a.listed = g.inventory.lists(a.digest)
 			a.timer.owner = a
 			g.addresses[a.name] = a
@@ -115,6 +116,9 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 // countTo makes the connections that a host occupies at its address a tenant's.
 func (g *Gate) countTo(h *host, tenant string) {
 	old := h.tenant
+	if old != nil && old.tenant == tenant {
+		return
+	}
 	h.tenant = h.address.joinTeam(g.now, tenant)
 	h.tenant.occupied += h.occupied
 	if old != nil {
@@ -139,13 +143,17 @@ func (g *Gate) leaveAddress(h *host) {
 // crowded reports whether the address's hosts could exceed its bound, or use two quick connections, if left to themselves.
 // One that has been widened stays crowded, since only tickets tell the gate how it answers.
 func (g *Gate) crowded(a *address) bool {
-	return a.inUse > 1 && (a.quick.asked > 1 || a.asked > addressWidth || a.asked > g.bound(a))
+	return a.inUse > 1 && (a.quick.asked > 1 || g.isShortOfConnections(a))
+}
+
+func (g *Gate) isShortOfConnections(a *address) bool {
+	return a.inUse > 1 && (a.asked > addressWidth || a.asked > g.bound(a))
 }
 
 // bound is the address's width, but no less than any one of its hosts may have.
 func (g *Gate) bound(a *address) int {
 	connections := addressWidth
-	if w := g.widths[a.key]; w != nil {
+	if w := a.width; w != nil {
 		connections = min(w.connections, g.addressCeiling())
 	}
 	if len(a.widest) > 0 {
@@ -212,10 +220,10 @@ func (g *Gate) widthOf(a *address) *width {
 }
 
 // observeAtAddress takes one answer a second from each host, so that no single site, however
-// fast it is crawled, can make its neighbours' server look slow.
+// fast it is crawled, can make its neighbours' server look slow. Other addresses get no width, or they would push out those that need one.
 func (g *Gate) observeAtAddress(c *claim, sample float64) {
 	h := c.host
-	if h.location == nil || !g.crowded(h.address) || g.now < h.sampledAt+growEvery {
+	if h.location == nil || !g.isShortOfConnections(h.address) || g.now < h.sampledAt+growEvery {
 		return
 	}
 	h.sampledAt = g.now

@@ -295,7 +295,7 @@ func (g *Gate) order(c *claim) *wire.GateOrder {
 	if h.location != nil && !h.touched {
 		o.Address = h.address.name
 	}
-	if w := g.widths[h.name]; w != nil && g.popular(w) && len(c.ends) == 0 && (c.granted || len(c.offers) > 0) {
+	if w := h.width; w != nil && g.popular(w) && len(c.ends) == 0 && (c.granted || len(c.offers) > 0) {
 		o.Robots = w.robots
 	}
 	if len(c.offers) > 0 {

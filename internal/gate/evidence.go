@@ -153,7 +153,7 @@ func (g *Gate) ceiling(h *host, w *width) int {
 
 // reviewEvidence drops what has expired, and narrows the host to what the rest allows.
 func (g *Gate) reviewEvidence(h *host) {
-	w := g.widths[h.name]
+	w := h.width
 	if w == nil {
 		return
 	}
@@ -172,14 +172,14 @@ func (g *Gate) reviewEvidence(h *host) {
 func (g *Gate) hearSites(c *claim, sites int) {
 	h := c.host
 	c.spread = 0
-	if w := g.widths[h.name]; w != nil && min(sites, g.ceiling(h, w)) > c.limits.connections {
+	if w := h.width; w != nil && min(sites, g.ceiling(h, w)) > c.limits.connections {
 		c.spread, h.spreadAt = min(sites, g.ceiling(h, w)), g.now
 	}
 }
 
 // widenHost is called while a crawl waits for a connection. It returns when to look again.
 func (g *Gate) widenHost(h *host) instant {
-	w, l := g.widths[h.name], h.rotation.limits
+	w, l := h.width, h.rotation.limits
 	if w == nil || g.earliest(h, l.delay) > g.now {
 		return never
 	}

@@ -32,6 +32,7 @@ type host struct {
 	fairQueue[claim] // it outlasts a rotation, as usages do
 
 	rotation  *rotation // nil unless it is given out by tickets
+	width     *width    // nil unless Gate.widths has one
 	wishes    *wishes   // nil unless the site has asked us to slow down
 	*location           // nil unless its address is known
 
@@ -53,7 +54,7 @@ func (g *Gate) host(name string) *host {
 	name = HostName(name)
 	h := g.hosts[name]
 	if h == nil {
-		h = &host{name: name, digest: digest(name)}
+		h = &host{name: name, digest: digest(name), width: g.widths[name]}
 		h.listed = g.inventory.lists(h.digest)
 		h.timer.owner = h
 		g.hosts[name] = h
@@ -76,7 +77,7 @@ func (h *host) uncount(c *claim) {
 // limits are those of all the host's users together.
 func (g *Gate) limits(h *host) limits {
 	l := h.asks.boldest()
-	if w := g.widths[h.name]; w != nil {
+	if w := h.width; w != nil {
 		l.connections = max(l.connections, w.connections)
 	}
 	return l.within(g.cap(h))

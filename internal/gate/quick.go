@@ -48,7 +48,7 @@ func (n turnCount) minus(m turnCount) turnCount {
 
 // widened reports whether the host has more connections than any of its users asks for.
 func (g *Gate) widened(h *host) bool {
-	return g.widths[h.name] != nil && g.limits(h).connections > h.asks.boldest().connections
+	return h.width != nil && g.limits(h).connections > h.asks.boldest().connections
 }
 
 // A quickUse says how a host, or all those on an address, use quick connections.

@@ -3,6 +3,7 @@ package gate
 import (
 	"cmp"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -98,6 +99,7 @@ func (g *Gate) width(name string, initial int, tenant string) *width {
 		w = &width{name: name, connections: initial}
 		w.expiry.owner, w.own.owner = w, w
 		g.widths[name] = w
+		g.attach(name, w)
 	}
 	if alone {
 		own.put(&w.own, g.now)
@@ -108,10 +110,21 @@ func (g *Gate) width(name string, initial int, tenant string) *width {
 	return w
 }
 
+// attach spares the host or address of that name a lookup at each of its turns.
+func (g *Gate) attach(name string, w *width) {
+	if h := g.hosts[name]; h != nil {
+		h.width = w
+	}
+	if name, ok := strings.CutPrefix(name, addressPrefix); ok && g.addresses[name] != nil {
+		g.addresses[name].width = w
+	}
+}
+
 func (g *Gate) forgetWidth(w *width) {
 	w.expiry.leave()
 	w.own.leave()
 	delete(g.widths, w.name)
+	g.attach(w.name, nil)
 	delete(g.unsavedWidths, w)
 	if w.savedAt > 0 {
 		g.notes[widthNote+w.name] = nil
@@ -195,7 +208,7 @@ func (q *fairQueue[T]) excuse(now instant, w *width) bool {
 // hearAnswers passes on to a host's width, and to its address's, how the host has answered.
 func (g *Gate) hearAnswers(c *claim, r *wire.GateReport) {
 	h := c.host
-	w := g.widths[h.name]
+	w := h.width
 	if g.policy(h.name).Widen {
 		w = g.width(h.name, 1, "")
 	}
