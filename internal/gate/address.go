@@ -219,11 +219,17 @@ func (g *Gate) widthOf(a *address) *width {
 	return g.width(a.key, addressWidth, a.tenant)
 }
 
+// isWatched reports whether an address's answers count towards a width. One that only shares its quick connection gets
+// none until a host has had to wait there, or thousands of them would push out the widths that are needed.
+func (g *Gate) isWatched(a *address) bool {
+	return g.isShortOfConnections(a) || a.width != nil && g.crowded(a)
+}
+
 // observeAtAddress takes one answer a second from each host, so that no single site, however
-// fast it is crawled, can make its neighbours' server look slow. Other addresses get no width, or they would push out those that need one.
+// fast it is crawled, can make its neighbours' server look slow.
 func (g *Gate) observeAtAddress(c *claim, sample float64) {
 	h := c.host
-	if h.location == nil || !g.isShortOfConnections(h.address) || g.now < h.sampledAt+growEvery {
+	if h.location == nil || !g.isWatched(h.address) || g.now < h.sampledAt+growEvery {
 		return
 	}
 	h.sampledAt = g.now
