@@ -2,6 +2,7 @@
 
 An object in the store is never deleted because it is old. It is deleted because the ledger guarantees that no commit can name it any more.
 Ended crawls move from the ledger to the store, and each coordinator keeps the latest of them in a bounded cache.
+Format 8 replaced [how ended crawls are stored](85-the-catalog-in-segments.md) and [how garbage is found](87-commits-name-their-objects.md).
 
 ## Collecting garbage
 

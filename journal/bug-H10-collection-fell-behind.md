@@ -12,7 +12,7 @@ And `store.Yielding` judged deletes by the quickest read. A delete that always t
 **On real processes,** 12 workers and a folder store, on four cores that other tests used too, ran 12,123 crawls in 20 minutes at 441 pages a second, with `--seal-age=2m` and a rack lost for a minute.
 From the second minute on the store had 1,822 to 2,354 packs, without a trend, and 8 a minute and a half after the load stopped. Every crawl ended, and the audit passed; it did not judge shares. The design target itself has not been run again.
 
-**The cost.** None on a store that is well.
+**The cost.** None on a store that is well. Collection has since [stopped depending on listings](87-commits-name-their-objects.md).
 
 **Checked independently.** With five tries, single failures leave no log unread, and the storm in `upkeep_test.go` found the planted bug "unread logs protect no pack" in none of 20 seeds.
 Half of its failures now last for 2 s, and it finds that in 14. The other half still fail once, so a second try that succeeds is among its faults too.

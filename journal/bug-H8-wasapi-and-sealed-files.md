@@ -7,7 +7,7 @@ Now every crawl leaves a mark with the time of its last seal when it retires, so
 
 **Tests.** `TestAskingForNewFilesReadsNoRecordOfTheLastHour` and `TestFilesAreFoundByTimeWithoutReadingOlderCrawls`. The others in `upkeep/weeks_test.go` bound the ledger's keys.
 
-**The cost.** One more empty object, and its spare, for each crawl. A list without a time still reads all of the tenant's crawls, since WASAPI's `count` is of all pages (`TestListingAllFilesDoesNotReadEveryOldCrawl`, expected to fail).
+**The cost.** One more empty object, and its spare, for each crawl. A list without a time still reads all of the tenant's crawls, since WASAPI's `count` is of all pages. [Format 8 mended that](85-the-catalog-in-segments.md).
 
 **Checked independently,** by review of the marks' bounds in time, and by reading the last hour's crawls again, which fails its test.
 
