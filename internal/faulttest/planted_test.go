@@ -49,7 +49,7 @@ func plantedBugs() map[string][]plant.Edit {
 		},
 		"a borrower reports before it has stored": {
 			{File: "internal/worker/ship/planted.go", New: "package ship\n func (s *Shipper) Add(crawl string, size int64, write WriteFunc) { s.add(crawl, size, write) }"},
-			plant.Replace("internal/worker/hold/borrower.go", "	_, err := b.cfg.Shipper.Ship(ctx, b.crawl, size,", "	var err error\n _ = ctx\n b.cfg.Shipper.Add(b.crawl, size,"),
+			plant.Replace("internal/worker/hold/borrower.go", "	_, err := b.cfg.Shipper.Ship(b.ctx, b.crawl, size,", "	var err error\n b.cfg.Shipper.Add(b.crawl, size,"),
 		},
 		"records are taken from a loan that has expired": {
 			plant.Replace("internal/partition/loan.go", "	l := p.loans[request.Loan]\n", `l := p.loans[request.Loan]
@@ -65,7 +65,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/partition/trouble/host.go", "max(h.passed-1, 0)", "0"),
 		},
 		"a borrower outlasts its loan": {
-			plant.Replace("internal/worker/hold/borrower.go", "time.Duration(reply.ValidNs)", "time.Hour"),
+			plant.Replace("internal/worker/hold/borrower.go", "lastSent.Add(time.Duration(reply.ValidNs))", "lastSent.Add(time.Hour)"),
 		},
 		"a successor forgets the borrowers": {
 			plant.Replace("internal/worker/session/ledger.go", "time.Now().Before(loansOver)", "false"),
@@ -167,7 +167,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/ledger/rules/witnessed.go", "revisionsPerEpoch = 1 << 40", "revisionsPerEpoch = 0"),
 		},
 		"leases expire early": {
-			plant.Replace("internal/ledger/rules/leader.go", "silent >= timing.LeaseTTL", "silent >= timing.LeaseTTL/2"),
+			plant.Replace("internal/ledger/rules/leader.go", "silent >= max(timing.LeaseTTL,", "silent >= max(timing.LeaseTTL/2,"),
 		},
 		"a beat that one coordinator has answered counts": {
 			plant.Replace("internal/worker/session/beat.go", "len(last.reply.Coordinators)/2+1", "1"),

@@ -189,6 +189,28 @@ func TestACrawlFetchesOnWhileItsHolderDrainsAndUploadsHang(t *testing.T) {
 	})
 }
 
+func TestAGiantKeepsItsBorrowersThroughALongOutageOfTheStore(t *testing.T) {
+	giant := func(r *run) {
+		oneLargeCrawl(r)
+		u := r.users[0]
+		u.site.latency, u.spec.Limits.MaxSlots, u.spec.Politeness.Connections = second, nil, 4
+	}
+	forSeeds(t, 1, giant, func(r *run, d *dice) {
+		r.restartWorkers(64 << 20)
+		r.sleep(30 * second)
+		from := r.now()
+		r.during("the store is away", func() { r.endure(30*second, pick(d, stallStore(everyone), failStore(everyone))) })
+		var open time.Duration
+		for _, q := range r.web.requests() {
+			open += max(0, min(q.end, from+28*second)-max(q.start, from+18*second))
+		}
+		if slots, all := open.Seconds()/10, r.slots*len(r.workers); slots < 0.7*float64(all) {
+			r.breach("late in the outage it had %.1f slots of %d", slots, all)
+		}
+		r.awaitCrawls()
+	})
+}
+
 // The other storms' crawls are mostly too short for a standby, or their workers too small.
 func TestPromisesHoldWhenStandbysTakeOver(t *testing.T) {
 	lengthen := func(r *run) {

@@ -32,6 +32,8 @@ const (
 	// A disk is well if it takes diskProbeBytes. One response may fail on a disk that
 	// does, by being larger than what is free, and that is no reason to move any crawl.
 	diskProbeBytes = 8 << 20
+
+	longestOutage = time.Minute // for which a borrower keeps its pages
 )
 
 // A Monitor lasts as long as its worker, through all its leases. It is safe for concurrent use.
@@ -43,6 +45,7 @@ type Monitor struct {
 	log          *slog.Logger
 	disk, leader streak
 	outOfTouch   atomic.Bool
+	outageAt     atomic.Pointer[time.Time] // when the store was last failing others too
 }
 
 // New returns the monitor of a worker that keeps large responses in dir.
@@ -77,6 +80,9 @@ func (m *Monitor) Heard(answer *wire.Grants) {
 	if answer != nil {
 		m.leader.end()
 		m.outOfTouch.Store(false)
+		if !answer.CutFromStore && m.Store.Failing() > timing.BarAfter/2 {
+			m.outageAt.Store(new(time.Now()))
+		}
 	} else if m.leader.length() > timing.OutOfTouchAfter {
 		m.outOfTouch.Store(true)
 	}
@@ -92,7 +98,17 @@ func (m *Monitor) OutOfTouch() bool { return m.outOfTouch.Load() }
 
 // MayBorrow reports whether another worker's visits could be run here and their pages stored.
 func (m *Monitor) MayBorrow() bool {
-	return m.Store.Failing() < timing.BorrowerUploadTimeout && m.Web.failing() == 0
+	return m.BorrowerPatience(time.Now().Add(-m.Store.Failing())) > 0 && m.Web.failing() == 0
+}
+
+// BorrowerPatience is how much longer a borrower should wait for a store that has failed it since then. The
+// time of an outage does not count, up to a bound: whoever got its pages to fetch again could not store them either.
+func (m *Monitor) BorrowerPatience(since time.Time) time.Duration {
+	from := since
+	if at := m.outageAt.Load(); at != nil && at.After(since) {
+		from = *at
+	}
+	return min(time.Until(from.Add(timing.BorrowerUploadTimeout)), time.Until(since.Add(longestOutage)))
 }
 
 // DiskFailed notes that a write to the worker's disk has failed.

@@ -168,9 +168,23 @@ func (b *borrower) EndVisit(end *wire.VisitEnd) {
 // Upload implements pipeline.Sink. It gives the loan up if the page is not stored in time. Nothing
 // else would: the exchanges go on, so the holder would wait for that page for ever.
 func (b *borrower) Upload(ctx context.Context, file io.ReaderAt, checksums *pack.Splitter, entries []byte) ([]*wire.Span, error) {
-	limit := timing.BorrowerUploadTimeout + ship.TransferTime(checksums.Size())
-	defer time.AfterFunc(limit, func() { b.stop(errors.New("a large page cannot be stored")) }).Stop()
+	defer b.stopIfNotStored(ship.TransferTime(checksums.Size()))()
 	return b.cfg.Shipper.Upload(ctx, file, checksums, entries)
+}
+
+// stopIfNotStored gives the loan up unless stored is called in time, for an upload that needs so long on a poor link.
+func (b *borrower) stopIfNotStored(transfer time.Duration) (stored func()) {
+	ctx, stored := context.WithCancel(b.ctx)
+	due := time.Now().Add(transfer)
+	go func() {
+		for left := b.cfg.Health.BorrowerPatience(due); left > 0; left = b.cfg.Health.BorrowerPatience(due) {
+			if !wait.Sleep(ctx, left) {
+				return
+			}
+		}
+		b.stop(errors.New("its pages cannot be stored"))
+	}()
+	return stored
 }
 
 // Crashed implements pipeline.Sink.
@@ -209,8 +223,7 @@ func (b *borrower) takeUnstored() []pipeline.Page {
 }
 
 func (b *borrower) store(pages []pipeline.Page) error {
-	ctx, cancel := context.WithTimeout(b.ctx, timing.BorrowerUploadTimeout)
-	defer cancel()
+	defer b.stopIfNotStored(0)()
 	var records []pack.Run
 	var size int64
 	for _, page := range pages {
@@ -218,7 +231,7 @@ func (b *borrower) store(pages []pipeline.Page) error {
 		size += page.Run.Size()
 	}
 	var batch storedPages
-	_, err := b.cfg.Shipper.Ship(ctx, b.crawl, size, func(w *pack.Writer) *wire.Commit {
+	_, err := b.cfg.Shipper.Ship(b.ctx, b.crawl, size, func(w *pack.Writer) *wire.Commit {
 		batch.spans = w.Records(records)
 		return nil
 	})
