@@ -37,8 +37,6 @@ func claimed(t *testing.T, s store.Store, cluster string) store.Store {
 }
 
 func through(t *testing.T, gateways ...http.Handler) store.Store {
-	t.Setenv("AWS_ACCESS_KEY_ID", "key") // A node that has none, and is refused, does not start.
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	t.Helper()
 	s, err := storetest.OpenS3(t.Context(), len(gateways), func(i int) http.Handler { return gateways[i] })
 	if err != nil {

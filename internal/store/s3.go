@@ -43,6 +43,7 @@ type s3 struct {
 	bucket, region string
 	prefix         string // of all its keys: empty, or ending in a slash
 	keys           *credentials.Credentials
+	mayLackKeys    bool // its transport was given, and may need none
 	unswappable    bool // every gateway proves by its certificate to be Amazon, where a bucket's name is unique
 	gateways       *gateways
 	partBytes      int64
@@ -66,6 +67,7 @@ func OpenS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (Store
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", u.Redacted(), err)
 	}
+	s.mayLackKeys = true
 	return s, CheckKeys(ctx, s)
 }
 
@@ -81,7 +83,7 @@ func CheckKeys(ctx context.Context, located Store) error {
 	_, err := Read(ctx, s, noClaim)
 	if code := errorCode(err); code == minio.InvalidAccessKeyID || code == minio.SignatureDoesNotMatch {
 		return fmt.Errorf("store s3://%s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", s.bucket, err)
-	} else if code == minio.AccessDenied && !hasKeys(s.keys) {
+	} else if code == minio.AccessDenied && !s.mayLackKeys && !hasKeys(s.keys) {
 		return fmt.Errorf("store s3://%s: it needs keys; %s", s.bucket, keysAdvice)
 	}
 	return nil

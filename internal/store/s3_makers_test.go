@@ -201,8 +201,8 @@ func TestANodeWithoutKeysIsToldSo(t *testing.T) {
 		}
 	}
 	u, _ := url.Parse("s3://bucket?endpoint=http://g0")
-	_, err := OpenS3(t.Context(), u, script(func(*http.Request) (*http.Response, error) { return refuse(http.StatusForbidden, "AccessDenied") }))
-	if err == nil || !strings.Contains(err.Error(), keysAdvice) {
+	s, _ := newS3(u, script(func(*http.Request) (*http.Response, error) { return refuse(http.StatusForbidden, "AccessDenied") }))
+	if err := CheckKeys(t.Context(), s); err == nil || !strings.Contains(err.Error(), keysAdvice) {
 		t.Errorf("got %v", err)
 	}
 }
