@@ -41,7 +41,7 @@ var errStalled = errors.New("the store did not answer in time")
 
 type gateway struct {
 	client       *minio.Core
-	direct       *minio.Core // only reads claims, and needs no proof
+	direct       *minio.Core // only reads, keeps no connection, and needs no proof
 	marks        marks
 	proven       atomic.Bool               // it has served the cluster's claim, and not failed since
 	claimVersion atomic.Value              // a string: see findClaim
@@ -142,6 +142,15 @@ type try struct {
 	ctx context.Context // ends when the try has stalled, or the call is over
 	*gateway
 	progress func() // says that it has not stalled
+}
+
+// reader returns the client for a request that changes nothing. A hurried one does not wait for a new connection
+// to prove itself, since its answer has a checksum or is followed by a proof.
+func (t try) reader() *minio.Core {
+	if isHurried(t.ctx) && t.direct != nil {
+		return t.direct
+	}
+	return t.client
 }
 
 type outcome[T any] struct {

@@ -147,7 +147,7 @@ func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, er
 // prove returns nil if a gateway serves the claim. Its error is never final.
 func (s *s3) prove(t try, o *owner) error {
 	t.progress()
-	err := t.patiently(t.ctx, func() error { return s.findClaim(t.ctx, t.gateway, t.client, o) })
+	err := t.patiently(t.ctx, func() error { return s.findClaim(t.ctx, t.gateway, t.reader(), o) })
 	switch {
 	case err == nil:
 		t.proven.Store(true)

@@ -331,7 +331,7 @@ func (s *s3) page(t try, prefix, after string, limit int) ([]Object, error) {
 		after = s.prefix + after
 	}
 	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, StartAfter: after, MaxKeys: limit, Recursive: true}
-	for info := range t.client.ListObjectsIter(t.ctx, s.bucket, options) {
+	for info := range t.reader().ListObjectsIter(t.ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, info.Err
 		}
