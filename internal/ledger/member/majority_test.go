@@ -1,10 +1,17 @@
 package member_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // pretendWitnessed leaves an object in the store that looks like the ledger's copy. These tests run no witness.
@@ -61,4 +68,38 @@ func TestThreeOfFiveThatHaveConvenedNeedAllThree(t *testing.T) {
 	}
 	c.start(c.nodes[2:]...)
 	c.check(c.nodes...)
+}
+
+// With honest disks a majority needs nothing of the store, so every write must last, whoever is missing when they convene.
+func TestMajoritiesThatConveneAtRandomLoseNothing(t *testing.T) {
+	long.AndWithRace(t)
+	t.Parallel()
+	seeds, _ := strconv.Atoi(os.Getenv("FAIRSHARE_TEST_SEEDS"))
+	for seed := range max(seeds, 1) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 1))
+			c := startCluster(t, 3+2*(seed%2))
+			c.pretendWitnessed()
+			stop := c.load(5 * time.Millisecond)
+			for range 6 {
+				c.kill(c.nodes...)
+				nodes := slices.Clone(c.nodes)
+				random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+				most := nodes[:len(nodes)/2+1]
+				c.start(most...)
+				if random.IntN(2) == 0 {
+					c.check(most...)
+				} else { // They may be anywhere in their convening.
+					time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+					c.start(nodes[len(most):]...)
+					time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
+				}
+			}
+			c.kill(c.nodes...)
+			c.start(c.nodes...)
+			stop()
+			c.check(c.nodes...)
+		})
+	}
 }
