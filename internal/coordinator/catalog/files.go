@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -22,8 +23,6 @@ import (
 )
 
 const (
-	// maxScanned is how many files are passed over one by one. A farther page is found by counting.
-	maxScanned = 2000
 	// maxChecked is how many of a page's crawls have their records read. The files of a further one that is damaged are listed, and fail when they are fetched.
 	maxChecked = 128
 	// maxUnshown is half of the minute that clients are told to allow.
@@ -60,6 +59,8 @@ type File struct {
 	*wire.CatalogFile
 	Crawl, Tenant, CrawlName string
 	StartedUnix              int64
+
+	key string
 }
 
 // A FilePage is a part of a list, in which new files come last.
@@ -136,16 +137,14 @@ func (q FileQuery) judge() tree.Judge {
 	}
 }
 
-func (f File) key() string { return fileKey(f.SealedUnix, f.Name) }
-
 // matching returns the wanted files of a crawl.
 func (l *listing) matching(id string, e *wire.CatalogEntry) (files []File) {
 	if l.Tenant != "" && l.Tenant != e.Tenant || len(l.Names) > 0 && !slices.Contains(l.Names, e.Name) {
 		return nil
 	}
 	for _, file := range e.Files {
-		f := File{file, id, e.Tenant, e.Name, e.StartedUnix}
-		if key := f.key(); l.keys.From <= key && key < l.keys.Before && l.judge.Wants(&tree.Row{Key: key, Low: e.StartedUnix}) {
+		f := File{file, id, e.Tenant, e.Name, e.StartedUnix, fileKey(file.SealedUnix, file.Name)}
+		if l.keys.From <= f.key && f.key < l.keys.Before && l.judge.Wants(&tree.Row{Key: f.key, Low: e.StartedUnix}) {
 			files = append(files, f)
 		}
 	}
@@ -285,7 +284,7 @@ func (l *listing) fill(ctx context.Context, x index, hidden []string) error {
 			p.prefixes = append(p.prefixes, filesPrefix(l.Tenant, name))
 		}
 	}
-	if l.Count, err = p.count(ctx, l.keys.Before); err != nil || l.Count <= l.Skip {
+	if l.Count, err = p.count(ctx, l.keys); err != nil || l.Count <= l.Skip {
 		l.FilePage.Files = nil
 		return err
 	}
@@ -310,11 +309,12 @@ type pager struct {
 	leftOut  []File                        // their files
 }
 
-// count returns how many files are wanted before a key.
-func (p pager) count(ctx context.Context, before string) (n int, _ error) {
+// count returns how many files are wanted in a range of keys.
+func (p pager) count(ctx context.Context, r tree.Range) (n int, _ error) {
+	r = tree.Range{From: max(r.From, p.keys.From), Before: min(r.Before, p.keys.Before)}
 	counts := make([]int64, len(p.prefixes))
 	err := tree.Each(len(counts), func(i int) (err error) {
-		counts[i], err = p.x.Count(ctx, tree.Range{From: p.prefixes[i] + p.keys.From, Before: p.prefixes[i] + min(before, p.keys.Before)}, p.judge)
+		counts[i], err = p.x.Count(ctx, tree.Range{From: p.prefixes[i] + r.From, Before: p.prefixes[i] + r.Before}, p.judge)
 		return err
 	})
 	for _, count := range counts {
@@ -322,7 +322,7 @@ func (p pager) count(ctx context.Context, before string) (n int, _ error) {
 	}
 	for sign, files := range map[int][]File{+1: p.loose, -1: p.leftOut} {
 		for _, f := range files {
-			if before == p.keys.Before || f.key() < before {
+			if r.From <= f.key && f.key < r.Before {
 				n += sign
 			}
 		}
@@ -333,12 +333,12 @@ func (p pager) count(ctx context.Context, before string) (n int, _ error) {
 // seek returns a key that lies a little before the page, and how many files lie before that.
 func (p pager) seek(ctx context.Context) (from string, passed int, _ error) {
 	low, high := int64(0), int64(maxUnix)
-	for p.Skip-passed > maxScanned && low+1 < high {
+	for p.Skip-passed > p.Limit && low+1 < high {
 		middle := (low + high) / 2
-		if n, err := p.count(ctx, fileKey(middle, "")); err != nil {
+		if n, err := p.count(ctx, tree.Range{From: fileKey(low, ""), Before: fileKey(middle, "")}); err != nil {
 			return "", 0, err
-		} else if n <= p.Skip {
-			low, passed = middle, n
+		} else if passed+n <= p.Skip {
+			low, passed = middle, passed+n
 		} else {
 			high = middle
 		}
@@ -346,7 +346,7 @@ func (p pager) seek(ctx context.Context) (from string, passed int, _ error) {
 	return max(p.keys.From, fileKey(low, "")), passed, nil
 }
 
-// first returns the first n files from a key on. Those from the index have only their names, times and crawls.
+// first returns the first n files from a key on. Those from the index have only their keys and crawls.
 func (p pager) first(ctx context.Context, from string, n int) ([]File, error) {
 	found := make([][]File, len(p.prefixes))
 	err := tree.Each(len(found), func(i int) error {
@@ -357,15 +357,13 @@ func (p pager) first(ctx context.Context, from string, n int) ([]File, error) {
 			}
 			name := lastPart(row.Key)
 			if id := name[:min(len(name), idLength)]; p.judge.Wants(row) && p.left[id] == nil {
-				found[i] = append(found[i], File{CatalogFile: &wire.CatalogFile{Name: name, SealedUnix: sealedAt(row.Key[len(prefix):])}, Crawl: id})
+				found[i] = append(found[i], File{Crawl: id, key: row.Key[len(prefix):]})
 			}
 		}
 		return nil
 	})
-	files := slices.DeleteFunc(slices.Concat(append(found, p.loose)...), func(f File) bool { return from != p.keys.From && f.key() < from })
-	slices.SortFunc(files, func(a, b File) int {
-		return cmp.Or(cmp.Compare(a.SealedUnix, b.SealedUnix), strings.Compare(a.Name, b.Name))
-	})
+	files := slices.DeleteFunc(slices.Concat(append(found, p.loose)...), func(f File) bool { return f.key < from })
+	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.key, b.key) })
 	return files[:min(len(files), n)], err
 }
 
@@ -373,7 +371,7 @@ func (p pager) first(ctx context.Context, from string, n int) ([]File, error) {
 func (p pager) complete(ctx context.Context) error {
 	var ids []string
 	for _, f := range p.FilePage.Files {
-		if _, loose := p.seen[f.Crawl]; !loose {
+		if f.CatalogFile == nil {
 			ids = append(ids, f.Crawl)
 		}
 	}
@@ -382,10 +380,15 @@ func (p pager) complete(ctx context.Context) error {
 		return err
 	}
 	for i, f := range p.FilePage.Files {
-		if e := entries[f.Crawl]; e != nil {
-			at := slices.IndexFunc(e.Files, func(file *wire.CatalogFile) bool { return file.Name == f.Name })
-			p.FilePage.Files[i] = File{e.Files[at], f.Crawl, e.Tenant, e.Name, e.StartedUnix}
+		if f.CatalogFile != nil {
+			continue
 		}
+		e, name := entries[f.Crawl], lastPart(f.key)
+		at := slices.IndexFunc(e.GetFiles(), func(file *wire.CatalogFile) bool { return file.Name == name })
+		if at < 0 {
+			return fmt.Errorf("the catalog lists a file that no crawl has: %s", name)
+		}
+		p.FilePage.Files[i] = File{e.Files[at], f.Crawl, e.Tenant, e.Name, e.StartedUnix, f.key}
 	}
 	ids = slices.Sorted(maps.Keys(entries))
 	entries, records, err := p.stored(ctx, ids[:min(len(ids), maxChecked)], nil)

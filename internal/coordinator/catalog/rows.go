@@ -15,7 +15,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -115,10 +114,3 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 
 // lastPart returns what follows the last slash of a key.
 func lastPart(key string) string { return key[strings.LastIndexByte(key, '/')+1:] }
-
-// sealedAt is the inverse of fileKey.
-func sealedAt(key string) int64 {
-	digits, _, _ := strings.Cut(key, "/")
-	unix, _ := strconv.ParseInt(digits, 10, 64)
-	return unix
-}

@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -37,8 +36,6 @@ type Term struct {
 
 // IsFirst reports whether there has been no other since the coordinators convened.
 func (t Term) IsFirst() bool { return t.number == 1 }
-
-func (t Term) name() string { return strconv.FormatInt(t.Epoch, 10) }
 
 // Lead makes the coordinator at address the leader, and returns its term's number for Term.
 func (t *Tx) Lead(address string) (number int64) {
