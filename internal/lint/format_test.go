@@ -12,7 +12,7 @@ import (
 )
 
 // decided is the state of the formats when someone last asked whether wire.Format must rise.
-const decided = "format 8, 94e20ab53a2a9b8d"
+const decided = "format 8, ce7598b3b0bee863"
 
 func TestWhoeverChangesAFormatHasDecidedOnItsNumber(t *testing.T) {
 	files, err := filepath.Glob("../wire/*.proto")
