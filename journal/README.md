@@ -75,6 +75,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 65 | [Short rests](65-short-rests.md) |
 | 66 | [A connection for each site](66-connections-for-sites.md) |
 | 67 | [The gate remembers a minute](67-a-minute-of-memory.md) |
+| 68 | [Midnight: 30,000 crawls in 30 s](68-midnight.md) |
+| 69 | [One fair queue for hosts and addresses, and a page's head start](69-one-fair-queue.md) |
+| 70 | [What one tenant can do to another at a host](70-neighbours-at-a-host.md) |
 | 71 | [Most coordinators convene, with the store in the others' place](71-most-coordinators-convene.md) |
 | 72 | [A lease of 1.5 s, kept by beats](72-the-short-lease.md) |
 | 73 | [Three verdicts that came late, or never](73-three-late-verdicts.md) |

@@ -11,7 +11,7 @@
 
 Small workers were otherwise mended by [slots as a mean](31-slots-as-a-mean.md), as `TestTinyWorkersKeepThePromiseAndLetSlowPagesFinish` shows.
 
-**Still open.** Some mixes of delays give about 80% (`TestEveryCrawlGetsItsShareWhateverTheDelays`), and [for one mix 85.4% is proved to be the best](30-turns-and-addresses.md#ninety-percent-of-what).
+**Open at the time,** and [since mended or bounded](70-neighbours-at-a-host.md) at shared hosts. Some mixes of delays give about 80% (`TestEveryCrawlGetsItsShareWhateverTheDelays`), and [for one mix 85.4% is proved to be the best](30-turns-and-addresses.md#ninety-percent-of-what).
 A nearly full host that takes 56 ms to pass on gives 67% (`TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow`). First turns at a crowded address go before all weights, so a stream of new crawls left their tenant's heavy ones 25% of it, where they were due 77% (`TestOlderCrawlsKeepTheirShareOfAnAddressBesideAStreamOfNewOnes`). Fewer first turns would delay starts there.
 Workers that are short of CPU limit giants whatever their weights, and [very far](#how-low-a-giant-falls-when-cpu-is-short) (`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU`). These four tests are expected to fail.
 
