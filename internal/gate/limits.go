@@ -98,11 +98,6 @@ func (l limits) within(bound limits) limits {
 	return limits{min(l.connections, bound.connections), max(l.delay, bound.delay), max(l.embedDelay, bound.embedDelay)}
 }
 
-// or returns the limits that allow what either l or other does.
-func (l limits) or(other limits) limits {
-	return limits{max(l.connections, other.connections), min(l.delay, other.delay), min(l.embedDelay, other.embedDelay)}
-}
-
 // withCrawlDelay reads a Crawl-delay as the gap between any two requests.
 func (l limits) withCrawlDelay(d time.Duration) limits {
 	if d == 0 {

@@ -161,20 +161,20 @@ func TestACrawlUsesAConnectionForEachOfItsSitesAtAWidenedHost(t *testing.T) {
 		least      float64 // requests a second, in the end
 		most       float64
 	}{
-		{sites: 1000, site: site{}, least: 170, most: 200},
-		{sites: 1000, embedDelay: 30 * ms, least: 190, most: 225},
+		{sites: 1000, least: 75, most: 80},
+		{sites: 1000, embedDelay: 30 * ms, least: 85, most: 105},
 		{sites: 20, least: 9, most: 10},
 		{sites: 7, least: 0.9, most: 1},
 		{sites: 1000, embedDelay: 30 * ms, site: site{crawlDelay: second}, least: 0.9, most: 1},
 	} {
 		s := manySites(t, 1)
-		s.maxWidth, s.leader().gate.MaxWidth = 200, 200
+		s.maxWidth, s.leader().gate.MaxWidth = 80, 80
 		tc.site.latency = 20 * ms
 		s.addSite("a", tc.site)
 		s.add(simCrawl{Policy: polite, embedDelay: tc.embedDelay, embedder: "site0.test", sites: tc.sites, hosts: []string{"a"}, pages: endless})
-		s.after(100*second, func() { s.kill(s.crawls[0].holding.worker, 0) })
-		s.after(150*second, func() { s.replaceLeader(second, 0) })
-		s.run(5 * time.Minute)
+		s.after(40*second, func() { s.kill(s.crawls[0].holding.worker, 0) })
+		s.after(60*second, func() { s.replaceLeader(second, 0) })
+		s.run(150 * second)
 		if rate := s.requests(nil, s.now-50*second, s.now) / 50; rate < tc.least || rate > tc.most {
 			t.Errorf("%d sites, embed delay %v: %.1f requests a second", tc.sites, tc.embedDelay, rate)
 		}

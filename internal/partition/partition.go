@@ -76,7 +76,7 @@ type bounds struct {
 	limits     limits
 	exclusions exclusions
 	embedWait  embedWait
-	quietSince time.Time // see inheritLongRest
+	restBegan  time.Time // see inheritLongRest
 	content    content
 }
 

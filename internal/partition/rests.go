@@ -54,12 +54,12 @@ func (p *Partition) inheritLongRest(now time.Time, last *wire.LastRequest) {
 		return
 	}
 	// Any holder since has waited for the same time. After that only one that gave the crawl up itself can vouch for it.
-	p.quietSince = time.UnixMilli(last.GetEndedUnixMs())
-	if last == nil || now.Sub(p.quietSince) >= delay && last.NextToken != p.token {
-		p.quietSince = now
+	p.restBegan = time.UnixMilli(last.GetEndedUnixMs())
+	if last == nil || now.Sub(p.restBegan) >= delay && last.NextToken != p.token {
+		p.restBegan = now
 		p.changes.results++ // Otherwise each crash would begin the wait anew.
 	}
-	p.table.AssumeEnd(p.quietSince)
+	p.table.AssumeEnd(p.restBegan)
 }
 
 // lastRequest is for a commit. It is nil while the holder may be making requests.
@@ -71,8 +71,8 @@ func (p *Partition) lastRequest(now time.Time) *wire.LastRequest {
 			last.EndedUnixMs = end.Add(abortMargin).UnixMilli()
 		}
 		return last
-	case gate.RestsLong(p.spec.Politeness.Delay()) && now.Sub(p.quietSince) < p.spec.Politeness.Delay():
-		return &wire.LastRequest{EndedUnixMs: p.quietSince.UnixMilli()}
+	case gate.RestsLong(p.spec.Politeness.Delay()) && now.Sub(p.restBegan) < p.spec.Politeness.Delay():
+		return &wire.LastRequest{EndedUnixMs: p.restBegan.UnixMilli()}
 	}
 	return nil
 }
