@@ -11,6 +11,7 @@ package frontier
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
@@ -179,13 +180,19 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 			continue
 		}
 		sortPaced(j, probes)
-		if probes, err = search(j, j.reading[seenTree], probes, func(probe, crawl.Rank) bool { return true }, &reach{}); err != nil {
-			return err
+		together := len(probes) + 1
+		if s.hasher.scattered && j.pool.isLarge(j.reading[seenTree]) {
+			together = 2 * blockLinks // or what is downloaded for them might not fit in the cache
 		}
-		for _, p := range probes {
-			candidates[p.position]--
-			if candidates[p.position] == 0 {
-				verdicts[p.position] = outOfScope
+		for part := range slices.Chunk(probes, together) {
+			if part, err = search(j, j.reading[seenTree], part, func(probe, crawl.Rank) bool { return true }, &reach{}); err != nil {
+				return err
+			}
+			for _, p := range part {
+				candidates[p.position]--
+				if candidates[p.position] == 0 {
+					verdicts[p.position] = outOfScope
+				}
 			}
 		}
 		probes = probes[:0]
