@@ -29,6 +29,7 @@ func (p lapPosition) behind() kind { return evenLapTree + kind((p.lap+1)%2) }
 // filed is what a frontier keeps of its filed links, beside their trees.
 type filed struct {
 	links  int64       // see countFiled
+	full   bool        // the crawl must wait for the lap
 	passed lapPosition // the links before it are dealt with. Only this is stored, and only the sieve changes it
 	read   lapPosition // the lap has taken up those before it
 
@@ -53,6 +54,8 @@ func (f *Frontier) countFiled() {
 			}
 		}
 	}
+	// Where links lie so close, reading costs them little, and the lap would gain nothing from more.
+	f.filed.full = f.filed.links*8*keyBytes > max(f.trees[seenTree].bytes(), f.cfg.Pool.wholeSeenBytes)
 }
 
 // A pile is filed links in memory. Each is its rank, and then its entry with its kind.

@@ -179,8 +179,11 @@ func TestLinksThatAreFiledUnderTheLapAreNotLost(t *testing.T) {
 		if !g.isTakingUp() || g.Stats().Filed < 10*each {
 			t.Errorf("the lap was not held up: %+v", g.Stats())
 		}
+		if g.Stats().Throttled != crawl.ByStore {
+			t.Errorf("filed links may gather without bound: %+v", g.Stats())
+		}
 		close(goOn)
-		if got := g.drainCount(); got != page {
+		if got := g.drainCount(); got != page || g.Stats().Throttled != "" {
 			t.Errorf("%d URLs came out of %d: %+v", got, page, g.Stats())
 		}
 	})

@@ -47,7 +47,7 @@ func (l *lapper) due(now time.Time) time.Duration {
 		return idle
 	case now.Before(l.startupEnds):
 		return l.startupEnds.Sub(now)
-	case l.pending-l.taken <= filed.links, now.Before(filed.hurriedUntil): // The crawl may run out of work, or waits for a count.
+	case filed.full, l.pending-l.taken <= filed.links, now.Before(filed.hurriedUntil): // The crawl waits, or may soon.
 		filed.creditBytes = max(filed.creditBytes, 0)
 	}
 	return min(time.Duration(max(-filed.creditBytes, 0))*time.Second/leastLapRate, maxRest)
