@@ -1,10 +1,12 @@
 package frontier
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -155,16 +157,18 @@ func TestLinksThatAreFiledUnderTheLapAreNotLost(t *testing.T) {
 		g.pool.running.Wait()
 		g.pool.makeAllLarge()
 		g.pool.setDiskLimit(0)
-		g.reopen()
-		rest()
 		var held atomic.Bool
 		goOn := make(chan struct{})
-		g.objects.SetHook(func(c storetest.Call) storetest.Fault {
-			if c.Op == storetest.Get && g.isTakingUp() && !held.Swap(true) {
+		g.pool.yield = func() {
+			if !held.Load() && bytes.Contains(debug.Stack(), []byte("(*lapper).takeUp")) {
+				held.Store(true)
+				g.pool.turn <- 0
 				<-goOn
+				<-g.pool.turn
 			}
-			return storetest.Fault{}
-		})
+		}
+		g.reopen()
+		rest()
 		page := old
 		for range 2 * maxInputs {
 			for range each {
@@ -176,7 +180,7 @@ func TestLinksThatAreFiledUnderTheLapAreNotLost(t *testing.T) {
 			g.commit()
 			os.RemoveAll(g.dir)
 		}
-		if !g.isTakingUp() || g.Stats().Filed < 10*each {
+		if !held.Load() || g.Stats().Filed < 10*each {
 			t.Errorf("the lap was not held up: %+v", g.Stats())
 		}
 		if g.Stats().Throttled != crawl.ByStore {

@@ -374,7 +374,7 @@ func (f *Frontier) throttled() crawl.Bottleneck {
 	short := full || f.backlog.memoryBytes > f.budget.backlogBytes() || f.unflushedBytes() > 4*maxYoungBytes ||
 		f.overdrawn && !f.cfg.Memory.MayFetch() // The account alone would not stop the borrowers.
 	switch {
-	case full && f.warming.Load() > 0, storeFails && (short || f.window.readyBytes == 0):
+	case full && f.warming.Load() > 0, f.filed.full, storeFails && (short || f.window.readyBytes == 0):
 		return crawl.ByStore
 	case short:
 		return crawl.ByMemory

@@ -37,12 +37,6 @@ func (f *Frontier) lap() uint64 {
 	return f.filed.passed.lap
 }
 
-func (f *Frontier) isTakingUp() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.filed.takingUp
-}
-
 // stall keeps all jobs from computing, until its result is called.
 func (p *Pool) stall() (end func()) {
 	for range cap(p.turn) {
