@@ -84,6 +84,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 77 | [Stalls are repaid within the window](77-repaying-stalls.md) |
 | 78 | [CPU is divided like slots](78-cpu-as-slots.md) |
 | 79 | [Five more bounds on what one can do to all](79-five-more-bounds.md) |
+| 80 | [The seen-set at ten billion URLs](80-the-seen-set-at-ten-billion.md) |
+| 81 | [Merges and checkpoints of billions](81-merges-and-checkpoints-of-billions.md) |
 | 85 | [The catalog in segments](85-the-catalog-in-segments.md) |
 | 86 | [Any run can be deleted](86-any-run-can-be-deleted.md) |
 | 87 | [Commits name their objects](87-commits-name-their-objects.md) |
