@@ -164,7 +164,7 @@ func TestPageThatTwoBorrowersDiedWithIsLeftToTheHolder(t *testing.T) {
 		for range 2 {
 			b.advance(timing.LoanOverAfter)
 		}
-		if reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: fmt.Sprint(i), Sequence: 1, Want: 1}, time.Minute); len(reply.Visits) != want {
+		if reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: fmt.Sprint(i), Sequence: 1, Want: 1}, timing.LoanTTL); len(reply.Visits) != want {
 			t.Fatalf("borrower %d was lent %d visits, want %d", i, len(reply.Visits), want)
 		}
 	}
