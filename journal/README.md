@@ -81,6 +81,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 71 | [Most coordinators convene, with the store in the others' place](71-most-coordinators-convene.md) |
 | 72 | [A lease of 1.5 s, kept by beats](72-the-short-lease.md) |
 | 73 | [Three verdicts that came late, or never](73-three-late-verdicts.md) |
+| 74 | [A standby, and the front of the queue](74-a-standby-and-a-front.md) |
+| 75 | [A crawl fetches on while it changes workers](75-a-crawl-that-changes-workers.md) |
 | 77 | [Stalls are repaid within the window](77-repaying-stalls.md) |
 | 78 | [CPU is divided like slots](78-cpu-as-slots.md) |
 | 79 | [Five more bounds on what one can do to all](79-five-more-bounds.md) |
