@@ -76,9 +76,10 @@ func (ts *trees) cleaning(queued int64) (m merge, ok bool) {
 }
 
 // dropsDone reports whether m leaves out the URLs that are done. Finding them
-// takes a pass over the hosts tree, which a smaller merge would not repay.
+// takes a pass over the hosts tree, which a smaller merge would not repay. One of the whole queue
+// keeps to that as its inputs dwindle, or a cleaning would leave most of them, and begin again for ever.
 func (m merge) dropsDone(ts *trees) bool {
-	return m.kind == queueTree && m.inputs.bytes() > ts[hostsTree].bytes()
+	return m.kind == queueTree && (m.begun && m.at == 0 || m.inputs.bytes() > ts[hostsTree].bytes())
 }
 
 // smallestMerge chooses among the trees, so that a long merge holds up no short one.
