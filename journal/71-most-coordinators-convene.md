@@ -34,6 +34,7 @@ A majority of the former coordinators' "I have left" now ends the notice to them
 | `/healthz` at a coordinator that is starting, which the operator's script asks before it restores | 1.5 s | none |
 | From `ledger restore` to the convening | 0.73 s | the next look at the others, 50 ms apart |
 | A member that does not answer, in each survey | 1 s | 0.2 s at first |
+| From the opening until workers know the leader | up to 0.5 s | 0.1 s |
 | Leases that a restore may lack | 3 s | [1.5 s](72-the-short-lease.md) |
 
 The second of notice before a restore stays, since the former set may run on other machines that have the same addresses.
@@ -41,10 +42,33 @@ The second of notice before a restore stays, since the former set may run on oth
 ## No site hears of a crawl before the store does
 A crawl that started just before all disks were lost had made requests under an id that no answer ever had. [We had rejected](24-the-store-witnesses-the-ledger.md#later-fixes-from-a-thousand-seeds) a wait for the store, since it could not hold in an outage.
 It need not: a new crawl's assignment waits for the witness only until that has been stuck for 0.4 s.
+That costs every start one upload. In the check's calm the median rose from 18 ms to 37 and 38 ms, and p99 from 0.10 s to 0.25 and 0.23 s, in single runs on a busy machine.
 
 ## Wrong guesses
 - The first prompt to campaign came as soon as most members ran raft. A member that had yet to apply its seat could not answer the vote, and the election took its timeout all the same.
 - A field `format` in the epoch made a test believe that the disk was of a newer release.
 
-## What is left
-With a store that takes up to 2 s for each request, convening needs about six in a row, and starts are late. Only the store can say whether the disks are old.
+## A slow store
+Each call to a gateway is several requests in a row, since it must prove itself before and after. In simulation, with up to 2 s for each request, the median of 24 restarts until there is a leader was:
+
+| | seconds |
+|---|---|
+| hedged after 0.15 s, within the client's budget | 4.6 |
+| without the budget | 4.0 |
+| three more lanes for a call that is slow | 2.7 |
+| no proof after a marker, which the next listing shows anyway | 2.1 |
+
+The last three rows also asked for both parts of a proof side by side, which we dropped again. Real connections must prove themselves too, so real processes gained less: 7.4 s became 3.7 s, and a restore took 7.5 s, in one case each.
+Reads now skip that proof, which was not timed. **Starts after such a restart are still late.** Only the store can say whether the disks are old.
+
+## The strict check
+`lab/promises/check.sh --strict --with all --seed N`, on two cores of a busy machine. The later runs have other changes too, among them the standby.
+
+| seed | what it had | late starts | start p99 | worst share | broken |
+|---|---|---|---|---|---|
+| 21000 | d5ba4d0 | 15 | 9.3 s | 81.9% | 3, 6, 8, 25 |
+| 21004 | a majority, and the short lease | 14, all after one restart at a slow store | 11.7 s | 85.8% | 6, 8 |
+| 21006 | earlier hedges | 3, after restores | 15.0 s | 86.8% | 6, 8 |
+| 21009 | all of the above | 1 | 1.25 s | 91.1% | none |
+
+In 21006 a strained worker froze just after a restore, before the gate had heard it, and the gate waited for its long lease. That can still happen, since a restore has no inventory.

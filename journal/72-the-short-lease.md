@@ -21,7 +21,18 @@ A restore waits for the same lease, and missed the promise of starts by it. [We 
 - **A crawl whose requests take over 0.6 s still waits 3 s for its hosts.** A frozen worker hangs up on nobody, and most freezes are short.
 
 ## The numbers
-`lab run recovery --seed 1 --set groups.steady.site.kb=4`, on two cores of a shared machine, gave 2.8 s at p99 for a rack, and 2.9 s for a frozen worker.
+`lab run recovery --seed N --set groups.steady.site.kb=4`, on two cores of a shared machine. Each figure is p99, in seconds. The last row is [an earlier release's](bug-P6-lenient-bars.md#the-time-to-recover).
+
+| seed | a rack | a frozen worker | a rack with the leader | |
+|---|---|---|---|---|
+| 1 | 2.76 | 2.93 | 4.03 | before a freeze ceased to count as strain |
+| 2 | 2.85 | 2.95 | 2.73 | |
+| 3 | 10.46 | 4.54 | 4.18 | Other tests shared the cores. The times are those of the longer leases, which starved workers ask for |
+| 4 | 3.94 | 4.65 | 3.94 | likewise |
+| 3 s, without beats | 4.1 to 4.3 | 4.2 | 6.3 | |
+
+It costs no CPU that we could measure. `lab run bench --set cluster.workers=3 --set duration=35s --set 'faults=[]' --set groups.small.per_minute=120`, with seeds 1 to 3 in turn on the same busy cores,
+gave 583, 480 and 606 pages per CPU-second at 06fa25e, and 590, 562 and 672 at f1f7e72. No request was aborted after the warm-up in any. It has not met 1,000 workers, or a rack of 500 crawls.
 
 ## How it is tested
 `TestNoRequestOutlastsALeaseThatLivesOnBeats` lets a holder renew nothing, while its beats and the leader's questions reach changing parts of the coordinators.
@@ -29,7 +40,7 @@ It fails in 3 of 16 seeds if one answer prolongs a permit, and in 3 of 16 if one
 
 ## Wrong guesses
 - That test first passed with both bugs planted. It dropped only the replies, so the holder's renewals still arrived.
-- A worker that had been frozen took that for strain, and was killed ten seconds later with the long lease: 4.0 s at p99. A delay that no lease would outlast now counts for nothing.
+- A worker that had been frozen took that for strain, and was killed ten seconds later with the long lease: 4.0 s at p99. A thawed borrower also strained its holders, so that in a storm many workers had the long lease. A delay of over a second now counts for nothing.
 
 ## The price
 A quick worker that stalls for a second without warning loses its lease, where it had 2.5 s. On cores that are short, recovery takes as long as it did.
