@@ -19,6 +19,7 @@
 // limits.go, exclusions.go and robots.go check it, lend.go puts it in a visit, loan.go deals with borrowers,
 // result.go takes its outcome, and commit.go and log.go make that durable. If its
 // request fails, package trouble decides whether the URL or its host is at fault.
+// In a large crawl, window.go sends the hosts that cannot be fetched out of memory.
 // follow.go admits its links, and package reread has it read again if a better way to it turns up.
 // If it has scripts, package rendering has a browser find what they load.
 //

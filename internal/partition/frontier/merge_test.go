@@ -30,3 +30,21 @@ func TestMergesRewriteARecordSeldomHoweverLargeItsTree(t *testing.T) {
 		}
 	}
 }
+
+func TestACleaningDropsWhatIsDoneUntilItsEnd(t *testing.T) {
+	var queue run
+	for i := range uint64(4) {
+		queue.tables = append(queue.tables, table{first: key{hi: 10 * i}, last: key{hi: 10*i + 9}, bytes: 100, records: 10})
+	}
+	ts := &trees{queueTree: {queue}, hostsTree: {{tables: []table{{bytes: 350}}}}}
+	m, ok := ts.cleaning(5)
+	if !ok {
+		t.Fatal("the queue is not cleaned")
+	}
+	ts = ts.replace(queueTree, 0, 1, m.after([]table{{bytes: 10, records: 2}}, &cursor{key: key{hi: 20}})...)
+	pool := newPool(t, t.TempDir(), 1<<20)
+	defer pool.Close()
+	if m, ok = pool.nextMerge(queueTree, ts[queueTree]); !ok || !m.dropsDone(ts) {
+		t.Errorf("its second half keeps all: %+v", m)
+	}
+}

@@ -290,6 +290,13 @@ func (f *Frontier) bringIn(r hostRecord) {
 
 // readRecords returns the stored records of some hosts, whose ids rise.
 func readRecords(j *job, ids []uint64) ([]hostRecord, error) {
+	keys := make([]key, len(ids))
+	for i, id := range ids {
+		keys[i].hi = id
+	}
+	if err := j.prefetch(j.reading[hostsTree], keys, 0); err != nil {
+		return nil, err
+	}
 	stored, records := j.newCursors(hostsTree, j.reading[hostsTree]), make([]hostRecord, len(ids))
 	for i, id := range ids {
 		r, err := stored.record(id)
@@ -297,6 +304,7 @@ func readRecords(j *job, ids []uint64) ([]hostRecord, error) {
 			return nil, err
 		}
 		records[i] = hostRecord{id, r}
+		j.pace()
 	}
 	return records, nil
 }
