@@ -88,6 +88,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 79 | [Five more bounds on what one can do to all](79-five-more-bounds.md) |
 | 80 | [The seen-set at ten billion URLs](80-the-seen-set-at-ten-billion.md) |
 | 81 | [Merges and checkpoints of billions](81-merges-and-checkpoints-of-billions.md) |
+| 82 | [Hosts that cannot be fetched leave memory](82-postponed-hosts.md) |
+| 83 | [Budgets for registered domains, and 50 million seeds](83-budgets-for-domains.md) |
 | 85 | [The catalog in segments](85-the-catalog-in-segments.md) |
 | 86 | [Any run can be deleted](86-any-run-can-be-deleted.md) |
 | 87 | [Commits name their objects](87-commits-name-their-objects.md) |
