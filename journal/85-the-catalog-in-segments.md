@@ -53,7 +53,7 @@ Each call goes through the HTTP handler of a new coordinator. The large tenant h
 
 The 10 million are 527,374 objects with their twins, or one for 19 crawls, and 7.9 GB. Retiring one more, in batches of 250, takes 0.96 writes and 15 KB, where it took seven writes.
 
-**Two misses.** The page of 2,000 read each crawl's entry twice and its record once, to tell whether it is damaged. It now reads the entries, and 128 records. A part of a name can be anywhere, and the count must be exact, so that call reads all names. An index of trigrams would be several times the size of all else.
+**Two misses, of which one is mended.** The page of 2,000 read each crawl's entry twice and its record once, to tell whether it is damaged. It now reads the entries, and 128 records: 380 ms and 2,145 reads, in a second run with 5 million crawls. A part of a name can be anywhere, and the count must be exact, so that call reads all names. An index of trigrams would be several times the size of all else.
 
 **The upgrade** was run once on real processes and a folder in memory: a22cef2 had 100,004 ended crawls in 700,028 objects, and its WASAPI took 14 to 37 s. The new release was started on that, and its coordinator killed after 28 s.
 The records had moved within 71 s, and the old objects were gone after about two minutes. WASAPI counted 100,004 files in every call, in 6 to 9 s meanwhile and 0.03 s afterwards.
