@@ -74,7 +74,7 @@ func (s *salvage) step() error {
 	if file != nil {
 		return s.salvageFile(file)
 	}
-	if err := s.findSpans(s.at); err != nil && !isDamage(err) {
+	if err := s.findSpans(s.at); err != nil && !isDamage(err) && !errors.Is(err, ErrThinned) { // Without its log, an archive looks thinned.
 		return err
 	} else if err != nil { // the log is damaged
 		end := s.size - s.base
