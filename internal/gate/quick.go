@@ -59,6 +59,11 @@ type quickUse struct {
 }
 
 func (g *Gate) quickUse(h *host, l limits) (use quickUse) {
+	for _, r := range h.rests {
+		if r.held == 0 && (l.quick() || r.own < r.delay) { // A short rest outlasts the host's last quick user.
+			use.until = max(use.until, r.over(l, 0))
+		}
+	}
 	if !l.quick() {
 		return use
 	}
@@ -68,11 +73,6 @@ func (g *Gate) quickUse(h *host, l limits) (use quickUse) {
 	for _, c := range h.busy {
 		if use.open += c.open.plus(c.offers...).quick; c.exclusive {
 			use.open++
-		}
-	}
-	for _, r := range h.rests {
-		if r.held == 0 {
-			use.until = max(use.until, r.over(l, 0))
 		}
 	}
 	return use

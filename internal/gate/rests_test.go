@@ -135,6 +135,25 @@ func TestShortRestsDoNotMultiplyAtAnAddress(t *testing.T) {
 	}
 }
 
+// A host's last request leaves it without users, and the quick connection must rest after that one too.
+func TestShortRestsDoNotMultiplyAtAnAddressWhoseHostsHaveFewFiles(t *testing.T) {
+	for _, files := range []int{1, 2, 5} {
+		s := manySites(t, uint64(files))
+		s.maxWidth, s.leader().gate.MaxWidth = addressWidth, addressWidth
+		c := article(files)
+		for i := range 300 {
+			c.hosts = append(c.hosts, fmt.Sprint("h", i))
+			s.addSite(c.hosts[i], site{latency: ms, steady: true, address: "shared"})
+		}
+		c.pages = 1 + files
+		crawl := s.add(c)
+		s.run(3 * time.Minute)
+		if most := s.mostWithin(second); most > addressWidth+34 || !crawl.finished() {
+			t.Errorf("with %d files each, the hosts had %d requests in a second, and %d in all", files, most, len(s.log))
+		}
+	}
+}
+
 func TestShortRestsDoNotMultiplyAtAWidenedHost(t *testing.T) {
 	const width = 10
 	s := manySites(t, 1)
@@ -190,6 +209,32 @@ func TestCrawlsWithLongDelaysKeepTheirOwnAndAMinuteTogether(t *testing.T) {
 	s.run(150 * time.Minute)
 	if len(s.log) != 9 || s.calls > 2000 {
 		t.Errorf("%d requests, for %d calls", len(s.log), s.calls)
+	}
+}
+
+func TestCrawlsThatFollowEachOtherRestAsOneWould(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Minute, time.Minute, 45 * second} {
+		for _, newLeaders := range []int{0, 2} {
+			s := oneSite(t, simConfig{inventories: true}, site{latency: 20 * ms})
+			s.add(simCrawl{Policy: Policy{1, 1, 10 * time.Minute}, hosts: []string{"a"}, pages: 1})
+			s.run(15 * second)
+			for range newLeaders {
+				s.replaceLeader(second, 0)
+				s.run(10 * second)
+			}
+			for range 1 + newLeaders { // With several, the host is given out by tickets.
+				s.add(simCrawl{Policy: Policy{1, 1, delay}, hosts: []string{"a"}, pages: 1})
+			}
+			if s.run(8 * time.Minute); len(s.log) != 2+newLeaders {
+				t.Fatalf("delay %v, %d new leaders: %d requests", delay, newLeaders, len(s.log))
+			}
+			if rest, due := s.log[1].start-s.log[0].end, min(delay, maxOwnRest); rest < due || rest > due+second {
+				t.Errorf("delay %v, %d new leaders: a rest of %v", delay, newLeaders, rest)
+			}
+			if s.run(time.Hour); len(s.leader().gate.hosts)+len(s.notes) > 0 {
+				t.Errorf("%d hosts and %d notes outlast their rests", len(s.leader().gate.hosts), len(s.notes))
+			}
+		}
 	}
 }
 
