@@ -35,6 +35,8 @@ func loseHolder(t *testing.T, meanwhile func(*run)) {
 			u.locked(func() { n = u.seen.Saved })
 			return n
 		}
+		r.upkeep.Grace = time.Minute // Otherwise the collector can overtake the first commit, which then has to be made again.
+		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
 		r.sleep(d.between(10*second, 11*second))
 		r.during("its holder is lost", func() {
 			lost, lostAt := r.holderOf(u), r.now()
