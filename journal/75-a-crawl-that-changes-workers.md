@@ -39,5 +39,7 @@ The middle column is the most that any of the five ordinary giants lost by stand
 | with the front | 22002 (a) | 4.1 | 89.4 |
 | and the standby and the hand-over | 22003, 22004, 22005, 22006 (a) | 0; 0.6; 3.4 (b); 0 | 88.3; 77.1; 84.1; 86.1 |
 | 879c554, with asking for copies and the short lease | 22007; 22008 (c) | 0.5; 0.7 | 83.7; 89.0 |
+| f6233ea, with the reports of borrowers | 22009 | 1.2 | **90.4**, and the run passed |
+| d820813, at a load of three times the cores | 22010 | 0.7 | 78.8; convening cost 4.3 points, and 24 starts were late |
 
 (a) With `--calm 90`. (b) The crawl went to a third worker. (c) A few commits later.
