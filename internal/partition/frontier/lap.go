@@ -50,7 +50,11 @@ func (l *lapper) due(now time.Time) time.Duration {
 	case filed.full, l.pending-l.taken <= filed.links, now.Before(filed.hurriedUntil): // The crawl waits, or may soon.
 		filed.creditBytes = max(filed.creditBytes, 0)
 	}
-	return min(time.Duration(max(-filed.creditBytes, 0))*time.Second/leastLapRate, maxRest)
+	if filed.creditBytes >= 0 {
+		return 0
+	}
+	// A wait for the last byte alone would be too short to earn it.
+	return min(time.Duration(-filed.creditBytes)*time.Second/leastLapRate+time.Millisecond, maxRest)
 }
 
 func (l *lapper) step(j *job) (wait time.Duration, _ error) {
