@@ -35,6 +35,23 @@ No older test of `share` changed. The two tests of P2 in `internal/faulttest` no
 - **Deeper cuts for any lag.** A crawl whose requests hang is always behind. A page of 200 s beside forty such crawls was then never saved.
 - **A slow crawl's demand may grow by a quarter in ten seconds.** Not built. When a rival finishes, it would need a minute and a half to grow tenfold, and so break the promise on a calm day.
 
+- **Charging a quick crawl for what it uses on loans** ([the patch](experiments/77-charge-loans-by-use.patch)). Traces showed a tenant of twenty giants using a tenth more than it earned, since a loan's debt ends with it.
+  Simulated storms showed no gain, and nor did the last two runs below. The leak is real, but we have not shown that it matters.
+
+## Real storms
+`lab/promises/check.sh --strict --with all`, on two cores of a busy machine, while standbys and the short lease were being built too. So no row shows these changes alone.
+A star marks a calm of 70 to 80 s. Its windows include the giants' first seconds, so it is harsher. The last three ran at a load average of 80 to 100 on 32 cores.
+
+| seed | program | worst share | the worst giant that can be repaid | the tenant of twenty giants | starts |
+|---|---|---|---|---|---|
+| 23000 | a22cef2 | 81.8% | 87.4% | 92.9% | broken |
+| 23001 | the first three changes | 86.2% | 86.2% | 95.9% | broken |
+| 23002* | and the short lease, and slow requests counted | 89.2% | 89.2% | 96.2% | held |
+| 23003 | 37dc8fb | 88.0% | 88.0% | 94.4% | held |
+| 23004* | and a slow crawl's excess counted over all its parts, which was not kept | 85.5% | 85.5% | 96.9% | held |
+| 23005*, 23006* | with the patch | 86.3%, 84.8% | 86.3%, 84.8% | 95.6%, 96.2% | broken |
+
 ## What stays
+**In real storms a single giant still ends 5 to 11 points behind a tenant of many**, where the simulation leaves 4. Lags are lost when all nodes restart, and after an outage many small buckets take the burst first.
 A crawl whose demand is met can never be repaid. Only shorter outages help it.
 A slow crawl at a new holder can take that worker's slots in the half second before its first grant.

@@ -42,6 +42,10 @@ All ran on a shared machine, whose other work sometimes took these cores. Each r
 | the lease of 9 s | 215 | 0.3; 35 | 59% | 3.5 s |
 | commits every 4 s | 249 | **0; 0** | 89% | 2.9 s |
 
+The brake's run was in a quieter minute, and its workers needed a seventh less CPU without giants, so its better starts are not shown to be its merit. They are not ruled out either.
+
+On a small `lab run cost`, on one core, seven runs each gave a mean of 1,209 pages per CPU-second just before c8a257a, and 1,166 with it. Single runs lay between 1,065 and 1,349.
+
 ## Wrong guesses
 - **That the leader should say which workers keep their slots.** A loan costs its holder CPU however small it is, so we filled few workers. But as the offer shrank, giants were pushed from one worker to another, and began new requests while their old ones were open. Standing loans stay on few workers by themselves.
 - **That polite crawls should bear their part.** They then last longer, and each running crawl costs CPU. With 150 workers on the core, the offer fell to its floor while running crawls piled up.
