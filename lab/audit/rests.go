@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/fairshare/lab/web"
 	"github.com/harborlight/fairshare/lab/workload"
 )
 
@@ -102,32 +101,15 @@ func (w wariness) binds(r span, terms workload.Terms) bool {
 
 // A haste follows the requests to a third party or an address over the last full rest. Short rests
 // may add one quick connection's requests to what its width allows, and no more.
-type haste struct {
-	starts, quick []time.Duration
-	lastEnd       map[hastySite]time.Duration
-}
-
-type hastySite struct {
-	*web.Graph
-	domain int
-}
+type haste struct{ starts []time.Duration }
 
 // exceeds takes the next request, and reports whether there are now too many.
 func (h *haste) exceeds(r span, width int) bool {
-	terms, site := r.story.boldestAt(r.start), hastySite{r.story.site.SiteOf(r.ref), r.story.site.DomainOf(r.ref.Host())}
-	if h.lastEnd == nil {
-		h.lastEnd = map[hastySite]time.Duration{}
-	}
-	last, known := h.lastEnd[site]
-	h.lastEnd[site] = max(last, r.end)
+	terms := r.story.boldestAt(r.start)
 	if terms.LeastRest() == terms.Delay || terms.LeastRest() == 0 {
 		return false
 	}
-	isOld := func(t time.Duration) bool { return t+terms.Delay <= r.start }
-	h.starts, h.quick = append(slices.DeleteFunc(h.starts, isOld), r.start), slices.DeleteFunc(h.quick, isOld)
-	if known && !isOld(last) {
-		h.quick = append(h.quick, r.start)
-	}
+	h.starts = append(slices.DeleteFunc(h.starts, func(t time.Duration) bool { return t+terms.Delay <= r.start }), r.start)
 	oneConnection := int(terms.Delay/terms.LeastRest()) + 1
-	return len(h.quick) > oneConnection && len(h.starts) > width+oneConnection
+	return len(h.starts) > width+oneConnection
 }

@@ -96,6 +96,22 @@ func TestShortRestsMayNotMultiplyAtAnAddress(t *testing.T) {
 	}
 }
 
+// No site is asked twice within a second, so no rest looks short from where that site stands.
+func TestShortRestsMayNotMultiplyAmongManySitesOfAnAddress(t *testing.T) {
+	for sites, breaks := range map[int]bool{40: false, 60: true} {
+		m := newModel(100, time.Minute)
+		m.Workload.DNS = true
+		for n := range sites {
+			site := web.Site{Name: fmt.Sprint("s", n), Pages: 9, LatencyMS: 1, RealWeight: 1, Server: 1}
+			m.submit(workload.Crawl{Site: site, Terms: byDefault, IgnoreRobots: true, Background: true})
+			m.serve(n, web.NewRef(web.Image, 0, 1), time.Second+time.Duration(n)*10*ms)
+		}
+		if got := slices.Contains(Judge(&m.Run).Broken(), Politeness); got != breaks {
+			t.Errorf("with %d sites, the audit finds a breach: %v", sites, got)
+		}
+	}
+}
+
 func TestTheIdealCrawlFetchesEmbedsBetweenPages(t *testing.T) {
 	const files, file = 78, 20*ms + 57*ms
 	for name, c := range map[string]struct {
