@@ -95,6 +95,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 87 | [Commits name their objects](87-commits-name-their-objects.md) |
 | 88 | [Proxies, Amazon's habits, and other people's machines](88-proxies-and-other-machines.md) |
 | 89 | [No work twice on a real URL](89-no-work-twice.md) |
+| 90 | [The short rests, checked independently](90-politeness-checked.md) |
 
 ## Bugs
 Each file says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost. What remains of some is in the [known issues](../docs/known-issues.md).
