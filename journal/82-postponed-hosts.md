@@ -20,11 +20,11 @@ The host's URLs go back into the frontier. Its record in the hosts tree gets a t
 None of those was built. The note must have the robots rules, or a host with a long `Crawl-delay` would spend each stay on robots.txt and the rest after it.
 
 ## Each change's gain
-The first two rows ran once each on real processes, on three cores of a shared machine. The others are tests of `internal/partition` and `internal/gate` on a simulated clock, with the one change taken out.
+The first two rows ran on real processes, on three cores of a shared machine. The others are tests of `internal/partition` and `internal/gate` on a simulated clock, with the one change taken out.
 
 | change | measure | without | with |
 |---|---|---|---|
-| postponing | good pages of 360,000, among 40,000 hosts that answer 503 | 198,198, at 2d4cedb | all in 220 s, and at least 1,590 a second until the last seven |
+| postponing | good pages of 360,000, among 40,000 hosts that answer 503 | 198,198, at 2d4cedb | all in 220 s, and in 200 s in a second run, without a pause |
 | the same | slots busy in the last three of five minutes of `lab run registry --set duration=300s --set warmup=120s`; the worst 30 s | 68%; 21%, at a22cef2 | 98%; 95% |
 | a bound on the probes of hosts that hang (`hanging.go`) | 20,000 good pages beside 300 such hosts, on 64 slots; 9m54s would do | 23m46s | 11m53s |
 | no probe at the end of a silent host's patience | requests for 20,000 dead hosts | 60,257 | 45,616 |

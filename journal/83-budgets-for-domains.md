@@ -12,6 +12,7 @@ Libraries give each registered domain a budget, and a link farm makes up subdoma
 
 The record is in the same commit as the pages that it counts. With a limit, the loader reads it when the domain's first host enters the window, and that host's links wait meanwhile.
 Those reads are scattered. They took about 0.4 ms for each domain while a list of seeds was being read, when the tree has most runs. Nothing keeps a host near its domain in the tree, since `www.` and the bare name already lie apart.
+At first the partition asked the frontier twice in one step whether the usage was known. If the loader finished in between, the host was held in no line, for ever: in 22 of 91 runs of one test on four threads, and in none of 180 since.
 
 A farm's frontier is bounded by the links of the pages that its budget allows. Those links are dropped without a request, not even one for robots.txt.
 As at a host, a limit on bytes lets only as many links be open as could each have `max_body_bytes`. In the test, two farms of 400 pages take 5 s under a limit on pages, and 75 s under one on bytes.

@@ -18,6 +18,7 @@ const domainReview = 100 * time.Millisecond
 type domain struct {
 	name    string
 	usage   frontier.Domain
+	known   bool // its usage, as of the last review. If that changed within checkRoom, a host would be held in no line
 	line    frontier.Line
 	hosts   int
 	lent    int     // pages of them all
@@ -46,7 +47,9 @@ func (p *Partition) domainOf(h *host) *domain {
 	if h.domain == nil {
 		name := crawl.RegisteredDomain(h.name)
 		if all.byName[name] == nil {
-			all.byName[name] = &domain{name: name, usage: p.frontier.OpenDomain(name), line: lineOf("domain " + name)}
+			d := &domain{name: name, usage: p.frontier.OpenDomain(name), line: lineOf("domain " + name)}
+			_, d.known = p.frontier.UsedBy(d.usage)
+			all.byName[name] = d
 		}
 		h.domain = all.byName[name]
 		h.domain.hosts++
@@ -69,10 +72,10 @@ func (p *Partition) roomIn(d *domain) (room int64, reached crawl.Skip) {
 	if !limitsDomains(*limits) {
 		return plenty, ""
 	}
-	used, known := p.frontier.UsedBy(d.usage)
-	if !known {
+	if !d.known {
 		return 0, ""
 	}
+	used, _ := p.frontier.UsedBy(d.usage)
 	used.Pages += p.redirects.pagesIn[d.name]
 	b := budget{limits.MaxPagesPerDomain, limits.MaxBytesPerDomain, crawl.FailDomainPages, crawl.FailDomainBytes}
 	return b.room(used, d.lent, limits.MaxBodyBytes)
@@ -100,6 +103,7 @@ func (p *Partition) reviewDomains(now time.Time) time.Time {
 	}
 	for _, name := range p.frontier.ReadDomains() {
 		if d := all.byName[name]; d != nil {
+			_, d.known = p.frontier.UsedBy(d.usage)
 			all.due[d] = now
 		}
 	}
