@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	checkInterval = 500 * time.Millisecond
 	// noticeTime is how soon it knows, if the store answers within half a second.
 	noticeTime = checkInterval + 500*time.Millisecond
+	// anyOneSuffices follows the addresses in the claim of an overridden group, which lives on although most have left it.
+	anyOneSuffices = ""
 )
 
 var errInDoubt = fmt.Errorf("%w: other coordinators may have taken over the store", kv.ErrUnavailable)
@@ -115,8 +118,12 @@ func (n *notice) give(ctx context.Context, closed epoch) {
 		}
 		var calls sync.WaitGroup
 		var left atomic.Int32
-		quorumEnded := func() bool { return 2*int(left.Load()) > len(claim.GetCoordinators()) }
-		for _, address := range claim.GetCoordinators() {
+		addresses, enough := claim.GetCoordinators(), len(claim.GetCoordinators())/2+1
+		if i := slices.Index(addresses, anyOneSuffices); i >= 0 {
+			addresses, enough = addresses[:i], i
+		}
+		quorumEnded := func() bool { return int(left.Load()) >= enough }
+		for _, address := range addresses {
 			calls.Go(func() {
 				if n.hasLeft(ctx, address, closed.group) && left.Add(1) > 0 && quorumEnded() {
 					cancel() // The rest can neither answer nor renew a lease without those.
@@ -124,7 +131,7 @@ func (n *notice) give(ctx context.Context, closed epoch) {
 			})
 		}
 		calls.Wait()
-		if len(claim.GetCoordinators()) > 0 && !quorumEnded() {
+		if len(addresses) > 0 && !quorumEnded() {
 			n.mayRun.Store(true)
 		}
 	})

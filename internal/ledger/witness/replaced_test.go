@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // replace starts a second set on empty disks, and returns what the first still shows of a crawl that the second has cancelled.
@@ -88,6 +90,31 @@ func TestASetThatWasReplacedWhileItWasCutFromTheStoreShowsNothingStale(t *testin
 		old.cutStore()
 		if err := old.replace(h.id); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// The two that were given up had only been cut off. They are a majority, and so can convene by themselves.
+func TestAnOverriddenCoordinatorThatIsCutFromTheStoreStopsWhenTheOthersConvene(t *testing.T) {
+	simulate(t, func(old *set) {
+		old.convening.Overridden = true
+		old.restart(old.kv.Disk())
+		old.awaitService()
+		h := old.submit()
+		for _, address := range old.addresses[1:] {
+			old.network.witnesses.Store(address, witness.New(witness.Config{}))
+		}
+		old.cutStore()
+		old.network.slow.Store(old.addresses[0], 100*time.Millisecond) // Their word comes first, and must not end the notice.
+		next := old.another()
+		next.startAll()
+		next.awaitService()
+		must(next.members[0].Cancel(old.ctx, h.id))
+		if _, err := old.members[0].Renew(old.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}}); err == nil {
+			t.Error("it still renews leases")
+		}
+		if c, err := old.members[0].Crawl(old.ctx, h.id); err == nil {
+			t.Errorf("it shows a cancelled crawl as %s", c.Record.State)
 		}
 	})
 }

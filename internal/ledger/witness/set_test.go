@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -35,6 +36,7 @@ type set struct {
 	addresses []string
 	logged    *lockedBuffer
 	wrap      func(store.Store) store.Store // for the members that start next; may be nil
+	convening witness.Convening             // likewise
 }
 
 type member struct {
@@ -69,10 +71,14 @@ func (s *set) another() *set {
 // A network carries the calls between the coordinators of all sets.
 type network struct {
 	witnesses sync.Map // by address
+	slow      sync.Map // how long a call to an address takes
 	cut       atomic.Bool
 }
 
-func (n *network) tell(_ context.Context, address string, group uint64) (bool, error) {
+func (n *network) tell(ctx context.Context, address string, group uint64) (bool, error) {
+	if delay, ok := n.slow.Load(address); ok && !wait.Sleep(ctx, delay.(time.Duration)) {
+		return false, ctx.Err()
+	}
 	w, ok := n.witnesses.Load(address)
 	if !ok || n.cut.Load() {
 		return false, errors.New("no answer")
@@ -112,9 +118,10 @@ func (s *set) startWith(i int, faults storetest.Hook) {
 	if s.wrap != nil {
 		view = s.wrap(view)
 	}
+	convening := s.convening
 	w := witness.New(witness.Config{
 		KV: m.client, Store: view, CheckStore: func(context.Context) error { return nil },
-		Coordinators: s.addresses, Tell: s.network.tell, Log: log,
+		Coordinators: s.addresses, Tell: s.network.tell, Convening: func() witness.Convening { return convening }, Log: log,
 	})
 	s.network.witnesses.Store(s.addresses[i], w)
 	s.tasks.Go(func() {

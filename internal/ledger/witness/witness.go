@@ -147,7 +147,7 @@ func (w *Witness) Attach(ctx context.Context) (uint64, error) {
 		w.attachedAt = time.Now()
 		w.doubts.Store(0)
 		if w.objects.coordinators = w.cfg.Coordinators; w.cfg.Convening().Overridden {
-			w.objects.coordinators = nil // Successors would take the word of most of them for the end of this group.
+			w.objects.coordinators = append(slices.Clone(w.cfg.Coordinators), anyOneSuffices)
 		}
 	}
 	return group, err
