@@ -25,6 +25,7 @@ func (l *Ledger) try(ctx context.Context, lane *kv.Lane, tries int, decide func(
 		if conflicts == tries {
 			return kv.Txn{}, errContended
 		}
+		signReceipt(ctx, s)
 		return s.Decide(rules.Env{
 			Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: l.capacity.Load(), Contended: conflicts >= triesTogether && tries == triesAlone,
 		}, decide)

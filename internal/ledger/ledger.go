@@ -166,10 +166,31 @@ func (l *Ledger) witnessedBy(ctx context.Context, change rules.Mark, deadline ti
 	return l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessedMark(change) }) == nil
 }
 
+// A receipt has the raft group in which a call's last change was decided, or zero.
+type (
+	receipt    = atomic.Uint64
+	receiptKey struct{}
+)
+
+// WithReceipt returns a context for a change and its Confirm, which then fails if the coordinators have convened in between.
+func WithReceipt(ctx context.Context) context.Context {
+	return context.WithValue(ctx, receiptKey{}, new(receipt))
+}
+
+func signReceipt(ctx context.Context, s *rules.State) {
+	if r, ok := ctx.Value(receiptKey{}).(*receipt); ok {
+		change, _ := s.LastChange()
+		r.Store(change.Group)
+	}
+}
+
 // Confirm returns nil once all that this coordinator knows will outlast any convening that has one good
 // disk. That is when the store has it, or after AllowWitness has given up, when every coordinator has.
 func (l *Ledger) Confirm(ctx context.Context) error {
 	change, since := view2(l, (*rules.State).LastChange)
+	if r, ok := ctx.Value(receiptKey{}).(*receipt); ok && r.Load() != 0 && r.Load() != change.Group {
+		return errConvened
+	}
 	w := l.witness.Load()
 	if l.witnessedBy(ctx, change, since.Add(witnessPatience)) || w == nil {
 		return nil
@@ -197,6 +218,8 @@ func (l *Ledger) Confirm(ctx context.Context) error {
 
 // ErrUnconfirmed is the ErrUnavailable of Confirm.
 var ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store and a coordinator both lack it, so it could still be lost", ErrUnavailable)
+
+var errConvened = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 
 // CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening.
 func (l *Ledger) CheckHealth(ctx context.Context) error {

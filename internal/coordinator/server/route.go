@@ -10,6 +10,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 // A route is one operation, and the terms on which it runs.
@@ -90,6 +91,7 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 		if admitted.decoded != nil {
 			admitted.decoded()
 		}
+		ctx = ledger.WithReceipt(ctx)
 		out, err := handler(ctx, admitted.caller, in)
 		if err == nil && (rt.kind() == writes || rt.kind() == uploads) {
 			admitted.leave() // or the tenant's next crawls would wait for the store before they start
