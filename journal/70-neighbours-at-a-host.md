@@ -30,3 +30,9 @@ The same bound forgives a charge for a rest that is then lifted, and with 16 suc
 The tests of these bounds:
 
     go test ./internal/gate -run 'KeepsAnotherWaiting|WidenedHost|WorstMixes|IsSlow' -v
+
+## Checked independently
+The waits for a slow request and for a `Retry-After` do follow from politeness. Their test allowed the victim 40% of the host, and now asks for 45%, which is 90% of its half. It judges half an hour, since one request can fill five minutes.
+
+The two kinds of idling are not shown to be unavoidable. The proof reaches 85.4%, where a crawl gets 81.7%. And two messages for each handover do not prove that a host must be handed over so often; the crawl gets 78.6%.
+Both are known bugs again, with their former tests beside those of the weaker bounds.

@@ -72,3 +72,12 @@ Reads now skip that proof, which was not timed. **Starts after such a restart ar
 | 21009 | all of the above | 1 | 1.25 s | 91.1% | none |
 
 In 21006 a strained worker froze just after a restore, before the gate had heard it, and the gate waited for its long lease. That can still happen, since a restore has no inventory.
+
+## Checked independently
+A review found two faults. Each was shown by a test in `internal/ledger/witness`, and mended.
+
+- **An overridden epoch listed no coordinators, so its successors called nobody.** The two that had been given up can now convene by themselves. If the third was cut from the store, it went on renewing leases and showing old states.
+  Its claim lists them again, with a mark that all must have left.
+- **A change could be confirmed after a convening had lost it.** A suspension waits up to 2 s for the holder, and `Confirm` then asked only about the ledger as it was by then. A call now remembers the group in which its change was decided, and is answered with 503 if that has ended.
+
+No test covers the gate's wait after a lost disk and an absent one have met.

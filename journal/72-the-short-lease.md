@@ -44,3 +44,9 @@ It fails in 3 of 16 seeds if one answer prolongs a permit, and in 3 of 16 if one
 
 ## The price
 A quick worker that stalls for a second without warning loses its lease, where it had 2.5 s. On cores that are short, recovery takes as long as it did.
+
+## Checked independently
+A review found no flaw in the argument for beats. But the lease of 9 s for a starved worker breaks an assumption of the gate: that putting old disks back outlasts any lease, so that their inventory can be trusted.
+In `TestOldDisksGiveAwayNoHostThatAStarvedWorkerIsAsking` two workers ask one host for 5 s. It is a known bug. The first gate after a restart could give out no host until it has heard every starved worker. Then each restart that meets a lost one would delay all starts by up to 9 s.
+
+Two older tests have easier cases than before. Those of recovery and `TestCrawlOfADeadSeedEndsOnAnIdleCluster` now run with a collector's grace of a minute, where they drew 0 or 5 s; the default is 90 s. And the leader is now lost 20 ms after the holder, not with it, while that test's bound fell from 7 s to 3 s.

@@ -30,7 +30,7 @@ func TestATenantKeepsAnotherWaitingForOneRequestAtATimeAndHalfOfAHost(t *testing
 				}
 				_, gap := s.hostTime(victim.name)
 				part := s.busy(victim, victim.Policy, 0, s.now)
-				if t.Logf("the victim had %.0f%% of the host, and waited for up to %v, where one request took %v", 100*part, gap, longest); gap > longest+8*second || part < 0.4 {
+				if t.Logf("the victim had %.0f%% of the host, and waited for up to %v, where one request took %v", 100*part, gap, longest); gap > longest+8*second || part < 0.9/2 {
 					t.Error("too little, or too long")
 				}
 			})

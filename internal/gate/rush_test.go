@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // rush sends short crawls to one host for twenty minutes, beside an endless one of weight 1.
@@ -73,6 +75,15 @@ func TestCrawlThatStaysKeepsItsPartWhenPassingTheHostOnIsSlow(t *testing.T) {
 	if tallies := s.tallies(); worstPart(tallies) < 0.9 || worstShare(tallies) < 0.75 {
 		t.Errorf("it got %.1f%% of its share, and %.1f%% of its part of the host's turns", 100*worstShare(tallies), 100*worstPart(tallies))
 	}
+}
+
+// Nothing proves that so many handovers are needed.
+func TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow(t *testing.T) {
+	var breach error
+	if share, _, _ := rushes(t, simConfig{oneWay: 45 * ms}, 0.86, 1); share < 0.9 {
+		breach = fmt.Errorf("it got %.1f%% of its share", 100*share)
+	}
+	knownbug.Shows(t, "P1", breach)
 }
 
 func TestSharingAHostEarlierCostsACrawlNothingLater(t *testing.T) {

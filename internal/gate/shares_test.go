@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const (
@@ -193,6 +195,17 @@ func TestTheWorstMixesOfDelaysLeaveEveryCrawlThreeQuartersOfItsShare(t *testing.
 			t.Errorf("seed %d: a crawl got %.1f%% of its share, and %.1f%% of its part of the host's turns", seed, 100*share, 100*part)
 		}
 	}
+}
+
+// Nothing proves that those mixes have no better order of turns.
+func TestEveryCrawlGetsItsShareWhateverTheDelays(t *testing.T) {
+	var breach error
+	for _, seed := range []uint64{203, 318} {
+		if share := worstShare(mix(seed, ms/2).tallies()); share < 0.9 {
+			breach = fmt.Errorf("seed %d: a crawl got %.1f%% of its share", seed, 100*share)
+		}
+	}
+	knownbug.Shows(t, "P1", breach)
 }
 
 func TestEveryCrawlGetsItsPartOfTheTurnsWhateverTheDelays(t *testing.T) {
