@@ -52,6 +52,6 @@ A star marks a calm of 70 to 80 s. Its windows include the giants' first seconds
 | 23005*, 23006* | with the patch | 86.3%, 84.8% | 86.3%, 84.8% | 95.6%, 96.2% | broken |
 
 ## What stays
-**In real storms a single giant still ends 5 to 11 points behind a tenant of many**, where the simulation leaves 4. Lags are lost when all nodes restart, and after an outage many small buckets take the burst first.
+**In real storms a single giant still ends 6 to 11 points behind a tenant of many**, where the simulation leaves 4. Lags are lost when all nodes restart, and after an outage many small buckets take the burst first.
 A crawl whose demand is met can never be repaid. Only shorter outages help it.
 A slow crawl at a new holder can take that worker's slots in the half second before its first grant.
