@@ -59,7 +59,7 @@ Each call to a gateway is several requests in a row, since it must prove itself 
 | no proof after a marker, which the next listing shows anyway | 2.1 |
 
 The last three rows also asked for both parts of a proof side by side, which we dropped again. Real connections must prove themselves too, so real processes gained less: 7.4 s became 3.7 s, and a restore took 7.5 s, in one case each.
-Reads now skip that proof, which was not timed. **Starts after such a restart are still late.** Only the store can say whether the disks are old.
+Reads now skip that proof, and the one opening since took 1.5 s. **Starts after such a restart can still be late.** Only the store can say whether the disks are old.
 
 ## The strict check
 `lab/promises/check.sh --strict --with all --seed N`, on two cores of a busy machine. The later runs have other changes too, among them the standby.
@@ -70,6 +70,7 @@ Reads now skip that proof, which was not timed. **Starts after such a restart ar
 | 21004 | a majority, and the short lease | 14, all after one restart at a slow store | 11.7 s | 85.8% | 6, 8 |
 | 21006 | earlier hedges | 3, after restores | 15.0 s | 86.8% | 6, 8 |
 | 21009 | all of the above | 1 | 1.25 s | 91.1% | none |
+| 21010 | d820813 | 3, after one restart at a slow store | 2.22 s | 90.7% | 8 |
 
 In 21006 a strained worker froze just after a restore, before the gate had heard it, and the gate waited for its long lease. That can still happen, since a restore has no inventory.
 

@@ -29,6 +29,8 @@ A restore waits for the same lease, and missed the promise of starts by it. [We 
 | 2 | 2.85 | 2.95 | 2.73 | |
 | 3 | 10.46 | 4.54 | 4.18 | Other tests shared the cores. The times are those of the longer leases, which starved workers ask for |
 | 4 | 3.94 | 4.65 | 3.94 | likewise |
+| 5 | 2.58 | 2.61 | 2.53 | |
+| 6 | 2.75 | 3.14 | 2.87 | |
 | 3 s, without beats | 4.1 to 4.3 | 4.2 | 6.3 | |
 
 It costs no CPU that we could measure. `lab run bench --set cluster.workers=3 --set duration=35s --set 'faults=[]' --set groups.small.per_minute=120`, with seeds 1 to 3 in turn on the same busy cores,
