@@ -28,8 +28,8 @@ var ErrIndexDamaged = errors.New("an index is damaged")
 
 func isDamage(err error) bool { return pack.IsDamage(err) }
 
-// damageMark names an empty object, which says that a Reader has met damage in a crawl. No new revisit then names an original there.
-func damageMark(crawl string) string { return Folder(crawl) + "damaged" }
+// DamageMark names an empty object, which says that a Reader has met damage in a crawl. No new revisit then names an original there.
+func DamageMark(crawl string) string { return Folder(crawl) + "damaged" }
 
 // A doubt is damage that the attempts at one read have met.
 type doubt struct {

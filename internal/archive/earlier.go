@@ -37,7 +37,7 @@ type Earlier struct {
 	index     *Index
 	source    Source
 	reads     *rate.Limiter // its tenant's, for the bytes of unsealed entries
-	sound     sync.Map      // by crawl: whether it had no damageMark when that was first asked
+	sound     sync.Map      // by crawl: whether it had no DamageMark when that was first asked
 	confirmed sync.Once     // has the first damaged original read again
 
 	mu       sync.Mutex
@@ -119,7 +119,7 @@ func (e *Earlier) FindSound(ctx context.Context, base, url string) (_ index.Entr
 		if sound, ok := e.sound.Load(crawl); ok {
 			return sound.(bool), nil
 		}
-		_, err := store.Read(ctx, e.index.store, damageMark(crawl))
+		_, err := store.Read(ctx, e.index.store, DamageMark(crawl))
 		if err != nil && !errors.Is(err, store.ErrNotFound) {
 			return false, err
 		}

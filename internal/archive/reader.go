@@ -198,7 +198,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 	if len(r.current) == 0 {
 		if err := retry(r.ctx, r.fill); err != nil {
 			if isDamage(err) {
-				_ = store.Write(r.ctx, r.store, damageMark(r.crawl), nil) // or else the next to notice will
+				_ = store.Write(r.ctx, r.store, DamageMark(r.crawl), nil) // or else the next to notice will
 			}
 			return 0, fmt.Errorf("archive at %d: %w", r.offset, r.damaged.Check(r.ctx, err))
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
@@ -21,8 +22,8 @@ func (l *Ledger) IsKept(id string) bool {
 }
 
 // Kept is rules.State.Kept.
-func (l *Ledger) Kept(passOver func(id, tenant string) bool) Kept {
-	return view(l, func(s *rules.State) Kept { return s.Kept(passOver) })
+func (l *Ledger) Kept(overdue time.Time, passOver func(id, tenant string) bool) Kept {
+	return view(l, func(s *rules.State) Kept { return s.Kept(overdue, passOver) })
 }
 
 // Examined records what has been found of some kept crawls.

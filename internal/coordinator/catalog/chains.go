@@ -122,7 +122,7 @@ type Thinning struct {
 	Files []*wire.SealedFile
 }
 
-// Thin makes those replacements. All else in the crawls' folders becomes garbage.
+// Thin makes those replacements. All else in the crawls' folders becomes garbage, apart from a mark of damage.
 func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 	return e.edit(ctx, func(c *change) error {
 		c.applied.Thinned = map[string]int64{}
@@ -153,7 +153,7 @@ func (c *change) dropOthers(ctx context.Context, thinned ledger.Crawl) error {
 	for object, err := range c.Store.List(ctx, archive.Folder(thinned.ID), "") {
 		if err != nil {
 			return err
-		} else if !needed[object.Name] {
+		} else if !needed[object.Name] && object.Name != archive.DamageMark(thinned.ID) {
 			c.garbage = append(c.garbage, object.Name)
 		}
 		delete(needed, object.Name)

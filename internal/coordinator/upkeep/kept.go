@@ -22,8 +22,10 @@ const (
 	examinedAtOnce = 16
 	// A crawl that could not be examined stays, and is tried again after twice as long each time.
 	firstExamRest, longestExamRest = 5 * time.Second, time.Hour
-	thinnedAtOnce                  = 128
-	examinedIndexBytes             = 8 << 20
+	// While the catalog is this far behind a tenant's deletions, its needed crawls are examined again, and no more often.
+	catalogPatience    = 30 * time.Second
+	thinnedAtOnce      = 128
+	examinedIndexBytes = 8 << 20
 )
 
 // An examiner finds out what others still need of the crawls that have been deleted, and lets go of the rest.
@@ -34,9 +36,10 @@ type examiner struct {
 	index   *archive.Index
 	running sync.WaitGroup
 
-	mu     sync.Mutex
-	busy   map[string]bool // by tenant
-	failed map[string]failedExam
+	mu      sync.Mutex
+	busy    map[string]bool // by tenant
+	failed  map[string]failedExam
+	resting map[string]time.Time // until when, by crawl: those that were examined again only because the catalog is behind
 }
 
 type failedExam struct {
@@ -45,14 +48,21 @@ type failedExam struct {
 }
 
 func newExaminer(cfg Config, r *retirer) *examiner {
-	return &examiner{cfg: cfg, catalog: r.editor.Catalog, retirer: r, index: archive.NewIndex(cfg.Store, examinedIndexBytes), busy: map[string]bool{}, failed: map[string]failedExam{}}
+	return &examiner{
+		cfg: cfg, catalog: r.editor.Catalog, retirer: r, index: archive.NewIndex(cfg.Store, examinedIndexBytes),
+		busy: map[string]bool{}, failed: map[string]failedExam{}, resting: map[string]time.Time{},
+	}
 }
 
 // start begins with the tenants that have crawls in doubt.
 func (e *examiner) start(ctx context.Context) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	kept := e.cfg.Ledger.Kept(func(id, tenant string) bool { return e.busy[tenant] || time.Now().Before(e.failed[id].again) })
+	now := time.Now()
+	maps.DeleteFunc(e.resting, func(_ string, until time.Time) bool { return now.After(until) })
+	kept := e.cfg.Ledger.Kept(now.Add(-catalogPatience), func(id, tenant string) bool {
+		return e.busy[tenant] || now.Before(e.failed[id].again) || now.Before(e.resting[id])
+	})
 	byTenant := map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(kept.Doubted)) {
 		byTenant[kept.Doubted[id].Tenant] = append(byTenant[kept.Doubted[id].Tenant], id)
@@ -82,6 +92,11 @@ func (e *examiner) examineAll(ctx context.Context, kept ledger.Kept, tenant stri
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	delete(e.busy, tenant)
+	for id := range decided {
+		if kept.Doubted[id].GetNeeded() {
+			e.resting[id] = time.Now().Add(catalogPatience)
+		}
+	}
 }
 
 func (e *examiner) note(ctx context.Context, id string, err error) {

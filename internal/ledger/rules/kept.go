@@ -7,6 +7,7 @@ package rules
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -96,12 +97,24 @@ func (k Kept) IsIdle(id string) bool {
 }
 
 // Kept returns what the leader needs to examine the kept crawls, apart from those that it passes over.
-func (s *State) Kept(passOver func(id, tenant string) bool) Kept {
+// A deletion that the catalog has lacked since before overdue puts all of its tenant's in doubt, since a full store takes no change.
+func (s *State) Kept(overdue time.Time, passOver func(id, tenant string) bool) Kept {
 	k := Kept{s.catalog.root, map[string]*wire.KeptCrawl{}, map[string]bool{}, map[string]int64{}}
-	tenants := map[string]bool{}
-	for id, kept := range s.catalog.doubted {
-		if !s.isInUse(id) && !passOver(id, kept.Tenant) {
+	tenants, behind := map[string]bool{}, map[string]bool{}
+	doubt := func(id string) {
+		if kept := s.catalog.kept[id]; !s.isInUse(id) && !passOver(id, kept.Tenant) {
 			k.Doubted[id], k.InLedger[id], tenants[kept.Tenant] = kept, s.crawls[id] != nil, true
+		}
+	}
+	for id := range s.catalog.doubted {
+		doubt(id)
+	}
+	for id := range s.catalog.unapplied {
+		if d := s.deleted[id]; d != nil && d.At < overdue.UnixNano() && !behind[d.Tenant] {
+			behind[d.Tenant] = true
+			for _, id := range s.catalog.keptOf[d.Tenant] {
+				doubt(id)
+			}
 		}
 	}
 	for tenant := range tenants {
@@ -138,7 +151,7 @@ func (t *Tx) EraseKept(ids []string) {
 
 // NoteNeeded ends the doubt about a crawl, unless another has come since it was examined.
 func (t *Tx) NoteNeeded(id string, examined Kept) {
-	if kept := examined.Doubted[id]; kept != nil && kept == t.catalog.kept[id] {
+	if kept := examined.Doubted[id]; kept != nil && !kept.Needed && kept == t.catalog.kept[id] {
 		t.editKept(id, func(kept *wire.KeptCrawl) { kept.Needed = true })
 	}
 }
