@@ -30,7 +30,7 @@ type CrawlRequest struct {
 	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Added to requests at the seeds' hosts, and nowhere else. Their values are never shown or archived."`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers over https only to a site whose certificate is valid. Default true."`
 
-	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls. A response whose payload that has at the same URL is stored as a revisit record. That crawl cannot be deleted before this one."`
+	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls. A response whose payload that has at the same URL is stored as a revisit record. If you delete that crawl, what this one needs of it stays."`
 }
 
 // SeedsRequest adds seeds to a crawl. It has one of its fields.

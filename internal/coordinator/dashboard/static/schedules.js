@@ -100,5 +100,5 @@ export function scheduleCrawl(crawl, me) {
       field("Time zone", h("input", { name: "timezone", required: true, value: Intl.DateTimeFormat().resolvedOptions().timeZone })),
       field("As a cron line", cron, "Change this for any other rhythm.")),
     field("Store only what has changed", h("input", { type: "checkbox", name: "dedup", checked: true }),
-      "Each run then needs the earlier ones, which cannot be deleted before it."));
+      "If you delete a run, the pages that later ones need stay."));
 }

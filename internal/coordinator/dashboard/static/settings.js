@@ -124,7 +124,7 @@ export function newCrawlPage(main, { me }) {
       embedDelayField({ embed_delay_ms: Math.max(30, me.limits.min_delay_ms) }, me.limits),
       field("Run pages’ scripts", select("render", format.renders, "auto"), "A browser finds what they load, if the cluster has a renderer."),
       field("Store only what has changed since", h("input", { name: "dedup_against", placeholder: "the id of an earlier crawl", spellcheck: "false" }),
-        "That crawl keeps the unchanged pages, so it cannot be deleted before this one."),
+        "That crawl keeps the unchanged pages. If you delete it, those stay."),
       linkLimitFields({}),
       shareFields({ weight: 1, limits: {} }, me.limits),
       field("Look for /sitemap.xml, even if nothing links to it", h("input", { type: "checkbox", name: "scope.try_sitemap" })),
