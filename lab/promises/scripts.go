@@ -150,7 +150,8 @@ func (s *scene) dedup() {
 	})
 	var ids []string
 	var last map[string]*Rec
-	originals := map[string]*Rec{} // by URL and date
+	originals := map[string]*Rec{}       // by URL and date
+	left := map[string]map[string]*Rec{} // the pages of the crawls that have not been deleted
 	judge := func(id string) {
 		_, pages := s.finish(64, id, numbered(site+"/p", 10)...)
 		alone, _ := s.download(id, "?originals=true")
@@ -166,14 +167,17 @@ func (s *scene) dedup() {
 				s.check(65, slices.ContainsFunc(alone, func(r *Rec) bool { return r.Type == "response" && r.Sum == original.Sum }), "crawl %s: its download with originals lacks that of %s", id, url)
 			}
 		}
-		ids, last = append(ids, id), pages
+		ids, last, left[id] = append(ids, id), pages, pages
 		week.Add(1)
 	}
-	stands := func(id string) { // the latest
-		alone, _ := s.download(id, "?originals=true")
-		for url, rec := range last {
-			if original := originals[rec.RefersTo]; original != nil {
-				s.check(65, slices.ContainsFunc(alone, func(r *Rec) bool { return r.Type == "response" && r.Sum == original.Sum }), "crawl %s: after a deletion, its download lacks the original of %s", id, url)
+	othersStand := func(deleted string) {
+		delete(left, deleted)
+		for id, pages := range left {
+			alone, _ := s.download(id, "?originals=true")
+			for url, rec := range pages {
+				if original := originals[rec.RefersTo]; original != nil {
+					s.check(65, slices.ContainsFunc(alone, func(r *Rec) bool { return r.Type == "response" && r.Sum == original.Sum }), "crawl %s: after the deletion of %s, its download lacks the original of %s", id, deleted, url)
+				}
 			}
 		}
 	}
@@ -188,9 +192,10 @@ func (s *scene) dedup() {
 		judge(s.submit(64, next()))
 		retire()
 	}
-	s.remove(65, "/v1/crawls/"+ids[s.IntN(2)])
+	first := ids[s.IntN(2)]
+	s.remove(65, "/v1/crawls/"+first)
 	retire()
-	stands(ids[2])
+	othersStand(first)
 
 	var race sync.WaitGroup
 	deleted, base, lead := &exchange{}, ids[2], s.between(-0.02, 0.02)
@@ -203,10 +208,12 @@ func (s *scene) dedup() {
 	if made.Status == 201 {
 		judge(made.status().ID) // Its originals lie in crawls that have been deleted.
 		retire()
-		stands(ids[3])
 	}
+	othersStand(base)
 	for _, id := range ids {
 		s.remove(65, "/v1/crawls/"+id)
+		sleep(s.between(0, 4)) // for the leader to find out what is needed
+		othersStand(id)
 	}
 }
 
