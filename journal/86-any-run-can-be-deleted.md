@@ -44,3 +44,19 @@ Whole crawls would have been 154 MB and 63 MB, by arithmetic. The download gaine
 - A kept crawl's name stays in its record, since the length of its `warcinfo` fixes its offsets. Its secrets go at once.
 - Each kept crawl has a key in the ledger, which counts as 128 bytes of its tenant's room there.
 - Examining walks the whole stretch of kept crawls, and reads all the index of the run after it.
+
+## Checked independently
+A review of this entry, 85 and 87 found no way to delete a live object or lose a crawl. It proved two faults, and both are mended (`upkeep/thinned_test.go`).
+
+- **A chain that was deleted oldest first stayed in a full store.** Only a change of the catalog put a needed crawl in doubt again, and that takes room. The later runs are small, so the first could stay for good, hidden from its owner.
+  Now a deletion that the catalog has lacked for 30 s has all its tenant's kept crawls examined again, twice a minute.
+- **Thinning deleted a crawl's mark of damage.** The next run then stored a revisit of a lost original, in place of the page.
+
+Chains of 21 to 27 crawls and retries were begun by each of the formats 2, 6 and 7, upgraded, and deleted at random while coordinators were killed: one run for each, on real processes.
+The survivors' WARC, WACZ and lookups stayed the same byte for byte, lists and WASAPI were right, and nothing was left in the end.
+
+The script `dedup` of the recorded check had become weaker: it downloaded only the latest run after a deletion. It now downloads every run that is left, after each one. It passed with
+
+    lab/promises/check.sh --strict --calm 30 --storm 130 --with dedup,orphan-retry,schedules,retry,empty-disks,old-majority --seed 31001
+
+The fault test of revisits catches two new planted bugs. The frontier's shelves and standbys were only read, and the full store was simulated.

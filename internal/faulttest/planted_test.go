@@ -121,6 +121,12 @@ func plantedBugs() map[string][]plant.Edit {
 		"the collector forgets that records were moved": {
 			plant.Replace("internal/coordinator/upkeep/collect.go", "	needed = append(needed, log.Objects(", "for _, e := range log.Entries { e.Moved = nil }\n needed = append(needed, log.Objects("),
 		},
+		"a deleted crawl keeps no original": {
+			plant.Replace("internal/coordinator/catalog/chains.go", "needs[original.Crawl]; idle {", "needs[original.Crawl]; idle && false {"),
+		},
+		"a base is erased while a crawl in the ledger rests on it": {
+			plant.Replace("internal/ledger/rules/bases.go", "len(t.dependents[doomed.ID]) > 0 ||", "false ||"),
+		},
 		"a repeated seal deletes its own file": {
 			plant.Replace("internal/ledger/rules/output.go", "return !slices.ContainsFunc(t.files", "return true || !slices.ContainsFunc(t.files"),
 		},
