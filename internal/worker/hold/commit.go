@@ -60,7 +60,8 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	for err == nil && result.Convened {
 		result, err = h.commitAgain(p, commit)
 	}
-	if a, _ := h.orders(); err == nil && pending.Ends() && (!a.Run || commit.Ending != wire.Ending_RELEASE) {
+	// The news that the crawl is no longer held here may overtake the answer to its last commit.
+	if a, _ := h.orders(); pending.Ends() && (!a.Run || commit != nil && commit.Ending != wire.Ending_RELEASE) {
 		h.standby.Forget(h.cfg.Session.Context())
 	}
 	if err != nil || pending.Ends() {
