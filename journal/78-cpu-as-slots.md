@@ -55,3 +55,7 @@ On a small `lab run cost`, on one core, seven runs each gave a mean of 1,209 pag
 - When calls that keep workers alive take the whole core, no offer helps, and starts take seconds. Run fewer, larger workers.
 - A real quota of a cgroup was not tried, only a worker that is stopped and continued. One that waits for less than 150 ms is not taken for starved.
 - Sealing and rendering use CPU without slots, so they can only make the offer smaller.
+
+## Checked independently
+The brake's test of waits that it cannot shorten went with the brake. It asked for 90% of the visits at waits of 40 ms. Its successor asks for 75% at 27 ms, or has idle cores.
+With 40 ms and no idle time, 156 of 640 slots are in use. So that case is a known bug again, as `TestWorkersLetGoOfWaitsThatTheyCannotShorten`.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -121,6 +122,18 @@ func TestWaitsThatFewerSlotsCannotShortenLeaveMostSlots(t *testing.T) {
 			t.Errorf("%+v: %.0f of 640 slots are in use", c, m.used())
 		}
 	}
+}
+
+// Other programs take the CPU, so the waits are the same however little the workers do.
+func TestWorkersLetGoOfWaitsThatTheyCannotShorten(t *testing.T) {
+	p := NewPlanner()
+	m := newMachine(p, "a", 10, func(float64) (wait, idle float64) { return 0.04, 0 })
+	m.hold(0, wants("giant", 1, 1000))
+	var breach error
+	if runMachines(p, 0, 300, m); m.used() < 0.9*640 {
+		breach = fmt.Errorf("after five minutes %.0f of 640 slots are in use", m.used())
+	}
+	knownbug.Shows(t, "P1", breach)
 }
 
 func TestAMachineThatIsShortOfCPUSlowsNoOther(t *testing.T) {
