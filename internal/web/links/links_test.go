@@ -181,6 +181,9 @@ func scriptExamples() [][2]string {
 		{`x=/'import "./.test(y);z=a.in/2+b/2+c[0]/2+d++/2;if(y){}/"/.test(z);import "./a"`, "E:a"},
 		{"export const a = from\n'./no'; import '.\\/a'; import './\\x6eo'", "E:a"},
 		{`import "./a"; import "./cut`, "E:a"},
+		{`module.exports=function(){window.open ("a")}`, "L:a"},
+		{"x.open('no');exports.f=()=>window\n\t.open('a')", "L:a"},
+		{`export default()=>window?.open("a")`, "L:a"},
 	}
 }
 
