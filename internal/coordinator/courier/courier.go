@@ -96,7 +96,7 @@ func (c *courier) newClient() *http.Client {
 	return &http.Client{
 		Transport: strict.Transport(&http.Transport{
 			Proxy: c.dialer.Proxy, DialContext: c.dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
-			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout,
+			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout, DisableKeepAlives: c.dialer.HasProxy(),
 		}),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Timeout:       timeout,

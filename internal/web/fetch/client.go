@@ -217,6 +217,8 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 		c.idle.put(conn)
 	case err != nil:
 		abort()
+	case x.forwarded:
+		conn.socket.Close() // with a reset, or a busy worker's ports for its one proxy would all be in TIME_WAIT
 	default:
 		conn.close()
 	}
@@ -265,7 +267,7 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.
 		return false, errOutOfStep
 	}
-	return reusable, err
+	return reusable && !x.forwarded, err // See proxy.go.
 }
 
 func isTimeout(err error) bool {

@@ -36,6 +36,9 @@ func (d *Dialer) Proxy(r *http.Request) (*url.URL, error) {
 	return d.dialer.proxy.url, nil
 }
 
+// HasProxy reports whether a transport must use each connection only once: see proxy.go.
+func (d *Dialer) HasProxy() bool { return d.dialer.proxy != nil }
+
 // DialContext suits http.Transport. It fails with ErrRefused for a host that has no address which may be dialled.
 func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
 	if proxy := d.dialer.proxy; proxy != nil && address == proxy.url.Host {

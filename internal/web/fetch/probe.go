@@ -25,13 +25,25 @@ func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 	}
 	socket, err := c.dialer.open(ctx, host, port)
 	if errors.Is(err, errProxyRefuses) { // Most allow no tunnel to port 80, and nothing else tests more without a request.
-		return nil
+		return c.dialer.probePassword(ctx, host)
 	} else if err != nil {
 		return err
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	return errors.Join(awaitFarEnd(socket), ctx.Err())
+}
+
+// probePassword fails if the proxy refuses ours. Squid looks at that only for a port to which it allows
+// tunnels. Any other failure shows nothing, since the host need not speak https.
+func (d *dialer) probePassword(ctx context.Context, host string) error {
+	switch socket, err := d.open(ctx, host, "443"); {
+	case err == nil:
+		socket.Close()
+	case errors.Is(err, errProxyWantsPassword):
+		return err
+	}
+	return nil
 }
 
 func (d *dialer) usesResolver(host string) bool {

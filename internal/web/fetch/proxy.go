@@ -2,6 +2,7 @@ package fetch
 
 // With a proxy, names are still looked up here, since the refusal of private addresses and the politeness for an address
 // need that. Then https goes through a tunnel, and http to the proxy itself (RFC 9112, 3.2.2), as few allow tunnels to port 80.
+// The proxy gets one such request on a connection. Tinyproxy hangs up after it without notice, or passes the next one on to the site, with its password.
 
 import (
 	"bytes"
@@ -23,6 +24,8 @@ import (
 
 // errProxyRefuses marks an answer by which the proxy shows that it works, and will not do what was asked.
 var errProxyRefuses = errors.New("the proxy refuses it")
+
+var errProxyWantsPassword = errors.New("the proxy wants a user and a password that it knows (407)")
 
 // A proxy is the operator's way to the web. It is dialled whatever its address.
 type proxy struct {
@@ -122,7 +125,7 @@ func (p *proxy) askForTunnel(socket net.Conn, target string) error {
 
 func proxyAnswered(status int) error {
 	if status == http.StatusProxyAuthRequired {
-		return errors.New("the proxy wants a user and a password that it knows (407)")
+		return errProxyWantsPassword
 	}
 	return fmt.Errorf("the proxy answered %d", status)
 }

@@ -217,3 +217,58 @@ func TestARealProxyCarriesWhatSitesSayAndNothingOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+// Squid refuses a tunnel to port 80 before it looks at the password.
+func TestAProbeNoticesAWrongPasswordWhereTunnelsToPort80AreRefused(t *testing.T) {
+	for status, want := range map[int]error{http.StatusProxyAuthRequired: errProxyWantsPassword, http.StatusServiceUnavailable: nil, http.StatusForbidden: nil, http.StatusOK: nil} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.RequestURI == "public.test:443" {
+				w.WriteHeader(status)
+			} else {
+				w.WriteHeader(http.StatusForbidden)
+			}
+		}))
+		t.Cleanup(proxy.Close)
+		client, err := NewClient(Config{Proxy: proxy.URL, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(client.Close)
+		client.dialer.names.lookup = lookUpOnLoopback
+		if err := client.Probe(t.Context(), "http://public.test", true); !errors.Is(err, want) {
+			t.Errorf("with %d for port 443: got %v, want %v", status, err, want)
+		}
+	}
+}
+
+// After one request, tinyproxy passes all that follows on to the site for as long as that keeps the connection.
+func TestASiteThatKeepsItsConnectionDoesNotGetTheProxysPassword(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, stream, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer conn.Close()
+		for ; err == nil; r, err = http.ReadRequest(stream.Reader) {
+			io.Copy(io.Discard, r.Body)
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nConnection: keep-alive\r\nProxy-Connection: keep-alive\r\nGot: %s\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", r.Header.Get("Proxy-Authorization"))
+		}
+	}))
+	defer site.Close()
+	client, err := NewClient(Config{Proxy: startTinyproxy(t), MaxIdle: 4, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	for range 2 {
+		x, err := client.Do(t.Context(), Request{URL: site.URL + "/"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := x.Header("Got"); got != "" {
+			t.Errorf("the site got %q", got)
+		}
+		x.Close()
+	}
+}
