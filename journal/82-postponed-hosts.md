@@ -48,3 +48,7 @@ A review of a full window takes about 25 ms under the partition's lock, which wa
 
 A crawl with thousands of failing hosts no longer gives them up early, so it waits out `host_patience_s` at its end. Dead hosts that share one address which drops packets take turns at its eight connections, 10 s each, so thousands of them delay that end by hours.
 A host keeps at most 512 embeds ahead of its queue, and further ones wait their turn there. A queue of its own for each host's embeds would end that, and would replace `early.go`.
+
+## Checked independently
+A crawl of 24,000 hosts, four to a domain, had a limit of ten pages for each domain. Half of the hosts answered 503 until the others were done, and the holder was killed twice.
+In both of two runs it saved 60,000 pages. The second's archive was read: ten distinct pages for each of the 6,000 domains, and no 503.

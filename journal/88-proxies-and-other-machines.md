@@ -33,3 +33,14 @@ Roles are tested against a mock only. An instance's role must be asked for in th
 A worker's defaults were those of one core, and the unit confined it to one, while the guide advised one large worker. They now follow the cores and the memory that the node may use.
 With `GOMAXPROCS=1`, as under `up`, they are what they were. NFS is refused unless it looks every name up, since the fence between two sets of coordinators is a file that appears.
 That comes from nfs(5): no NFS server was run, and neither was Ubuntu or a container. The renderer's diagnosis is tested on made-up files of `/proc`.
+
+## Checked independently
+Real clusters crawled http and https sites through Debian's Squid and tinyproxy, with a password, sites that were down, private names, webhooks, and a proxy that was killed.
+`lab run faults --set 'cluster.flags=[--proxy,URL]'` passed once behind tinyproxy. The store's changes were only read. Four defects were found:
+
+| defect | outcome |
+|---|---|
+| Tinyproxy passes a connection's second request on to a site that has kept its end open, with the proxy's password. Otherwise it hangs up without notice, which cost a try | Mended: one plain request on a connection, for webhooks too. To trust `Connection: keep-alive` would leave the choice to a header that a site might get through |
+| Squid refuses a tunnel to port 80 before it looks at the password. The probe took that for a way to the web, so with a wrong password four crawls of four gave their hosts up | Mended: the probe then asks for port 443, and heeds only a 407. All four wait, and end whole |
+| For the same reason, two crawls of four gave up when Squid had lost its own way out. None did without a proxy | Open. A 503 for port 443 may only mean that the site has no https |
+| A proxy turns a site's reset into an ordinary close, so half of a body without a length was saved as whole. Only Squid over plain http shows the cut | Open. Over https the missing `close_notify` would tell, but sound sites omit it too |

@@ -22,3 +22,8 @@ All three together, as built, in alternate runs on two cores of a busy machine:
 
 That is still about four times the floor. What is left, by one profile: inflating 14%, links and the measure of new content 16%, the store's writes 13%, sealing and its three digests about 15%, coordinators 17%.
 The floor inflates whole bodies with 200 lines of its own, which gave the product a further 15% in a trial. We keep to a library there: [the patch](experiments/inflate-whole-bodies.patch).
+
+## Checked independently
+600,000 random style sheets gave the same links as at a22cef2. A real cluster found the last link of each of 42 gzip pages, of 9 kB to 3 MB, with true and false trailers, two members, or bytes after the end.
+`mayNameURLs` missed `window.open (`, `window?.open(` and a line break before the dot, in scripts that were lexed before only because they say `export`. That is mended.
+`export v from "./a"` is no longer found. It is only a proposal for the language.
