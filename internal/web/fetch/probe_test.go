@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
 func TestProbeTellsAServerFromAProxyThatLeadsNowhere(t *testing.T) {
@@ -25,7 +27,7 @@ func TestProbeTellsAServerFromAProxyThatLeadsNowhere(t *testing.T) {
 		"a server": {func(_ *testing.T, l net.Listener) {
 			_ = http.Serve(l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
 		}, true},
-		"a closed port":         {func(_ *testing.T, l net.Listener) { l.Close() }, false},
+		"a closed port":         {nil, false},
 		"a proxy that hangs up": {accept(func(_ *testing.T, conn net.Conn) { conn.Close() }), false},
 		"a proxy that hangs":    {accept(func(t *testing.T, conn net.Conn) { <-t.Context().Done(); conn.Close() }), false},
 	} {
@@ -36,8 +38,13 @@ func TestProbeTellsAServerFromAProxyThatLeadsNowhere(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer listener.Close()
-			go c.serve(t, listener)
-			client, err := NewClient(Config{ConnectTo: []string{"*.test=" + listener.Addr().String()}})
+			address := listener.Addr().String()
+			if c.serve == nil { // A listener might be closed too late, or its port be taken again.
+				address = portstest.Coordinator(t)
+			} else {
+				go c.serve(t, listener)
+			}
+			client, err := NewClient(Config{ConnectTo: []string{"*.test=" + address}})
 			if err != nil {
 				t.Fatal(err)
 			}
