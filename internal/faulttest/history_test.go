@@ -71,12 +71,12 @@ func (h *history) known() []string {
 // attempt records one sending of a commit. All its sendings are one operation,
 // which lasts from the first until one is answered. A rejection proves that it
 // has not landed only if nobody has repeated it: neither the worker nor, after an
-// unanswered transaction, the coordinator. Nor does the news of a convening that came during the call: it may have landed in the epoch that has ended.
+// unanswered transaction, the coordinator. Nor does it if an epoch opened during the call: the commit may have landed in the one that ended.
 func (h *history) attempt(lease string, commit *wire.Commit, call int64, result *wire.CommitResult, doubted bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	op, repeated := h.commits[commit]
-	overtaken := result.GetConvened() && slices.ContainsFunc(h.objects[commit.Crawl], func(op *porcupine.Operation) bool {
+	overtaken := slices.ContainsFunc(h.objects[commit.Crawl], func(op *porcupine.Operation) bool {
 		_, reopens := op.Input.(reopening)
 		return reopens && op.Return > call
 	})
