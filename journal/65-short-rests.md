@@ -58,3 +58,20 @@ A slow answer to a frozen worker, and a `Retry-After` whose reader dies, cannot 
 | a render | 1.0 s, which is all Chromium's | the same |
 
 A render could overlap the fetching of images. We left that, because a page that meets a missing image asks for other things than a reader's would.
+
+## On a busy cluster
+`news-day` ran once, at cdad4af, with 30 workers on 8 cores. It was shortened: 7 minutes with 3 of warm-up, the leader killed after 5, files of 2 KB, sites of 2 to 10 pages, and no group `outlet`.
+
+| | median | p99 | of |
+|---|---|---|---|
+| an article, from its submission to `finished` | 14.1 s | 50.5 s | 627 |
+| a site | 39 s | 202 s | 398 |
+| a start that no name or site holds up | 21 ms | 47 ms | 997 |
+| stretch | 0.96 | **1.38**, against a bar of 1.2 | 1,284 |
+
+Every other check of the audit held. We then read the requests of the 32 crawls whose stretch was over 1.2.
+- Six last asked a third party, 10 to 11 s after their start. In the three that we read in full it never answered, and was tried seven times. That is the patience for a site that has only an embed. The ideal crawl gives such a site no time.
+- Eleven ended 3 to 10 s after the last request that the sites saw. That fits a third party that refuses connections or whose name fails, but the record cannot show it.
+- The other fifteen were slower at their own host. Two that we read had gaps of 0.2 to 0.6 s between embeds. We guess at a shared address, and have not checked.
+
+A shorter patience would meet more of the bar, and lose the embeds of a third party that is down for a few seconds. We kept it. Not tried: remembering, across crawls, that a site has been dead for long.
