@@ -23,6 +23,7 @@ type Schedule struct {
 	Crawl     crawl.Spec `json:"crawl" doc:"What the next run will be."`
 	Dedup     bool       `json:"dedup"`
 	CreatedAt time.Time  `json:"created_at"`
+	CreatedBy string     `json:"created_by" doc:"The name of the token that made it."`
 	NextRunAt time.Time  `json:"next_run_at"`
 	LastRun   *Run       `json:"last_run,omitzero" doc:"The latest that was due. Absent before the first."`
 	LastCrawl *string    `json:"last_crawl" doc:"The id of the latest crawl that it made."`

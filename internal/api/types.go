@@ -20,6 +20,7 @@ type Crawl struct {
 	Reason        *string              `json:"reason" doc:"Why it is paused, or finished early."`
 	QueuePosition *int                 `json:"queue_position" doc:"From 1, while it is queued."`
 	CreatedAt     time.Time            `json:"created_at"`
+	CreatedBy     string               `json:"created_by" doc:"The name of the token that made it, or that made its schedule."`
 	StartedAt     *time.Time           `json:"started_at"`
 	FinishedAt    *time.Time           `json:"finished_at"`
 	Progress      crawl.Progress       `json:"progress"`
@@ -215,6 +216,8 @@ const OperatorTenant = "operator"
 type Identity struct {
 	Tenant   string       `json:"tenant"`
 	Operator bool         `json:"operator" doc:"The operator sees every crawl, and has no tenant limits."`
+	Name     string       `json:"name" doc:"Of the token. A tenant's own token has the tenant's name."`
+	Role     Role         `json:"role" enum:"reader,curator,admin"`
 	Limits   TenantLimits `json:"limits"`
 	Use      *TenantUse   `json:"use,omitzero" doc:"Absent for the operator."`
 

@@ -40,9 +40,10 @@ type CrawlRecord struct {
 	Info      []byte                 `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"` // further fields of its warcinfo records. They fix its records' offsets, so they never change
 	// The seeds that lie in the store, in order. Adding a list drops those that the crawl has read.
 	Lists         []*SeedListRef `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`
-	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`      // that made it, if any
-	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`               // the time of that run
-	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"` // its holder is to stop and count its links, and its release then cancels it
+	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`                    // that made it, if any
+	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                             // the time of that run
+	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of a token; empty for the tenant's own
+	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`               // its holder is to stop and count its links, and its release then cancels it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +195,13 @@ func (x *CrawlRecord) GetDue() int64 {
 		return x.Due
 	}
 	return 0
+}
+
+func (x *CrawlRecord) GetCreatedBy() string {
+	if x != nil {
+		return x.CreatedBy
+	}
+	return ""
 }
 
 func (x *CrawlRecord) GetCancelling() bool {
@@ -515,6 +523,143 @@ func (x *TenantRecord) GetCreated() int64 {
 	return 0
 }
 
+// Tokens are all the named tokens of one tenant, oldest first.
+type Tokens struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*NamedToken          `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tokens) Reset() {
+	*x = Tokens{}
+	mi := &file_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tokens) ProtoMessage() {}
+
+func (x *Tokens) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
+func (*Tokens) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Tokens) GetTokens() []*NamedToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type NamedToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Role          string                 `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"` // an api.Role
+	Created       int64                  `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`        // as in CrawlRecord
+	ExpiresUnix   int64                  `protobuf:"varint,7,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"` // in seconds, since nanoseconds end in 2262
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedToken) Reset() {
+	*x = NamedToken{}
+	mi := &file_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedToken) ProtoMessage() {}
+
+func (x *NamedToken) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedToken.ProtoReflect.Descriptor instead.
+func (*NamedToken) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NamedToken) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *NamedToken) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *NamedToken) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedToken) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *NamedToken) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *NamedToken) GetCreatedBy() string {
+	if x != nil {
+		return x.CreatedBy
+	}
+	return ""
+}
+
+func (x *NamedToken) GetExpiresUnix() int64 {
+	if x != nil {
+		return x.ExpiresUnix
+	}
+	return 0
+}
+
 // TenantLimits that are absent bound nothing.
 type TenantLimits struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -532,7 +677,7 @@ type TenantLimits struct {
 
 func (x *TenantLimits) Reset() {
 	*x = TenantLimits{}
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +689,7 @@ func (x *TenantLimits) String() string {
 func (*TenantLimits) ProtoMessage() {}
 
 func (x *TenantLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +702,7 @@ func (x *TenantLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantLimits.ProtoReflect.Descriptor instead.
 func (*TenantLimits) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{6}
+	return file_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TenantLimits) GetMaxRunning() int64 {
@@ -628,7 +773,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +785,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +798,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{7}
+	return file_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseRecord) GetLease() *Lease {
@@ -694,7 +839,7 @@ type LeaderRecord struct {
 
 func (x *LeaderRecord) Reset() {
 	*x = LeaderRecord{}
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +851,7 @@ func (x *LeaderRecord) String() string {
 func (*LeaderRecord) ProtoMessage() {}
 
 func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +864,7 @@ func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderRecord.ProtoReflect.Descriptor instead.
 func (*LeaderRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{8}
+	return file_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaderRecord) GetAddress() string {
@@ -746,7 +891,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +903,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +916,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessRecord) GetEpoch() int64 {
@@ -836,7 +981,7 @@ type LedgerChanges struct {
 
 func (x *LedgerChanges) Reset() {
 	*x = LedgerChanges{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +993,7 @@ func (x *LedgerChanges) String() string {
 func (*LedgerChanges) ProtoMessage() {}
 
 func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1006,7 @@ func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChanges.ProtoReflect.Descriptor instead.
 func (*LedgerChanges) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerChanges) GetName() string {
@@ -903,7 +1048,7 @@ type LedgerChange struct {
 
 func (x *LedgerChange) Reset() {
 	*x = LedgerChange{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1060,7 @@ func (x *LedgerChange) String() string {
 func (*LedgerChange) ProtoMessage() {}
 
 func (x *LedgerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1073,7 @@ func (x *LedgerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChange.ProtoReflect.Descriptor instead.
 func (*LedgerChange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerChange) GetKey() string {
@@ -964,7 +1109,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1121,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1134,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Generations) GetCurrent() int64 {
@@ -1018,7 +1163,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1175,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1188,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostRecord) GetDelayMs() int64 {
@@ -1084,7 +1229,7 @@ type HostNote struct {
 
 func (x *HostNote) Reset() {
 	*x = HostNote{}
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1241,7 @@ func (x *HostNote) String() string {
 func (*HostNote) ProtoMessage() {}
 
 func (x *HostNote) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1254,7 @@ func (x *HostNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNote.ProtoReflect.Descriptor instead.
 func (*HostNote) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{14}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostNote) GetCrawlDelay() int64 {
@@ -1170,7 +1315,7 @@ type HostWidth struct {
 
 func (x *HostWidth) Reset() {
 	*x = HostWidth{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1327,7 @@ func (x *HostWidth) String() string {
 func (*HostWidth) ProtoMessage() {}
 
 func (x *HostWidth) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1340,7 @@ func (x *HostWidth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
 func (*HostWidth) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostWidth) GetConnections() int32 {
@@ -1260,7 +1405,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1417,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1430,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1327,7 +1472,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1484,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1497,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1380,7 +1525,7 @@ type RetiredRetry struct {
 
 func (x *RetiredRetry) Reset() {
 	*x = RetiredRetry{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1537,7 @@ func (x *RetiredRetry) String() string {
 func (*RetiredRetry) ProtoMessage() {}
 
 func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1550,7 @@ func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
 func (*RetiredRetry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetiredRetry) GetTenant() string {
@@ -1436,7 +1581,7 @@ type KeptCrawl struct {
 
 func (x *KeptCrawl) Reset() {
 	*x = KeptCrawl{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1593,7 @@ func (x *KeptCrawl) String() string {
 func (*KeptCrawl) ProtoMessage() {}
 
 func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1606,7 @@ func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
 func (*KeptCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeptCrawl) GetTenant() string {
@@ -1509,7 +1654,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1666,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1679,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1556,7 +1701,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1713,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1726,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -1618,7 +1763,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1775,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1788,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -1684,13 +1829,14 @@ type ScheduleRecord struct {
 	SeedList      string                 `protobuf:"bytes,5,opt,name=seed_list,json=seedList,proto3" json:"seed_list,omitempty"` // that has them, if there is one
 	Dedup         bool                   `protobuf:"varint,6,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Created       int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	CreatedBy     string                 `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // as in CrawlRecord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1848,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1861,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -1767,6 +1913,13 @@ func (x *ScheduleRecord) GetCreated() int64 {
 	return 0
 }
 
+func (x *ScheduleRecord) GetCreatedBy() string {
+	if x != nil {
+		return x.CreatedBy
+	}
+	return ""
+}
+
 // ScheduleRuns is how far a schedule has got. It is apart from the record, which may be large.
 type ScheduleRuns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1784,7 +1937,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1949,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1962,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -1871,7 +2024,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2036,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2049,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -1919,7 +2072,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2084,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2097,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Webhook) GetId() string {
@@ -1993,7 +2146,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2158,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2171,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2052,7 +2205,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2217,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2230,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2141,7 +2294,7 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\xf5\x03\n" +
+	"head.proto\x1a\fledger.proto\"\x94\x04\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2160,7 +2313,9 @@ const file_records_proto_rawDesc = "" +
 	"\x04info\x18\x1e \x01(\fR\x04info\x12,\n" +
 	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\x12\x1a\n" +
 	"\bschedule\x182 \x01(\tR\bschedule\x12\x10\n" +
-	"\x03due\x183 \x01(\x03R\x03due\x12\x1e\n" +
+	"\x03due\x183 \x01(\x03R\x03due\x12\x1d\n" +
+	"\n" +
+	"created_by\x18< \x01(\tR\tcreatedBy\x12\x1e\n" +
 	"\n" +
 	"cancelling\x18Z \x01(\bR\n" +
 	"cancelling\"n\n" +
@@ -2184,7 +2339,19 @@ const file_records_proto_rawDesc = "" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12/\n" +
 	"\x06limits\x18\x02 \x01(\v2\x17.fairshare.TenantLimitsR\x06limits\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x03R\aversion\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x03R\acreated\"\xb9\x03\n" +
+	"\acreated\x18\x04 \x01(\x03R\acreated\"7\n" +
+	"\x06Tokens\x12-\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x15.fairshare.NamedTokenR\x06tokens\"\xb8\x01\n" +
+	"\n" +
+	"NamedToken\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x04 \x01(\tR\x04role\x12\x18\n" +
+	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1d\n" +
+	"\n" +
+	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12!\n" +
+	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xb9\x03\n" +
 	"\fTenantLimits\x12$\n" +
 	"\vmax_running\x18\x01 \x01(\x03H\x00R\n" +
 	"maxRunning\x88\x01\x01\x12\"\n" +
@@ -2290,7 +2457,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\x16.fairshare.CrawlRecordR\x06record\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
 	"\x04head\x18\x03 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
-	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\"\xb9\x01\n" +
+	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\"\xd8\x01\n" +
 	"\x0eScheduleRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cron\x18\x02 \x01(\tR\x04cron\x12\x1a\n" +
@@ -2298,7 +2465,9 @@ const file_records_proto_rawDesc = "" +
 	"\x04spec\x18\x04 \x01(\fR\x04spec\x12\x1b\n" +
 	"\tseed_list\x18\x05 \x01(\tR\bseedList\x12\x14\n" +
 	"\x05dedup\x18\x06 \x01(\bR\x05dedup\x12\x18\n" +
-	"\acreated\x18\a \x01(\x03R\acreated\"\xad\x01\n" +
+	"\acreated\x18\a \x01(\x03R\acreated\x12\x1d\n" +
+	"\n" +
+	"created_by\x18< \x01(\tR\tcreatedBy\"\xad\x01\n" +
 	"\fScheduleRuns\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\x03R\x05retry\x12\x14\n" +
@@ -2340,7 +2509,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2348,57 +2517,60 @@ var file_records_proto_goTypes = []any{
 	(*SeedListRecord)(nil), // 3: fairshare.SeedListRecord
 	(*RequestRecord)(nil),  // 4: fairshare.RequestRecord
 	(*TenantRecord)(nil),   // 5: fairshare.TenantRecord
-	(*TenantLimits)(nil),   // 6: fairshare.TenantLimits
-	(*LeaseRecord)(nil),    // 7: fairshare.LeaseRecord
-	(*LeaderRecord)(nil),   // 8: fairshare.LeaderRecord
-	(*WitnessRecord)(nil),  // 9: fairshare.WitnessRecord
-	(*LedgerChanges)(nil),  // 10: fairshare.LedgerChanges
-	(*LedgerChange)(nil),   // 11: fairshare.LedgerChange
-	(*Generations)(nil),    // 12: fairshare.Generations
-	(*HostRecord)(nil),     // 13: fairshare.HostRecord
-	(*HostNote)(nil),       // 14: fairshare.HostNote
-	(*HostWidth)(nil),      // 15: fairshare.HostWidth
-	(*Embedder)(nil),       // 16: fairshare.Embedder
-	(*Retirement)(nil),     // 17: fairshare.Retirement
-	(*RetiredRetry)(nil),   // 18: fairshare.RetiredRetry
-	(*KeptCrawl)(nil),      // 19: fairshare.KeptCrawl
-	(*RetiredBytes)(nil),   // 20: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 21: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 22: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 23: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 24: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 25: fairshare.Webhooks
-	(*Webhook)(nil),        // 26: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 27: fairshare.WebhookStatus
-	(*Event)(nil),          // 28: fairshare.Event
-	nil,                    // 29: fairshare.HostNote.RefusalsEntry
-	nil,                    // 30: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 31: fairshare.SeedListRef
-	(*Lease)(nil),          // 32: fairshare.Lease
-	(*RobotsRules)(nil),    // 33: fairshare.RobotsRules
-	(*Head)(nil),           // 34: fairshare.Head
-	(*SealedFile)(nil),     // 35: fairshare.SealedFile
+	(*Tokens)(nil),         // 6: fairshare.Tokens
+	(*NamedToken)(nil),     // 7: fairshare.NamedToken
+	(*TenantLimits)(nil),   // 8: fairshare.TenantLimits
+	(*LeaseRecord)(nil),    // 9: fairshare.LeaseRecord
+	(*LeaderRecord)(nil),   // 10: fairshare.LeaderRecord
+	(*WitnessRecord)(nil),  // 11: fairshare.WitnessRecord
+	(*LedgerChanges)(nil),  // 12: fairshare.LedgerChanges
+	(*LedgerChange)(nil),   // 13: fairshare.LedgerChange
+	(*Generations)(nil),    // 14: fairshare.Generations
+	(*HostRecord)(nil),     // 15: fairshare.HostRecord
+	(*HostNote)(nil),       // 16: fairshare.HostNote
+	(*HostWidth)(nil),      // 17: fairshare.HostWidth
+	(*Embedder)(nil),       // 18: fairshare.Embedder
+	(*Retirement)(nil),     // 19: fairshare.Retirement
+	(*RetiredRetry)(nil),   // 20: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 21: fairshare.KeptCrawl
+	(*RetiredBytes)(nil),   // 22: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 23: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 24: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 25: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 26: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 27: fairshare.Webhooks
+	(*Webhook)(nil),        // 28: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 29: fairshare.WebhookStatus
+	(*Event)(nil),          // 30: fairshare.Event
+	nil,                    // 31: fairshare.HostNote.RefusalsEntry
+	nil,                    // 32: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 33: fairshare.SeedListRef
+	(*Lease)(nil),          // 34: fairshare.Lease
+	(*RobotsRules)(nil),    // 35: fairshare.RobotsRules
+	(*Head)(nil),           // 36: fairshare.Head
+	(*SealedFile)(nil),     // 37: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	31, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
-	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	32, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	15, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	29, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	30, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	16, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	33, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	34, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	35, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	26, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	33, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	8,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
+	7,  // 3: fairshare.Tokens.tokens:type_name -> fairshare.NamedToken
+	34, // 4: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	13, // 5: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	17, // 6: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	31, // 7: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	32, // 8: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	18, // 9: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	35, // 10: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	36, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	37, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	28, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2408,14 +2580,14 @@ func file_records_proto_init() {
 	}
 	file_head_proto_init()
 	file_ledger_proto_init()
-	file_records_proto_msgTypes[6].OneofWrappers = []any{}
+	file_records_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,7 +23,9 @@ import (
 // A Caller is whoever made a request.
 type Caller struct {
 	Tenant   string
-	Operator bool // sees every crawl, and has no tenant limits
+	Operator bool     // sees every crawl, and has no tenant limits
+	Role     api.Role // of its token; without one it may do nothing that a handler checks
+	Name     string   // of its token
 	// Key, unless it is empty, names the change to a crawl that is asked for. The change is then made only once.
 	Key string
 
@@ -42,15 +44,6 @@ func (c Caller) listsFor(asked string) string {
 	return c.Tenant
 }
 
-// access is who may call a route. The zero value is the usual case.
-type access int
-
-const (
-	tenants access = iota // and the operator
-	operator
-	anyone
-)
-
 // linkLife is short because a download link is a URL, which histories and
 // proxies keep.
 const linkLife = 15 * time.Minute
@@ -61,10 +54,11 @@ const recheckEvery = 2 * time.Second
 // authorize returns who made a request, if they may use its route.
 func (s *Server) authorize(r *http.Request, rt route) (Caller, error) {
 	caller, err := s.identify(r, rt, time.Now())
-	if err == nil {
-		connOf(r).belongsTo(caller)
+	if err != nil {
+		return Caller{}, err
 	}
-	return caller, err
+	connOf(r).belongsTo(caller)
+	return caller, caller.mustBe(rt.access, "do this")
 }
 
 func (s *Server) identify(r *http.Request, rt route, now time.Time) (Caller, error) {
@@ -77,11 +71,7 @@ func (s *Server) identify(r *http.Request, rt route, now time.Time) (Caller, err
 	if rt.readToken && strings.HasPrefix(token, readTokenPrefix) {
 		return s.checkReadToken(r.Context(), token, r.PathValue("id"))
 	}
-	caller, err := s.authenticate(r, token)
-	if err == nil && rt.access == operator && !caller.Operator {
-		return Caller{}, errForbidden
-	}
-	return caller, err
+	return s.authenticate(r, token)
 }
 
 // cutOnRecall ends a long call if its token or link is recalled, until stop is called. A link may expire meanwhile.
@@ -120,7 +110,7 @@ func (s *Server) authenticate(r *http.Request, token string) (Caller, error) {
 	// Comparing digests hides the secret's length as well as its bytes.
 	given, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(cmp.Or(s.cfg.OperatorToken, s.cfg.Secret)))
 	if hmac.Equal(given[:], want[:]) {
-		return Caller{Tenant: api.OperatorTenant, Operator: true}, nil
+		return Caller{Tenant: api.OperatorTenant, Operator: true, Role: api.Admin, Name: api.OperatorTenant}, nil
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 	defer cancel()
@@ -128,7 +118,7 @@ func (s *Server) authenticate(r *http.Request, token string) (Caller, error) {
 	if errors.Is(err, ledger.ErrNotFound) {
 		return Caller{}, errUnauthorized
 	}
-	return Caller{Tenant: tenant}, err
+	return Caller{Tenant: tenant, Role: api.Admin, Name: tenant}, err
 }
 
 // operatorOnly guards the handlers that lie outside the OpenAPI document.
@@ -175,7 +165,7 @@ func (s *Server) checkSignature(ctx context.Context, signature, path string, now
 	if !hmac.Equal([]byte(signature), []byte(genuine)) || !now.Before(expiry) {
 		return Caller{}, fmt.Errorf("%w: this download link is wrong or has expired; ask for another", errUnauthorized)
 	}
-	return Caller{Tenant: tenant, byLink: true}, nil
+	return Caller{Tenant: tenant, Role: api.Reader, byLink: true}, nil
 }
 
 // claimOf reads a signature without checking it. Parts that do not parse yield a claim with another signature.

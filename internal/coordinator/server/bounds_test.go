@@ -114,7 +114,7 @@ func TestDownloadLinkExpiresAndCannotBeExtended(t *testing.T) {
 	go noTenants.Run(t.Context(), ledgertest.NewCluster().Client(0))
 	s, expiry := New(Config{Secret: "secret", Ledger: noTenants}), time.Unix(1_800_000_000, 0)
 	signature, _ := s.signLink(t.Context(), "a.b c", "crawl", expiry)
-	if caller, err := s.checkSignature(t.Context(), signature, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c", byLink: true}) {
+	if caller, err := s.checkSignature(t.Context(), signature, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c", Role: "reader", byLink: true}) {
 		t.Errorf("in time: %v, %v", caller, err)
 	}
 	if _, err := s.checkSignature(t.Context(), signature, "crawl", expiry); !errors.Is(err, errUnauthorized) {

@@ -17,7 +17,7 @@ func (s *Server) addCDXRoute() {
 	replies := s.downloadReplies(cdxjType, nil)
 	replies["200"].Content[jsonLinesType] = &huma.MediaType{}
 	delete(replies, "206")
-	add(s, route{id: "lookup-cdx", method: http.MethodGet, path: "/v1/crawls/{id}/cdx", basic: true, download: true, readToken: true, replies: replies,
+	add(s, route{id: "lookup-cdx", method: http.MethodGet, path: "/v1/crawls/{id}/cdx", access: reader, basic: true, download: true, readToken: true, replies: replies,
 		summary: "Find a URL's records, as pywb's CDX server does",
 		details: "The answer is lines of the CDXJ, or none. Each gives the offset and length of a record, which /warc serves by Range."}, s.lookUp)
 }

@@ -11,7 +11,7 @@ import (
 func (s *Server) addClusterRoutes() {
 	add(s, route{id: "health", method: http.MethodGet, path: healthPath, access: anyone,
 		summary: "Answer 200 once this coordinator can serve"}, s.health)
-	add(s, route{id: "who-am-i", method: http.MethodGet, path: "/v1/me",
+	add(s, route{id: "who-am-i", method: http.MethodGet, path: "/v1/me", access: reader,
 		summary: "Show whose token this is, its limits, and its use of them"}, s.whoAmI)
 	add(s, route{id: "get-cluster", method: http.MethodGet, path: "/v1/cluster", access: operator,
 		summary: "Show the cluster's capacity and its live workers and renderers"}, s.cluster)
@@ -26,11 +26,13 @@ func (s *Server) health(ctx context.Context, _ Caller, _ *struct{}) (*reply[api.
 }
 
 func (s *Server) whoAmI(ctx context.Context, caller Caller, _ *struct{}) (*reply[api.Identity], error) {
+	me := api.Identity{Tenant: caller.Tenant, Operator: caller.Operator, Name: caller.Name, Role: caller.Role, Limits: unbounded(), ReplayURL: s.cfg.ReplayURL}
 	if caller.Operator {
-		return replyWith(api.Identity{Tenant: caller.Tenant, Operator: true, Limits: unbounded(), ReplayURL: s.cfg.ReplayURL}, nil)
+		return replyWith(me, nil)
 	}
 	tenant, err := s.cfg.Ledger.Tenant(ctx, caller.Tenant)
-	return replyWith(api.Identity{Tenant: caller.Tenant, Limits: publicLimits(tenant.Record.GetLimits()), Use: new(useOf(tenant)), ReplayURL: s.cfg.ReplayURL}, err)
+	me.Limits, me.Use = publicLimits(tenant.Record.GetLimits()), new(useOf(tenant))
+	return replyWith(me, err)
 }
 
 func (s *Server) cluster(ctx context.Context, _ Caller, _ *struct{}) (*reply[api.Cluster], error) {

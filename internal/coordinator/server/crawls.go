@@ -15,29 +15,29 @@ import (
 )
 
 func (s *Server) addCrawlRoutes() {
-	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", status: http.StatusCreated,
+	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", access: curator, status: http.StatusCreated,
 		summary: "Submit a crawl. It is durable when this returns",
 		details: "If the tenant's min_delay_ms is above a default delay, that is the default."}, s.createCrawl)
-	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls",
+	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls", access: reader,
 		summary: "List crawls, newest first"}, s.listCrawls)
-	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}",
+	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}", access: reader,
 		summary: "Get a crawl and its progress"}, onCrawl(s.Crawl))
-	add(s, route{id: "update-crawl", method: http.MethodPatch, path: "/v1/crawls/{id}",
+	add(s, route{id: "update-crawl", method: http.MethodPatch, path: "/v1/crawls/{id}", access: curator,
 		summary: "Change a crawl, also while it runs"}, s.updateCrawl)
-	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}",
+	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}", access: admin,
 		summary: "Delete a crawl that has ended, and its archive",
 		details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them."}, s.deleteCrawl)
-	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend",
+	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend", access: curator,
 		summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
-	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume",
+	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume", access: curator,
 		summary: "Carry on with a suspended or paused crawl"}, onChange("resume", s.ResumeCrawl))
-	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel",
+	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel", access: curator,
 		summary: "End a crawl, and keep what it has saved"}, onCrawl(s.CancelCrawl))
-	add(s, route{id: "retry-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/retry", status: http.StatusCreated, long: true,
+	add(s, route{id: "retry-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/retry", access: curator, status: http.StatusCreated, long: true,
 		summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass",
 		details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
 			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
-	add(s, route{id: "list-partitions", method: http.MethodGet, path: "/v1/crawls/{id}/partitions",
+	add(s, route{id: "list-partitions", method: http.MethodGet, path: "/v1/crawls/{id}/partitions", access: reader,
 		summary: "Show which worker holds a crawl, and under which fencing token"}, s.listPartitions)
 }
 

@@ -47,7 +47,7 @@ func (s *Server) addOutputRoutes() {
 	report := reportOutput().route(s.outputReplies("application/json", s.schema(reflect.TypeFor[export.Report]())))
 	report.details += " To poll, use ?top=. That is cheap at any size."
 	add(s, report, s.report)
-	add(s, route{id: "get-activity", method: http.MethodGet, path: "/v1/crawls/{id}/activity",
+	add(s, route{id: "get-activity", method: http.MethodGet, path: "/v1/crawls/{id}/activity", access: reader,
 		summary: "Show the latest URLs, errors and busiest hosts. It is cheap to poll at any size"}, s.activity)
 	s.addCDXRoute()
 	s.addReadTokenRoute()
@@ -59,7 +59,7 @@ func reportOutput() output {
 }
 
 func (o output) route(replies map[string]*huma.Response) route {
-	return route{id: "download-" + string(o.format), method: http.MethodGet, path: "/v1/crawls/{id}/" + string(o.format),
+	return route{id: "download-" + string(o.format), method: http.MethodGet, path: "/v1/crawls/{id}/" + string(o.format), access: reader,
 		download: true, summary: o.summary, replies: replies,
 		details: resuming + " A reader that makes many requests while the crawl runs needs ?version=, the number that begins the ETag."}
 }

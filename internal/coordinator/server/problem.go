@@ -31,7 +31,7 @@ const (
 // ErrNotFound, ErrConflict or ErrRefused.
 var (
 	errUnauthorized = errors.New("the token is not valid")
-	errForbidden    = errors.New("only the operator may do this")
+	errForbidden    = errors.New("forbidden")
 	errUnavailable  = errors.New("the cluster is not available")
 	errIncomplete   = errors.New("incomplete")
 )

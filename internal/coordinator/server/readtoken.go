@@ -20,7 +20,7 @@ import (
 const readTokenPrefix = "fairshare-read-"
 
 func (s *Server) addReadTokenRoute() {
-	add(s, route{id: "create-read-token", method: http.MethodPost, path: "/v1/crawls/{id}/read-token",
+	add(s, route{id: "create-read-token", method: http.MethodPost, path: "/v1/crawls/{id}/read-token", access: reader,
 		summary: "Make a token for pywb, which can only read this crawl's /cdx and /warc",
 		details: "It lasts until the tenant's own token changes."}, s.createReadToken)
 }
@@ -48,7 +48,7 @@ func (s *Server) checkReadToken(ctx context.Context, token, id string) (Caller, 
 	if !hmac.Equal([]byte(token), []byte(genuine)) {
 		return Caller{}, errUnauthorized
 	}
-	return Caller{Tenant: tenant, byLink: true, readsOnly: true}, nil
+	return Caller{Tenant: tenant, Role: api.Reader, byLink: true, readsOnly: true}, nil
 }
 
 // readersNames names the records in the lookups of a read token. Where one lies in another

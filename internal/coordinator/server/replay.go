@@ -16,10 +16,10 @@ import (
 const replayLife = 12 * time.Hour
 
 func (s *Server) addReplayRoutes() {
-	add(s, route{id: "create-replay-link", method: http.MethodPost, path: "/v1/crawls/{id}/replay-link",
+	add(s, route{id: "create-replay-link", method: http.MethodPost, path: "/v1/crawls/{id}/replay-link", access: reader,
 		summary: "Make a link from which ReplayWeb.page replays what is saved so far, without a token for 12 hours"}, s.createReplayLink)
 	// ReplayWeb.page knows the format by the end of the path.
-	add(s, route{id: "get-replay", method: http.MethodGet, path: "/v1/crawls/{id}/replay.json", download: true,
+	add(s, route{id: "get-replay", method: http.MethodGet, path: "/v1/crawls/{id}/replay.json", access: reader, download: true,
 		summary: "List the WACZ files that replay a crawl: one that has its originals, and the crawls that it retries",
 		details: "Their links expire with the one that is used for this call."}, s.listReplay)
 }

@@ -18,8 +18,8 @@ type route struct {
 	id, method, path, summary string
 	details                   string // for OpenAPI: what is too long for a field's tag
 
-	status    int // of success; zero: 200, or 204 without a body
-	access    access
+	status    int                       // of success; zero: 200, or 204 without a body
+	access    access                    // required
 	download  bool                      // it may last long, and a signature will do for a token
 	basic     bool                      // the token may come as a password, which is how WASAPI's clients and pywb send it
 	readToken bool                      // a read token of the crawl will do
@@ -78,9 +78,7 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 	if rt.download {
 		s.mux.HandleFunc("OPTIONS "+rt.path, answerPreflight)
 	}
-	if rt.access == operator {
-		op.Description = strings.TrimSpace("Only the operator may call this. " + rt.details)
-	}
+	rt.access.document(&op)
 	huma.Register(s.routes, op, func(ctx context.Context, in *I) (*O, error) {
 		if !rt.download && !rt.long && rt.upload == nil {
 			var cancel context.CancelFunc

@@ -16,14 +16,14 @@ import (
 )
 
 func (s *Server) addScheduleRoutes() {
-	add(s, route{id: "create-schedule", method: http.MethodPost, path: "/v1/schedules", status: http.StatusCreated,
+	add(s, route{id: "create-schedule", method: http.MethodPost, path: "/v1/schedules", access: curator, status: http.StatusCreated,
 		summary: "Make a crawl again and again, at the times of a cron line",
 		details: "Each run is made exactly once, and one is skipped while the last has not ended."}, s.createSchedule)
-	add(s, route{id: "list-schedules", method: http.MethodGet, path: "/v1/schedules",
+	add(s, route{id: "list-schedules", method: http.MethodGet, path: "/v1/schedules", access: reader,
 		summary: "List schedules, newest first"}, s.listSchedules)
-	add(s, route{id: "get-schedule", method: http.MethodGet, path: "/v1/schedules/{id}",
+	add(s, route{id: "get-schedule", method: http.MethodGet, path: "/v1/schedules/{id}", access: reader,
 		summary: "Get a schedule, and what became of its last run"}, s.getSchedule)
-	add(s, route{id: "delete-schedule", method: http.MethodDelete, path: "/v1/schedules/{id}",
+	add(s, route{id: "delete-schedule", method: http.MethodDelete, path: "/v1/schedules/{id}", access: admin,
 		summary: "Delete a schedule. Its crawls stay, and carry on"}, s.deleteSchedule)
 }
 

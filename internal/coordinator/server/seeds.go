@@ -40,17 +40,17 @@ func (s *Server) addSeedRoutes() {
 	const lines = "One URL or name a line, or a table with a column of them; perhaps gzipped; up to 50 million. Headings and notes are passed over."
 	text := &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString, Description: lines}}
 	object := &huma.MediaType{Schema: s.schema(reflect.TypeFor[api.SeedsRequest]())}
-	add(s, route{id: "create-seed-list", method: http.MethodPost, path: "/v1/seed-lists", status: http.StatusCreated,
+	add(s, route{id: "create-seed-list", method: http.MethodPost, path: "/v1/seed-lists", access: curator, status: http.StatusCreated,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		summary: "Upload a list of seeds, which crawls can name for a week"}, s.createSeedList)
-	add(s, route{id: "preview-seed-list", method: http.MethodPost, path: "/v1/seed-lists/preview",
+	add(s, route{id: "preview-seed-list", method: http.MethodPost, path: "/v1/seed-lists/preview", access: curator,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		summary: "See how a text of seeds is read, without storing it"}, s.previewSeedList)
-	add(s, route{id: "list-seed-lists", method: http.MethodGet, path: "/v1/seed-lists",
+	add(s, route{id: "list-seed-lists", method: http.MethodGet, path: "/v1/seed-lists", access: reader,
 		summary: "List your seed lists"}, s.listSeedLists)
-	add(s, route{id: "delete-seed-list", method: http.MethodDelete, path: "/v1/seed-lists/{id}",
+	add(s, route{id: "delete-seed-list", method: http.MethodDelete, path: "/v1/seed-lists/{id}", access: admin,
 		summary: "Delete a seed list. Crawls that have named it still get all its seeds"}, s.deleteSeedList)
-	add(s, route{id: "add-seeds", method: http.MethodPost, path: "/v1/crawls/{id}/seeds",
+	add(s, route{id: "add-seeds", method: http.MethodPost, path: "/v1/crawls/{id}/seeds", access: curator,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text, "application/json": object}},
 		summary: "Add seeds to a crawl that has not ended. It cannot finish without them once this has returned"}, s.addSeeds)
 }

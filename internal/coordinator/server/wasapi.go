@@ -28,10 +28,10 @@ const wasapiPath = "/wasapi/v1/webdata"
 const maxPage = 1_000_000 // as in webdataInput
 
 func (s *Server) addWASAPIRoutes() {
-	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, basic: true, download: true,
+	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, access: reader, basic: true, download: true,
 		summary: "WASAPI: list sealed WARC files, oldest first, with their checksums",
 		details: "A time is in RFC 3339, or the start of that, such as 2027-01. After includes it, and before does not."}, s.listWebdata)
-	add(s, route{id: "download-webdata", method: http.MethodGet, path: wasapiPath + "/{id}/{filename}", basic: true, download: true,
+	add(s, route{id: "download-webdata", method: http.MethodGet, path: wasapiPath + "/{id}/{filename}", access: reader, basic: true, download: true,
 		summary: "WASAPI: download a sealed file", replies: s.downloadReplies(warcType, nil)}, s.downloadWebdata)
 }
 

@@ -22,13 +22,13 @@ import (
 )
 
 func (s *Server) addWebhookRoutes() {
-	add(s, route{id: "create-webhook", method: http.MethodPost, path: "/v1/webhooks", status: http.StatusCreated,
+	add(s, route{id: "create-webhook", method: http.MethodPost, path: "/v1/webhooks", access: admin, status: http.StatusCreated,
 		summary: "Have changes of your crawls' states posted to a URL. Its secret is shown only now"}, s.createWebhook)
-	add(s, route{id: "list-webhooks", method: http.MethodGet, path: "/v1/webhooks",
+	add(s, route{id: "list-webhooks", method: http.MethodGet, path: "/v1/webhooks", access: reader,
 		summary: "List webhooks"}, s.listWebhooks)
-	add(s, route{id: "get-webhook", method: http.MethodGet, path: "/v1/webhooks/{id}",
+	add(s, route{id: "get-webhook", method: http.MethodGet, path: "/v1/webhooks/{id}", access: reader,
 		summary: "Get a webhook, and how its deliveries are going"}, s.getWebhook)
-	add(s, route{id: "delete-webhook", method: http.MethodDelete, path: "/v1/webhooks/{id}",
+	add(s, route{id: "delete-webhook", method: http.MethodDelete, path: "/v1/webhooks/{id}", access: admin,
 		summary: "Delete a webhook, and the events that wait for it"}, s.deleteWebhook)
 
 	document := s.routes.OpenAPI()
