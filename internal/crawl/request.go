@@ -37,6 +37,11 @@ const (
 	SchemeGuessed Detail = 7  // set in a seed that was a bare name
 	WasCheck      Detail = 8  // the URL has left the frontier unsaved, as a check of cookies. It needs another key to return as a page
 	Forbidden     Detail = 9  // robots.txt forbids the link. It has another key, so that the URL can still be fetched as an embed
+	PutOff        Detail = 20 // how often the request has left the frontier unsaved, to come back later. Each time it has another key
+	Spared        Detail = 21 // an embed whose URL was first queued as a link, and dropped. It has another key
+	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
+	HTTP2         Detail = 23 // it is to be made by HTTP/2, since HTTP/1.1 got this status
+	EndedAt       Detail = 24 // the sizes of earlier bodies that a proxy may have cut short
 )
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
@@ -81,11 +86,11 @@ func (d Details) split(field Detail) (before Details, value string, after Detail
 }
 
 func (d Details) isPlain() bool {
-	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == ""
+	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == "" && d.Get(PutOff) == "" && d.Get(Spared) == ""
 }
 
 // appendIdentity turns a URL into the key of a request that is not plain.
 func (d Details) appendIdentity(url []byte) []byte {
-	digest := sha256.Sum256([]byte(d.Get(Body)))
+	digest := sha256.Sum256([]byte(d.Get(Body) + d.Get(PutOff) + d.Get(Spared)))
 	return hex.AppendEncode(append(url, " "+d.Get(Method)+" "...), digest[:])
 }

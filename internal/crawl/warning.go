@@ -24,6 +24,7 @@ const (
 	WarnCertificate      WarningCode = "certificate_invalid"
 	WarnHeadersNotSent   WarningCode = "headers_not_sent"
 	WarnTruncated        WarningCode = "truncated"
+	WarnEndUnknown       WarningCode = "end_unknown"
 	WarnTrapSuspected    WarningCode = "trap_suspected"
 	WarnBotFilter        WarningCode = "bot_filter"
 	WarnSameAnswer       WarningCode = "same_answer"
@@ -82,6 +83,8 @@ func (c WarningCode) Advice() string {
 	case WarnTruncated:
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."
+	case WarnEndUnknown:
+		return "These responses named no length, and came through a proxy, which hides whether a connection broke. A second request brought no less, but look at the example in replay."
 	case WarnTrapSuspected:
 		return "Links that look like a crawler trap were not followed. The example is a page that has some. Either their URLs are too long or repeat themselves, " +
 			"or pages like it had stopped bringing anything new, as an empty calendar's do. If they are real pages, give them as seeds, or set skip_traps to false and a limit."

@@ -1729,6 +1729,7 @@ type Redirects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Awaited       []uint64               `protobuf:"fixed64,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"` // targets that have no outcome yet
 	Checks        []uint64               `protobuf:"fixed64,2,rep,packed,name=checks,proto3" json:"checks,omitempty"`   // of cookies. The frontier has seen them, but they are not saved
+	Linked        []uint64               `protobuf:"fixed64,3,rep,packed,name=linked,proto3" json:"linked,omitempty"`   // those of the awaited to which a link leads too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1774,13 @@ func (x *Redirects) GetAwaited() []uint64 {
 func (x *Redirects) GetChecks() []uint64 {
 	if x != nil {
 		return x.Checks
+	}
+	return nil
+}
+
+func (x *Redirects) GetLinked() []uint64 {
+	if x != nil {
+		return x.Linked
 	}
 	return nil
 }
@@ -3064,10 +3072,11 @@ const file_head_proto_rawDesc = "" +
 	"\x05names\x18\f \x01(\fR\x05names\x12\x10\n" +
 	"\x03via\x18d \x01(\tR\x03via\x12\x14\n" +
 	"\x05trail\x18e \x01(\fR\x05trail\x12\x1b\n" +
-	"\town_trail\x18f \x01(\fR\bownTrail\"=\n" +
+	"\town_trail\x18f \x01(\fR\bownTrail\"U\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
-	"\x06checks\x18\x02 \x03(\x06R\x06checks\"h\n" +
+	"\x06checks\x18\x02 \x03(\x06R\x06checks\x12\x16\n" +
+	"\x06linked\x18\x03 \x03(\x06R\x06linked\"h\n" +
 	"\vSiteCookies\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
 	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +

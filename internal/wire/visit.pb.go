@@ -86,6 +86,7 @@ const (
 	Outcome_UNRECORDED Outcome = 3 // the worker could not keep the response, which is no fault of the site
 	Outcome_UNREADABLE Outcome = 4 // the response broke our parser
 	Outcome_UNSENT     Outcome = 5 // the worker had no socket for the request, which is no fault of the site either
+	Outcome_ASK_AGAIN  Outcome = 6 // the response is not saved, since a request with other details may get a better one
 )
 
 // Enum value maps for Outcome.
@@ -97,6 +98,7 @@ var (
 		3: "UNRECORDED",
 		4: "UNREADABLE",
 		5: "UNSENT",
+		6: "ASK_AGAIN",
 	}
 	Outcome_value = map[string]int32{
 		"CAPTURED":   0,
@@ -105,6 +107,7 @@ var (
 		"UNRECORDED": 3,
 		"UNREADABLE": 4,
 		"UNSENT":     5,
+		"ASK_AGAIN":  6,
 	}
 )
 
@@ -778,7 +781,9 @@ type Result struct {
 	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                // that its style sheets inherit, unless that is UTF-8 or unknown
 	Warnings       []string               `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`                              // codes, of what the response leaves missing
 	Redirect       *Redirect              `protobuf:"bytes,91,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"` // novelty.Sketch
+	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                  // novelty.Sketch
+	Details        []byte                 `protobuf:"bytes,110,opt,name=details,proto3" json:"details,omitempty"`                                // crawl.Details, with which to ask again
+	WantsCookies   bool                   `protobuf:"varint,111,opt,name=wants_cookies,json=wantsCookies,proto3" json:"wants_cookies,omitempty"` // the site turns the request away, perhaps for want of a cookie
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -958,6 +963,20 @@ func (x *Result) GetSketch() []byte {
 		return x.Sketch
 	}
 	return nil
+}
+
+func (x *Result) GetDetails() []byte {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+func (x *Result) GetWantsCookies() bool {
+	if x != nil {
+		return x.WantsCookies
+	}
+	return false
 }
 
 // Redirect is a response that the holder may have to keep back, so it brings its own records.
@@ -1469,7 +1488,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xe0\x05\n" +
+	"\aDROPPED\x10\x05\"\x9f\x06\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1492,7 +1511,9 @@ const file_visit_proto_rawDesc = "" +
 	"\acharset\x18G \x01(\tR\acharset\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
 	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x12\x16\n" +
-	"\x06sketch\x18d \x01(\fR\x06sketch\x1a8\n" +
+	"\x06sketch\x18d \x01(\fR\x06sketch\x12\x18\n" +
+	"\adetails\x18n \x01(\fR\adetails\x12#\n" +
+	"\rwants_cookies\x18o \x01(\bR\fwantsCookies\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1541,7 +1562,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x06CACHED\x10\x01\x12\b\n" +
 	"\x04FILE\x10\x02\x12\b\n" +
 	"\x04PAGE\x10\x03\x12\r\n" +
-	"\tFORBIDDEN\x10\x04*a\n" +
+	"\tFORBIDDEN\x10\x04*p\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +
@@ -1551,7 +1572,8 @@ const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"UNREADABLE\x10\x04\x12\n" +
 	"\n" +
-	"\x06UNSENT\x10\x05\"\x04\b2\x102B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x06UNSENT\x10\x05\x12\r\n" +
+	"\tASK_AGAIN\x10\x06\"\x04\b2\x102B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_visit_proto_rawDescOnce sync.Once
