@@ -25,10 +25,13 @@ type CrawlRequest struct {
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
 	Render     *string           `json:"render,omitzero" enum:"auto,all,off" nullable:"false" doc:"Which pages a browser runs, to find what their scripts load: those where it may find something, all that have scripts, or none. Default auto."`
+	Posts      *string           `json:"posts,omitzero" enum:"reads,all,none" nullable:"false" doc:"Which of scripts' POSTs are sent: those that plainly only read, also all others at the seeds' hosts, or none. Default reads."`
+	Clicks     *string           `json:"clicks,omitzero" enum:"safe,all,none" nullable:"false" doc:"Whose requests are fetched: those of controls that show content, also those of all others at the seeds' hosts, or none. Default safe."`
 	Cookies    *string           `json:"cookies,omitzero" enum:"seed,all" nullable:"false" doc:"Which cookies a URL gets: those that its seed and its own redirects set, or all that any response has set. Default seed."`
 	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`
 	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Added to requests at the seeds' hosts, and nowhere else. Their values are never shown or archived."`
-	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers over https only to a site whose certificate is valid. Default true."`
+	Session    json.RawMessage   `json:"session,omitzero" doc:"Cookies and localStorage, as Playwright's storage state or as the text of such a file. It is never shown or archived."`
+	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers and the session over https only to a site whose certificate is valid. Default true."`
 
 	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls. A response whose payload that has at the same URL is stored as a revisit record. If you delete that crawl, what this one needs of it stays."`
 }
@@ -112,6 +115,7 @@ type TenantPatch struct {
 	MinDelayMS      Nullable[int64] `json:"min_delay_ms,omitzero" minimum:"0" maximum:"86400000"`
 	MaxConnections  Nullable[int]   `json:"max_connections,omitzero" minimum:"1" maximum:"64"`
 	MayIgnoreRobots *bool           `json:"may_ignore_robots,omitzero" doc:"Default true."`
+	MaySendChanges  *bool           `json:"may_send_changes,omitzero" doc:"Whether its crawls may have posts or clicks set to all, which could change a site. Default false."`
 }
 
 // HostRequest sets a HostPolicy.
@@ -121,7 +125,18 @@ type HostRequest struct {
 	Widen       bool  `json:"widen,omitzero" doc:"Let all crawls together use up to that many connections while the host answers well, even if none asks for as many."`
 }
 
-// Spec fills in the defaults. It checks nothing.
+// ParseSession returns the request's session, or nil if it has none.
+func (r CrawlRequest) ParseSession() (*crawl.Session, error) {
+	if len(r.Session) == 0 || string(r.Session) == "null" {
+		return nil, nil
+	}
+	if text := ""; json.Unmarshal(r.Session, &text) == nil {
+		return crawl.ParseSession([]byte(text))
+	}
+	return crawl.ParseSession(r.Session)
+}
+
+// Spec fills in the defaults. It checks nothing, and so leaves out the session.
 func (r CrawlRequest) Spec() crawl.Spec {
 	spec := crawl.DefaultSpec()
 	spec.Seeds, spec.SeedList = r.Seeds, r.SeedList
@@ -131,6 +146,8 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	}
 	spec.Headers, spec.DedupAgainst = r.Headers, r.DedupAgainst
 	overlay(&spec.Render, r.Render)
+	overlay(&spec.Posts, r.Posts)
+	overlay(&spec.Clicks, r.Clicks)
 	overlay(&spec.Cookies, r.Cookies)
 	overlay(&spec.UserAgent, r.UserAgent)
 	overlay(&spec.Scope.Kind, r.Scope.Kind)
@@ -181,6 +198,7 @@ func (p TenantPatch) ApplyTo(limits *TenantLimits) {
 	p.MinDelayMS.applyTo(&limits.MinDelayMS)
 	p.MaxConnections.applyTo(&limits.MaxConnections)
 	overlay(&limits.MayIgnoreRobots, p.MayIgnoreRobots)
+	overlay(&limits.MaySendChanges, p.MaySendChanges)
 }
 
 func overlay[T any](field, sent *T) {

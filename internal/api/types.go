@@ -200,6 +200,7 @@ type TenantLimits struct {
 	MinDelayMS      *int64 `json:"min_delay_ms"`
 	MaxConnections  *int   `json:"max_connections"`
 	MayIgnoreRobots bool   `json:"may_ignore_robots"`
+	MaySendChanges  bool   `json:"may_send_changes"`
 }
 
 // Credentials are a tenant's token, which is shown only when it is made.

@@ -30,6 +30,7 @@ type crawlJob struct {
 	seedsFile   string
 	seedText    []byte // see readSeeds
 	headers     []string
+	sessionFile string
 	output      string
 	originals   bool
 	skipDamaged bool
@@ -86,11 +87,16 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	optionalBool(flags, &r.Scope.TrySitemap, "try-sitemap", "also ask each seed's site for /sitemap.xml")
 	flags.Var(optionalString(&r.Scope.WWW), "www", "together, the default, takes example.org and www.example.org for one site; apart does not")
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
+	flags.Var(optionalString(&r.Posts), "posts", "send scripts' POSTs that only read, all, which could change a site, or none: reads, all or none (default reads)")
+	flags.Var(optionalString(&r.Clicks), "clicks", "follow controls that show content, all, which could change a site, or none: safe, all or none (default safe)")
 	flags.Var(optionalString(&r.Cookies), "cookies", "send a URL those of its seed and its own redirects, or all: seed or all (default seed)")
 	flags.Var(optionalString(&r.UserAgent), "user-agent", "the start of the User-Agent header, which still ends in crawl/ID")
 	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
+	flags.StringVar(&j.sessionFile, "session", "", "be signed in, with the cookies and localStorage in this `file` from 'playwright open --save-storage'")
 	addVerifyFlag(cmd, &r.VerifyTLS)
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)
+	choices(cmd, "posts", crawl.PostsReads, crawl.PostsAll, crawl.PostsNone)
+	choices(cmd, "clicks", crawl.ClicksSafe, crawl.ClicksAll, crawl.ClicksNone)
 	choices(cmd, "cookies", crawl.CookiesSeed, crawl.CookiesAll)
 	choices(cmd, "render", crawl.RenderAuto, crawl.RenderAll, crawl.RenderOff)
 	choices(cmd, "scope", crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny)
@@ -123,7 +129,7 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	choices(cmd, "robots", crawl.RobotsObey, crawl.RobotsLinks, crawl.RobotsIgnore)
 }
 
-// readRequest completes the request with its seeds and headers.
+// readRequest completes the request with its seeds and secrets.
 func (j *crawlJob) readRequest(seeds []string) (err error) {
 	j.request.Seeds, j.seedText, err = readSeeds(seeds, j.seedsFile)
 	if err != nil {
@@ -132,7 +138,26 @@ func (j *crawlJob) readRequest(seeds []string) (err error) {
 	if err := j.readHeaders(); err != nil {
 		return usageError("--header: %w", err)
 	}
+	if err := j.readSession(); err != nil {
+		return usageError("--session: %w", err)
+	}
 	return nil
+}
+
+// readSession puts into the request only what a crawl needs of the file, which may hold whole databases.
+func (j *crawlJob) readSession() error {
+	if j.sessionFile == "" {
+		return nil
+	}
+	file, err := os.ReadFile(j.sessionFile)
+	if err != nil {
+		return err
+	}
+	session, err := crawl.ParseSession(file)
+	if err == nil {
+		j.request.Session, err = session.MarshalJSON()
+	}
+	return err
 }
 
 func (j *crawlJob) run(ctx context.Context, seeds []string) error {

@@ -92,6 +92,7 @@ func addTenantFlags(cmd *cobra.Command, p *api.TenantPatch) {
 	flags.Var(countLimit(&p.MinDelayMS), "min-delay-ms", "the shortest rest that it may ask for")
 	flags.Var(countLimit(&p.MaxConnections), "max-connections", "the most connections to a host that it may ask for")
 	optionalBool(flags, &p.MayIgnoreRobots, "may-ignore-robots", "whether it may ignore robots.txt; a new tenant may")
+	optionalBool(flags, &p.MaySendChanges, "may-send-changes", "whether it may use --posts all and --clicks all; a new tenant may not")
 }
 
 // showCredentials prints the token alone, for TOKEN=$(fairshare tenant create NAME).
@@ -102,10 +103,10 @@ func showCredentials(w io.Writer, c api.Credentials) {
 
 func showTenants(w io.Writer, tenants ...api.Tenant) {
 	row(w, "NAME", "RUNNING", "QUEUED", "BYTES", "MAX RUNNING", "MAX QUEUED", "MAX BYTES", "MAX WEIGHT", "TOTAL WEIGHT",
-		"MIN DELAY MS", "MAX CONNECTIONS", "MAY IGNORE ROBOTS", "REVOKED")
+		"MIN DELAY MS", "MAX CONNECTIONS", "MAY IGNORE ROBOTS", "MAY SEND CHANGES", "REVOKED")
 	for _, t := range tenants {
 		row(w, t.Name, t.Running, t.Queued, t.Bytes, orNone(t.MaxRunning), orNone(t.MaxQueued), orNone(t.MaxBytes), orNone(t.MaxWeight), orNone(t.TotalWeight),
-			orNone(t.MinDelayMS), orNone(t.MaxConnections), t.MayIgnoreRobots, t.Revoked)
+			orNone(t.MinDelayMS), orNone(t.MaxConnections), t.MayIgnoreRobots, t.MaySendChanges, t.Revoked)
 	}
 }
 

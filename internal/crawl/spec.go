@@ -15,11 +15,14 @@ type Spec struct {
 	Limits     Limits     `json:"limits"`
 	Politeness Politeness `json:"politeness"`
 	Render     string     `json:"render,omitzero" doc:"Absent in crawls from before this field, which render nothing."`
+	Posts      string     `json:"posts,omitzero"`  // absent in crawls from before this field, which send none
+	Clicks     string     `json:"clicks,omitzero"` // likewise
 	Cookies    string     `json:"cookies,omitzero" doc:"Absent in crawls from before this field, which send all back."`
 	UserAgent  string     `json:"user_agent,omitzero"`
 	Headers    Headers    `json:"headers,omitempty" doc:"Their values are never shown."`
+	Session    *Session   `json:"session,omitzero" doc:"It is never shown."`
 	VerifyTLS  *bool      `json:"verify_tls,omitzero" doc:"Absent means true."`
-	// Encrypted has the values of Headers, which are redacted then. A spec is stored only in that form: see ledger.Cipher.
+	// Encrypted has the values of Headers and the Session, which are redacted then. A spec is stored only in that form: see ledger.Cipher.
 	Encrypted string `json:"encrypted,omitzero" hidden:"true"`
 
 	DedupAgainst string `json:"dedup_against,omitzero"`
@@ -31,6 +34,17 @@ const (
 	RenderAuto = "auto"
 	RenderAll  = "all"
 	RenderOff  = "off"
+)
+
+// The values of Spec.Posts and Spec.Clicks. Either's "all" holds only at the seeds' hosts.
+const (
+	PostsReads = "reads"
+	PostsAll   = "all"
+	PostsNone  = "none"
+
+	ClicksSafe = "safe"
+	ClicksAll  = "all"
+	ClicksNone = "none"
 )
 
 // The values of Spec.Cookies.
@@ -152,6 +166,8 @@ func DefaultSpec() Spec {
 		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
 		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,
+		Posts:      PostsReads,
+		Clicks:     ClicksSafe,
 		Cookies:    CookiesSeed,
 	}
 }

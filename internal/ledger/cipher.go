@@ -70,16 +70,18 @@ func (c Cipher) Reencrypt(kept string) string {
 
 // specSecrets is what a spec's field Encrypted holds.
 type specSecrets struct {
-	Headers crawl.Headers `json:"headers"`
+	Headers crawl.Headers  `json:"headers"`
+	Session *crawl.Session `json:"session,omitzero"`
 }
 
 // EncryptSpec returns a spec as it may be stored. It also takes one that has been stored before.
 func (c Cipher) EncryptSpec(spec crawl.Spec) crawl.Spec {
 	if spec.Encrypted != "" {
 		spec.Encrypted = c.Reencrypt(spec.Encrypted)
-	} else if len(spec.Headers) > 0 {
-		text, _ := json.Marshal(specSecrets{spec.Headers}) // They are only strings.
-		spec.Headers, spec.Encrypted = spec.Headers.Redacted(), c.encrypt(string(text))
+	} else if spec.HasSecrets() {
+		text, _ := json.Marshal(specSecrets{spec.Headers, spec.Session}) // They came as JSON.
+		spec = spec.Redacted()
+		spec.Encrypted = c.encrypt(string(text))
 	}
 	return spec
 }
@@ -91,7 +93,7 @@ func (c Cipher) DecryptSpec(spec crawl.Spec) crawl.Spec {
 	}
 	var secrets specSecrets
 	if text, err := c.Decrypt(spec.Encrypted); err == nil && json.Unmarshal([]byte(text), &secrets) == nil {
-		spec.Headers, spec.Encrypted = secrets.Headers, ""
+		spec.Headers, spec.Session, spec.Encrypted = secrets.Headers, secrets.Session, ""
 	}
 	return spec
 }

@@ -33,7 +33,7 @@ func (p *Partition) othersRobots(now time.Time, t *task) *robotstxt.Entry {
 }
 
 // asksPlainly reports whether the crawl's requests for robots.txt are like those of any other, cookies apart.
-func (p *Partition) asksPlainly() bool { return len(p.spec.Headers) == 0 && p.spec.UserAgent == "" }
+func (p *Partition) asksPlainly() bool { return !p.spec.HasSecrets() && p.spec.UserAgent == "" }
 
 // goesByOthers reports whether the crawl's own lookup at a host would have the same outcome as
 // another's. A retry is made because the outcome may have changed.

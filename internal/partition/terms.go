@@ -33,7 +33,7 @@ func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms
 	if spec.Politeness.ReadsRobots() && spec.Politeness.Nofollow != crawl.RobotsIgnore {
 		scope = scope.ObeyingNofollow()
 	}
-	if len(spec.Headers) > 0 {
+	if spec.HasSecrets() {
 		scope = scope.SignedIn()
 	}
 	if spec.IsRetry() {

@@ -671,6 +671,7 @@ type TenantLimits struct {
 	MayIgnoreRobots bool                   `protobuf:"varint,6,opt,name=may_ignore_robots,json=mayIgnoreRobots,proto3" json:"may_ignore_robots,omitempty"`
 	TotalWeight     *int64                 `protobuf:"varint,7,opt,name=total_weight,json=totalWeight,proto3,oneof" json:"total_weight,omitempty"`
 	MaxBytes        *int64                 `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	MaySendChanges  bool                   `protobuf:"varint,9,opt,name=may_send_changes,json=maySendChanges,proto3" json:"may_send_changes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -759,6 +760,13 @@ func (x *TenantLimits) GetMaxBytes() int64 {
 		return *x.MaxBytes
 	}
 	return 0
+}
+
+func (x *TenantLimits) GetMaySendChanges() bool {
+	if x != nil {
+		return x.MaySendChanges
+	}
+	return false
 }
 
 type LeaseRecord struct {
@@ -2351,7 +2359,7 @@ const file_records_proto_rawDesc = "" +
 	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1d\n" +
 	"\n" +
 	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12!\n" +
-	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xb9\x03\n" +
+	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xe3\x03\n" +
 	"\fTenantLimits\x12$\n" +
 	"\vmax_running\x18\x01 \x01(\x03H\x00R\n" +
 	"maxRunning\x88\x01\x01\x12\"\n" +
@@ -2364,7 +2372,8 @@ const file_records_proto_rawDesc = "" +
 	"\x0fmax_connections\x18\x05 \x01(\x03H\x04R\x0emaxConnections\x88\x01\x01\x12*\n" +
 	"\x11may_ignore_robots\x18\x06 \x01(\bR\x0fmayIgnoreRobots\x12&\n" +
 	"\ftotal_weight\x18\a \x01(\x03H\x05R\vtotalWeight\x88\x01\x01\x12 \n" +
-	"\tmax_bytes\x18\b \x01(\x03H\x06R\bmaxBytes\x88\x01\x01B\x0e\n" +
+	"\tmax_bytes\x18\b \x01(\x03H\x06R\bmaxBytes\x88\x01\x01\x12(\n" +
+	"\x10may_send_changes\x18\t \x01(\bR\x0emaySendChangesB\x0e\n" +
 	"\f_max_runningB\r\n" +
 	"\v_max_queuedB\r\n" +
 	"\v_max_weightB\x0f\n" +

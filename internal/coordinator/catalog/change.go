@@ -96,7 +96,7 @@ func (c *change) hide(id string) {
 func (c *change) putRecord(found ledger.Crawl) error {
 	e, spec := c.after[found.ID], c.Ledger.Cipher().EncryptSpec(found.Spec)
 	if e.Hidden {
-		spec.Name, spec.Headers, spec.Encrypted = "", nil, ""
+		spec.Name, spec.Headers, spec.Session, spec.Encrypted = "", nil, nil, ""
 	}
 	record := found.Record
 	if e.Hidden || spec.Encrypted != found.Spec.Encrypted {

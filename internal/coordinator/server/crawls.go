@@ -100,7 +100,13 @@ func (s *Server) createCrawl(ctx context.Context, caller Caller, in *createCrawl
 // specOf checks a request, and fills in the caller's defaults.
 func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) (crawl.Spec, error) {
 	spec := r.Spec()
-	if err := s.runCheck(ctx, caller, func() error { return checkRequest(r) }); err != nil {
+	check := func() (err error) {
+		if spec.Session, err = r.ParseSession(); err != nil {
+			return invalid("body.session", "%v", err)
+		}
+		return checkRequest(r)
+	}
+	if err := s.runCheck(ctx, caller, check); err != nil {
 		return spec, err
 	}
 	// Of the defaults, only the delays can lie beyond a tenant's bounds.

@@ -54,7 +54,8 @@ func shownSpec(spec crawl.Spec) crawl.Spec {
 			spec.Seeds[i] = "https://" + seed
 		}
 	}
-	spec.Headers, spec.Encrypted = spec.Headers.Redacted(), ""
+	spec.Posts, spec.Clicks = cmp.Or(spec.Posts, crawl.PostsNone), cmp.Or(spec.Clicks, crawl.ClicksNone)
+	spec = spec.Redacted()
 	spec.VerifyTLS = new(spec.VerifiesTLS())
 	return spec
 }

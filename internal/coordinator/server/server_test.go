@@ -261,7 +261,7 @@ func TestTenantIsQueuedThenRefused(t *testing.T) {
 	operator.want(200, "PATCH /v1/tenants/City%20Library", `{"max_queued": null, "may_ignore_robots": false}`)
 	tenant.want(201, "POST /v1/crawls", endless).has(t, `{"queue_position": 2}`)
 	tenant.want(200, "GET /v1/me", "").has(t, `{"tenant": "City Library", "operator": false, "limits":
-		{"max_running": 1, "max_queued": null, "max_weight": 5, "total_weight": 10, "max_bytes": null, "min_delay_ms": 500, "max_connections": null, "may_ignore_robots": false}}`)
+		{"max_running": 1, "max_queued": null, "max_weight": 5, "total_weight": 10, "max_bytes": null, "min_delay_ms": 500, "max_connections": null, "may_ignore_robots": false, "may_send_changes": false}}`)
 }
 
 func TestFieldLeftOutGetsTheTenantsBound(t *testing.T) {

@@ -50,7 +50,9 @@ type tokenInput struct {
 	OrderKey
 }
 
-func unbounded() api.TenantLimits { return api.TenantLimits{MayIgnoreRobots: true} }
+func unbounded() api.TenantLimits {
+	return api.TenantLimits{MayIgnoreRobots: true, MaySendChanges: true}
+}
 
 // defaultLimits keep a new tenant from crowding others out, and bind no ordinary use.
 func defaultLimits() api.TenantLimits {
@@ -134,7 +136,7 @@ func publicLimits(l *wire.TenantLimits) api.TenantLimits {
 	return api.TenantLimits{
 		MaxRunning: convert[int](l.MaxRunning), MaxQueued: convert[int](l.MaxQueued), MaxWeight: convert[int](l.MaxWeight),
 		TotalWeight: convert[int](l.TotalWeight), MaxBytes: convert[int64](l.MaxBytes),
-		MinDelayMS: convert[int64](l.MinDelayMs), MaxConnections: convert[int](l.MaxConnections), MayIgnoreRobots: l.MayIgnoreRobots,
+		MinDelayMS: convert[int64](l.MinDelayMs), MaxConnections: convert[int](l.MaxConnections), MayIgnoreRobots: l.MayIgnoreRobots, MaySendChanges: l.MaySendChanges,
 	}
 }
 
@@ -142,7 +144,7 @@ func storedLimits(l api.TenantLimits) *wire.TenantLimits {
 	return &wire.TenantLimits{
 		MaxRunning: convert[int64](l.MaxRunning), MaxQueued: convert[int64](l.MaxQueued), MaxWeight: convert[int64](l.MaxWeight),
 		TotalWeight: convert[int64](l.TotalWeight), MaxBytes: convert[int64](l.MaxBytes),
-		MinDelayMs: convert[int64](l.MinDelayMS), MaxConnections: convert[int64](l.MaxConnections), MayIgnoreRobots: l.MayIgnoreRobots,
+		MinDelayMs: convert[int64](l.MinDelayMS), MaxConnections: convert[int64](l.MaxConnections), MayIgnoreRobots: l.MayIgnoreRobots, MaySendChanges: l.MaySendChanges,
 	}
 }
 

@@ -150,8 +150,8 @@ func checkKeys(value any) error {
 		if strings.ContainsFunc(key, func(r rune) bool { return r > '~' || 'A' <= r && r <= 'Z' }) {
 			return fmt.Errorf("unexpected property %.100q", key)
 		}
-		if key == "headers" {
-			continue // Its keys are the user's own, and go into a map.
+		if key == "headers" || key == "session" {
+			continue // Its keys are not ours, and no schema has vouched for it.
 		}
 		if err := checkKeys(member); err != nil {
 			return err

@@ -28,15 +28,15 @@ type Secret struct {
 // Secrets returns all of them.
 func (s *State) Secrets() (all []Secret) {
 	for id, schedule := range s.schedules.byID {
-		if !bytes.Contains(schedule.Record.Spec, []byte(`"headers":`)) { // Every change waits while specs are decoded.
+		if !bytes.Contains(schedule.Record.Spec, []byte(`"headers":`)) && !bytes.Contains(schedule.Record.Spec, []byte(`"session":`)) { // Every change waits while specs are decoded.
 			continue
 		}
-		if spec, err := schedule.Spec(); err == nil && len(spec.Headers) > 0 {
+		if spec, err := schedule.Spec(); err == nil && spec.HasSecrets() {
 			all = append(all, Secret{keySchedule, id, spec.Encrypted})
 		}
 	}
 	for id, c := range s.crawls {
-		if len(c.spec.Headers) > 0 {
+		if c.spec.HasSecrets() {
 			all = append(all, Secret{keyCrawl, id, c.spec.Encrypted})
 		}
 	}

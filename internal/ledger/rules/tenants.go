@@ -133,6 +133,12 @@ func withinBounds(spec crawl.Spec, limits *wire.TenantLimits) crawl.Spec {
 	if !limits.MayIgnoreRobots && spec.Politeness.Nofollow == crawl.RobotsIgnore {
 		spec.Politeness.Nofollow = crawl.RobotsObey
 	}
+	if !limits.MaySendChanges && spec.Posts == crawl.PostsAll {
+		spec.Posts = crawl.PostsReads
+	}
+	if !limits.MaySendChanges && spec.Clicks == crawl.ClicksAll {
+		spec.Clicks = crawl.ClicksSafe
+	}
 	return spec
 }
 
@@ -154,6 +160,10 @@ func checkBounds(spec crawl.Spec, limits *wire.TenantLimits) error {
 		return &BoundError{"politeness.robots", "the tenant must obey robots.txt"}
 	case asked.Nofollow != allowed.Nofollow:
 		return &BoundError{"politeness.nofollow", "the tenant must obey nofollow, as it must robots.txt"}
+	case spec.Posts != bound.Posts:
+		return &BoundError{"posts", "all could change a site, and needs the tenant's limit may_send_changes"}
+	case spec.Clicks != bound.Clicks:
+		return &BoundError{"clicks", "all could change a site, and needs the tenant's limit may_send_changes"}
 	}
 	return nil
 }

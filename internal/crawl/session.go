@@ -1,0 +1,194 @@
+package crawl
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// maxSessionBytes bounds a session, which lies in the ledger and goes with every call to a renderer.
+const maxSessionBytes = 256 << 10
+
+// A Session is what a signed-in browser has stored, in the form of Playwright's storage state. All of it is
+// a secret. An empty one stands for one that is encrypted or not shown, and is written as Redacted.
+type Session struct {
+	Cookies []SessionCookie `json:"cookies"`
+	Origins []SessionOrigin `json:"origins"`
+}
+
+// A SessionCookie also goes to the subdomains of its Domain, if that begins with a dot.
+type SessionCookie struct {
+	Name     string  `json:"name"`
+	Value    string  `json:"value"`
+	Domain   string  `json:"domain"`
+	Path     string  `json:"path"`
+	Expires  float64 `json:"expires,omitzero"` // in Unix seconds; zero for never
+	Secure   bool    `json:"secure,omitzero"`
+	HTTPOnly bool    `json:"httpOnly,omitzero"`
+	SameSite string  `json:"sameSite,omitzero"` // None if other sites' pages may have it sent
+}
+
+// A SessionOrigin is the localStorage of one origin, such as https://example.org.
+type SessionOrigin struct {
+	Origin       string        `json:"origin"`
+	LocalStorage []StorageItem `json:"localStorage"`
+}
+
+// A StorageItem is one key of localStorage.
+type StorageItem struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
+// HasSession reports whether the crawl was given one, also if that is encrypted.
+func (s *Spec) HasSession() bool { return s.Session != nil }
+
+// HasSecrets reports whether the crawl has headers or a session, also if they are encrypted.
+func (s *Spec) HasSecrets() bool { return len(s.Headers) > 0 || s.HasSession() }
+
+// Redacted returns the spec without its secrets, in the clear or encrypted. It still shows which it had.
+func (s Spec) Redacted() Spec {
+	if s.Headers, s.Encrypted = s.Headers.Redacted(), ""; s.HasSession() {
+		s.Session = &Session{}
+	}
+	return s
+}
+
+// MarshalJSON implements json.Marshaler.
+func (s Session) MarshalJSON() ([]byte, error) {
+	if len(s.Cookies)+len(s.Origins) == 0 {
+		return json.Marshal(Redacted)
+	}
+	type plain Session
+	return json.Marshal(plain(s))
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote. A user's file needs ParseSession.
+func (s *Session) UnmarshalJSON(data []byte) error {
+	if bytes.HasPrefix(data, []byte(`"`)) {
+		return nil
+	}
+	type plain Session
+	return json.Unmarshal(data, (*plain)(s))
+}
+
+// A savedCookie also has the fields that other tools write.
+type savedCookie struct {
+	SessionCookie
+	URL                    string
+	HostOnly               *bool   // browsers' extensions
+	ExpirationDate, Expiry float64 // those, and Selenium
+}
+
+type savedSession struct {
+	Cookies []savedCookie
+	Origins []SessionOrigin
+}
+
+// ParseSession reads a session as people save it: Playwright's storage state, a list of cookies in JSON, or a
+// cookies.txt, with or without a byte order mark. Its errors are for the user, and quote nothing of the file.
+func ParseSession(file []byte) (*Session, error) {
+	saved, err := decodeSession(file)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{}
+	for i, c := range saved.Cookies {
+		cookie, err := c.normalize()
+		if err != nil {
+			return nil, fmt.Errorf("cookie %d %w", i+1, err)
+		}
+		s.Cookies = append(s.Cookies, cookie)
+	}
+	for _, o := range saved.Origins {
+		// A browser also has origins that no crawl can visit, such as those of its extensions.
+		if url, err := weburl.Normalize(o.Origin); err == nil && len(o.LocalStorage) > 0 {
+			s.Origins = append(s.Origins, SessionOrigin{weburl.Origin(url), o.LocalStorage})
+		}
+	}
+	if len(s.Cookies)+len(s.Origins) == 0 {
+		return nil, errors.New("it has no cookies and no localStorage; sign in before you save it")
+	}
+	if encoded, _ := json.Marshal(s); len(encoded) > maxSessionBytes {
+		return nil, fmt.Errorf("its cookies and localStorage take more than %d KiB; save it from a new browser profile, right after signing in", maxSessionBytes>>10)
+	}
+	return s, nil
+}
+
+func decodeSession(file []byte) (saved savedSession, err error) {
+	file, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), file) // Windows' tools write UTF-16.
+	switch file = bytes.TrimSpace(file); {
+	case string(file) == Redacted:
+		return saved, fmt.Errorf("%s only stands for a secret in our answers; give the session itself", Redacted)
+	case bytes.HasPrefix(file, []byte("{")):
+		err = json.Unmarshal(file, &saved)
+	case bytes.HasPrefix(file, []byte("[")):
+		err = json.Unmarshal(file, &saved.Cookies)
+	default:
+		saved.Cookies, err = parseCookiesTxt(string(file))
+	}
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		err = fmt.Errorf("the value that ends at byte %d has the wrong type for a storage state", wrong.Offset)
+	} else if wrong, ok := errors.AsType[*json.SyntaxError](err); ok {
+		err = fmt.Errorf("it is no JSON from byte %d on", wrong.Offset)
+	}
+	return saved, err
+}
+
+// parseCookiesTxt reads Netscape's format, which curl and wget write.
+func parseCookiesTxt(text string) (cookies []savedCookie, _ error) {
+	number := 0
+	for line := range strings.Lines(text) {
+		number++
+		line, httpOnly := strings.CutPrefix(strings.TrimRight(line, "\r\n"), "#HttpOnly_")
+		if line == "" || line[0] == '#' {
+			continue
+		}
+		f := append(strings.SplitN(line, "\t", 7), "") // An empty value may have lost its tab.
+		if len(f) < 7 {
+			return nil, fmt.Errorf("it is neither JSON nor a cookies.txt: line %d lacks the seven fields of one", number)
+		}
+		expires, _ := strconv.ParseInt(f[4], 10, 64) // Some tools leave it empty for never.
+		cookies = append(cookies, savedCookie{HostOnly: new(!strings.EqualFold(f[1], "true")), SessionCookie: SessionCookie{
+			Domain: f[0], Path: f[2], Secure: strings.EqualFold(f[3], "true"), Expires: float64(expires), Name: f[5], Value: f[6], HTTPOnly: httpOnly,
+		}})
+	}
+	return cookies, nil
+}
+
+func (saved savedCookie) normalize() (SessionCookie, error) {
+	c := saved.SessionCookie
+	name, wide := strings.CutPrefix(c.Domain, ".")
+	if name != "" {
+		saved.URL = "https://" + name + "/"
+	}
+	url, err := weburl.Normalize(saved.URL)
+	switch {
+	case err != nil:
+		return c, errors.New("has no valid domain")
+	case strings.Contains(c.Name, "=") || strings.ContainsFunc(c.Name+c.Value, func(r rune) bool { return r < ' ' || r == 0x7f || r == ';' }):
+		return c, errors.New("has a character that no cookie may have")
+	}
+	if saved.HostOnly != nil {
+		wide = !*saved.HostOnly
+	}
+	if c.Domain = weburl.Host(url); wide {
+		c.Domain = "." + c.Domain
+	}
+	if sameSite := strings.ToLower(c.SameSite); sameSite == "none" || sameSite == "no_restriction" {
+		c.SameSite = "None"
+	} else {
+		c.SameSite = ""
+	}
+	c.Path, c.Expires = cmp.Or(c.Path, "/"), min(max(0, cmp.Or(c.Expires, saved.ExpirationDate, saved.Expiry)), 1<<53)
+	return c, nil
+}
