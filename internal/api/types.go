@@ -36,6 +36,7 @@ type Crawl struct {
 
 	Schedule     string     `json:"schedule,omitzero" doc:"The schedule that made it, if any."`
 	ScheduledFor *time.Time `json:"scheduled_for,omitzero" doc:"When that run was due."`
+	Withheld     bool       `json:"withheld,omitzero" doc:"It has a session or headers, so its captures are not public until an admin releases them."`
 	Retries      []string   `json:"retries,omitzero" doc:"The crawls that retry it, oldest first."`
 }
 

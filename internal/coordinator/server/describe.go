@@ -39,7 +39,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		shown.OutsideHosts = append(shown.OutsideHosts, api.OutsideHost{URL: host.Origin + "/", Pages: host.Pages})
 	}
 	slices.SortStableFunc(shown.OutsideHosts, func(a, b api.OutsideHost) int { return cmp.Compare(b.Pages, a.Pages) })
-	shown.LimitedBy = limitedBy(shown)
+	shown.Withheld, shown.LimitedBy = c.Spec.HasSecrets() && !s.cfg.Ledger.IsReleased(c.ID), limitedBy(shown)
 	return shown
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/dashboard"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/store"
@@ -61,6 +62,7 @@ type Config struct {
 	Secret   string            // the cluster's, which signs links
 	Log      *slog.Logger
 
+	Public        public.Origin
 	OperatorToken string // empty: Secret
 	ReplayURL     string // of ReplayWeb.page; empty if the operator wants none
 }
@@ -110,6 +112,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.addSeedRoutes()
 	s.addScheduleRoutes()
 	s.addWebhookRoutes()
+	s.addBlockRoutes()
 	s.addDownloadRoutes()
 	s.addOutputRoutes()
 	s.addReplayRoutes()

@@ -40,6 +40,9 @@ const (
 	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
 	keyEvent         = "event/"          // + time, crawl and version: wire.Event
 
+	keyBlock    = "block/"    // + tenant/block: wire.Block
+	keyReleased = "released/" // + crawl: empty; it stays when the crawl retires
+
 	keyRetiredBytes = "retired-bytes/" // + tenant: wire.RetiredBytes
 
 	// Renewals write a key of their own, so that they conflict only with a lease's expiry.
@@ -81,7 +84,7 @@ func Durable(key string) bool {
 // Awaited reports whether a user is likely to be waiting for a change to this key to be witnessed.
 func Awaited(key string) bool {
 	switch kindOf(key) {
-	case keyCrawl, keyTenant, keyHost, keyDeleted, keyKept, keySchedule, keyWebhooks:
+	case keyBlock, keyReleased, keyCrawl, keyTenant, keyHost, keyDeleted, keyKept, keySchedule, keyWebhooks:
 		return true
 	}
 	return false
@@ -146,6 +149,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.RequestRecord)
 	case keyDeleted:
 		return new(wire.Deletion)
+	case keyBlock:
+		return new(wire.Block)
 	case keyDamage:
 		return new(wire.Damage)
 	case keyRetry:

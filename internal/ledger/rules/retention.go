@@ -214,6 +214,9 @@ func (t *Tx) erase(id string, c *wire.KeptCrawl) (retiredBytes int64) {
 	}
 	t.forget(id)
 	t.delete(keyDamage + id)
+	if t.IsReleased(id) {
+		t.delete(keyReleased + id)
+	}
 	t.put(keyDeleted+id, &wire.Deletion{Tenant: c.Tenant, At: t.env.Now.UnixNano()})
 	return retiredBytes
 }

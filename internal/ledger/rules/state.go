@@ -61,6 +61,7 @@ type State struct {
 	retired     *wire.Retirement
 	deleted     map[string]*wire.Deletion
 	damage      map[string]*wire.Damage
+	blocks      map[string][]*wire.Block // by tenant, in order
 	catalog     catalogState
 	witness     witnessState
 	schedules   scheduleState
@@ -186,6 +187,7 @@ func NewState(config Config) *State {
 		ended:         map[string]endedLease{},
 		deleted:       map[string]*wire.Deletion{},
 		damage:        map[string]*wire.Damage{},
+		blocks:        map[string][]*wire.Block{},
 		catalog:       newCatalogState(),
 		tokens:        map[string]string{},
 		lists:         sortedSets[listKey]{},
@@ -300,6 +302,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyHost:
 		setOrDelete(s.hosts, c.name, as[wire.HostRecord](c))
 		s.hostsChanged.Fire()
+	case keyBlock:
+		s.setBlock(c.name, as[wire.Block](c))
 	case keyDamage:
 		setOrDelete(s.damage, c.name, as[wire.Damage](c))
 	case keyNote:

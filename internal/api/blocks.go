@@ -1,0 +1,26 @@
+package api
+
+import "time"
+
+// BlockRequest asks that some captures be kept from the public.
+type BlockRequest struct {
+	URL    string  `json:"url" maxLength:"8192" example:"https://example.org/private/"`
+	Match  string  `json:"match,omitempty" enum:"exact,prefix,host,domain" doc:"The default is domain for a url that begins with *., prefix for one that ends with *, and otherwise exact."`
+	From   *string `json:"from" required:"false" maxLength:"40" example:"20270131120000" doc:"A timestamp or the start of one, a date, or a time as in RFC 3339. Earlier captures stay public."`
+	To     *string `json:"to" required:"false" maxLength:"40" example:"2027" doc:"Later captures stay public, unless they are revisits of a blocked one. So 2027 takes in all of that year."`
+	Reason string  `json:"reason" required:"false" maxLength:"1000" doc:"For your own records. Readers are not shown it."`
+	Tenant string  `json:"tenant,omitempty" maxLength:"128" doc:"Only the operator may name another than its own."`
+}
+
+// A Block keeps captures out of all of a tenant's public collections.
+type Block struct {
+	ID string `json:"id"`
+	BlockRequest
+	CreatedAt time.Time `json:"created_at"`
+	CreatedBy string    `json:"created_by,omitempty" doc:"The name of the token that made it."`
+}
+
+// BlockList is all of the caller's blocks, oldest first.
+type BlockList struct {
+	Blocks []Block `json:"blocks" nullable:"false"`
+}

@@ -1,0 +1,159 @@
+package public
+
+// A block is compared with the URL and the time of a capture, and never only with what a reader has asked for. So
+// it holds however the capture was found. Both URLs are first reduced to a spelling, which all their variants share.
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/web/novelty"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// stampLayout is that of the timestamps in links.
+const stampLayout = "20060102150405"
+
+func stampOf(t time.Time) string { return t.UTC().Format(stampLayout) }
+
+// startOf returns the first moment of a timestamp that may be cut short after any of its parts.
+func startOf(stamp string) (time.Time, error) {
+	if n := len(stamp); n >= 4 && n%2 == 0 && n <= len(stampLayout) && strings.Trim(stamp, digits) == "" {
+		if t, err := time.Parse(stampLayout, stamp+"00000101000000"[n:]); err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, errors.New("not a time such as 20270131120000, 202701, 2027-01-31 or 2027-01-31T12:00:00Z")
+}
+
+const digits = "0123456789"
+
+// Stamp returns an end of a block's period as a timestamp, or the start of one. It leaves an open end empty.
+func Stamp(text string) (string, error) {
+	if t, err := time.Parse(time.RFC3339, text); err == nil {
+		text = stampOf(t)
+	} else if _, err := time.Parse(time.DateOnly, text); err == nil {
+		text = strings.ReplaceAll(text, "-", "")
+	} else if text == "" {
+		return "", nil
+	}
+	_, err := startOf(text)
+	return text, err
+}
+
+// A spelling is a URL's key in the index, in parts that a block may end after: "org,example," ")" ":8080/path" "?" "a=1&b=2".
+type spelling struct{ domain, path, query string }
+
+func spell(url string) spelling {
+	authority, rest, _ := strings.Cut(strings.TrimSuffix(index.URLPrefix(url), " "), ")/")
+	port := ""
+	if i := strings.LastIndexByte(authority, ':'); i >= 0 && hasPort(url) {
+		authority, port = authority[:i], authority[i:]
+	}
+	path, query, _ := strings.Cut(rest, "?")
+	return spelling{authority + ",", authority + ",)" + port + "/" + path, query}
+}
+
+// hasPort tells a port from the end of an IPv6 address, which a key does not.
+func hasPort(url string) bool {
+	_, rest, _ := strings.Cut(url, "://")
+	authority, _, _ := strings.Cut(rest, "/")
+	return !strings.HasSuffix(authority, "]")
+}
+
+func (s spelling) String() string { return s.path + "?" + s.query + " " }
+
+// A rule is a block, apart from the start of the spellings that it covers.
+type rule struct {
+	from, to   string   // the starts of timestamps
+	parameters []string // of a prefix: the URL must have them in any order, and the last may go on
+}
+
+func (r rule) covers(s spelling, stamp string) bool {
+	for i, wanted := range r.parameters {
+		if i < len(r.parameters)-1 {
+			wanted += "&"
+		}
+		if !strings.Contains("&"+s.query+"&", "&"+wanted) {
+			return false
+		}
+	}
+	return stamp >= r.from && stamp[:len(r.to)] <= r.to
+}
+
+// A blockList is one tenant's blocks, in a form that takes no longer for more of them.
+type blockList struct {
+	source  []*wire.Block
+	byStart map[string][]rule
+	lengths []int // of those starts
+}
+
+func newBlockList(blocks []*wire.Block) *blockList {
+	l, lengths := &blockList{source: blocks, byStart: map[string][]rule{}}, map[int]bool{}
+	for _, b := range blocks {
+		starts, r := reach(b)
+		r.from, _ = Stamp(b.From) // They were checked.
+		r.to, _ = Stamp(b.To)
+		for _, start := range starts {
+			l.byStart[start], lengths[len(start)] = append(l.byStart[start], r), true
+		}
+	}
+	l.lengths = slices.Sorted(maps.Keys(lengths))
+	return l
+}
+
+func reach(b *wire.Block) (starts []string, r rule) {
+	s := spell(b.Url)
+	page, query, hasQuery := strings.Cut(b.Url, "?")
+	switch {
+	case b.Match == "domain":
+		return []string{s.domain}, r
+	case b.Match == "host":
+		return []string{s.domain + ")"}, r
+	case b.Match == "exact":
+		return []string{spell(novelty.Plain(b.Url)).String()}, r
+	case hasQuery:
+		for parameter := range strings.SplitSeq(query, "&") {
+			r.parameters = append(r.parameters, spell(page+"?"+parameter).query)
+		}
+		return []string{s.path + "?"}, r
+	case strings.HasSuffix(page, "/") && !strings.HasSuffix(s.path, "/"): // A key has no slash at its end.
+		return []string{s.path + "/", s.path + "?"}, r
+	}
+	return []string{s.path}, r
+}
+
+// isOf reports whether the list was made of these. The ledger replaces its list, or appends to it, whenever a block comes or goes.
+func (l *blockList) isOf(blocks []*wire.Block) bool {
+	return len(blocks) == len(l.source) && (len(blocks) == 0 || &blocks[0] == &l.source[0])
+}
+
+// covers reports whether a capture of a normalised URL is blocked.
+func (l *blockList) covers(url string, captured time.Time) bool {
+	if len(l.source) == 0 {
+		return false
+	}
+	stamp := stampOf(captured)
+	for _, variant := range slices.Compact([]string{url, novelty.Plain(url)}) {
+		s := spell(variant)
+		whole := s.String()
+		for _, n := range l.lengths {
+			if n > len(whole) {
+				break
+			}
+			if slices.ContainsFunc(l.byStart[whole[:n]], func(r rule) bool { return r.covers(s, stamp) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// coversEntry also covers a revisit whose original is blocked, since it would show the same page.
+func (l *blockList) coversEntry(e *index.Entry) bool {
+	return l.covers(e.URL, e.Time) || e.IsRevisit() && l.covers(e.URL, e.Payload("").Time)
+}

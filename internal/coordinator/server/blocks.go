@@ -1,0 +1,132 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func (s *Server) addBlockRoutes() {
+	add(s, route{id: "create-block", access: admin, method: http.MethodPost, path: "/v1/blocks", status: http.StatusCreated,
+		summary: "Keep some captures out of all your public collections. Their links answer 451, and the files stay as they are"}, s.createBlock)
+	add(s, route{id: "list-blocks", access: reader, method: http.MethodGet, path: "/v1/blocks", summary: "List blocks"}, s.listBlocks)
+	add(s, route{id: "get-block", access: reader, method: http.MethodGet, path: "/v1/blocks/{id}", summary: "Get a block"}, s.getBlock)
+	add(s, route{id: "delete-block", access: admin, method: http.MethodDelete, path: "/v1/blocks/{id}", summary: "Lift a block"}, s.deleteBlock)
+	add(s, route{id: "release-crawl", access: admin, method: http.MethodPost, path: "/v1/crawls/{id}/release",
+		summary: "Let the captures of a crawl that has a session or headers be public, if its collection is"}, s.setReleased(true))
+	add(s, route{id: "withhold-crawl", access: admin, method: http.MethodDelete, path: "/v1/crawls/{id}/release", summary: "Take a release back"}, s.setReleased(false))
+}
+
+type createBlockInput struct {
+	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the block that it made."`
+	Body api.BlockRequest
+}
+
+func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlockInput) (*created[api.Block], error) {
+	block, err := checkBlock(in.Body)
+	if err != nil {
+		return nil, err
+	}
+	block.Tenant, block.CreatedBy = cmp.Or(in.Body.Tenant, caller.Tenant), caller.Name
+	if block.Tenant != caller.Tenant {
+		if err := caller.mustBe(operator, "block for another tenant"); err != nil {
+			return nil, err
+		}
+		if _, err := s.cfg.Ledger.Tenant(ctx, block.Tenant); err != nil {
+			return nil, err
+		}
+	}
+	if block, err = s.cfg.Ledger.CreateBlock(ctx, block, in.Key); err != nil {
+		return nil, err
+	}
+	return &created[api.Block]{Location: "/v1/blocks/" + block.Id, Body: describeBlock(block)}, nil
+}
+
+// checkBlock refuses a block that could cover nothing, since its maker would believe that it does.
+func checkBlock(r api.BlockRequest) (*wire.Block, error) {
+	block := &wire.Block{From: *cmp.Or(r.From, new("")), To: *cmp.Or(r.To, new("")), Reason: r.Reason, Created: time.Now().UnixNano()}
+	scheme, rest, ok := strings.Cut(strings.TrimSpace(r.URL), "://")
+	if !ok || strings.ContainsAny(scheme, "/?") {
+		scheme, rest = "https", strings.TrimSpace(r.URL)
+	}
+	if domain, ok := strings.CutPrefix(rest, "*."); ok && cmp.Or(r.Match, "domain") == "domain" {
+		rest, r.Match = domain, "domain"
+	} else if prefix, ok := strings.CutSuffix(rest, "*"); ok && r.Match != "exact" {
+		rest, r.Match = prefix, cmp.Or(r.Match, "prefix")
+	}
+	url, err := weburl.Normalize(scheme + "://" + rest)
+	if err != nil || strings.Contains(weburl.Host(url), "*") {
+		return nil, invalid("body.url", "%.100q is not an http or https URL, like https://example.org/page", r.URL)
+	}
+	block.Url, block.Match = url, cmp.Or(r.Match, "exact")
+	from, err := public.Stamp(block.From)
+	if err != nil {
+		return nil, invalid("body.from", "%v", err)
+	}
+	to, err := public.Stamp(block.To)
+	if err != nil {
+		return nil, invalid("body.to", "%v", err)
+	}
+	if from[:min(len(from), len(to))] > to {
+		return nil, invalid("body.to", "it lies before from")
+	}
+	return block, nil
+}
+
+func describeBlock(b *wire.Block) api.Block {
+	asked := api.BlockRequest{URL: b.Url, Match: b.Match, From: optional(b.From), To: optional(b.To), Reason: b.Reason, Tenant: b.Tenant}
+	return api.Block{ID: b.Id, BlockRequest: asked, CreatedAt: timeOf(b.Created), CreatedBy: b.CreatedBy}
+}
+
+func (s *Server) listBlocks(ctx context.Context, caller Caller, _ *struct{}) (*reply[api.BlockList], error) {
+	if err := s.cfg.Ledger.Sync(ctx); err != nil {
+		return nil, err
+	}
+	list := api.BlockList{Blocks: []api.Block{}}
+	for _, block := range s.cfg.Ledger.Blocks(caller.listsFor("")) {
+		list.Blocks = append(list.Blocks, describeBlock(block))
+	}
+	return replyWith(list, nil)
+}
+
+func (s *Server) ownedBlock(ctx context.Context, caller Caller, id string) (*wire.Block, error) {
+	block, err := s.cfg.Ledger.Block(ctx, id)
+	if err != nil || !caller.sees(block.Tenant) {
+		return nil, cmp.Or(err, ledger.ErrNoBlock)
+	}
+	return block, nil
+}
+
+func (s *Server) getBlock(ctx context.Context, caller Caller, in *idPath) (*reply[api.Block], error) {
+	block, err := s.ownedBlock(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(describeBlock(block), nil)
+}
+
+func (s *Server) deleteBlock(ctx context.Context, caller Caller, in *idPath) (*struct{}, error) {
+	block, err := s.ownedBlock(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.cfg.Ledger.DeleteBlock(ctx, block)
+}
+
+func (s *Server) setReleased(released bool) func(context.Context, Caller, *CrawlPath) (*reply[api.Crawl], error) {
+	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.Crawl], error) {
+		c, err := s.owned(ctx, caller, in.ID)
+		if err == nil && c.Spec.HasSecrets() {
+			err = s.cfg.Ledger.SetReleased(ctx, c.ID, released)
+		}
+		return replyWith(s.answer(c, err))
+	}
+}
