@@ -11,6 +11,9 @@ const (
 	Admin   Role = "admin"   // deletes, publishes, blocks, and manages tokens and webhooks
 )
 
+// TenantHeader has a tenant's name, percent-encoded. With it the operator acts as an admin of that tenant.
+const TenantHeader = "Fairshare-Tenant"
+
 // TokenRequest asks for a named token.
 type TokenRequest struct {
 	Name      string     `json:"name" minLength:"1" maxLength:"100" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"one line of text" example:"Ada Lovelace" doc:"Whose it is. Crawls and schedules show it as created_by."`

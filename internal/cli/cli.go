@@ -41,6 +41,7 @@ Environment:
   FAIRSHARE_URL    the coordinators' URLs, separated by commas
   FAIRSHARE_TOKEN  your token. For coordinators and the operator it is the cluster's
                    secret, and for workers and renderers what 'fairshare token worker' prints
+  FAIRSHARE_TENANT   for the operator: the tenant for whom to act
   FAIRSHARE_BROWSER  auto, off, or the path of Chromium, unless --browser is given
 
 Exit codes:
@@ -104,11 +105,11 @@ func newRoot() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(), pywbCommand(),
-		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), scheduleCommand(), webhookCommand())
+		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
 	group("Publishing:", blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())
-	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(tokenCommand()), withSecret(ledgerCommand()), profileCommand())
+	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(ledgerCommand()), profileCommand())
 	return root
 }
 
@@ -143,7 +144,7 @@ func explain(err error) *failure {
 	case http.StatusUnauthorized:
 		return &failure{err, exitDenied, "Set FAIRSHARE_TOKEN to the token that the cluster's operator gave you."}
 	case http.StatusForbidden:
-		return &failure{err, exitDenied, "Set FAIRSHARE_TOKEN to the cluster's secret."}
+		return &failure{err, exitDenied, "Set FAIRSHARE_TOKEN to a token that has that role. The operator's is the cluster's secret."}
 	case http.StatusNotFound:
 		return &failure{err, exitNotFound, "'fairshare list', 'fairshare schedule list', 'fairshare tenant list' and 'fairshare host list' show what there is."}
 	case http.StatusTooManyRequests:

@@ -63,6 +63,7 @@ func (r *remote) connect(patience time.Duration) (*client.Client, error) {
 	cfg := client.Config{
 		URLs:     strings.Split(cmp.Or(r.url, os.Getenv("FAIRSHARE_URL"), defaultURL), ","),
 		Token:    strings.TrimSpace(os.Getenv("FAIRSHARE_TOKEN")),
+		Tenant:   os.Getenv("FAIRSHARE_TENANT"),
 		Patience: patience,
 	}
 	if r.dir != "" {

@@ -29,12 +29,12 @@ const admissionTimeout = 3 * time.Second
 // Submit admits a new crawl or queues it, or fails with ErrRefused or a *BoundError. A key that
 // the tenant has used before yields the crawl that it made then (or ErrRetired), whatever the spec is now.
 func (l *Ledger) Submit(ctx context.Context, tenant string, spec crawl.Spec, idempotencyKey string) (Crawl, error) {
-	return l.SubmitListed(ctx, tenant, spec, spec.SeedList, idempotencyKey)
+	return l.SubmitListed(ctx, tenant, tenant, spec, spec.SeedList, idempotencyKey)
 }
 
-// SubmitListed is Submit for a spec whose seeds are in a list, whether it names that or not.
-func (l *Ledger) SubmitListed(ctx context.Context, tenant string, spec crawl.Spec, list, idempotencyKey string) (Crawl, error) {
-	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest(tenant, idempotencyKey)}
+// SubmitListed is Submit for a spec whose seeds are in a list, whether it names that or not. It takes the name of the token that asks.
+func (l *Ledger) SubmitListed(ctx context.Context, tenant, by string, spec crawl.Spec, list, idempotencyKey string) (Crawl, error) {
+	s := rules.Submission{ID: newID(), Tenant: tenant, CreatedBy: by, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest(tenant, idempotencyKey)}
 	var id string
 	err := l.apply(ctx, &applicant{subject: s.Request, tenant: tenant, decide: func(a *rules.Admission) (err error) {
 		id, err = a.Submit(s)

@@ -217,7 +217,7 @@ func (l *Ledger) Confirm(ctx context.Context) error {
 }
 
 // ErrUnconfirmed is the ErrUnavailable of Confirm.
-var ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store and a coordinator both lack it, so it could still be lost", ErrUnavailable)
+var ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store lacks it, so it could still be lost", ErrUnavailable)
 
 var errConvened = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 

@@ -4,25 +4,10 @@ package ledger
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base32"
-	"fmt"
 
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
-	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
-
-// newToken returns a tenant's secret. It has 130 random bits, so a fast hash without salt gives nothing away.
-func newToken() string { return rpc.TenantTokenPrefix + rand.Text() }
-
-func hashToken(token string) []byte {
-	sum := sha256.Sum256([]byte(token))
-	return sum[:]
-}
 
 type orderKey struct{}
 
@@ -42,25 +27,10 @@ func (l *Ledger) order(ctx context.Context, decide func(*rules.Tx) error) (repea
 	return repeated, err
 }
 
-// Authenticate returns the tenant whose token this is, or ErrNotFound.
-func (l *Ledger) Authenticate(ctx context.Context, token string) (string, error) {
-	hash := hashToken(token)
-	tenant, err := read(ctx, l, func(s *rules.State) (string, error) { return s.Authenticate(hash) })
-	if err == nil {
-		kv.SkipNextSync(ctx)
-	}
-	return tenant, err
-}
-
-// CreateTenant returns the new tenant's token, of which only a hash is kept. With an idempotency key the token follows
-// from that and the cluster's secret, so a call whose answer was lost can be repeated.
+// CreateTenant returns the new tenant's token, of which only a hash is kept.
 func (l *Ledger) CreateTenant(ctx context.Context, name string, limits *wire.TenantLimits) (string, error) {
-	token := newToken()
-	if key, _ := ctx.Value(orderKey{}).(string); key != "" {
-		mac := hmac.New(sha256.New, []byte(l.cipher.Secret))
-		mac.Write([]byte("tenant's token\x00" + key))
-		token = (rpc.TenantTokenPrefix + base32.StdEncoding.EncodeToString(mac.Sum(nil)))[:len(token)]
-	}
+	key, _ := ctx.Value(orderKey{}).(string)
+	token := l.keyedToken("tenant's token", key)
 	return token, l.update(ctx, l.control, func(t *rules.Tx) error { return t.CreateTenant(name, hashToken(token), limits) })
 }
 
@@ -77,22 +47,6 @@ func (l *Ledger) Tenants(ctx context.Context) ([]Tenant, error) {
 // SetLimits replaces a tenant's limits with what edit makes of them. It may call edit more than once.
 func (l *Ledger) SetLimits(ctx context.Context, name string, edit func(*wire.TenantLimits) *wire.TenantLimits) error {
 	_, err := l.order(ctx, func(t *rules.Tx) error { return t.SetLimits(name, edit) })
-	return err
-}
-
-// RotateToken gives a tenant a new token, in place of any other.
-func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
-	token := newToken()
-	repeated, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, hashToken(token)) })
-	if err == nil && repeated {
-		return "", fmt.Errorf("%w: an earlier try has replaced the token, which is shown only once; replace it again, with a new Idempotency-Key", ErrConflict)
-	}
-	return token, err
-}
-
-// RevokeToken leaves a tenant without a token.
-func (l *Ledger) RevokeToken(ctx context.Context, name string) error {
-	_, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, nil) })
 	return err
 }
 

@@ -42,7 +42,7 @@ type CrawlRecord struct {
 	Lists         []*SeedListRef `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`
 	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`                    // that made it, if any
 	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                             // the time of that run
-	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of a token; empty for the tenant's own
+	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of a token; empty before format 8
 	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`               // its holder is to stop and count its links, and its release then cancels it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -523,79 +523,36 @@ func (x *TenantRecord) GetCreated() int64 {
 	return 0
 }
 
-// Tokens are all the named tokens of one tenant, oldest first.
-type Tokens struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tokens        []*NamedToken          `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Tokens) Reset() {
-	*x = Tokens{}
-	mi := &file_records_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Tokens) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Tokens) ProtoMessage() {}
-
-func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
-func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Tokens) GetTokens() []*NamedToken {
-	if x != nil {
-		return x.Tokens
-	}
-	return nil
-}
-
-type NamedToken struct {
+// TokenRecord is a named token. A tenant's own is described by one without an id or a role, which is not stored.
+type TokenRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Role          string                 `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"` // an api.Role
 	Created       int64                  `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
-	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`        // as in CrawlRecord
-	ExpiresUnix   int64                  `protobuf:"varint,7,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"` // in seconds, since nanoseconds end in 2262
+	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`                // the name of a token
+	ExpiresUnixMs int64                  `protobuf:"varint,7,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // since nanoseconds end in 2262
+	Tenant        string                 `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *NamedToken) Reset() {
-	*x = NamedToken{}
-	mi := &file_records_proto_msgTypes[7]
+func (x *TokenRecord) Reset() {
+	*x = TokenRecord{}
+	mi := &file_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *NamedToken) String() string {
+func (x *TokenRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*NamedToken) ProtoMessage() {}
+func (*TokenRecord) ProtoMessage() {}
 
-func (x *NamedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[7]
+func (x *TokenRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,58 +563,65 @@ func (x *NamedToken) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use NamedToken.ProtoReflect.Descriptor instead.
-func (*NamedToken) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{7}
+// Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
+func (*TokenRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *NamedToken) GetId() string {
+func (x *TokenRecord) GetId() string {
 	if x != nil {
 		return x.Id
 	}
 	return ""
 }
 
-func (x *NamedToken) GetSha256() []byte {
+func (x *TokenRecord) GetSha256() []byte {
 	if x != nil {
 		return x.Sha256
 	}
 	return nil
 }
 
-func (x *NamedToken) GetName() string {
+func (x *TokenRecord) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *NamedToken) GetRole() string {
+func (x *TokenRecord) GetRole() string {
 	if x != nil {
 		return x.Role
 	}
 	return ""
 }
 
-func (x *NamedToken) GetCreated() int64 {
+func (x *TokenRecord) GetCreated() int64 {
 	if x != nil {
 		return x.Created
 	}
 	return 0
 }
 
-func (x *NamedToken) GetCreatedBy() string {
+func (x *TokenRecord) GetCreatedBy() string {
 	if x != nil {
 		return x.CreatedBy
 	}
 	return ""
 }
 
-func (x *NamedToken) GetExpiresUnix() int64 {
+func (x *TokenRecord) GetExpiresUnixMs() int64 {
 	if x != nil {
-		return x.ExpiresUnix
+		return x.ExpiresUnixMs
 	}
 	return 0
+}
+
+func (x *TokenRecord) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 // TenantLimits that are absent bound nothing.
@@ -678,7 +642,7 @@ type TenantLimits struct {
 
 func (x *TenantLimits) Reset() {
 	*x = TenantLimits{}
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +654,7 @@ func (x *TenantLimits) String() string {
 func (*TenantLimits) ProtoMessage() {}
 
 func (x *TenantLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +667,7 @@ func (x *TenantLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantLimits.ProtoReflect.Descriptor instead.
 func (*TenantLimits) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{8}
+	return file_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TenantLimits) GetMaxRunning() int64 {
@@ -781,7 +745,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +757,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +770,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseRecord) GetLease() *Lease {
@@ -847,7 +811,7 @@ type LeaderRecord struct {
 
 func (x *LeaderRecord) Reset() {
 	*x = LeaderRecord{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +823,7 @@ func (x *LeaderRecord) String() string {
 func (*LeaderRecord) ProtoMessage() {}
 
 func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +836,7 @@ func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderRecord.ProtoReflect.Descriptor instead.
 func (*LeaderRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderRecord) GetAddress() string {
@@ -899,7 +863,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +875,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +888,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WitnessRecord) GetEpoch() int64 {
@@ -989,7 +953,7 @@ type LedgerChanges struct {
 
 func (x *LedgerChanges) Reset() {
 	*x = LedgerChanges{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +965,7 @@ func (x *LedgerChanges) String() string {
 func (*LedgerChanges) ProtoMessage() {}
 
 func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +978,7 @@ func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChanges.ProtoReflect.Descriptor instead.
 func (*LedgerChanges) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerChanges) GetName() string {
@@ -1056,7 +1020,7 @@ type LedgerChange struct {
 
 func (x *LedgerChange) Reset() {
 	*x = LedgerChange{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1032,7 @@ func (x *LedgerChange) String() string {
 func (*LedgerChange) ProtoMessage() {}
 
 func (x *LedgerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1045,7 @@ func (x *LedgerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChange.ProtoReflect.Descriptor instead.
 func (*LedgerChange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerChange) GetKey() string {
@@ -1117,7 +1081,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1093,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1106,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{14}
+	return file_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Generations) GetCurrent() int64 {
@@ -1171,7 +1135,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1147,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1160,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostRecord) GetDelayMs() int64 {
@@ -1237,7 +1201,7 @@ type HostNote struct {
 
 func (x *HostNote) Reset() {
 	*x = HostNote{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1213,7 @@ func (x *HostNote) String() string {
 func (*HostNote) ProtoMessage() {}
 
 func (x *HostNote) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1226,7 @@ func (x *HostNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNote.ProtoReflect.Descriptor instead.
 func (*HostNote) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostNote) GetCrawlDelay() int64 {
@@ -1323,7 +1287,7 @@ type HostWidth struct {
 
 func (x *HostWidth) Reset() {
 	*x = HostWidth{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1299,7 @@ func (x *HostWidth) String() string {
 func (*HostWidth) ProtoMessage() {}
 
 func (x *HostWidth) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1312,7 @@ func (x *HostWidth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
 func (*HostWidth) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostWidth) GetConnections() int32 {
@@ -1413,7 +1377,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1389,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1402,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1480,7 +1444,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1456,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1469,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1533,7 +1497,7 @@ type RetiredRetry struct {
 
 func (x *RetiredRetry) Reset() {
 	*x = RetiredRetry{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1509,7 @@ func (x *RetiredRetry) String() string {
 func (*RetiredRetry) ProtoMessage() {}
 
 func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1522,7 @@ func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
 func (*RetiredRetry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetiredRetry) GetTenant() string {
@@ -1589,7 +1553,7 @@ type KeptCrawl struct {
 
 func (x *KeptCrawl) Reset() {
 	*x = KeptCrawl{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1565,7 @@ func (x *KeptCrawl) String() string {
 func (*KeptCrawl) ProtoMessage() {}
 
 func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1578,7 @@ func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
 func (*KeptCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeptCrawl) GetTenant() string {
@@ -1662,7 +1626,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1638,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1651,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1709,7 +1673,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1685,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1698,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -1771,7 +1735,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1747,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1760,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -1844,7 +1808,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1820,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1833,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -1945,7 +1909,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +1921,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +1934,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -2032,7 +1996,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2008,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2021,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -2080,7 +2044,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2056,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2069,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Webhook) GetId() string {
@@ -2154,7 +2118,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2130,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2143,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2213,7 +2177,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2189,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2202,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2347,19 +2311,17 @@ const file_records_proto_rawDesc = "" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12/\n" +
 	"\x06limits\x18\x02 \x01(\v2\x17.fairshare.TenantLimitsR\x06limits\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x03R\aversion\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x03R\acreated\"7\n" +
-	"\x06Tokens\x12-\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x15.fairshare.NamedTokenR\x06tokens\"\xb8\x01\n" +
-	"\n" +
-	"NamedToken\x12\x0e\n" +
+	"\acreated\x18\x04 \x01(\x03R\acreated\"\xd6\x01\n" +
+	"\vTokenRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x18\n" +
 	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1d\n" +
 	"\n" +
-	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12!\n" +
-	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xe3\x03\n" +
+	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12&\n" +
+	"\x0fexpires_unix_ms\x18\a \x01(\x03R\rexpiresUnixMs\x12\x16\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xe3\x03\n" +
 	"\fTenantLimits\x12$\n" +
 	"\vmax_running\x18\x01 \x01(\x03H\x00R\n" +
 	"maxRunning\x88\x01\x01\x12\"\n" +
@@ -2518,7 +2480,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2526,60 +2488,58 @@ var file_records_proto_goTypes = []any{
 	(*SeedListRecord)(nil), // 3: fairshare.SeedListRecord
 	(*RequestRecord)(nil),  // 4: fairshare.RequestRecord
 	(*TenantRecord)(nil),   // 5: fairshare.TenantRecord
-	(*Tokens)(nil),         // 6: fairshare.Tokens
-	(*NamedToken)(nil),     // 7: fairshare.NamedToken
-	(*TenantLimits)(nil),   // 8: fairshare.TenantLimits
-	(*LeaseRecord)(nil),    // 9: fairshare.LeaseRecord
-	(*LeaderRecord)(nil),   // 10: fairshare.LeaderRecord
-	(*WitnessRecord)(nil),  // 11: fairshare.WitnessRecord
-	(*LedgerChanges)(nil),  // 12: fairshare.LedgerChanges
-	(*LedgerChange)(nil),   // 13: fairshare.LedgerChange
-	(*Generations)(nil),    // 14: fairshare.Generations
-	(*HostRecord)(nil),     // 15: fairshare.HostRecord
-	(*HostNote)(nil),       // 16: fairshare.HostNote
-	(*HostWidth)(nil),      // 17: fairshare.HostWidth
-	(*Embedder)(nil),       // 18: fairshare.Embedder
-	(*Retirement)(nil),     // 19: fairshare.Retirement
-	(*RetiredRetry)(nil),   // 20: fairshare.RetiredRetry
-	(*KeptCrawl)(nil),      // 21: fairshare.KeptCrawl
-	(*RetiredBytes)(nil),   // 22: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 23: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 24: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 25: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 26: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 27: fairshare.Webhooks
-	(*Webhook)(nil),        // 28: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 29: fairshare.WebhookStatus
-	(*Event)(nil),          // 30: fairshare.Event
-	nil,                    // 31: fairshare.HostNote.RefusalsEntry
-	nil,                    // 32: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 33: fairshare.SeedListRef
-	(*Lease)(nil),          // 34: fairshare.Lease
-	(*RobotsRules)(nil),    // 35: fairshare.RobotsRules
-	(*Head)(nil),           // 36: fairshare.Head
-	(*SealedFile)(nil),     // 37: fairshare.SealedFile
+	(*TokenRecord)(nil),    // 6: fairshare.TokenRecord
+	(*TenantLimits)(nil),   // 7: fairshare.TenantLimits
+	(*LeaseRecord)(nil),    // 8: fairshare.LeaseRecord
+	(*LeaderRecord)(nil),   // 9: fairshare.LeaderRecord
+	(*WitnessRecord)(nil),  // 10: fairshare.WitnessRecord
+	(*LedgerChanges)(nil),  // 11: fairshare.LedgerChanges
+	(*LedgerChange)(nil),   // 12: fairshare.LedgerChange
+	(*Generations)(nil),    // 13: fairshare.Generations
+	(*HostRecord)(nil),     // 14: fairshare.HostRecord
+	(*HostNote)(nil),       // 15: fairshare.HostNote
+	(*HostWidth)(nil),      // 16: fairshare.HostWidth
+	(*Embedder)(nil),       // 17: fairshare.Embedder
+	(*Retirement)(nil),     // 18: fairshare.Retirement
+	(*RetiredRetry)(nil),   // 19: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 20: fairshare.KeptCrawl
+	(*RetiredBytes)(nil),   // 21: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 22: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 23: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 24: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 25: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 26: fairshare.Webhooks
+	(*Webhook)(nil),        // 27: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 28: fairshare.WebhookStatus
+	(*Event)(nil),          // 29: fairshare.Event
+	nil,                    // 30: fairshare.HostNote.RefusalsEntry
+	nil,                    // 31: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 32: fairshare.SeedListRef
+	(*Lease)(nil),          // 33: fairshare.Lease
+	(*RobotsRules)(nil),    // 34: fairshare.RobotsRules
+	(*Head)(nil),           // 35: fairshare.Head
+	(*SealedFile)(nil),     // 36: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	33, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
-	8,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	7,  // 3: fairshare.Tokens.tokens:type_name -> fairshare.NamedToken
-	34, // 4: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	13, // 5: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	17, // 6: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	31, // 7: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	32, // 8: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	18, // 9: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	35, // 10: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	36, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	37, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	28, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	32, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	7,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
+	33, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	12, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	30, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	31, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	34, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	35, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	36, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	27, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2589,14 +2549,14 @@ func file_records_proto_init() {
 	}
 	file_head_proto_init()
 	file_ledger_proto_init()
-	file_records_proto_msgTypes[8].OneofWrappers = []any{}
+	file_records_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

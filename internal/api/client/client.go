@@ -61,6 +61,7 @@ var defaultTransport = strict.Transport(http.DefaultTransport.(*http.Transport).
 type Config struct {
 	URLs     []string // of its coordinators
 	Token    string
+	Tenant   string        // for whom the operator acts; empty for nobody
 	Patience time.Duration // for which a call is repeated; zero: 30 s
 	HTTP     *http.Client  // nil: one like http.DefaultClient
 }
@@ -235,6 +236,9 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	}
 	maps.Copy(req.Header, r.header)
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	if c.cfg.Tenant != "" {
+		req.Header.Set(api.TenantHeader, url.PathEscape(c.cfg.Tenant))
+	}
 	if r.body != nil {
 		req.Header.Set("Content-Type", contentType)
 	}

@@ -5,12 +5,10 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // A Caller is whoever made a request.
@@ -29,8 +28,9 @@ type Caller struct {
 	// Key, unless it is empty, names the change to a crawl that is asked for. The change is then made only once.
 	Key string
 
-	byLink    bool // it has a download link or a read token, and not the tenant's token
-	readsOnly bool // it has a read token
+	token     *wire.TokenRecord // its own, or the one that made its link; nil for the operator's
+	byLink    bool              // it has a download link or a read token, and not the token itself
+	readsOnly bool              // it has a read token
 }
 
 // sees reports whether the caller may see what belongs to a tenant.
@@ -43,10 +43,6 @@ func (c Caller) listsFor(asked string) string {
 	}
 	return c.Tenant
 }
-
-// linkLife is short because a download link is a URL, which histories and
-// proxies keep.
-const linkLife = 15 * time.Minute
 
 // recheckEvery is how long a download or an upload can outlast its token.
 const recheckEvery = 2 * time.Second
@@ -107,18 +103,41 @@ func (s *Server) authenticate(r *http.Request, token string) (Caller, error) {
 	if token == "" {
 		return Caller{}, fmt.Errorf("%w: send the header \"Authorization: Bearer TOKEN\"", errUnauthorized)
 	}
+	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+	defer cancel()
 	// Comparing digests hides the secret's length as well as its bytes.
 	given, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(cmp.Or(s.cfg.OperatorToken, s.cfg.Secret)))
 	if hmac.Equal(given[:], want[:]) {
-		return Caller{Tenant: api.OperatorTenant, Operator: true, Role: api.Admin, Name: api.OperatorTenant}, nil
+		return s.operatorAs(ctx, r.Header.Get(api.TenantHeader))
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
-	defer cancel()
-	tenant, err := s.cfg.Ledger.Authenticate(ctx, token)
-	if errors.Is(err, ledger.ErrNotFound) {
+	found, err := s.cfg.Ledger.Authenticate(ctx, token)
+	if errors.Is(err, ledger.ErrNoToken) {
 		return Caller{}, errUnauthorized
+	} else if err != nil {
+		return Caller{}, err
 	}
-	return Caller{Tenant: tenant, Role: api.Admin, Name: tenant}, err
+	caller := Caller{Tenant: found.Tenant, Role: api.Role(found.Role), Name: found.Name, token: found}
+	if found.Id == "" {
+		caller.Role = api.Admin
+	}
+	if r.Header.Get(api.TenantHeader) != "" {
+		err = caller.mustBe(operator, "act for a tenant")
+	}
+	return caller, err
+}
+
+// operatorAs makes the operator an admin of the tenant that a header names, if it names one.
+func (s *Server) operatorAs(ctx context.Context, header string) (Caller, error) {
+	caller := Caller{Tenant: api.OperatorTenant, Operator: true, Role: api.Admin, Name: api.OperatorTenant}
+	name, err := url.PathUnescape(header)
+	if err != nil {
+		return Caller{}, invalid("header."+api.TenantHeader, "percent-encode the name")
+	}
+	if name != "" && name != api.OperatorTenant {
+		caller.Tenant, caller.Operator = name, false
+		_, err = s.cfg.Ledger.Tenant(ctx, name)
+	}
+	return caller, err
 }
 
 // operatorOnly guards the handlers that lie outside the OpenAPI document.
@@ -130,49 +149,4 @@ func (s *Server) operatorOnly(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
-}
-
-// signLink returns a proof that its bearer may download one path until a
-// time. A browser cannot add a header to a download that it streams to disk, and
-// a cookie would open every other call to forgery. Nothing is stored, so
-// any coordinator honours it. It covers the tenant's token, so replacing or
-// revoking that recalls the tenant's links.
-func (s *Server) signLink(ctx context.Context, tenant, path string, expiry time.Time) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	owner, err := s.cfg.Ledger.Tenant(ctx, tenant)
-	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // the operator is no tenant
-		return "", err
-	}
-	claim := base64.RawURLEncoding.EncodeToString([]byte(tenant)) + "." + strconv.FormatInt(expiry.Unix(), 10)
-	mac := s.mac("download link", claim, hex.EncodeToString(owner.Record.GetTokenSha256()), path)
-	return claim + "." + base64.RawURLEncoding.EncodeToString(mac), nil
-}
-
-// mac proves that a coordinator has put these parts together. The first names their purpose.
-func (s *Server) mac(parts ...string) []byte {
-	mac := hmac.New(sha256.New, []byte(s.cfg.Secret))
-	mac.Write([]byte(strings.Join(parts, "\x00")))
-	return mac.Sum(nil)
-}
-
-func (s *Server) checkSignature(ctx context.Context, signature, path string, now time.Time) (Caller, error) {
-	tenant, expiry := claimOf(signature)
-	genuine, err := s.signLink(ctx, tenant, path, expiry)
-	if err != nil {
-		return Caller{}, err
-	}
-	if !hmac.Equal([]byte(signature), []byte(genuine)) || !now.Before(expiry) {
-		return Caller{}, fmt.Errorf("%w: this download link is wrong or has expired; ask for another", errUnauthorized)
-	}
-	return Caller{Tenant: tenant, Role: api.Reader, byLink: true}, nil
-}
-
-// claimOf reads a signature without checking it. Parts that do not parse yield a claim with another signature.
-func claimOf(signature string) (tenant string, expiry time.Time) {
-	name, rest, _ := strings.Cut(signature, ".")
-	seconds, _, _ := strings.Cut(rest, ".")
-	decoded, _ := base64.RawURLEncoding.DecodeString(name)
-	unix, _ := strconv.ParseInt(seconds, 10, 64)
-	return string(decoded), time.Unix(unix, 0)
 }

@@ -113,14 +113,14 @@ func TestDownloadLinkExpiresAndCannotBeExtended(t *testing.T) {
 	noTenants := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
 	go noTenants.Run(t.Context(), ledgertest.NewCluster().Client(0))
 	s, expiry := New(Config{Secret: "secret", Ledger: noTenants}), time.Unix(1_800_000_000, 0)
-	signature, _ := s.signLink(t.Context(), "a.b c", "crawl", expiry)
-	if caller, err := s.checkSignature(t.Context(), signature, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c", Role: "reader", byLink: true}) {
+	signature, _ := s.signLink(t.Context(), Caller{}, "a.b c", "crawl", expiry)
+	if caller, err := s.checkSignature(t.Context(), signature, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c", Role: "reader", token: caller.token, byLink: true}) {
 		t.Errorf("in time: %v, %v", caller, err)
 	}
 	if _, err := s.checkSignature(t.Context(), signature, "crawl", expiry); !errors.Is(err, errUnauthorized) {
 		t.Errorf("late: %v", err)
 	}
-	forged, _ := New(Config{Secret: "guess", Ledger: noTenants}).signLink(t.Context(), "a.b c", "crawl", expiry.Add(time.Hour))
+	forged, _ := New(Config{Secret: "guess", Ledger: noTenants}).signLink(t.Context(), Caller{}, "a.b c", "crawl", expiry.Add(time.Hour))
 	if _, err := s.checkSignature(t.Context(), forged, "crawl", expiry); !errors.Is(err, errUnauthorized) {
 		t.Errorf("forged: %v", err)
 	}

@@ -27,7 +27,7 @@ func (s *Server) health(ctx context.Context, _ Caller, _ *struct{}) (*reply[api.
 
 func (s *Server) whoAmI(ctx context.Context, caller Caller, _ *struct{}) (*reply[api.Identity], error) {
 	me := api.Identity{Tenant: caller.Tenant, Operator: caller.Operator, Name: caller.Name, Role: caller.Role, Limits: unbounded(), ReplayURL: s.cfg.ReplayURL}
-	if caller.Operator {
+	if caller.Tenant == api.OperatorTenant {
 		return replyWith(me, nil)
 	}
 	tenant, err := s.cfg.Ledger.Tenant(ctx, caller.Tenant)

@@ -111,7 +111,7 @@ func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) 
 	}
 	// Of the defaults, only the delays can lie beyond a tenant's bounds.
 	if r.Politeness.DelayMS == nil && !caller.Operator {
-		tenant, err := s.cfg.Ledger.Tenant(kv.Synced(ctx), caller.Tenant) // as in createCrawl
+		tenant, err := s.account(kv.Synced(ctx), caller.Tenant) // as in createCrawl
 		if err != nil {
 			return spec, err
 		}
@@ -126,7 +126,7 @@ func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) 
 func (s *Server) CreateCrawl(ctx context.Context, caller Caller, spec crawl.Spec, idempotencyKey string) (api.Crawl, error) {
 	var c ledger.Crawl
 	err := s.prepare(ctx, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
-		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Tenant, spec, list, idempotencyKey)
+		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Tenant, caller.Name, spec, list, idempotencyKey)
 		return err
 	})
 	if errors.Is(err, ledger.ErrRetired) {

@@ -27,7 +27,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		ID: c.ID, Tenant: record.Tenant, Spec: shownSpec(c.Spec), SeedCount: int(c.SeedCount()),
 		Schedule: record.Schedule, ScheduledFor: optionalTime(record.Due), Retries: s.cfg.Ledger.Retries(c.ID),
 		State: crawl.State(record.State), Reason: optional(record.Reason), QueuePosition: optional(c.QueuePosition),
-		CreatedAt: timeOf(record.Created), StartedAt: optionalTime(record.Started), FinishedAt: optionalTime(record.Finished),
+		CreatedBy: cmp.Or(record.CreatedBy, record.Tenant), CreatedAt: timeOf(record.Created), StartedAt: optionalTime(record.Started), FinishedAt: optionalTime(record.Finished),
 		Progress: crawl.Progress{
 			Saved: position.GetSaved(), Failed: position.GetFailed(), Discovered: position.GetDiscovered(), Bytes: position.GetArchiveBytes(),
 		},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"reflect"
 	"strconv"
 	"strings"
@@ -110,7 +111,7 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 		in.ID, source = other, s.NeededManifests(caller, other)
 	}
 	if in.SkipDamaged {
-		return s.salvage(ctx, source, in)
+		return s.salvage(ctx, caller, source, in)
 	}
 	if in.Originals.Value {
 		if c, err := s.exportableWith(ctx, caller, in.ID, true); err != nil {
@@ -125,19 +126,19 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 	}
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer content.Close()
-		attach(w, warcType, in.ID+".warc.gz")
+		attach(w, warcType, s.stemOf(r, caller, in.ID)+".warc.gz")
 		s.serveGrowing(w, r, content, content.Size())
 	}), nil
 }
 
-func (s *Server) salvage(ctx context.Context, source archive.Source, in *downloadInput) (*huma.StreamResponse, error) {
+func (s *Server) salvage(ctx context.Context, caller Caller, source archive.Source, in *downloadInput) (*huma.StreamResponse, error) {
 	if in.Originals.Value || in.Range != "" {
 		return nil, invalid("query.skip_damaged", "it cannot be had with originals, or in ranges")
 	}
 	c := export.Crawl{ID: in.ID, Source: source}
 	_, err := source(ctx)
 	return stream(func(w http.ResponseWriter, r *http.Request) {
-		attach(w, warcType, c.ID+".sound.warc.gz")
+		attach(w, warcType, s.stemOf(r, caller, c.ID)+".sound.warc.gz")
 		sandbox(w)
 		if r.Method == http.MethodGet {
 			s.deliver(w, r, func(w http.ResponseWriter) error { return s.cfg.Exports.Salvage(ctx, c, w) })
@@ -148,7 +149,11 @@ func (s *Server) salvage(ctx context.Context, source archive.Source, in *downloa
 // attach makes a browser save the reply. The name must be of our own making.
 func attach(w http.ResponseWriter, mediaType, filename string) {
 	w.Header().Set("Content-Type", mediaType)
-	w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", filename))
+	disposition := fmt.Sprintf("attachment; filename=%q", filename)
+	if escaped := url.PathEscape(filename); escaped != filename {
+		disposition = "attachment; filename*=UTF-8''" + escaped
+	}
+	w.Header().Set("Content-Disposition", disposition)
 }
 
 // serveGrowing serves content that only ever grows at its end, so that its

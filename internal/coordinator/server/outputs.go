@@ -153,7 +153,7 @@ func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in
 	}
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer out.Close()
-		attach(w, o.mediaType, c.ID+o.extension)
+		attach(w, o.mediaType, s.stemOf(r, caller, c.ID)+o.extension)
 		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version, out.AsOf))
 		if !streams {
 			s.serve(w, r, out, out.Size, out.Tag)
@@ -228,9 +228,9 @@ func (s *Server) createDownloadLink(ctx context.Context, caller Caller, in *down
 	if err != nil {
 		return nil, err
 	}
-	expiry := time.Now().Add(linkLife).Truncate(time.Second).UTC()
+	expiry := caller.linkExpiry(linkLife)
 	path := "/v1/crawls/" + c.ID + "/" + in.Format // ids need no escaping
-	signature, err := s.signLink(ctx, c.Tenant, path, expiry)
+	signature, err := s.signLink(ctx, caller, c.Tenant, path, expiry)
 	if err != nil {
 		return nil, err
 	}

@@ -1,12 +1,13 @@
 package server
 
 // A read token is for a replay tool such as pywb, which shows its credentials to its visitors. It opens one
-// crawl's /cdx and /warc, and nothing else. Like a link it is stored nowhere, and ends with its tenant's token.
+// crawl's /cdx and /warc, and nothing else. Like a link it is stored nowhere, and ends with the token that made it.
 
 import (
 	"context"
 	"crypto/hmac"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -17,7 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 )
 
-const readTokenPrefix = "fairshare-read-"
+const readTokenPrefix, readTokenPath = "fairshare-read-", "the archive of "
 
 func (s *Server) addReadTokenRoute() {
 	add(s, route{id: "create-read-token", method: http.MethodPost, path: "/v1/crawls/{id}/read-token", access: reader,
@@ -30,25 +31,17 @@ func (s *Server) createReadToken(ctx context.Context, caller Caller, in *CrawlPa
 	if err != nil {
 		return nil, err
 	}
-	token, err := s.readToken(ctx, c.Record.Tenant, c.ID)
-	return replyWith(api.ReadToken{Token: token}, err)
-}
-
-func (s *Server) readToken(ctx context.Context, tenant, id string) (string, error) {
-	signature, err := s.signLink(ctx, tenant, "the archive of "+id, time.Unix(0, 0))
-	return readTokenPrefix + signature, err
+	signature, err := s.signLink(ctx, caller, c.Record.Tenant, readTokenPath+c.ID, time.Unix(0, 0))
+	return replyWith(api.ReadToken{Token: readTokenPrefix + signature}, err)
 }
 
 func (s *Server) checkReadToken(ctx context.Context, token, id string) (Caller, error) {
-	tenant, _ := claimOf(strings.TrimPrefix(token, readTokenPrefix))
-	genuine, err := s.readToken(ctx, tenant, id)
-	if err != nil {
-		return Caller{}, err
+	caller, err := s.checkSignature(ctx, strings.TrimPrefix(token, readTokenPrefix), readTokenPath+id, time.Time{}) // before any expiry
+	if errors.Is(err, errBadLink) {
+		err = errUnauthorized
 	}
-	if !hmac.Equal([]byte(token), []byte(genuine)) {
-		return Caller{}, errUnauthorized
-	}
-	return Caller{Tenant: tenant, Role: api.Reader, byLink: true, readsOnly: true}, nil
+	caller.readsOnly = true
+	return caller, err
 }
 
 // readersNames names the records in the lookups of a read token. Where one lies in another

@@ -29,14 +29,14 @@ func (s *Server) createReplayLink(ctx context.Context, caller Caller, in *CrawlP
 	if err != nil {
 		return nil, err
 	}
-	expiry := time.Now().Add(replayLife).Truncate(time.Second).UTC()
-	link, err := s.linkTo(ctx, c, "replay.json", catalog.Manifest(c).Size(), expiry)
+	expiry := caller.linkExpiry(replayLife)
+	link, err := s.linkTo(ctx, caller, c, "replay.json", catalog.Manifest(c).Size(), expiry)
 	return replyWith(api.DownloadLink{URL: link, ExpiresAt: expiry}, err)
 }
 
-func (s *Server) linkTo(ctx context.Context, c ledger.Crawl, output string, version int64, expiry time.Time) (string, error) {
+func (s *Server) linkTo(ctx context.Context, by Caller, c ledger.Crawl, output string, version int64, expiry time.Time) (string, error) {
 	path := "/v1/crawls/" + c.ID + "/" + output
-	signature, err := s.signLink(ctx, c.Record.Tenant, path, expiry)
+	signature, err := s.signLink(ctx, by, c.Record.Tenant, path, expiry)
 	return fmt.Sprintf("%s?signature=%s&version=%d", path, signature, version), err
 }
 
@@ -63,12 +63,12 @@ func (s *Server) listReplay(ctx context.Context, caller Caller, in *replayInput)
 	if err != nil {
 		return nil, err
 	}
-	expiry := time.Now().Add(replayLife)
+	expiry := caller.linkExpiry(replayLife)
 	if in.Signature != "" {
-		_, expiry = claimOf(in.Signature)
+		_, _, expiry = claimOf(in.Signature)
 	}
 	version := cmp.Or(in.Version, catalog.Manifest(c).Size())
-	link, err := s.linkTo(ctx, c, "wacz", version, expiry)
+	link, err := s.linkTo(ctx, caller, c, "wacz", version, expiry)
 	hash := fmt.Sprintf("%s-%d-whole", c.ID, version) // The viewer puts it into URLs as it is.
 	file := replayFile{c.ID + ".wacz", link + "&originals=true", hash}
 	return replyWith(replayList{Title: cmp.Or(c.Spec.Name, c.Spec.Seeds[0]), Resources: []replayFile{file}}, err)

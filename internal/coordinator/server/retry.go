@@ -84,7 +84,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	}
 	submitting, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return s.CreateCrawl(submitting, Caller{Tenant: old.Record.Tenant}, spec, idempotencyKey)
+	return s.CreateCrawl(submitting, Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name}, spec, idempotencyKey)
 }
 
 // The kinds of a retry's seeds, in their order. See crawl.Retry.

@@ -39,7 +39,7 @@ func (s *Server) createSchedule(ctx context.Context, caller Caller, in *createSc
 
 // CreateSchedule checks a request as if its crawl were submitted now, except for the tenant's quota and queue.
 func (s *Server) CreateSchedule(ctx context.Context, caller Caller, r api.ScheduleRequest, idempotencyKey string) (api.Schedule, error) {
-	record := &wire.ScheduleRecord{Cron: strings.TrimSpace(r.Cron), Timezone: cmp.Or(r.Timezone, "UTC"), Dedup: r.Dedup}
+	record := &wire.ScheduleRecord{CreatedBy: caller.Name, Cron: strings.TrimSpace(r.Cron), Timezone: cmp.Or(r.Timezone, "UTC"), Dedup: r.Dedup}
 	var first time.Time
 	err := s.runCheck(ctx, caller, func() (err error) {
 		first, err = firstRun(record)
@@ -83,7 +83,7 @@ func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 	spec, err := s.Spec()
 	shown := api.Schedule{
 		ID: s.ID, Tenant: s.Record.Tenant, Cron: s.Record.Cron, Timezone: s.Record.Timezone, Crawl: shownSpec(spec), Dedup: s.Record.Dedup,
-		CreatedAt: timeOf(s.Record.Created), NextRunAt: timeOf(s.Next()), LastCrawl: optional(s.Runs.Crawl),
+		CreatedBy: cmp.Or(s.Record.CreatedBy, s.Record.Tenant), CreatedAt: timeOf(s.Record.Created), NextRunAt: timeOf(s.Next()), LastCrawl: optional(s.Runs.Crawl),
 	}
 	if s.Runs.Outcome != "" {
 		shown.LastRun = &api.Run{DueAt: timeOf(s.Runs.LastDue), Outcome: s.Runs.Outcome, Detail: s.Runs.Detail}

@@ -2,7 +2,7 @@
 // limits that keep one tenant's calls from delaying another's.
 //
 // It keeps nothing that must last. A request passes four steps: its token names a
-// Caller (auth.go); it waits among that tenant's calls (limiter.go); its input is
+// Caller (auth.go), whose role must allow it (access.go); it waits among that tenant's calls (limiter.go); its input is
 // checked in full (validate.go); and only then does its handler call the ledger.
 // Whatever goes wrong on the way leaves as an RFC 9457 problem document (problem.go).
 //
@@ -12,6 +12,7 @@ package server
 
 import (
 	"hash/maphash"
+	"html/template"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -76,10 +77,11 @@ type Server struct {
 	seed                  maphash.Seed  // see strangers.go
 
 	// Handler sets these.
-	mux     *http.ServeMux
-	routes  huma.API
-	calls   *prometheus.CounterVec
-	seconds *prometheus.HistogramVec
+	mux         *http.ServeMux
+	routes      huma.API
+	problemPage *template.Template
+	calls       *prometheus.CounterVec
+	seconds     *prometheus.HistogramVec
 }
 
 // New returns a Server. It is cheap until Handler is called.
@@ -97,7 +99,7 @@ func New(cfg Config) *Server {
 // would cut long downloads short: the handler sets deadlines of its own.
 func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	mux := http.NewServeMux()
-	s.mux, s.routes = mux, humago.New(mux, humaConfig())
+	s.mux, s.routes, s.problemPage = mux, humago.New(mux, humaConfig()), problemPage()
 	s.calls = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "fairshare_api_calls_total",
 		Help: "API calls answered, by operation and status.",
@@ -118,6 +120,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.addReplayRoutes()
 	s.addWASAPIRoutes()
 	s.addWatchRoutes()
+	s.addTokenRoutes()
 	s.addTenantRoutes()
 	s.addHostRoutes()
 	s.addClusterRoutes()
@@ -134,6 +137,9 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
+	if isPerson(r) {
+		w = &pageWriter{ResponseWriter: w, page: s.problemPage}
+	}
 	// Bodies are JSON whatever they claim, so that a bare `curl -d` works. No
 	// cookie carries authority here, so a form on another site gains nothing.
 	r.Header.Set("Content-Type", "application/json")

@@ -21,9 +21,9 @@ func (s *Server) addTenantRoutes() {
 	add(s, route{id: "update-tenant", method: http.MethodPatch, path: "/v1/tenants/{name}", access: operator,
 		summary: "Change a tenant's limits"}, s.updateTenant)
 	add(s, route{id: "rotate-token", method: http.MethodPost, path: "/v1/tenants/{name}/token", access: operator,
-		summary: "Replace a tenant's token"}, s.rotateToken)
+		summary: "Replace a tenant's token, and end its named ones"}, s.rotateToken)
 	add(s, route{id: "revoke-token", method: http.MethodDelete, path: "/v1/tenants/{name}/token", access: operator,
-		summary: "Leave a tenant without a token. Its crawls carry on, but its schedules and webhooks stop until it has one"}, s.revokeToken)
+		summary: "Leave a tenant without any token. Its crawls carry on, but its schedules and webhooks stop until it has one"}, s.revokeToken)
 }
 
 // TenantPath names a tenant.
@@ -116,6 +116,14 @@ func (s *Server) rotateToken(ctx context.Context, _ Caller, in *tokenInput) (*re
 
 func (s *Server) revokeToken(ctx context.Context, _ Caller, in *tokenInput) (*struct{}, error) {
 	return nil, s.cfg.Ledger.RevokeToken(in.keyed(ctx, "revoke", in.Name), in.Name)
+}
+
+// account returns a tenant. The operator has no record, and gets one without bounds.
+func (s *Server) account(ctx context.Context, tenant string) (ledger.Tenant, error) {
+	if tenant == api.OperatorTenant {
+		return ledger.Tenant{Name: tenant, Record: &wire.TenantRecord{Limits: storedLimits(unbounded())}}, nil
+	}
+	return s.cfg.Ledger.Tenant(ctx, tenant)
 }
 
 func describeTenant(t ledger.Tenant) api.Tenant {

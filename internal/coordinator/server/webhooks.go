@@ -70,7 +70,7 @@ func (s *Server) CreateWebhook(ctx context.Context, caller Caller, r api.Webhook
 	if err != nil {
 		return api.Webhook{}, err
 	}
-	shown := s.describeWebhook(hook)
+	shown := s.describeWebhook(caller, hook)
 	shown.Secret, err = s.cfg.Ledger.Cipher().Decrypt(hook.Secret)
 	return shown, err
 }
@@ -91,11 +91,13 @@ func (s *Server) checkReceiver(ctx context.Context, raw string) (string, error) 
 	return target, nil
 }
 
-func (s *Server) describeWebhook(hook ledger.Webhook) api.Webhook {
+func (s *Server) describeWebhook(caller Caller, hook ledger.Webhook) api.Webhook {
 	shown := crawl.Redacted
 	if plain, err := s.cfg.Ledger.Cipher().Decrypt(hook.Url); err == nil {
-		target, _ := url.Parse(plain) // it was checked
-		shown = target.Redacted()
+		target, _ := url.Parse(plain)                     // it was checked
+		if shown = target.Redacted(); !caller.is(admin) { // Many receivers take their path for a secret.
+			shown = target.Scheme + "://" + target.Host + "/" + crawl.Redacted
+		}
 	}
 	return api.Webhook{
 		ID: hook.Id, Tenant: hook.Tenant, URL: shown, Events: orEmpty(hook.Events), CreatedAt: timeOf(hook.Created),
@@ -107,7 +109,7 @@ func (s *Server) listWebhooks(ctx context.Context, caller Caller, _ *struct{}) (
 	hooks, err := s.cfg.Ledger.Webhooks(ctx, caller.listsFor(""))
 	list := api.WebhookList{Webhooks: []api.Webhook{}}
 	for _, hook := range hooks {
-		list.Webhooks = append(list.Webhooks, s.describeWebhook(hook))
+		list.Webhooks = append(list.Webhooks, s.describeWebhook(caller, hook))
 	}
 	return replyWith(list, err)
 }
@@ -125,7 +127,7 @@ func (s *Server) getWebhook(ctx context.Context, caller Caller, in *idPath) (*re
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(s.describeWebhook(hook), nil)
+	return replyWith(s.describeWebhook(caller, hook), nil)
 }
 
 func (s *Server) deleteWebhook(ctx context.Context, caller Caller, in *idPath) (*struct{}, error) {

@@ -52,6 +52,7 @@ func CrawlIDPrefix(t time.Time) string {
 type Submission struct {
 	ID, Tenant string
 	Spec       crawl.Spec
+	CreatedBy  string // the name of a token
 	SeedList   string // that has its seeds, if the spec has none
 	Request    string // a digest of the tenant and its idempotency key; empty if there is no key
 
@@ -84,7 +85,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if s.Spec.DedupAgainst != "" {
 		a.account(s.Tenant).hasBase = true
 	}
-	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), Request: s.Request, Schedule: s.schedule, Due: s.due}
+	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), CreatedBy: s.CreatedBy, Request: s.Request, Schedule: s.schedule, Due: s.due}
 	if s.SeedList != "" {
 		list, err := a.attach(record, s.SeedList, 0)
 		if err != nil {

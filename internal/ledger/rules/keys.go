@@ -29,6 +29,7 @@ const (
 	keyRetry    = "retry/"    // + crawl: wire.RetiredRetry
 	keyKept     = "kept/"     // + crawl: wire.KeptCrawl
 	keyTenant   = "tenant/"   // + name: wire.TenantRecord
+	keyToken    = "token/"    // + token: wire.TokenRecord
 	keyHost     = "host/"     // + host: wire.HostRecord
 	keyNote     = "note/"     // + host: wire.HostNote
 
@@ -62,9 +63,10 @@ const (
 	keyInventory = "inventory/" // + term's number/serial: listings of hosts, eight bytes each
 
 	// These have no value. All that matters is that they were written.
-	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
-	keyDependents = "resting/"    // + tenant: by each batch in which one of its new crawls has a base, or is a retry
-	keyRenderers  = "renderers/"  // it exists while the cluster has renderers, and for a while after
+	keyAdmissions    = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
+	keyDependents    = "resting/"    // + tenant: by each batch in which one of its new crawls has a base, or is a retry
+	keyTokensChanged = "tokens/"     // + tenant: by each change of its tokens
+	keyRenderers     = "renderers/"  // it exists while the cluster has renderers, and for a while after
 
 	ReencryptedKey = kv.WipeKey // after secrets were encrypted anew
 )
@@ -75,7 +77,7 @@ func kindOf(key string) string { return key[:strings.IndexByte(key, '/')+1] }
 // something only to the raft group that wrote them.
 func Durable(key string) bool {
 	switch kindOf(key) {
-	case keyRenewal, keyPulse, keyLeader, keyInventory, keyAdmissions, keyDependents, WitnessKey:
+	case keyRenewal, keyPulse, keyLeader, keyInventory, keyAdmissions, keyDependents, keyTokensChanged, WitnessKey:
 		return false
 	}
 	return true
@@ -84,7 +86,7 @@ func Durable(key string) bool {
 // Awaited reports whether a user is likely to be waiting for a change to this key to be witnessed.
 func Awaited(key string) bool {
 	switch kindOf(key) {
-	case keyBlock, keyReleased, keyCrawl, keyTenant, keyHost, keyDeleted, keyKept, keySchedule, keyWebhooks:
+	case keyBlock, keyReleased, keyCrawl, keyTenant, keyToken, keyHost, keyDeleted, keyKept, keySchedule, keyWebhooks:
 		return true
 	}
 	return false
@@ -165,6 +167,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.RetiredBytes)
 	case keyTenant:
 		return new(wire.TenantRecord)
+	case keyToken:
+		return new(wire.TokenRecord)
 	case keyHost:
 		return new(wire.HostRecord)
 	case keyNote:

@@ -202,7 +202,7 @@ func (a *Admission) submitRun(s Schedule, id string) error {
 	}
 	tenant := s.Record.Tenant
 	_, err = a.Submit(Submission{
-		ID: id, Tenant: tenant, Spec: withinBounds(spec, a.account(tenant).limits), SeedList: s.Record.SeedList, schedule: s.ID, due: s.Runs.Due,
+		ID: id, Tenant: tenant, CreatedBy: s.Record.CreatedBy, Spec: withinBounds(spec, a.account(tenant).limits), SeedList: s.Record.SeedList, schedule: s.ID, due: s.Runs.Due,
 	})
 	return err
 }

@@ -66,10 +66,10 @@ type State struct {
 	witness     witnessState
 	schedules   scheduleState
 	webhooks    webhookState
+	tokens      tokenState
 	retries     retryState
 
 	// Indexes, so that no call and no change has to look at every crawl.
-	tokens   map[string]string      // a token's hash to its tenant
 	lists    sortedSets[listKey]    // of crawl ids
 	queues   sortedSets[string]     // of queue keys: by tenant, and all under ""
 	round    int64                  // the latest that the queue has served
@@ -189,7 +189,7 @@ func NewState(config Config) *State {
 		damage:        map[string]*wire.Damage{},
 		blocks:        map[string][]*wire.Block{},
 		catalog:       newCatalogState(),
-		tokens:        map[string]string{},
+		tokens:        tokenState{map[string]*wire.TokenRecord{}, map[string]*wire.TokenRecord{}, sortedSets[string]{}},
 		lists:         sortedSets[listKey]{},
 		queues:        sortedSets[string]{},
 		dependents:    sortedSets[string]{},
@@ -295,6 +295,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.setLease(now, c.name, c.Revision, as[wire.LeaseRecord](c))
 	case keyTenant:
 		s.setTenant(c.name, as[wire.TenantRecord](c))
+	case keyToken:
+		s.tokens.setNamed(c.name, as[wire.TokenRecord](c))
 	case keyRequest:
 		s.setRequest(c.name, as[wire.RequestRecord](c))
 	case keyCatalog:
@@ -537,12 +539,9 @@ func (s *State) recountWorkers() {
 }
 
 func (s *State) setTenant(name string, record *wire.TenantRecord) {
-	old := s.tenants[name]
-	delete(s.tokens, string(old.GetTokenSha256()))
+	old, oldToken := s.tenants[name], s.ownToken(name)
 	setOrDelete(s.tenants, name, record)
-	if hash := record.GetTokenSha256(); len(hash) > 0 {
-		s.tokens[string(hash)] = name
-	}
+	s.tokens.replace(oldToken, s.ownToken(name))
 	if old.GetVersion() != record.GetVersion() {
 		for _, id := range s.lists[listKey{name, crawl.Running}] {
 			s.wakeHolder(s.crawls[id].head.GetHolder())

@@ -28,14 +28,6 @@ func (s *State) describeTenant(name string) Tenant {
 
 func isRevoked(tenant *wire.TenantRecord) bool { return tenant != nil && len(tenant.TokenSha256) == 0 }
 
-// Authenticate returns the tenant whose token has this hash, or ErrNotFound.
-func (s *State) Authenticate(hash []byte) (string, error) {
-	if name, ok := s.tokens[string(hash)]; ok {
-		return name, nil
-	}
-	return "", errNoTenant
-}
-
 // Tenant describes one tenant.
 func (s *State) Tenant(name string) (Tenant, error) {
 	if s.tenants[name] == nil {
@@ -81,11 +73,6 @@ func (t *Tx) SetLimits(name string, edit func(*wire.TenantLimits) *wire.TenantLi
 		record.Limits = edit(record.Limits)
 		record.Version++
 	})
-}
-
-// SetToken replaces the hash of a tenant's token. Nil leaves it without a token.
-func (t *Tx) SetToken(name string, hash []byte) error {
-	return t.editTenant(name, func(record *wire.TenantRecord) { record.TokenSha256 = hash })
 }
 
 // BoundError names a field of a spec that asks for more than is allowed.

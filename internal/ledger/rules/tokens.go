@@ -1,0 +1,141 @@
+package rules
+
+// This file has the tokens of the API: each tenant's own, which lies in its record, and its named ones.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// MaxTokens is how many named tokens a tenant may have. One transaction can end them all.
+const MaxTokens = 1000
+
+// ErrNoToken is the ErrNotFound of tokens.
+var ErrNoToken = fmt.Errorf("token %w", ErrNotFound)
+
+type tokenState struct {
+	byHash map[string]*wire.TokenRecord // those of both kinds
+	byID   map[string]*wire.TokenRecord
+	ids    sortedSets[string] // by tenant
+}
+
+func (s *tokenState) replace(old, token *wire.TokenRecord) {
+	delete(s.byHash, string(old.GetSha256()))
+	if hash := token.GetSha256(); len(hash) > 0 {
+		s.byHash[string(hash)] = token
+	}
+}
+
+func (s *tokenState) setNamed(id string, token *wire.TokenRecord) {
+	if old := s.byID[id]; old != nil {
+		s.ids.edit(old.Tenant, id, (*sortedSet).remove)
+	}
+	if token != nil {
+		s.ids.edit(token.Tenant, id, (*sortedSet).add)
+	}
+	s.replace(s.byID[id], token)
+	setOrDelete(s.byID, id, token)
+}
+
+// ownToken has no id and no role, and no hash if the tenant has no token.
+func (s *State) ownToken(tenant string) *wire.TokenRecord {
+	return &wire.TokenRecord{Tenant: tenant, Name: tenant, Sha256: s.tenants[tenant].GetTokenSha256()}
+}
+
+func isValid(token *wire.TokenRecord, now time.Time) bool {
+	return token != nil && (token.ExpiresUnixMs == 0 || now.UnixMilli() < token.ExpiresUnixMs)
+}
+
+func validToken(token *wire.TokenRecord, now time.Time) (*wire.TokenRecord, error) {
+	if !isValid(token, now) {
+		return nil, ErrNoToken
+	}
+	return token, nil
+}
+
+// Authenticate returns the token that has this hash, unless it has expired.
+func (s *State) Authenticate(hash []byte, now time.Time) (*wire.TokenRecord, error) {
+	return validToken(s.tokens.byHash[string(hash)], now)
+}
+
+// Token returns one of a tenant's named tokens, unless it has expired. Without an id it returns the tenant's own.
+func (s *State) Token(tenant, id string, now time.Time) (*wire.TokenRecord, error) {
+	if id == "" {
+		return s.ownToken(tenant), nil
+	}
+	return validToken(s.namedToken(tenant, id), now)
+}
+
+func (s *State) namedToken(tenant, id string) *wire.TokenRecord {
+	if token := s.tokens.byID[id]; token.GetTenant() == tenant {
+		return token
+	}
+	return nil
+}
+
+// Tokens returns a tenant's named tokens, oldest first.
+func (s *State) Tokens(tenant string) (tokens []*wire.TokenRecord) {
+	for _, id := range s.tokens.ids[tenant] {
+		tokens = append(tokens, s.tokens.byID[id])
+	}
+	return tokens
+}
+
+// changeTokens orders the decision with all others that change the tenant's tokens.
+func (t *Tx) changeTokens(tenant string) {
+	t.depend(keyTokensChanged + tenant)
+	t.touch(keyTokensChanged + tenant)
+}
+
+// CreateToken adds a named token, if need be in place of one that has expired. Its maker, unless that is nil, must still
+// be valid. So a call that was under way leaves no token that whoever has revoked its maker could not see.
+// If the idempotency key has been used, it only returns the id of that token.
+func (t *Tx) CreateToken(token, maker *wire.TokenRecord, request string) (earlier string, err error) {
+	if earlier = t.earlierRequest(request); earlier != "" {
+		return earlier, nil
+	}
+	t.noteRequest(request, token.Tenant, token.Id)
+	return "", t.addToken(token, maker)
+}
+
+func (t *Tx) addToken(token, maker *wire.TokenRecord) error {
+	t.changeTokens(token.Tenant)
+	if t.tokens.byID[token.Id] != nil {
+		return nil // an earlier try has landed
+	}
+	if _, err := t.Authenticate(maker.GetSha256(), t.env.Now); maker != nil && err != nil {
+		return err
+	}
+	if err := t.checkFootprint(token.Tenant); err != nil {
+		return err
+	}
+	if all := t.Tokens(token.Tenant); len(all) >= MaxTokens {
+		expired := slices.IndexFunc(all, func(old *wire.TokenRecord) bool { return !isValid(old, t.env.Now) })
+		if expired < 0 {
+			return fmt.Errorf("%w: a tenant may have %d tokens; delete some", ErrRefused, MaxTokens)
+		}
+		t.delete(keyToken + all[expired].Id)
+	}
+	t.put(keyToken+token.Id, token)
+	return nil
+}
+
+// DeleteToken ends one of a tenant's named tokens.
+func (t *Tx) DeleteToken(tenant, id string) {
+	if t.changeTokens(tenant); t.namedToken(tenant, id) != nil {
+		t.delete(keyToken + id)
+	}
+}
+
+// SetToken replaces the hash of a tenant's own token; nil leaves it without one. That
+// ends its named tokens too, since whoever had the old one may have made any of them.
+func (t *Tx) SetToken(tenant string, hash []byte) error {
+	t.changeTokens(tenant)
+	for _, id := range t.tokens.ids[tenant] {
+		t.delete(keyToken + id)
+	}
+	return t.editTenant(tenant, func(record *wire.TenantRecord) { record.TokenSha256 = hash })
+}

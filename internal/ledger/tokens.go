@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
+	"fmt"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+)
+
+// ErrNoToken is the ErrNotFound of tokens.
+var ErrNoToken = rules.ErrNoToken
+
+// newToken returns a token's secret. It has 130 random bits, so a fast hash without salt gives nothing away.
+func newToken() string { return rpc.TenantTokenPrefix + rand.Text() }
+
+// keyedToken is newToken, but follows from the cluster's secret and the key, if there is one. So a call whose answer was lost can be repeated.
+func (l *Ledger) keyedToken(purpose, key string) string {
+	token := newToken()
+	if key == "" {
+		return token
+	}
+	mac := hmac.New(sha256.New, []byte(l.cipher.Secret))
+	mac.Write([]byte(purpose + "\x00" + key))
+	return (rpc.TenantTokenPrefix + base32.StdEncoding.EncodeToString(mac.Sum(nil)))[:len(token)]
+}
+
+func hashToken(token string) []byte {
+	sum := sha256.Sum256([]byte(token))
+	return sum[:]
+}
+
+// Authenticate returns the valid token whose secret this is, or ErrNoToken.
+func (l *Ledger) Authenticate(ctx context.Context, secret string) (*wire.TokenRecord, error) {
+	hash := hashToken(secret)
+	token, err := read(ctx, l, func(s *rules.State) (*wire.TokenRecord, error) { return s.Authenticate(hash, time.Now()) })
+	if err == nil {
+		kv.SkipNextSync(ctx)
+	}
+	return token, err
+}
+
+// Token is rules.State.Token.
+func (l *Ledger) Token(ctx context.Context, tenant, id string) (*wire.TokenRecord, error) {
+	return read(ctx, l, func(s *rules.State) (*wire.TokenRecord, error) { return s.Token(tenant, id, time.Now()) })
+}
+
+// Tokens returns a tenant's named tokens, oldest first.
+func (l *Ledger) Tokens(ctx context.Context, tenant string) ([]*wire.TokenRecord, error) {
+	return read(ctx, l, func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Tokens(tenant), nil })
+}
+
+// CreateToken gives a named token its id and its secret, of which only a hash is kept. It fails with ErrNoToken if its maker
+// is no longer valid. A key that the same maker has used before yields the token that it made then, and never makes that anew.
+func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord, key string) (made *wire.TokenRecord, secret string, err error) {
+	secretOf := func(id string) string { return l.keyedToken("named token\x00"+id, key) }
+	token.Id = newID()
+	secret = secretOf(token.Id)
+	token.Sha256 = hashToken(secret)
+	var earlier string
+	err = l.update(ctx, l.control, func(t *rules.Tx) (err error) {
+		earlier, err = t.CreateToken(token, maker, requestDigest("token/"+token.Tenant+"/"+maker.GetId(), key))
+		return err
+	})
+	if err != nil || cmp.Or(earlier, token.Id) == token.Id {
+		return token, secret, err
+	}
+	secret = secretOf(earlier)
+	made, err = view2(l, func(s *rules.State) (*wire.TokenRecord, error) { return s.Authenticate(hashToken(secret), time.Now()) })
+	if err != nil {
+		return nil, "", fmt.Errorf("%w: this Idempotency-Key made a token that is no longer valid; use a new key for a new one", ErrConflict)
+	}
+	return made, secret, nil
+}
+
+// DeleteToken ends a named token, if the tenant has it. It succeeds only once the store knows that the token
+// is gone: a restore goes by the store, and would otherwise bring the token back.
+func (l *Ledger) DeleteToken(ctx context.Context, tenant, id string) error {
+	ctx = WithReceipt(ctx)
+	err := l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.DeleteToken(tenant, id)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if change, _ := view2(l, (*rules.State).LastChange); !l.witnessedBy(ctx, change, time.Now().Add(confirmTimeout)) {
+		return fmt.Errorf("%w. The token has stopped working; repeat this call once the store is back", ErrUnconfirmed)
+	}
+	return l.Confirm(ctx)
+}
+
+// RotateToken gives a tenant a new token, in place of all others.
+func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
+	token := newToken()
+	repeated, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, hashToken(token)) })
+	if err == nil && repeated {
+		return "", fmt.Errorf("%w: an earlier try has replaced the token, which is shown only once; replace it again, with a new Idempotency-Key", ErrConflict)
+	}
+	return token, err
+}
+
+// RevokeToken leaves a tenant without any token.
+func (l *Ledger) RevokeToken(ctx context.Context, name string) error {
+	_, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, nil) })
+	return err
+}

@@ -1,0 +1,69 @@
+package ledger_test
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestANamedTokenEndsAtOnceEverywhereAndLeavesNoHeir(t *testing.T) {
+	for way, end := range map[string]func(*cluster, string){
+		"deleted": func(c *cluster, id string) { check(c.ledgers[0].DeleteToken(c.ctx, "library", id)) },
+		"rotated": func(c *cluster, _ string) { must(c.ledgers[0].RotateToken(c.ctx, "library")) },
+		"revoked": func(c *cluster, _ string) { check(c.ledgers[0].RevokeToken(c.ctx, "library")) },
+		"expired": func(*cluster, string) { time.Sleep(10 * time.Second) },
+	} {
+		t.Run(way, func(t *testing.T) {
+			simulate(t, options{}, func(c *cluster) {
+				must(c.ledgers[0].CreateTenant(c.ctx, "library", nil))
+				wanted := &wire.TokenRecord{Tenant: "library", ExpiresUnixMs: time.Now().Add(10 * time.Second).UnixMilli()}
+				_, secret, err := c.ledgers[0].CreateToken(c.ctx, wanted, nil, "")
+				check(err)
+				token := must(c.ledgers[1].Authenticate(c.ctx, secret))
+				must(c.ledgers[2].Authenticate(c.ctx, secret))
+				c.clients[1].SetFaults(ledgertest.Faults{WatchDelay: 800 * time.Millisecond})
+				c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
+				end(c, token.Id)
+				if _, _, err := c.ledgers[2].CreateToken(c.ctx, &wire.TokenRecord{Tenant: "library"}, token, ""); !errors.Is(err, ledger.ErrNoToken) {
+					c.Errorf("a call that was under way: %v", err)
+				}
+				if _, err := c.ledgers[1].Authenticate(c.ctx, secret); !errors.Is(err, ledger.ErrNoToken) {
+					c.Errorf("the token: %v", err)
+				}
+				if _, err := c.ledgers[1].Token(c.ctx, "library", token.Id); !errors.Is(err, ledger.ErrNoToken) {
+					c.Errorf("its links: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestTokensAreBoundedWhoeverMakesThemAndExpiredOnesMakeRoom(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		must(c.ledgers[0].CreateTenant(c.ctx, "library", nil))
+		create := func(l *ledger.Ledger, expires int64) error {
+			_, _, err := l.CreateToken(c.ctx, &wire.TokenRecord{Tenant: "library", ExpiresUnixMs: expires}, nil, "")
+			return err
+		}
+		check(create(c.ledgers[0], 1))
+		var makers sync.WaitGroup
+		for _, l := range c.ledgers {
+			makers.Go(func() {
+				for err := error(nil); !errors.Is(err, ledger.ErrRefused); err = create(l, 0) {
+					check(err)
+				}
+			})
+		}
+		makers.Wait()
+		if all := must(c.ledgers[0].Tokens(c.ctx, "library")); len(all) != rules.MaxTokens || slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.ExpiresUnixMs != 0 }) {
+			c.Errorf("%d tokens, of which the first is %v", len(all), all[0])
+		}
+	})
+}
