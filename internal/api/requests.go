@@ -33,7 +33,14 @@ type CrawlRequest struct {
 	Session    json.RawMessage   `json:"session,omitzero" doc:"Cookies and localStorage, as Playwright's storage state or as the text of such a file. It is never shown or archived."`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers and the session over https only to a site whose certificate is valid. Default true."`
 
-	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls. A response whose payload that has at the same URL is stored as a revisit record. If you delete that crawl, what this one needs of it stays."`
+	OnlyNew      Nullable[OnlyNewRequest] `json:"only_new,omitzero" doc:"Apart from seeds, sitemaps and feeds, fetch only what the finished crawls of its collection lack."`
+	DedupAgainst string                   `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls, or the word collection. A response whose payload that has at the same URL is stored as a revisit record. If you delete that crawl, what this one needs of it stays."`
+}
+
+// OnlyNewRequest sets crawl.OnlyNew.
+type OnlyNewRequest struct {
+	PagesS  Nullable[int64] `json:"pages_s,omitzero" minimum:"0" maximum:"4000000000" doc:"How old a capture of a page may be. Null, the default: any."`
+	EmbedsS Nullable[int64] `json:"embeds_s,omitzero" minimum:"0" maximum:"4000000000" doc:"Likewise for an embed. Default 86,400."`
 }
 
 // SeedsRequest adds seeds to a crawl. It has one of its fields.
@@ -139,12 +146,30 @@ func (r CrawlRequest) ParseSession() (*crawl.Session, error) {
 // Spec fills in the defaults. It checks nothing, and so leaves out the session.
 func (r CrawlRequest) Spec() crawl.Spec {
 	spec := crawl.DefaultSpec()
-	spec.Seeds, spec.SeedList = r.Seeds, r.SeedList
 	spec.Politeness.EmbedDelayMS = new(int64(crawl.DefaultEmbedDelayMS))
+	r.ApplyTo(&spec)
+	return spec
+}
+
+// ApplyTo sets the fields that were sent, apart from the session.
+func (r CrawlRequest) ApplyTo(spec *crawl.Spec) {
+	if r.Seeds != nil || r.SeedList != "" {
+		spec.Seeds, spec.SeedList = r.Seeds, r.SeedList
+	}
+	if ages := r.OnlyNew.Value; ages != nil {
+		spec.OnlyNew = new(*cmp.Or(spec.OnlyNew, new(crawl.DefaultOnlyNew())))
+		ages.PagesS.applyTo(&spec.OnlyNew.PagesS)
+		ages.EmbedsS.applyTo(&spec.OnlyNew.EmbedsS)
+	} else if r.OnlyNew.Sent {
+		spec.OnlyNew = nil
+	}
 	if r.Scope.Include != nil {
 		spec.Scope.Include = r.Scope.Include
 	}
-	spec.Headers, spec.DedupAgainst = r.Headers, r.DedupAgainst
+	if r.Headers != nil {
+		spec.Headers = r.Headers
+	}
+	spec.DedupAgainst = cmp.Or(r.DedupAgainst, spec.DedupAgainst)
 	overlay(&spec.Render, r.Render)
 	overlay(&spec.Posts, r.Posts)
 	overlay(&spec.Clicks, r.Clicks)
@@ -155,8 +180,7 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
 	overlay(&spec.Scope.TrySitemap, r.Scope.TrySitemap)
 	overlay(&spec.Scope.WWW, r.Scope.WWW)
-	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness, r.VerifyTLS}.ApplyTo(&spec)
-	return spec
+	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness, r.VerifyTLS}.ApplyTo(spec)
 }
 
 // ApplyTo sets the fields that were sent.
@@ -207,15 +231,17 @@ func overlay[T any](field, sent *T) {
 	}
 }
 
-// Nullable is a number for which null ("no limit") differs from being left out.
-type Nullable[T int | int64] struct {
+// Nullable is a value for which null ("no limit") differs from being left out.
+type Nullable[T any] struct {
 	Sent  bool
 	Value *T
 }
 
 // Schema implements huma.SchemaProvider.
 func (Nullable[T]) Schema(r huma.Registry) *huma.Schema {
-	return r.Schema(reflect.TypeFor[*T](), false, "")
+	schema := *r.Schema(reflect.TypeFor[*T](), false, "")
+	schema.Nullable = true
+	return &schema
 }
 
 // MarshalJSON implements json.Marshaler.

@@ -12,6 +12,18 @@ type ScheduleRequest struct {
 	Timezone string       `json:"timezone,omitzero" maxLength:"256" example:"Europe/Berlin" doc:"An IANA name. Default UTC."`
 	Crawl    CrawlRequest `json:"crawl"`
 	Dedup    bool         `json:"dedup,omitzero" doc:"Deduplicate each run against the last that finished with a seed saved. The first uses the crawl's dedup_against, if any."`
+	Paused   bool         `json:"paused,omitzero" doc:"Make no runs, and delete none."`
+	KeepDays *float64     `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500" nullable:"true" doc:"Delete older runs. Each page's last capture stays in the collection, with its embeds. Null, the default: keep all."`
+}
+
+// SchedulePatch changes the runs that are yet to be made. What it leaves out stays.
+type SchedulePatch struct {
+	Cron     *string           `json:"cron,omitzero" maxLength:"256" nullable:"false"`
+	Timezone *string           `json:"timezone,omitzero" minLength:"1" maxLength:"256" nullable:"false"`
+	Crawl    *CrawlRequest     `json:"crawl,omitzero" doc:"Here too, what is left out stays."`
+	Dedup    *bool             `json:"dedup,omitzero" nullable:"false" doc:"False also removes the crawl's dedup_against."`
+	Paused   *bool             `json:"paused,omitzero" nullable:"false"`
+	KeepDays Nullable[float64] `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500"`
 }
 
 // Schedule is a schedule's request and what has become of it.
@@ -22,9 +34,11 @@ type Schedule struct {
 	Timezone  string     `json:"timezone"`
 	Crawl     crawl.Spec `json:"crawl" doc:"What the next run will be."`
 	Dedup     bool       `json:"dedup"`
+	Paused    bool       `json:"paused"`
+	KeepDays  *float64   `json:"keep_days"`
 	CreatedAt time.Time  `json:"created_at"`
 	CreatedBy string     `json:"created_by" doc:"The name of the token that made it."`
-	NextRunAt time.Time  `json:"next_run_at"`
+	NextRunAt *time.Time `json:"next_run_at" doc:"Null while it is paused."`
 	LastRun   *Run       `json:"last_run,omitzero" doc:"The latest that was due. Absent before the first."`
 	LastCrawl *string    `json:"last_crawl" doc:"The id of the latest crawl that it made."`
 }

@@ -31,6 +31,7 @@ type crawlJob struct {
 	seedText    []byte // see readSeeds
 	headers     []string
 	sessionFile string
+	onlyNew     onlyNewFlags
 	output      string
 	originals   bool
 	skipDamaged bool
@@ -61,7 +62,6 @@ takes --slots, --memory, --contact, --browser, --allow-net, --connect-to and
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVarP(&job.output, "output", "o", "", outputUsage)
-	flags.StringVar(&job.request.DedupAgainst, "dedup-against", "", "store what the crawl with this `id` has already as revisit records")
 	flags.BoolVar(&job.originals, "originals", false, originalsUsage)
 	flags.BoolVarP(&job.detach, "detach", "d", false, "print the crawl's id, and do not wait for it")
 	job.addRequestFlags(cmd)
@@ -94,6 +94,8 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
 	flags.StringVar(&j.sessionFile, "session", "", "be signed in, with the cookies and localStorage in this `file` from 'playwright open --save-storage'")
 	addVerifyFlag(cmd, &r.VerifyTLS)
+	flags.StringVar(&r.DedupAgainst, "dedup-against", "", "store as revisit records what the crawl with this `id` has already, or else the word collection")
+	j.onlyNew.add(cmd)
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)
 	choices(cmd, "posts", crawl.PostsReads, crawl.PostsAll, crawl.PostsNone)
 	choices(cmd, "clicks", crawl.ClicksSafe, crawl.ClicksAll, crawl.ClicksNone)
@@ -135,6 +137,12 @@ func (j *crawlJob) readRequest(seeds []string) (err error) {
 	if err != nil {
 		return err
 	}
+	return j.readSettings()
+}
+
+// readSettings is readRequest without the seeds.
+func (j *crawlJob) readSettings() error {
+	j.request.OnlyNew = j.onlyNew.request()
 	if err := j.readHeaders(); err != nil {
 		return usageError("--header: %w", err)
 	}

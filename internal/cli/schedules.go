@@ -3,8 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"math"
+	"reflect"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,12 +17,19 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 )
 
+const (
+	cronUsage     = "a `line` of minute, hour, day of the month, month and day of the week; or @daily, @weekly or @monthly"
+	dedupUsage    = "store only what has changed since the last good run"
+	keepDaysUsage = "delete older runs; each page's last capture stays in the collection, with its embeds"
+)
+
 func scheduleCommand() *cobra.Command {
 	list := &cobra.Command{Use: "list", Short: "List schedules, newest first", Args: cobra.NoArgs}
 	show := &cobra.Command{Use: "show SCHEDULE", Short: "Show a schedule, and what became of its last run", Args: cobra.ExactArgs(1)}
 	remove := &cobra.Command{Use: "delete SCHEDULE", Short: "Delete a schedule. Its crawls stay", Args: cobra.ExactArgs(1)}
 	return parent("schedule", "Make a crawl again and again",
-		scheduleCreateCommand(),
+		scheduleCreateCommand(), scheduleSetCommand(),
+		pausing("pause", "Make no runs, and delete none, until it is resumed", true), pausing("resume", "Make runs again", false),
 		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.SchedulePage, error) {
 			all, err := c.ListSchedules(ctx)
 			return api.SchedulePage{Schedules: all}, err
@@ -26,7 +37,7 @@ func scheduleCommand() *cobra.Command {
 			row(w, "ID", "TENANT", "CRON", "NEXT RUN", "LAST RUN", "NAME")
 			for _, s := range page.Schedules {
 				last := cmp.Or(s.LastRun, &api.Run{Outcome: "none"})
-				row(w, s.ID, s.Tenant, s.Cron, inZone(s, s.NextRunAt), last.Outcome, clip(cmp.Or(s.Crawl.Name, s.Crawl.Seeds[0]), 50))
+				row(w, s.ID, s.Tenant, s.Cron, nextRun(s), last.Outcome, clip(cmp.Or(s.Crawl.Name, s.Crawl.Seeds[0]), 50))
 			}
 		}),
 		withCall(show, func(ctx context.Context, c *client.Client, args []string) (api.Schedule, error) {
@@ -44,28 +55,100 @@ func scheduleCreateCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&request.Cron, "cron", "", "a `line` of minute, hour, day of the month, month and day of the week; or @daily, @weekly or @monthly")
+	flags.StringVar(&request.Cron, "cron", "", cronUsage)
 	flags.StringVar(&request.Timezone, "timezone", "UTC", "the `zone` of those times, like Europe/Berlin")
-	flags.BoolVar(&request.Dedup, "dedup", false, "store only what has changed since the last good run")
+	flags.BoolVar(&request.Dedup, "dedup", false, dedupUsage)
+	flags.Var(optional[float64]{&request.KeepDays, "days", parseDays}, "keep-days", keepDaysUsage)
 	job.addRequestFlags(cmd)
 	required(cmd, "cron")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, seeds []string) (api.Schedule, error) {
-		if err := job.readRequest(seeds); err != nil {
+		return job.schedule(ctx, c, request, seeds)
+	}, showSchedule)
+}
+
+func (j *crawlJob) schedule(ctx context.Context, c *client.Client, request api.ScheduleRequest, seeds []string) (api.Schedule, error) {
+	if err := j.readRequest(seeds); err != nil {
+		return api.Schedule{}, err
+	}
+	return withSeeds(ctx, c, j, func(ctx context.Context, crawl api.CrawlRequest) (api.Schedule, error) {
+		request.Crawl = crawl
+		return c.CreateSchedule(ctx, request)
+	})
+}
+
+func scheduleSetCommand() *cobra.Command {
+	var job crawlJob
+	var patch api.SchedulePatch
+	cmd := &cobra.Command{
+		Use: "set SCHEDULE [URL...]", Short: "Change a schedule's times, seeds or settings. What you leave out stays", Args: cobra.MinimumNArgs(1),
+		Example: "  fairshare schedule set SCHEDULE --cron @hourly --exclude /sport/ --keep-days 30",
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.Var(optionalString(&patch.Cron), "cron", cronUsage)
+	flags.Var(optionalString(&patch.Timezone), "timezone", "the `zone` of those times, like Europe/Berlin")
+	optionalBool(flags, &patch.Dedup, "dedup", dedupUsage)
+	flags.Func("keep-days", "after so many `days`, or none, "+keepDaysUsage, func(text string) error {
+		if patch.KeepDays = (api.Nullable[float64]{Sent: true}); text == "none" {
+			return nil
+		}
+		return optional[float64]{&patch.KeepDays.Value, "", parseDays}.Set(text)
+	})
+	job.addRequestFlags(cmd)
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Schedule, error) {
+		update := func(ctx context.Context, crawl api.CrawlRequest) (api.Schedule, error) {
+			if !reflect.ValueOf(crawl).IsZero() {
+				patch.Crawl = &crawl
+			}
+			return c.UpdateSchedule(ctx, args[0], patch)
+		}
+		if len(args) == 1 && job.seedsFile == "" {
+			if err := job.readSettings(); err != nil {
+				return api.Schedule{}, err
+			}
+			return update(ctx, job.request)
+		}
+		if err := job.readRequest(args[1:]); err != nil {
 			return api.Schedule{}, err
 		}
-		return withSeeds(ctx, c, &job, func(ctx context.Context, crawl api.CrawlRequest) (api.Schedule, error) {
-			request.Crawl = crawl
-			return c.CreateSchedule(ctx, request)
-		})
+		return withSeeds(ctx, c, &job, update)
 	}, showSchedule)
+}
+
+func pausing(verb, short string, paused bool) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " SCHEDULE", Short: short, Args: cobra.ExactArgs(1)}
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Schedule, error) {
+		return c.UpdateSchedule(ctx, args[0], api.SchedulePatch{Paused: &paused})
+	}, showSchedule)
+}
+
+func parseDays(text string) (float64, error) {
+	days, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(days > 0) || math.IsInf(days, 0) {
+		return 0, errors.New("expected a number of days above zero")
+	}
+	return days, nil
+}
+
+func nextRun(s api.Schedule) string {
+	if s.NextRunAt == nil {
+		return "paused"
+	}
+	return inZone(s, *s.NextRunAt)
 }
 
 func showSchedule(w io.Writer, s api.Schedule) {
 	row(w, "schedule", s.ID)
 	row(w, "of", cmp.Or(s.Crawl.Name, s.Crawl.Seeds[0]))
 	row(w, "cron", s.Cron+" in "+s.Timezone)
-	row(w, "dedup", s.Dedup)
-	row(w, "next run", inZone(s, s.NextRunAt))
+	row(w, "dedup", s.Dedup || s.Crawl.DedupAgainst != "")
+	if s.Crawl.OnlyNew != nil {
+		row(w, "fetches", "only what is new")
+	}
+	if s.KeepDays != nil {
+		row(w, "keeps runs for", fmt.Sprint(*s.KeepDays, " days"))
+	}
+	row(w, "next run", nextRun(s))
 	if run := s.LastRun; run != nil {
 		row(w, "last run", fmt.Sprintf("%s: %s", inZone(s, run.DueAt), run.Outcome))
 		if run.Detail != "" {

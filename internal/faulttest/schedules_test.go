@@ -93,7 +93,7 @@ func TestEachRunIsMadeOnceWhateverStrikesWhenItIsDue(t *testing.T) {
 		r.sleep(2 * recovery)
 		runs := r.runsBySchedule()
 		for _, s := range schedules {
-			if made := runs[s.ID]; len(made) != 1 || made[0].Progress.Saved != 1 || !made[0].ScheduledFor.Equal(s.NextRunAt) {
+			if made := runs[s.ID]; len(made) != 1 || made[0].Progress.Saved != 1 || !made[0].ScheduledFor.Equal(*s.NextRunAt) {
 				r.breach("schedule %s has these runs: %+v", s.ID, made)
 			}
 			r.wantLastRunMade(s.ID)

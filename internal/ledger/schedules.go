@@ -34,6 +34,23 @@ func (l *Ledger) CreateSchedule(ctx context.Context, tenant string, spec crawl.S
 	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
 }
 
+// EditSchedule is rules.Tx.EditSchedule. It may call edit more than once, with the spec's secrets decrypted.
+func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.ScheduleEdit) (Schedule, error) {
+	err := l.update(ctx, l.control, func(t *rules.Tx) error {
+		return t.EditSchedule(id, requestDigest("schedule-change/"+id, key), func(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
+			s, first, err := edit(record, l.cipher.DecryptSpec(spec))
+			if s != nil {
+				s.Spec = l.cipher.EncryptSpec(s.Spec)
+			}
+			return s, first, err
+		})
+	})
+	if err != nil {
+		return Schedule{}, err
+	}
+	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
+}
+
 // Schedule returns a schedule of any tenant.
 func (l *Ledger) Schedule(ctx context.Context, id string) (Schedule, error) {
 	return read(ctx, l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })

@@ -1791,7 +1791,7 @@ func (x *RetiredCrawl) GetFiles() []*SealedFile {
 	return nil
 }
 
-// ScheduleRecord is what a user asked for. It never changes.
+// ScheduleRecord is what a user asked for.
 type ScheduleRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1801,6 +1801,8 @@ type ScheduleRecord struct {
 	SeedList      string                 `protobuf:"bytes,5,opt,name=seed_list,json=seedList,proto3" json:"seed_list,omitempty"` // that has them, if there is one
 	Dedup         bool                   `protobuf:"varint,6,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Created       int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	Paused        bool                   `protobuf:"varint,20,opt,name=paused,proto3" json:"paused,omitempty"`
+	KeepDays      float64                `protobuf:"fixed64,21,opt,name=keep_days,json=keepDays,proto3" json:"keep_days,omitempty"`  // zero: for ever
 	CreatedBy     string                 `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // as in CrawlRecord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1885,6 +1887,20 @@ func (x *ScheduleRecord) GetCreated() int64 {
 	return 0
 }
 
+func (x *ScheduleRecord) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *ScheduleRecord) GetKeepDays() float64 {
+	if x != nil {
+		return x.KeepDays
+	}
+	return 0
+}
+
 func (x *ScheduleRecord) GetCreatedBy() string {
 	if x != nil {
 		return x.CreatedBy
@@ -1894,11 +1910,12 @@ func (x *ScheduleRecord) GetCreatedBy() string {
 
 // ScheduleRuns is how far a schedule has got. It is apart from the record, which may be large.
 type ScheduleRuns struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Due   int64                  `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`     // the time of the next run
-	Retry int64                  `protobuf:"varint,2,opt,name=retry,proto3" json:"retry,omitempty"` // when that is tried again, if it was refused
-	Crawl string                 `protobuf:"bytes,3,opt,name=crawl,proto3" json:"crawl,omitempty"`  // the latest that was made
-	Base  string                 `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`    // against which the next is deduplicated
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Due       int64                  `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`                              // the time of the next run
+	Retry     int64                  `protobuf:"varint,2,opt,name=retry,proto3" json:"retry,omitempty"`                          // when that is tried again, if it was refused
+	Crawl     string                 `protobuf:"bytes,3,opt,name=crawl,proto3" json:"crawl,omitempty"`                           // the latest that was made
+	Base      string                 `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`                             // against which the next is deduplicated
+	BaseSaved int64                  `protobuf:"varint,8,opt,name=base_saved,json=baseSaved,proto3" json:"base_saved,omitempty"` // by that. It shrinks with each run that has saved too little to replace it
 	// The latest run that was due:
 	LastDue       int64  `protobuf:"varint,5,opt,name=last_due,json=lastDue,proto3" json:"last_due,omitempty"`
 	Outcome       string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -1963,6 +1980,13 @@ func (x *ScheduleRuns) GetBase() string {
 		return x.Base
 	}
 	return ""
+}
+
+func (x *ScheduleRuns) GetBaseSaved() int64 {
+	if x != nil {
+		return x.BaseSaved
+	}
+	return 0
 }
 
 func (x *ScheduleRuns) GetLastDue() int64 {
@@ -2428,7 +2452,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\x16.fairshare.CrawlRecordR\x06record\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
 	"\x04head\x18\x03 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
-	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\"\xd8\x01\n" +
+	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\"\x8d\x02\n" +
 	"\x0eScheduleRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cron\x18\x02 \x01(\tR\x04cron\x12\x1a\n" +
@@ -2436,14 +2460,18 @@ const file_records_proto_rawDesc = "" +
 	"\x04spec\x18\x04 \x01(\fR\x04spec\x12\x1b\n" +
 	"\tseed_list\x18\x05 \x01(\tR\bseedList\x12\x14\n" +
 	"\x05dedup\x18\x06 \x01(\bR\x05dedup\x12\x18\n" +
-	"\acreated\x18\a \x01(\x03R\acreated\x12\x1d\n" +
+	"\acreated\x18\a \x01(\x03R\acreated\x12\x16\n" +
+	"\x06paused\x18\x14 \x01(\bR\x06paused\x12\x1b\n" +
+	"\tkeep_days\x18\x15 \x01(\x01R\bkeepDays\x12\x1d\n" +
 	"\n" +
-	"created_by\x18< \x01(\tR\tcreatedBy\"\xad\x01\n" +
+	"created_by\x18< \x01(\tR\tcreatedBy\"\xcc\x01\n" +
 	"\fScheduleRuns\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\x03R\x05retry\x12\x14\n" +
 	"\x05crawl\x18\x03 \x01(\tR\x05crawl\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\tR\x04base\x12\x19\n" +
+	"\x04base\x18\x04 \x01(\tR\x04base\x12\x1d\n" +
+	"\n" +
+	"base_saved\x18\b \x01(\x03R\tbaseSaved\x12\x19\n" +
 	"\blast_due\x18\x05 \x01(\x03R\alastDue\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\":\n" +

@@ -13,6 +13,11 @@ func (c *Client) CreateSchedule(ctx context.Context, r api.ScheduleRequest) (api
 	return call[api.Schedule](ctx, c, request{method: http.MethodPost, path: "/v1/schedules", header: newKey(), body: r})
 }
 
+// UpdateSchedule changes a schedule.
+func (c *Client) UpdateSchedule(ctx context.Context, id string, patch api.SchedulePatch) (api.Schedule, error) {
+	return call[api.Schedule](ctx, c, request{method: http.MethodPatch, path: "/v1/schedules/" + url.PathEscape(id), header: newKey(), body: patch})
+}
+
 // Schedule returns a schedule, and what became of its last run.
 func (c *Client) Schedule(ctx context.Context, id string) (api.Schedule, error) {
 	return get[api.Schedule](ctx, c, "/v1/schedules/"+url.PathEscape(id))

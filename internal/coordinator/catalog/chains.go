@@ -39,7 +39,7 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 
 // Delete forgets a crawl that has ended.
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
-	if doomed.Record.Schedule != "" && doomed.Spec.DedupAgainst != "" && !c.Ledger.HasCrawl(doomed.ID) { // Its schedule may go back to that.
+	if doomed.Record.Schedule != "" && doomed.Spec.Base() != "" && !c.Ledger.HasCrawl(doomed.ID) { // Its schedule may go back to that.
 		entries, _, err := c.stored(ctx, []string{doomed.ID}, nil)
 		if err != nil {
 			return err

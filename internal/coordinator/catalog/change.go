@@ -62,7 +62,7 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 	err := tree.Each(len(crawls), func(i int) (err error) {
 		found := crawls[i]
 		e := &wire.CatalogEntry{
-			Tenant: found.Record.Tenant, Charged: rules.ChargedBytes(found.Head), Parent: found.Spec.DedupAgainst,
+			Tenant: found.Record.Tenant, Charged: rules.ChargedBytes(found.Head), Parent: found.Spec.Base(),
 			Tags: tagsOf(found), Name: found.Spec.Name, Schedule: found.Record.Schedule, StartedUnix: found.Record.Started / int64(time.Second),
 		}
 		ids[i], entries[i] = found.ID, e

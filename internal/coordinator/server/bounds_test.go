@@ -134,7 +134,7 @@ func TestChangeToACrawlWithManySeedListsCostsManyCalls(t *testing.T) {
 			for i := range lists {
 				record.Lists = append(record.Lists, &wire.SeedListRef{Id: strings.Repeat("x", 26), First: int64(i), Seeds: 1})
 			}
-			s.chargeRewrite(Caller{Tenant: "a"}, writes, ledger.Crawl{Record: record})
+			s.chargeRewrite(Caller{Tenant: "a"}, writes, record)
 			if got := writes.bounds().burst - int(s.limiters.of("a", writes).pace.Tokens()); got != want {
 				t.Errorf("%d lists cost %d further calls, want %d", lists, got, want)
 			}

@@ -145,15 +145,15 @@ func (s *Server) change(ctx context.Context, caller Caller, id string, do write)
 			err = ended
 		}
 	}
-	s.chargeRewrite(caller, writes, c)
+	s.chargeRewrite(caller, writes, c.Record)
 	return s.answer(c, err)
 }
 
 // chargeRewrite has the caller pay for a large record that a change has rewritten. The price is high,
 // since every coordinator syncs it to its disk, and the witness copies it to the store.
-func (s *Server) chargeRewrite(caller Caller, kind callKind, c ledger.Crawl) {
+func (s *Server) chargeRewrite(caller Caller, kind callKind, record proto.Message) {
 	const ledgerBytesPerCall = 512
-	s.limiters.of(caller.Tenant, kind).charge(max(0, proto.Size(c.Record)-bytesPerCall) / ledgerBytesPerCall)
+	s.limiters.of(caller.Tenant, kind).charge(max(0, proto.Size(record)-bytesPerCall) / ledgerBytesPerCall)
 }
 
 // changeState is like change, but answers with the crawl as it is if that has ended in one of the

@@ -140,7 +140,7 @@ func (s *Server) CreateCrawl(ctx context.Context, caller Caller, spec crawl.Spec
 // prepare checks a spec's base, and stores its seeds as a list if they are too many for the ledger.
 // It then calls submit with the spec, and the list that has its seeds, if any.
 func (s *Server) prepare(ctx context.Context, tenant string, spec crawl.Spec, submit func(spec crawl.Spec, list string) error) error {
-	if err := s.cfg.Catalog.CheckBase(ctx, tenant, spec.DedupAgainst); err != nil {
+	if err := s.cfg.Catalog.CheckBase(ctx, tenant, spec.Base()); err != nil {
 		return err
 	}
 	if len(spec.Seeds) <= crawl.MaxInlineSeeds {

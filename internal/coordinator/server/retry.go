@@ -57,7 +57,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	}
 	spec = tenant.Bound(spec) // They may be tighter than when the old crawl ended.
 	patch.ApplyTo(&spec)
-	if err := s.cfg.Catalog.CheckBase(ctx, old.Record.Tenant, spec.DedupAgainst); errors.As(err, new(*ledger.BoundError)) {
+	if err := s.cfg.Catalog.CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {
 		spec.DedupAgainst = "" // It has been deleted.
 	}
 	if idempotencyKey != "" {

@@ -23,6 +23,8 @@ func (s *Server) addScheduleRoutes() {
 		summary: "List schedules, newest first"}, s.listSchedules)
 	add(s, route{id: "get-schedule", method: http.MethodGet, path: "/v1/schedules/{id}", access: reader,
 		summary: "Get a schedule, and what became of its last run"}, s.getSchedule)
+	add(s, route{id: "update-schedule", method: http.MethodPatch, path: "/v1/schedules/{id}", access: curator,
+		summary: "Change or pause a schedule. The runs that it has made carry on as they are"}, s.updateSchedule)
 	add(s, route{id: "delete-schedule", method: http.MethodDelete, path: "/v1/schedules/{id}", access: admin,
 		summary: "Delete a schedule. Its crawls stay, and carry on"}, s.deleteSchedule)
 }
@@ -39,7 +41,13 @@ func (s *Server) createSchedule(ctx context.Context, caller Caller, in *createSc
 
 // CreateSchedule checks a request as if its crawl were submitted now, except for the tenant's quota and queue.
 func (s *Server) CreateSchedule(ctx context.Context, caller Caller, r api.ScheduleRequest, idempotencyKey string) (api.Schedule, error) {
-	record := &wire.ScheduleRecord{CreatedBy: caller.Name, Cron: strings.TrimSpace(r.Cron), Timezone: cmp.Or(r.Timezone, "UTC"), Dedup: r.Dedup}
+	record := &wire.ScheduleRecord{CreatedBy: caller.Name, Cron: strings.TrimSpace(r.Cron), Timezone: cmp.Or(r.Timezone, "UTC"), Dedup: r.Dedup, Paused: r.Paused}
+	if r.KeepDays != nil {
+		if err := caller.mustBe(admin, "set keep_days, which deletes runs"); err != nil {
+			return api.Schedule{}, err
+		}
+		record.KeepDays = *r.KeepDays
+	}
 	var first time.Time
 	err := s.runCheck(ctx, caller, func() (err error) {
 		first, err = firstRun(record)
@@ -56,13 +64,18 @@ func (s *Server) CreateSchedule(ctx context.Context, caller Caller, r api.Schedu
 			return err
 		})
 	}
-	if field := blamedField(err); field != nil {
-		err = invalid(strings.Replace(field.location, "body", "body.crawl", 1), "%s", field.message)
-	}
 	if err != nil {
-		return api.Schedule{}, err
+		return api.Schedule{}, blameCrawl(err)
 	}
 	return describeSchedule(schedule)
+}
+
+// blameCrawl makes an error in a field of a crawl one in the schedule's crawl.
+func blameCrawl(err error) error {
+	if field := blamedField(err); field != nil && field.location != "body.cron" && field.location != "body.timezone" {
+		return invalid(strings.Replace(field.location, "body", "body.crawl", 1), "%s", field.message)
+	}
+	return err
 }
 
 func firstRun(record *wire.ScheduleRecord) (time.Time, error) {
@@ -83,7 +96,13 @@ func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 	spec, err := s.Spec()
 	shown := api.Schedule{
 		ID: s.ID, Tenant: s.Record.Tenant, Cron: s.Record.Cron, Timezone: s.Record.Timezone, Crawl: shownSpec(spec), Dedup: s.Record.Dedup,
-		CreatedBy: cmp.Or(s.Record.CreatedBy, s.Record.Tenant), CreatedAt: timeOf(s.Record.Created), NextRunAt: timeOf(s.Next()), LastCrawl: optional(s.Runs.Crawl),
+		CreatedBy: cmp.Or(s.Record.CreatedBy, s.Record.Tenant), CreatedAt: timeOf(s.Record.Created), Paused: s.Record.Paused, LastCrawl: optional(s.Runs.Crawl),
+	}
+	if !s.Record.Paused {
+		shown.NextRunAt = new(timeOf(s.Next()))
+	}
+	if s.Record.KeepDays > 0 {
+		shown.KeepDays = &s.Record.KeepDays
 	}
 	if s.Runs.Outcome != "" {
 		shown.LastRun = &api.Run{DueAt: timeOf(s.Runs.LastDue), Outcome: s.Runs.Outcome, Detail: s.Runs.Detail}

@@ -287,7 +287,7 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 			err = ended
 		}
 	}
-	s.chargeRewrite(caller, uploads, c)
+	s.chargeRewrite(caller, uploads, c.Record)
 	answer, err := s.answer(c, err)
 	answer.SeedNotes = notes
 	return answer, err

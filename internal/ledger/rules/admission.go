@@ -82,7 +82,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if err := a.checkRetried(s); err != nil {
 		return "", err
 	}
-	if s.Spec.DedupAgainst != "" {
+	if s.Spec.Base() != "" {
 		a.account(s.Tenant).hasBase = true
 	}
 	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), CreatedBy: s.CreatedBy, Request: s.Request, Schedule: s.schedule, Due: s.due}
@@ -121,10 +121,11 @@ func (a *Admission) Resume(id, key string) error {
 	stopped := c.state() != crawl.Running && c.state() != crawl.Queued
 	record, err := a.recordForChange(c, key, stopped)
 	switch {
-	case record == nil:
+	case record == nil, a.moved[id]:
 	case stopped:
 		return a.enter(id, record, copyHead(c.head))
 	default:
+		a.moved[id] = true
 		a.putCrawl(id, record, c.head)
 	}
 	return err
@@ -138,6 +139,7 @@ type Admission struct {
 	owed     int            // of that room, to queued crawls that the leader is about to start
 	hidden   map[string]int // see hiddenStops
 	started  bool
+	moved    map[string]bool // crawls that were running or queued, and which this decision has written
 	accounts map[string]*account
 }
 
@@ -146,14 +148,16 @@ type account struct {
 	limits           *wire.TenantLimits
 	room             int // for more running crawls
 	queued           int
-	round            int64 // of its last queued crawl
-	started, entered bool  // this decision started, or queued, one of its crawls
-	hasBase          bool  // one of those has a base
+	waiting          int      // of those, the ones that are no runs
+	runs             []string // see queuedRuns
+	round            int64    // of its last queued crawl
+	started, entered bool     // this decision started, or queued, one of its crawls
+	hasBase          bool     // one of those has a base
 }
 
 // Admit lets admit decide on at most AdmissionBatch crawls, of which no two may be the same.
 func (t *Tx) Admit(admit func(*Admission)) {
-	a := &Admission{Tx: t, hidden: t.hiddenStops(), accounts: map[string]*account{}}
+	a := &Admission{Tx: t, hidden: t.hiddenStops(), moved: map[string]bool{}, accounts: map[string]*account{}}
 	a.room = t.maxRunning() - t.count("", crawl.Running) - a.hidden[""]
 	for tenant, queue := range t.queues {
 		if tenant != "" {
@@ -179,7 +183,8 @@ func (a *Admission) account(tenant string) *account {
 	if a.accounts[tenant] == nil {
 		queue := a.queues[tenant]
 		acc := &account{limits: a.tenant(tenant).GetLimits(), room: a.tenantRoom(tenant) - a.hidden[tenant], queued: len(queue), round: a.round}
-		if len(queue) > 0 {
+		acc.runs = a.queuedRuns(tenant)
+		if acc.waiting = len(queue) - len(acc.runs); len(queue) > 0 {
 			acc.round = max(acc.round, a.crawlInQueue(queue[len(queue)-1]).record.Round)
 		}
 		a.accounts[tenant] = acc
@@ -189,7 +194,7 @@ func (a *Admission) account(tenant string) *account {
 
 // enter starts a crawl if there is more room than the queue needs, and otherwise queues it.
 // The queue is served in rounds that have one crawl of each tenant, so the crawl joins
-// the first round in which its tenant has none.
+// the first round in which its tenant has none. For runs, see urgent.go.
 func (a *Admission) enter(id string, record *wire.CrawlRecord, head *wire.Head) error {
 	if err := a.checkQuota(record.Tenant); err != nil {
 		return err
@@ -199,7 +204,11 @@ func (a *Admission) enter(id string, record *wire.CrawlRecord, head *wire.Head) 
 	}
 	acc := a.account(record.Tenant)
 	record.Reason, record.Round = "", 0
-	if a.room > a.owed && acc.room > acc.queued {
+	urgent, ahead, owed := record.Schedule == "", acc.queued, a.owed
+	if urgent {
+		ahead, owed = acc.waiting, owed-max(0, min(acc.queued, acc.room)-acc.waiting)
+	}
+	if a.room > max(owed, 0) && acc.room > ahead || urgent && a.displaceRun(record.Tenant) {
 		a.start(id, record, head)
 		return nil
 	}
@@ -207,19 +216,29 @@ func (a *Admission) enter(id string, record *wire.CrawlRecord, head *wire.Head) 
 	if acc.limits != nil && acc.limits.MaxQueued != nil {
 		limit = min(limit, *acc.limits.MaxQueued)
 	}
-	if int64(acc.queued) >= limit {
+	if int64(ahead) >= limit {
 		return fmt.Errorf("%w: no more crawls can run, and the tenant's queue of %d is full", ErrRefused, limit)
 	}
-	a.queue(id, record, head)
+	var overtaken *crawlState
+	if urgent {
+		acc.waiting++
+		overtaken = a.overtakeRun(acc)
+	}
+	a.queue(id, record, head, overtaken)
 	return nil
 }
 
-func (a *Admission) queue(id string, record *wire.CrawlRecord, head *wire.Head) {
+// queue gives a crawl the place that another has left, or else the last.
+func (a *Admission) queue(id string, record *wire.CrawlRecord, head *wire.Head, left *crawlState) {
 	acc := a.account(record.Tenant)
 	acc.queued++
-	acc.round++
-	acc.entered = true
-	record.State, record.Round, record.Queued = string(crawl.Queued), acc.round, a.env.Now.UnixNano()+int64(len(a.txn.Then))
+	acc.entered, record.State = true, string(crawl.Queued)
+	if left != nil {
+		record.Round, record.Queued = left.record.Round, left.record.Queued
+	} else {
+		acc.round++
+		record.Round, record.Queued = acc.round, a.env.Now.UnixNano()+int64(len(a.txn.Then))
+	}
 	a.putCrawl(id, record, head)
 }
 
@@ -292,9 +311,7 @@ func (a *Admission) StartThese(ids []string) {
 	}
 	for i := 0; i < len(next) && !a.Full(); i++ {
 		if full {
-			c := a.crawl(places[len(places)-len(next)+i])
-			a.queue(c.id, proto.CloneOf(c.record), c.head)
-			a.room++
+			a.sendBack(places[len(places)-len(next)+i])
 		}
 		c := a.crawl(next[i])
 		a.start(c.id, proto.CloneOf(c.record), copyHead(c.head))
@@ -314,7 +331,7 @@ func (s *State) firstQueued(n, most int, hidden map[string]int) (keys []string) 
 }
 
 // placesToTake is for a full cluster, in which one tenant's idle crawls could otherwise keep all others out
-// for good. It returns the newest crawls of the tenant that runs most, down to SafeRunning. They may be
+// for good. It returns the runs and the newest crawls of the tenant that runs most, down to SafeRunning. They may be
 // sent back to the queue, for crawls of tenants that run fewer than that.
 func (s *State) placesToTake() []string {
 	var running []string
@@ -323,5 +340,6 @@ func (s *State) placesToTake() []string {
 			running = ids
 		}
 	}
+	running, _ = s.runsLast(running)
 	return running[min(len(running), SafeRunning):]
 }

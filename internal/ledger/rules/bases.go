@@ -17,7 +17,7 @@ func (s *State) LastRetirement() int64 { return s.stamps[keyRetired].revision }
 // checkBase cannot know whose a retired crawl is. Whoever submits must have seen that in the catalog.
 // A run may have a base that has been deleted, since that is kept for its schedule.
 func (t *Tx) checkBase(s Submission) error {
-	base := s.Spec.DedupAgainst
+	base := s.Spec.Base()
 	if base == "" || s.schedule != "" {
 		return nil
 	}

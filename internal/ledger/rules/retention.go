@@ -82,7 +82,7 @@ func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.Re
 	}
 	taken, hurried, bytes := map[string]bool{}, s.tenantsInDoubt(), 0
 	for i, c := range ended {
-		base := c.spec.DedupAgainst
+		base := c.spec.Base()
 		inChain := base != "" || len(s.dependents[c.id]) > 0 || s.IsKept(c.id)
 		if s.crawls[base] != nil && !taken[base] || !isDue(i, r) && !(inChain && hurried[c.record.Tenant]) {
 			continue
@@ -106,7 +106,7 @@ func (t *Tx) Retire(ids []string) {
 	bytes, left := map[string]int64{}, map[string]bool{}
 	for _, id := range ids {
 		c := t.crawl(id)
-		if c == nil || t.crawls[c.spec.DedupAgainst] != nil && !left[c.spec.DedupAgainst] { // see bases.go
+		if c == nil || t.crawls[c.spec.Base()] != nil && !left[c.spec.Base()] { // see bases.go
 			continue
 		}
 		bytes[c.record.Tenant] += ChargedBytes(c.head)

@@ -38,7 +38,9 @@ type Schedule struct {
 // Spec returns the spec of its runs.
 func (s Schedule) Spec() (spec crawl.Spec, err error) {
 	err = json.Unmarshal(s.Record.Spec, &spec)
-	spec.DedupAgainst = s.Runs.Base
+	if spec.DedupAgainst != crawl.DedupCollection {
+		spec.DedupAgainst = s.Runs.Base
+	}
 	return spec, err
 }
 
@@ -78,7 +80,9 @@ func (s *scheduleState) index(schedule Schedule, edit func(*sortedSet, string), 
 	if record := schedule.Record; record != nil && schedule.Runs != nil {
 		s.ids.edit("", schedule.ID, edit)
 		s.ids.edit(record.Tenant, schedule.ID, edit)
-		s.queue.edit(record.Tenant, timeKey(schedule.Next(), schedule.ID), edit)
+		if !record.Paused {
+			s.queue.edit(record.Tenant, timeKey(schedule.Next(), schedule.ID), edit)
+		}
 		s.bases.edit(schedule.Runs.Base, schedule.ID, edit)
 		s.bytes[record.Tenant] += sign * (bytesPerCrawl + len(record.Spec))
 	}
@@ -116,34 +120,80 @@ func (t *Tx) CreateSchedule(s Submission, record *wire.ScheduleRecord, first tim
 	if earlier := t.earlierRequest(s.Request); earlier != "" {
 		return earlier, nil
 	}
-	tenant := t.tenant(s.Tenant)
-	if err := checkBounds(s.Spec, tenant.GetLimits()); err != nil {
-		return "", err
-	}
-	if err := t.checkBase(s); err != nil {
-		return "", err
-	}
-	if tenant != nil && t.schedules.bytes[s.Tenant] >= maxScheduleBytes { // Writes in flight may pass it by a little.
-		return "", fmt.Errorf("%w: the tenant's schedules take all of their %d MiB; delete some", ErrRefused, maxScheduleBytes>>20)
-	}
-	if err := t.checkFootprint(s.Tenant); err != nil {
-		return "", err
-	}
-	if s.SeedList != "" {
-		list, err := t.attach(&wire.CrawlRecord{Tenant: s.Tenant}, s.SeedList, 0)
-		if err != nil {
-			return "", err
-		}
-		s.Spec.Seeds = []string{list.First}
-	}
 	record = proto.CloneOf(record)
-	record.Tenant, record.SeedList, record.Created = s.Tenant, s.SeedList, t.env.Now.UnixNano()
-	record.Spec = compactJSON(s.Spec)
+	record.Tenant, record.Created = s.Tenant, t.env.Now.UnixNano()
+	runs := &wire.ScheduleRuns{Due: first.UnixNano()}
+	if err := t.setCrawl(record, runs, s); err != nil {
+		return "", err
+	}
 	t.put(keySchedule+s.ID, record)
-	t.put(keyRuns+s.ID, &wire.ScheduleRuns{Due: first.UnixNano(), Base: s.Spec.DedupAgainst})
-	t.touch(keyDependents + s.Tenant)
+	t.put(keyRuns+s.ID, runs)
 	t.noteRequest(s.Request, s.Tenant, s.ID)
 	return s.ID, nil
+}
+
+// setCrawl checks the crawl that a schedule is to make from now on, and puts it there.
+func (t *Tx) setCrawl(record *wire.ScheduleRecord, runs *wire.ScheduleRuns, s Submission) error {
+	tenant := t.tenant(s.Tenant)
+	if err := checkBounds(s.Spec, tenant.GetLimits()); err != nil {
+		return err
+	}
+	if s.Spec.Base() != runs.Base { // The one that it has is kept for it, even if it has been deleted.
+		if err := t.checkBase(s); err != nil {
+			return err
+		}
+		runs.Base, runs.BaseSaved = s.Spec.Base(), 0
+		t.touch(keyDependents + s.Tenant)
+	}
+	if s.SeedList != "" && s.SeedList != record.SeedList {
+		if _, err := t.attach(&wire.CrawlRecord{Tenant: s.Tenant}, s.SeedList, 0); err != nil {
+			return err
+		}
+	}
+	if s.SeedList != "" {
+		s.Spec.Seeds = []string{t.seedLists[s.SeedList].GetFirst()}
+	}
+	before := len(record.Spec)
+	if record.SeedList, record.Spec = s.SeedList, compactJSON(s.Spec); len(record.Spec) <= before {
+		return nil
+	}
+	if tenant != nil && t.schedules.bytes[s.Tenant] >= maxScheduleBytes { // Writes in flight may pass it by a little.
+		return fmt.Errorf("%w: the tenant's schedules take all of their %d MiB; delete some", ErrRefused, maxScheduleBytes>>20)
+	}
+	return t.checkFootprint(s.Tenant)
+}
+
+// A ScheduleEdit changes a copy of a schedule's record, apart from its crawl. It returns that crawl
+// if it is to be another, and the first time at which the record's cron line is due.
+type ScheduleEdit func(*wire.ScheduleRecord, crawl.Spec) (_ *Submission, first time.Time, _ error)
+
+// EditSchedule changes the runs that are yet to be made, unless the request, a digest of an idempotency key, has been made before.
+// No run makes up for those that were due during a pause.
+func (t *Tx) EditSchedule(id, request string, edit ScheduleEdit) error {
+	old := t.schedule(id)
+	if old.Record == nil {
+		return ErrNoSchedule
+	}
+	spec, err := old.Spec()
+	if err != nil || t.earlierRequest(request) != "" {
+		return err
+	}
+	record, runs := proto.CloneOf(old.Record), proto.CloneOf(old.Runs)
+	s, first, err := edit(record, spec)
+	if err == nil && s != nil {
+		s.Tenant = record.Tenant
+		err = t.setCrawl(record, runs, *s)
+	}
+	if err != nil {
+		return err
+	}
+	if old.Record.Paused || record.Cron != old.Record.Cron || record.Timezone != old.Record.Timezone {
+		runs.Due, runs.Retry = first.UnixNano(), 0
+	}
+	t.put(keySchedule+id, record)
+	t.put(keyRuns+id, runs)
+	t.noteRequest(request, record.Tenant, CrawlIDPrefix(t.env.Now))
+	return nil
 }
 
 // DeleteSchedule leaves the crawls that a schedule has made as they are.
@@ -177,7 +227,7 @@ func (s *State) DueSchedules(now time.Time, allow func(tenant string) bool) (due
 // shown as running. Any other is followed by one at next.
 func (a *Admission) Run(due Schedule, id string, next time.Time) {
 	s := a.schedule(due.ID)
-	if s.Runs == nil || s.Next() != due.Next() || !a.StopIsShown(s.Runs.Crawl) {
+	if s.Runs == nil || s.Record.Paused || s.Next() != due.Next() || !a.StopIsShown(s.Runs.Crawl) {
 		return
 	}
 	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, LastDue: s.Runs.Due, Outcome: runSkipped}
@@ -207,14 +257,17 @@ func (a *Admission) submitRun(s Schedule, id string) error {
 	return err
 }
 
-// noteRunEnded makes a run that went well the base of the next. By then it may have left the ledger.
+// noteRunEnded makes a run that went well the base of the next. By then it may have left the ledger. One that has
+// saved far less than the base has probably met a maintenance page. If the site has shrunk, its runs come to count in the end.
 func (t *Tx) noteRunEnded(id string, record *wire.CrawlRecord, end *wire.Position) {
 	if s := t.schedule(record.Schedule); s.Runs != nil {
 		runs := proto.CloneOf(s.Runs)
-		if s.Record.Dedup && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
-			runs.Base = id
+		if s.Record.Dedup && t.crawls[id].spec.DedupAgainst != crawl.DedupCollection && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
+			if runs.BaseSaved = runs.BaseSaved * 15 / 16; 2*end.GetSaved() >= runs.BaseSaved {
+				runs.Base, runs.BaseSaved = id, end.GetSaved()
+			}
 		} else if runs.Base == id { // Its finish has been taken back.
-			runs.Base = t.crawls[id].spec.DedupAgainst
+			runs.Base = t.crawls[id].spec.Base()
 		}
 		t.put(keyRuns+s.ID, runs)
 	}
@@ -224,7 +277,7 @@ func (t *Tx) noteRunEnded(id string, record *wire.CrawlRecord, end *wire.Positio
 func (t *Tx) noteRunDeleted(doomed Crawl) {
 	if s := t.schedule(doomed.Record.Schedule); s.Runs.GetBase() == doomed.ID {
 		runs := proto.CloneOf(s.Runs)
-		if runs.Base = doomed.Spec.DedupAgainst; t.isGone(runs.Base) {
+		if runs.Base = doomed.Spec.Base(); t.isGone(runs.Base) {
 			runs.Base = ""
 		}
 		t.put(keyRuns+s.ID, runs)

@@ -405,7 +405,7 @@ func (s *State) setSpec(c *crawlState, encoded []byte, spec crawl.Spec) {
 
 // editLists adds a crawl to, or removes it from, every set to which its record belongs.
 func (s *State) editLists(c *crawlState, edit func(*sortedSet, string)) {
-	if base := c.spec.DedupAgainst; base != "" {
+	if base := c.spec.Base(); base != "" {
 		s.dependents.edit(base, c.id, edit)
 	}
 	for _, retried := range c.spec.Retry.Of {

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const (
+	// watchDepth reaches an article through a feed that only the front page names.
+	watchDepth = 2
+	// shortestWatchRun lets the first run of a frequent watch save a whole front page's articles.
+	shortestWatchRun = 15 * time.Minute
+)
+
+func watchCommand() *cobra.Command {
+	var job crawlJob
+	var request api.ScheduleRequest
+	var every time.Duration
+	cmd := &cobra.Command{
+		Use: "watch URL... --collection NAME", Short: "Save what is new on some pages, again and again",
+		Long: `Make a schedule that saves what is new on some pages.
+
+Each run fetches the URLs, and any feeds and sitemaps, and then only the pages
+that the collection lacks. So give an outlet's front page, sections and feeds.
+
+Unless you say otherwise, a run follows links two deep, and follows none once
+the next run is due and 15 minutes have passed. The next one carries on.`,
+		Example: "  fairshare watch https://example.org/ https://example.org/feed --every 15m --collection state-news --keep-days 30",
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.DurationVar(&every, "every", 15*time.Minute, "minutes that divide an hour, or hours that divide a day")
+	flags.Var(optional[float64]{&request.KeepDays, "days", parseDays}, "keep-days", keepDaysUsage)
+	job.addRequestFlags(cmd)
+	required(cmd, "collection")
+	return withCall(cmd, func(ctx context.Context, c *client.Client, seeds []string) (_ api.Schedule, err error) {
+		if request.Cron, err = cronEvery(every); err != nil {
+			return api.Schedule{}, err
+		}
+		r := &job.request
+		job.onlyNew.on, r.DedupAgainst = cmp.Or(job.onlyNew.on, new(true)), cmp.Or(r.DedupAgainst, crawl.DedupCollection)
+		r.Scope.MaxDepth = cmp.Or(r.Scope.MaxDepth, api.Nullable[int]{Sent: true, Value: new(watchDepth)})
+		r.Limits.MaxSeconds = cmp.Or(r.Limits.MaxSeconds, api.Nullable[int64]{Sent: true, Value: new(int64(max(every, shortestWatchRun).Seconds()))})
+		return job.schedule(ctx, c, request, seeds)
+	}, showSchedule)
+}
+
+func cronEvery(every time.Duration) (string, error) {
+	switch {
+	case every <= 0 || every%time.Minute != 0:
+	case every < time.Hour && time.Hour%every == 0:
+		return fmt.Sprintf("*/%d * * * *", every/time.Minute), nil
+	case every%time.Hour == 0 && 24*time.Hour%every == 0:
+		return fmt.Sprintf("0 */%d * * *", every/time.Hour), nil
+	}
+	return "", usageError("--every takes minutes that divide an hour, or hours that divide a day; for other times, use 'schedule create --cron LINE --only-new'")
+}
+
+// onlyNewFlags set a request's OnlyNew.
+type onlyNewFlags struct {
+	on   *bool
+	ages api.OnlyNewRequest
+}
+
+func (o *onlyNewFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	optionalBool(flags, &o.on, "only-new", "apart from seeds, feeds and sitemaps, fetch only what the collection lacks")
+	flags.Var(secondsLimit(&o.ages.PagesS), "page-age", "with --only-new, fetch a page again once its capture is this old (default none)")
+	flags.Var(secondsLimit(&o.ages.EmbedsS), "embed-age", "likewise for an embed, or none (default 24h)")
+}
+
+func (o *onlyNewFlags) request() api.Nullable[api.OnlyNewRequest] {
+	if *cmp.Or(o.on, new(o.ages != api.OnlyNewRequest{})) {
+		return api.Nullable[api.OnlyNewRequest]{Sent: true, Value: &o.ages}
+	}
+	return api.Nullable[api.OnlyNewRequest]{Sent: o.on != nil}
+}

@@ -1,0 +1,130 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+type updateScheduleInput struct {
+	ID   string `path:"id"`
+	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key returns the schedule as it is."`
+	Body api.SchedulePatch
+}
+
+func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateScheduleInput) (*reply[api.Schedule], error) {
+	shown, err := s.Schedule(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(in.Body)
+	if err != nil {
+		return nil, err
+	}
+	var schedule ledger.Schedule
+	change := &scheduleChange{SchedulePatch: in.Body, caller: ChangeInput{Key: in.Key}.keyed(caller, string(content))}
+	write := func(sent crawl.Spec, list string) (err error) {
+		change.seeds, change.list = sent.Seeds, list
+		schedule, err = s.cfg.Ledger.EditSchedule(ctx, in.ID, change.caller.Key, change.apply)
+		return err
+	}
+	if change.endsDedup() {
+		change.Crawl = cmp.Or(change.Crawl, new(api.CrawlRequest))
+	}
+	if r := change.Crawl; r == nil {
+		err = write(crawl.Spec{}, "")
+	} else if err = s.runCheck(ctx, caller, func() error { return change.check(shown.Crawl) }); err == nil {
+		err = s.prepare(ctx, shown.Tenant, r.Spec(), write)
+	}
+	if err != nil {
+		return nil, blameCrawl(err)
+	}
+	s.chargeRewrite(caller, writes, schedule.Record)
+	return replyWith(describeSchedule(schedule))
+}
+
+// A scheduleChange is a patch on its way into the ledger.
+type scheduleChange struct {
+	api.SchedulePatch
+	caller  Caller
+	session *crawl.Session
+	seeds   []string // unless they have gone into the list
+	list    string
+}
+
+func (c *scheduleChange) endsDedup() bool { return c.Dedup != nil && !*c.Dedup }
+
+func (c *scheduleChange) check(old crawl.Spec) (err error) {
+	r := *c.Crawl
+	if c.session, err = r.ParseSession(); err != nil {
+		return invalid("body.session", "%v", err)
+	}
+	if r.Seeds == nil && r.SeedList == "" {
+		r.Seeds = old.Seeds[:1]
+	}
+	return checkRequest(r)
+}
+
+// apply is a rules.ScheduleEdit.
+func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
+	kept := record.KeepDays
+	if c.KeepDays.Sent {
+		record.KeepDays = *cmp.Or(c.KeepDays.Value, new(0.0))
+	}
+	if record.KeepDays != kept || record.KeepDays > 0 && c.Crawl != nil {
+		if err := c.caller.mustBe(admin, "change keep_days, or the crawl of a schedule that has it"); err != nil {
+			return nil, time.Time{}, err
+		}
+	}
+	record.Cron, record.Timezone = strings.TrimSpace(*cmp.Or(c.Cron, &record.Cron)), *cmp.Or(c.Timezone, &record.Timezone)
+	record.Dedup, record.Paused = *cmp.Or(c.Dedup, &record.Dedup), *cmp.Or(c.Paused, &record.Paused)
+	first, err := firstRun(record)
+	if err != nil || c.Crawl == nil {
+		return nil, first, err
+	}
+	s := &rules.Submission{Spec: spec, SeedList: record.SeedList}
+	if c.endsDedup() {
+		s.Spec.DedupAgainst = ""
+	}
+	if c.Crawl.ApplyTo(&s.Spec); c.seeds != nil || c.list != "" {
+		s.Spec.Seeds, s.SeedList = c.seeds, c.list
+	}
+	if c.Crawl.Session != nil {
+		s.Spec.Session = c.session
+	}
+	return s, first, c.checkSecrets(spec, s)
+}
+
+// checkSecrets lets nobody have secrets that they cannot see sent to another site.
+func (c *scheduleChange) checkSecrets(old crawl.Spec, s *rules.Submission) error {
+	origins := func(seeds []string) (all []string) {
+		for _, seed := range seeds {
+			if url, err := crawl.ParseSeed(seed); err == nil {
+				all = append(all, weburl.Origin(url))
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(all)))
+	}
+	keepsSome := len(old.Headers) > 0 && c.Crawl.Headers == nil || old.HasSession() && c.Crawl.Session == nil
+	switch {
+	case len(s.Spec.Headers) > 0 && s.SeedList != "":
+		return invalid("body.headers", "cannot be used with a seed list, or with more than %d seeds", crawl.MaxInlineSeeds)
+	case !keepsSome:
+		s.Spec.Encrypted = ""
+	case c.list != "" || len(origins(slices.Concat(old.Seeds, c.seeds))) > len(origins(old.Seeds)) || old.VerifiesTLS() && !s.Spec.VerifiesTLS():
+		return invalid("body.seeds", "to add a site or end verify_tls, send the schedule's headers and session again, or remove them with {} and null")
+	case old.Encrypted != "" && (c.Crawl.Headers != nil || c.Crawl.Session != nil):
+		return invalid("body.headers", "the cluster's secret has changed, so send both the headers and the session again")
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package crawl
+
+import "time"
+
+// OnlyNew says which URLs a crawl leaves to the finished crawls of its collection.
+type OnlyNew struct {
+	PagesS  *int64 `json:"pages_s"`
+	EmbedsS *int64 `json:"embeds_s"`
+}
+
+// DefaultOnlyNew fetches a page once, and an embed once a day.
+func DefaultOnlyNew() OnlyNew { return OnlyNew{EmbedsS: new(int64(86_400))} }
+
+// Since returns the time of the oldest capture that will do, for a crawl that was made at a time.
+func (o OnlyNew) Since(made time.Time, embed bool) time.Time {
+	seconds := o.PagesS
+	if embed {
+		seconds = o.EmbedsS
+	}
+	if seconds == nil {
+		return time.Time{}
+	}
+	return made.Add(-time.Duration(*seconds) * time.Second)
+}
+
+// SkipInCollection counts the links that OnlyNew leaves out.
+const SkipInCollection Skip = "in_collection"
+
+// DedupCollection is the DedupAgainst of a crawl that finds its originals in its collection.
+const DedupCollection = "collection"
+
+// Base returns the one crawl that this one is deduplicated against, if any.
+func (s *Spec) Base() string {
+	if s.DedupAgainst == DedupCollection {
+		return ""
+	}
+	return s.DedupAgainst
+}
+
+// ReadsCollection reports whether the crawl may come to need records of other crawls in its collection.
+func (s *Spec) ReadsCollection() bool { return s.OnlyNew != nil || s.DedupAgainst == DedupCollection }

@@ -1,0 +1,70 @@
+package rules
+
+// A tenant's scheduled runs give way to the crawls that its people submit or resume. Such a crawl takes the place of a
+// run that is running, or else that of the first run in the queue, and the run goes to the queue's end.
+// So a tenant's queue has its runs last, and no tenant gains a place on another.
+
+import (
+	"slices"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func (c *crawlState) isRun() bool { return c.record.Schedule != "" }
+
+// queuedRuns returns the end of a tenant's queue.
+func (s *State) queuedRuns(tenant string) []string {
+	queue := s.queues[tenant]
+	return queue[sort.Search(len(queue), func(i int) bool { return s.crawlInQueue(queue[i]).isRun() }):]
+}
+
+// runsLast returns some crawls in their order, but for the runs among them, and says how many those are.
+func (s *State) runsLast(ids []string) (sorted []string, runs int) {
+	var last []string
+	for _, id := range ids {
+		if s.crawls[id].isRun() {
+			last = append(last, id)
+		} else {
+			sorted = append(sorted, id)
+		}
+	}
+	return append(sorted, last...), len(last)
+}
+
+// displaceRun makes room for a crawl that could start if its tenant had no runs, and reports whether it has.
+func (a *Admission) displaceRun(tenant string) bool {
+	acc := a.account(tenant)
+	running, runs := a.runsLast(slices.DeleteFunc(slices.Clone(a.lists[listKey{tenant, crawl.Running}]), func(id string) bool { return a.moved[id] }))
+	if runs == 0 || min(acc.room, a.room)+runs <= acc.waiting {
+		return false
+	}
+	a.sendBack(running[len(running)-1])
+	return true
+}
+
+// overtakeRun sends a tenant's first queued run to the end of the queue. It returns that as it was, or nil.
+func (a *Admission) overtakeRun(acc *account) *crawlState {
+	for ; len(acc.runs) > 0; acc.runs = acc.runs[1:] {
+		if run := a.crawlInQueue(acc.runs[0]); run.isRun() && !a.moved[run.id] {
+			a.sendBack(run.id)
+			return run
+		}
+	}
+	return nil
+}
+
+// sendBack puts a crawl that is running or queued at the end of the queue.
+func (a *Admission) sendBack(id string) {
+	c := a.crawl(id)
+	if acc := a.account(c.record.Tenant); c.state() == crawl.Running {
+		a.room++
+		acc.room++
+	} else {
+		acc.queued--
+	}
+	a.moved[id] = true
+	a.queue(id, proto.CloneOf(c.record), c.head, nil)
+}
