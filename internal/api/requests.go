@@ -33,8 +33,11 @@ type CrawlRequest struct {
 	Session    json.RawMessage   `json:"session,omitzero" doc:"Cookies and localStorage, as Playwright's storage state or as the text of such a file. It is never shown or archived."`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers and the session over https only to a site whose certificate is valid. Default true."`
 
-	OnlyNew      Nullable[OnlyNewRequest] `json:"only_new,omitzero" doc:"Apart from seeds, sitemaps and feeds, fetch only what the finished crawls of its collection lack."`
-	DedupAgainst string                   `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls, or the word collection. A response whose payload that has at the same URL is stored as a revisit record. If you delete that crawl, what this one needs of it stays."`
+	OnlyNew    Nullable[OnlyNewRequest] `json:"only_new,omitzero" doc:"Apart from seeds, sitemaps and feeds, fetch only what the finished crawls of its collection lack."`
+	Collection string                   `json:"collection,omitzero" maxLength:"100" doc:"The name of one of your collections."`
+	Metadata   crawl.Metadata           `json:"metadata,omitzero" doc:"Dublin Core's elements, each a text or a list of texts."`
+
+	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls, or the word collection. A response whose payload that has at the same URL is stored as a revisit record. If you delete that crawl, what this one needs of it stays."`
 }
 
 // OnlyNewRequest sets crawl.OnlyNew.
@@ -57,6 +60,9 @@ type CrawlPatch struct {
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero"`
+
+	Collection Nullable[string] `json:"collection,omitzero" maxLength:"100" doc:"Null takes it out of its collection. Like name and metadata, this can be changed after the crawl has ended."`
+	Metadata   crawl.Metadata   `json:"metadata,omitzero" doc:"Replaces all of it."`
 }
 
 // ScopeRequest sets crawl.ScopeRules.
@@ -170,6 +176,10 @@ func (r CrawlRequest) ApplyTo(spec *crawl.Spec) {
 		spec.Headers = r.Headers
 	}
 	spec.DedupAgainst = cmp.Or(r.DedupAgainst, spec.DedupAgainst)
+	spec.Collection = cmp.Or(r.Collection, spec.Collection)
+	if r.Metadata != nil {
+		spec.Metadata = r.Metadata
+	}
 	overlay(&spec.Render, r.Render)
 	overlay(&spec.Posts, r.Posts)
 	overlay(&spec.Clicks, r.Clicks)
@@ -180,12 +190,21 @@ func (r CrawlRequest) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
 	overlay(&spec.Scope.TrySitemap, r.Scope.TrySitemap)
 	overlay(&spec.Scope.WWW, r.Scope.WWW)
-	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness, r.VerifyTLS}.ApplyTo(spec)
+	CrawlPatch{
+		Name: r.Name, Weight: r.Weight, Scope: ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth},
+		Limits: r.Limits, Politeness: r.Politeness, VerifyTLS: r.VerifyTLS,
+	}.ApplyTo(spec)
 }
 
 // ApplyTo sets the fields that were sent.
 func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Name, p.Name)
+	if p.Collection.Sent {
+		spec.Collection = *cmp.Or(p.Collection.Value, new(""))
+	}
+	if p.Metadata != nil {
+		spec.Metadata = p.Metadata
+	}
 	overlay(&spec.Weight, p.Weight)
 	spec.VerifyTLS = cmp.Or(p.VerifyTLS, spec.VerifyTLS)
 	if p.Scope.Exclude != nil {
@@ -210,6 +229,11 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Politeness.Connections, p.Politeness.Connections)
 	overlay(&spec.Politeness.Robots, p.Politeness.Robots)
 	overlay(&spec.Politeness.Nofollow, p.Politeness.Nofollow)
+}
+
+// HasOnlyLabels reports whether the patch changes some of crawl.Labels, and nothing else.
+func (p CrawlPatch) HasOnlyLabels() bool {
+	return !reflect.ValueOf(p).IsZero() && reflect.DeepEqual(p, CrawlPatch{Name: p.Name, Collection: p.Collection, Metadata: p.Metadata})
 }
 
 // ApplyTo sets the fields that were sent.

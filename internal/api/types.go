@@ -98,14 +98,15 @@ type Standing struct {
 
 // CrawlQuery selects a page of the crawls that a caller owns.
 type CrawlQuery struct {
-	State    crawl.State       `query:"state" enum:"queued,running,suspended,paused,finished,cancelled"`
-	Tenant   string            `query:"tenant" doc:"For the operator: only this tenant's crawls."`
-	Name     string            `query:"name" maxLength:"1000" doc:"Only crawls whose name contains this, in upper or lower case."`
-	Schedule string            `query:"schedule" maxLength:"256" doc:"Only the runs of the schedule with this id."`
-	Warning  crawl.WarningCode `query:"warning" maxLength:"256" doc:"Only crawls that have the warning with this code. Or any."`
-	Limit    int               `query:"limit" minimum:"1" maximum:"1000" default:"100"`
-	Cursor   string            `query:"cursor" maxLength:"256"`
-	Brief    bool              `query:"brief" doc:"Return only the first seed of each crawl."`
+	State      crawl.State       `query:"state" enum:"queued,running,suspended,paused,finished,cancelled"`
+	Tenant     string            `query:"tenant" doc:"For the operator: only this tenant's crawls."`
+	Name       string            `query:"name" maxLength:"1000" doc:"Only crawls whose name contains this, in upper or lower case."`
+	Schedule   string            `query:"schedule" maxLength:"256" doc:"Only the runs of the schedule with this id."`
+	Collection string            `query:"collection" maxLength:"100" doc:"Only the crawls in the collection of this name."`
+	Warning    crawl.WarningCode `query:"warning" maxLength:"256" doc:"Only crawls that have the warning with this code. Or any."`
+	Limit      int               `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Cursor     string            `query:"cursor" maxLength:"256"`
+	Brief      bool              `query:"brief" doc:"Return only the first seed of each crawl."`
 }
 
 // CrawlPage is one page of a list of crawls.

@@ -260,8 +260,12 @@ func (x *Index) isDamaged(root *wire.Ref) bool { return x.cache.Get(damagedKey(r
 
 // tableRows yields the rows of a file's table. If that is damaged, it also blames the volume through which the file was found.
 func (v *View) tableRows(ctx context.Context, file *wire.SealedFile, from string, through *wire.SealedFile) index.Rows {
+	return v.blaming(ctx, v.index.tables.Rows(ctx, file.Index, from), file, through)
+}
+
+func (v *View) blaming(ctx context.Context, table index.Rows, file, through *wire.SealedFile) index.Rows {
 	return func(yield func([]index.Row, error) bool) {
-		for rows, err := range v.index.tables.Rows(ctx, file.Index, from) {
+		for rows, err := range table {
 			if isDamage(err) {
 				v.index.cache.Put(damagedKey(file.Index.Object), true, 0)
 				v.index.cache.Put(damagedKey(through.Index.Object), true, 0)

@@ -10,6 +10,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
@@ -251,8 +252,13 @@ func (v *View) byOffset(ctx context.Context, from string) index.Rows {
 		}
 		return sources, err
 	}
+	return v.inTurn(ctx, slices.All(v.parts), sourcesOf)
+}
+
+// inTurn yields the rows of some parts' sources, one after another.
+func (v *View) inTurn(ctx context.Context, parts iter.Seq2[int, part], sourcesOf func(part) ([]index.Rows, error)) index.Rows {
 	return func(yield func([]index.Row, error) bool) {
-		for _, p := range v.parts {
+		for _, p := range parts {
 			sources, err := sourcesOf(p)
 			if err != nil {
 				yield(nil, v.damaged.Check(ctx, err))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -123,6 +124,17 @@ func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest
 		manifest.Damaged(ctx, request.Damaged)
 	}
 	return withStatus(manifest.Proto(), err)
+}
+
+func (s ledgerService) LocateCollection(ctx context.Context, request *wire.CollectionRequest) (manifest *wire.CollectionManifest, _ error) {
+	c, err := s.ledger.Collection(ctx, request.Tenant, request.Name)
+	if err == nil {
+		manifest, err = s.ledger.LocateCollection(kv.Synced(ctx), c.Record, request.Damaged)
+	}
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil, status.Error(codes.NotFound, err.Error())
+	}
+	return withStatus(manifest, err)
 }
 
 func (s ledgerService) Collect(ctx context.Context, _ *rpc.CollectRequest) (*rpc.CollectReply, error) {

@@ -25,9 +25,12 @@ type Spec struct {
 	// Encrypted has the values of Headers and the Session, which are redacted then. A spec is stored only in that form: see ledger.Cipher.
 	Encrypted string `json:"encrypted,omitzero" hidden:"true"`
 
-	OnlyNew      *OnlyNew `json:"only_new,omitzero"`
-	DedupAgainst string   `json:"dedup_against,omitzero"`
-	Retry        Retry    `json:"retry,omitzero" doc:"Only in a crawl that retries another."`
+	OnlyNew    *OnlyNew `json:"only_new,omitzero"`
+	Collection string   `json:"collection,omitzero"`
+	Metadata   Metadata `json:"metadata,omitempty"`
+
+	DedupAgainst string `json:"dedup_against,omitzero"`
+	Retry        Retry  `json:"retry,omitzero" doc:"Only in a crawl that retries another."`
 }
 
 // The values of Spec.Render.

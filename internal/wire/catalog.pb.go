@@ -78,6 +78,7 @@ type Catalog struct {
 	Index         []*Tree                `protobuf:"bytes,2,rep,name=index,proto3" json:"index,omitempty"`      // the smallest first
 	Garbage       []*Replaced            `protobuf:"bytes,3,rep,name=garbage,proto3" json:"garbage,omitempty"`  // oldest first; it may have been deleted already
 	Old           OldRecords             `protobuf:"varint,4,opt,name=old,proto3,enum=fairshare.OldRecords" json:"old,omitempty"`
+	Relabelled    int64                  `protobuf:"varint,5,opt,name=relabelled,proto3" json:"relabelled,omitempty"` // the latest version that gave crawls new labels
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +139,13 @@ func (x *Catalog) GetOld() OldRecords {
 		return x.Old
 	}
 	return OldRecords_OLD_MOVING
+}
+
+func (x *Catalog) GetRelabelled() int64 {
+	if x != nil {
+		return x.Relabelled
+	}
+	return 0
 }
 
 // Replaced are the objects that one change of the catalog has let go of.
@@ -424,7 +432,8 @@ type CatalogEntry struct {
 	Schedule      string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	StartedUnix   int64                  `protobuf:"varint,11,opt,name=started_unix,json=startedUnix,proto3" json:"started_unix,omitempty"`
 	Files         []*CatalogFile         `protobuf:"bytes,12,rep,name=files,proto3" json:"files,omitempty"`
-	Unlisted      bool                   `protobuf:"varint,13,opt,name=unlisted,proto3" json:"unlisted,omitempty"` // its files are not here, since their list could not be read
+	Unlisted      bool                   `protobuf:"varint,13,opt,name=unlisted,proto3" json:"unlisted,omitempty"`    // its files are not here, since their list could not be read
+	Collection    string                 `protobuf:"bytes,20,opt,name=collection,proto3" json:"collection,omitempty"` // as in CrawlRecord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +559,13 @@ func (x *CatalogEntry) GetUnlisted() bool {
 	return false
 }
 
+func (x *CatalogEntry) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
 // CatalogFile is what WASAPI shows of a SealedFile.
 type CatalogFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -631,12 +647,15 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\tfairshare\"\xa2\x01\n" +
+	"\rcatalog.proto\x12\tfairshare\"\xc2\x01\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12%\n" +
 	"\x05index\x18\x02 \x03(\v2\x0f.fairshare.TreeR\x05index\x12-\n" +
 	"\agarbage\x18\x03 \x03(\v2\x13.fairshare.ReplacedR\agarbage\x12'\n" +
-	"\x03old\x18\x04 \x01(\x0e2\x15.fairshare.OldRecordsR\x03old\"0\n" +
+	"\x03old\x18\x04 \x01(\x0e2\x15.fairshare.OldRecordsR\x03old\x12\x1e\n" +
+	"\n" +
+	"relabelled\x18\x05 \x01(\x03R\n" +
+	"relabelled\"0\n" +
 	"\bReplaced\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05lists\x18\x02 \x03(\tR\x05lists\"M\n" +
@@ -656,7 +675,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\tR\x04last\x12\x14\n" +
 	"\x05child\x18\a \x01(\tR\x05child\x12\x14\n" +
 	"\x05count\x18\b \x01(\x03R\x05count\x12\x14\n" +
-	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\xf6\x02\n" +
+	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\x96\x03\n" +
 	"\fCatalogEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\tR\asegment\x12!\n" +
@@ -671,7 +690,10 @@ const file_catalog_proto_rawDesc = "" +
 	" \x01(\tR\bschedule\x12!\n" +
 	"\fstarted_unix\x18\v \x01(\x03R\vstartedUnix\x12,\n" +
 	"\x05files\x18\f \x03(\v2\x16.fairshare.CatalogFileR\x05files\x12\x1a\n" +
-	"\bunlisted\x18\r \x01(\bR\bunlisted\"|\n" +
+	"\bunlisted\x18\r \x01(\bR\bunlisted\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x14 \x01(\tR\n" +
+	"collection\"|\n" +
 	"\vCatalogFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1f\n" +

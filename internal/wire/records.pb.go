@@ -43,6 +43,7 @@ type CrawlRecord struct {
 	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`                    // that made it, if any
 	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                             // the time of that run
 	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of a token; empty before format 8
+	Collection    string         `protobuf:"bytes,70,opt,name=collection,proto3" json:"collection,omitempty"`                // the id of the one that its spec names, which may have been deleted
 	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`               // its holder is to stop and count its links, and its release then cancels it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -200,6 +201,13 @@ func (x *CrawlRecord) GetDue() int64 {
 func (x *CrawlRecord) GetCreatedBy() string {
 	if x != nil {
 		return x.CreatedBy
+	}
+	return ""
+}
+
+func (x *CrawlRecord) GetCollection() string {
+	if x != nil {
+		return x.Collection
 	}
 	return ""
 }
@@ -2290,7 +2298,7 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\x94\x04\n" +
+	"head.proto\x1a\fledger.proto\"\xb4\x04\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2312,6 +2320,9 @@ const file_records_proto_rawDesc = "" +
 	"\x03due\x183 \x01(\x03R\x03due\x12\x1d\n" +
 	"\n" +
 	"created_by\x18< \x01(\tR\tcreatedBy\x12\x1e\n" +
+	"\n" +
+	"collection\x18F \x01(\tR\n" +
+	"collection\x12\x1e\n" +
 	"\n" +
 	"cancelling\x18Z \x01(\bR\n" +
 	"cancelling\"n\n" +

@@ -385,7 +385,8 @@ func (c *Client) Crawl(ctx context.Context, id string) (api.Crawl, error) {
 func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPage, error) {
 	query := url.Values{"limit": {strconv.Itoa(q.Limit)}}
 	for name, value := range map[string]string{
-		"state": string(q.State), "tenant": q.Tenant, "name": q.Name, "schedule": q.Schedule, "warning": string(q.Warning), "cursor": q.Cursor,
+		"state": string(q.State), "tenant": q.Tenant, "name": q.Name, "schedule": q.Schedule, "collection": q.Collection,
+		"warning": string(q.Warning), "cursor": q.Cursor,
 	} {
 		if value != "" {
 			query.Set(name, value)

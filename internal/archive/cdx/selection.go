@@ -28,6 +28,8 @@ type Selection struct {
 	Query Query
 	kept  []Capture
 	bytes int
+
+	admitted, admittedBytes int // also of those that are no longer kept
 }
 
 // Add takes captures in the order of their keys. It reports false once no later one can be in the answer.
@@ -36,8 +38,15 @@ func (s *Selection) Add(c Capture) (more bool) {
 	if inOrder := q.closest.IsZero() && !q.reverse; inOrder && (len(s.kept) >= q.limit || s.bytes >= MaxBytes) {
 		return false
 	}
+	s.Keep(c)
+	return true
+}
+
+// Keep takes captures in any order.
+func (s *Selection) Keep(c Capture) {
+	q := s.Query
 	if !q.admits(c.Line) {
-		return true
+		return
 	}
 	if c.Original != "" && !q.admits(c.Original) {
 		c.Original = ""
@@ -46,7 +55,7 @@ func (s *Selection) Add(c Capture) (more bool) {
 	if len(s.kept) > 2*q.limit || s.bytes > 2*MaxBytes {
 		s.trim()
 	}
-	return true
+	s.admitted, s.admittedBytes = s.admitted+1, s.admittedBytes+c.size()
 }
 
 func (s *Selection) trim() {

@@ -96,7 +96,32 @@ func Each(rows Rows) iter.Seq2[Row, error] {
 }
 
 // Merge yields the rows of all sources in order. It adds up totals that have the same key.
-func Merge(sources ...Rows) Rows {
+func Merge(sources ...Rows) Rows { return merge(+1, sources) }
+
+// MergeBackward is Merge for sources that yield their last rows first.
+func MergeBackward(sources ...Rows) Rows { return merge(-1, sources) }
+
+// Reversed yields those of some rows that lie before a key, the last first. It holds them all in memory.
+func Reversed(rows Rows, until string) Rows {
+	return func(yield func([]Row, error) bool) {
+		var steps [][]Row
+		for some, err := range rows {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			steps = slices.AppendSeq(steps, slices.Chunk(some[:search(some, until)], stepRows))
+		}
+		for _, step := range slices.Backward(steps) {
+			step = slices.Clone(step)
+			if slices.Reverse(step); !yield(step, nil) {
+				return
+			}
+		}
+	}
+}
+
+func merge(direction int, sources []Rows) Rows {
 	if len(sources) == 1 {
 		return sources[0]
 	}
@@ -105,7 +130,7 @@ func Merge(sources ...Rows) Rows {
 		for i, source := range sources {
 			next, stop := iter.Pull2(source)
 			defer stop()
-			c := &cursor{source: i, next: next}
+			c := &cursor{source: i, direction: direction, next: next}
 			if err := c.fill(); err != nil {
 				yield(nil, err)
 				return
@@ -125,9 +150,9 @@ func Merge(sources ...Rows) Rows {
 
 // A cursor is a place in one source of a merge.
 type cursor struct {
-	source int
-	next   func() ([]Row, error, bool)
-	rows   []Row // empty only at the source's end
+	source, direction int
+	next              func() ([]Row, error, bool)
+	rows              []Row // empty only at the source's end
 }
 
 func (c *cursor) fill() (err error) {
@@ -183,7 +208,7 @@ func (h *cursorHeap) pop() (Row, error) {
 }
 
 func (h cursorHeap) Less(i, j int) bool {
-	order := strings.Compare(h[i].rows[0].Key, h[j].rows[0].Key)
+	order := h[i].direction * strings.Compare(h[i].rows[0].Key, h[j].rows[0].Key)
 	return order < 0 || order == 0 && h[i].source < h[j].source
 }
 

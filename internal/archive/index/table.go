@@ -164,7 +164,15 @@ func (r Reader) Rows(ctx context.Context, root *wire.Ref, from string) Rows {
 
 func (r Reader) storedRows(ctx context.Context, root *wire.Ref, from string) Rows {
 	return func(yield func([]Row, error) bool) {
-		s := &walk{Reader: r, ctx: ctx, table: Name(root.Object), from: from, yield: yield}
+		s := &walk{Reader: r, ctx: ctx, table: Name(root.Object), from: from, until: string(from[0] + 1), yield: yield}
+		s.descend(root)
+	}
+}
+
+// RowsBefore yields a table's stored rows of one kind that lie before a key, the last first.
+func (r Reader) RowsBefore(ctx context.Context, root *wire.Ref, until string) Rows {
+	return func(yield func([]Row, error) bool) {
+		s := &walk{Reader: r, ctx: ctx, table: Name(root.Object), from: until[:1], until: until, backward: true, yield: yield}
 		s.descend(root)
 	}
 }
@@ -172,10 +180,11 @@ func (r Reader) storedRows(ctx context.Context, root *wire.Ref, from string) Row
 // A walk is one pass through a table. Its methods report whether it goes on.
 type walk struct {
 	Reader
-	ctx         context.Context
-	table, from string
-	yield       func([]Row, error) bool
-	leaves      int // read so far
+	ctx                context.Context
+	table, from, until string
+	backward           bool
+	yield              func([]Row, error) bool
+	leaves             int // read so far
 }
 
 func (s *walk) descend(ref *wire.Ref) bool {
@@ -188,7 +197,7 @@ func (s *walk) descend(ref *wire.Ref) bool {
 		return s.visit(b)
 	}
 	// A key may repeat, so the child before the first that begins with it may have it too.
-	children := b.rows[max(0, search(b.rows, s.from)-1):search(b.rows, string(s.from[0]+1))]
+	children := s.inOrder(b.rows[max(0, search(b.rows, s.from)-1):search(b.rows, s.until)])
 	for len(children) > 0 {
 		n, more := 1, false
 		if b.level == 1 && s.leaves > 1 {
@@ -206,7 +215,15 @@ func (s *walk) descend(ref *wire.Ref) bool {
 
 func (s *walk) visit(leaf *block) bool {
 	s.leaves++
-	return s.yield(within(leaf.rows, s.from), nil)
+	return s.yield(s.inOrder(leaf.rows[search(leaf.rows, s.from):search(leaf.rows, s.until)]), nil)
+}
+
+func (s *walk) inOrder(rows []Row) []Row {
+	if s.backward {
+		rows = slices.Clone(rows)
+		slices.Reverse(rows)
+	}
+	return rows
 }
 
 func (s *walk) child(row Row) *wire.Ref {
@@ -219,27 +236,30 @@ func (s *walk) child(row Row) *wire.Ref {
 // readAhead visits those of the leaves that lie side by side, with one read, and returns how many they were.
 func (s *walk) readAhead(leaves []Row) (n int, more bool) {
 	all := s.child(leaves[0])
-	lengths := []int64{all.Length}
+	refs := []*wire.Ref{all}
 	for _, leaf := range leaves[1:] {
 		next := s.child(leaf)
-		if !pack.Adjoin(all, next) {
+		first, second := all, next
+		if s.backward {
+			first, second = next, all
+		}
+		if !pack.Adjoin(first, second) {
 			break
 		}
-		all, lengths = pack.JoinRefs(all, next), append(lengths, next.Length)
+		all, refs = pack.JoinRefs(first, second), append(refs, next)
 	}
 	data, err := pack.Read(s.ctx, s.store, all)
-	for i := 0; err == nil && i < len(lengths); i++ {
+	for i := 0; err == nil && i < len(refs); i++ {
 		var leaf *block
-		leaf, err = s.decodeBlock(data[:lengths[i]])
+		leaf, err = s.decodeBlock(data[refs[i].Offset-all.Offset:][:refs[i].Length])
 		if err == nil && !s.visit(leaf) {
 			return 0, false
 		}
-		data = data[lengths[i]:]
 	}
 	if err != nil {
 		s.yield(nil, err)
 	}
-	return len(lengths), err == nil
+	return len(refs), err == nil
 }
 
 func (r Reader) cached(ctx context.Context, ref *wire.Ref) (*block, error) {

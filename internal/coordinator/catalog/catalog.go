@@ -171,6 +171,7 @@ func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, 
 func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Ledger.Crawl(ctx, id)
 	if errors.Is(err, ledger.ErrRetired) && IsID(id) {
+		absent := found
 		switch data, askStore := c.Cache.get(id); {
 		case data != nil:
 			found, err = decode(id, data)
@@ -178,6 +179,9 @@ func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, e
 			found, err = c.readRetired(ctx, tenant, id)
 		default:
 			err = ledger.ErrNoCrawl
+		}
+		if found.Relabelled = absent.Relabelled; err == nil {
+			found = c.Ledger.Labelled(found, absent.Label)
 		}
 	}
 	if err == nil && tenant != "" && found.Record.Tenant != tenant {

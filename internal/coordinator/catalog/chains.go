@@ -39,6 +39,10 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 
 // Delete forgets a crawl that has ended.
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
+	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error { return c.delete(ctx, doomed) })
+}
+
+func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl) error {
 	if doomed.Record.Schedule != "" && doomed.Spec.Base() != "" && !c.Ledger.HasCrawl(doomed.ID) { // Its schedule may go back to that.
 		entries, _, err := c.stored(ctx, []string{doomed.ID}, nil)
 		if err != nil {
@@ -52,6 +56,7 @@ func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 
 // DeleteDamaged is Delete for a crawl of which CrawlOf says that it is damaged. It belongs to one of the tenants.
 func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string) error {
+	relabelled := c.Ledger.Catalog().GetRelabelled()
 	entries, _, err := c.stored(ctx, []string{id}, nil)
 	e := entries[id]
 	if err == nil && e == nil {
@@ -61,7 +66,8 @@ func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string)
 		return err
 	}
 	doomed := ledger.Crawl{ID: id, Record: &wire.CrawlRecord{Tenant: e.Tenant, Schedule: e.Schedule}, Head: &wire.Head{Position: &wire.Position{ArchiveBytes: e.Charged}}}
-	return c.Delete(ctx, doomed)
+	doomed.Record.Collection, doomed.Relabelled = e.Collection, relabelled
+	return c.delete(ctx, doomed)
 }
 
 // checkLast returns nil only if no retired crawl follows one in its chain.

@@ -31,7 +31,7 @@ type change struct {
 }
 
 func (c Catalog) newChange(root *wire.Catalog, shape tree.Shape) *change {
-	next := &wire.Catalog{Version: root.GetVersion() + 1, Garbage: slices.Clone(root.GetGarbage()), Old: root.GetOld()}
+	next := &wire.Catalog{Version: root.GetVersion() + 1, Garbage: slices.Clone(root.GetGarbage()), Old: root.GetOld(), Relabelled: root.GetRelabelled()}
 	return &change{
 		Catalog: c, next: next, writer: tree.NewWriter(c.indexOf(root).Forest, shape, indexPrefix, next.Version),
 		before: map[string]*wire.CatalogEntry{}, after: map[string]*wire.CatalogEntry{}, records: map[string][]byte{},
@@ -63,7 +63,7 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 		found := crawls[i]
 		e := &wire.CatalogEntry{
 			Tenant: found.Record.Tenant, Charged: rules.ChargedBytes(found.Head), Parent: found.Spec.Base(),
-			Tags: tagsOf(found), Name: found.Spec.Name, Schedule: found.Record.Schedule, StartedUnix: found.Record.Started / int64(time.Second),
+			Tags: tagsOf(found), Schedule: found.Record.Schedule, StartedUnix: found.Record.Started / int64(time.Second),
 		}
 		ids[i], entries[i] = found.ID, e
 		if e.Files, err = c.filesOf(ctx, found, ""); pack.IsDamage(err) {
@@ -89,16 +89,18 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 // hide takes a crawl that has been deleted out of all lists.
 func (c *change) hide(id string) {
 	e := c.after[id]
-	c.after[id] = &wire.CatalogEntry{Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Hidden: true}
+	c.after[id] = &wire.CatalogEntry{Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Collection: e.Collection, Hidden: true}
 }
 
-// putRecord stores a crawl's record with its secrets under the present key. A hidden one loses those, and its name.
+// putRecord stores a crawl's record with its secrets under the present key. A hidden one loses those, its name and its metadata.
 func (c *change) putRecord(found ledger.Crawl) error {
 	e, spec := c.after[found.ID], c.Ledger.Cipher().EncryptSpec(found.Spec)
 	if e.Hidden {
+		spec.Metadata = nil
 		spec.Name, spec.Headers, spec.Session, spec.Encrypted = "", nil, nil, ""
 	}
 	record := found.Record
+	e.Name, e.Collection = spec.Name, record.Collection
 	if e.Hidden || spec.Encrypted != found.Spec.Encrypted {
 		record = rules.WithSpec(record, spec)
 	}

@@ -41,6 +41,7 @@ func group(kind, tenant string, by ...string) string {
 
 func childrenPrefix(parent string) string         { return "d/" + parent + "/" }
 func crawlsPrefix(tenant, schedule string) string { return group("c/", tenant, schedule) }
+func membersPrefix(collection string) string      { return group("c/", "", "collection", collection) }
 func unlistedPrefix(tenant string) string         { return group("u/", tenant) }
 
 // filesPrefix takes a crawl's name, or none for all.
@@ -92,10 +93,13 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 	if e.Parent != "" {
 		rows = append(rows, &tree.Row{Key: childrenPrefix(e.Parent) + id})
 	}
+	name, inverted := []byte(strings.ToLower(e.Name)), invert(id)
+	if e.Collection != "" { // which may keep some captures of a hidden crawl. That has no tags
+		rows = append(rows, &tree.Row{Key: membersPrefix(e.Collection) + inverted, Value: name, Tags: e.Tags})
+	}
 	if e.Hidden {
 		return rows, err
 	}
-	name, inverted := []byte(strings.ToLower(e.Name)), invert(id)
 	for _, tenant := range slices.Compact([]string{"", e.Tenant}) {
 		for _, schedule := range slices.Compact([]string{"", e.Schedule}) {
 			rows = append(rows, &tree.Row{Key: crawlsPrefix(tenant, schedule) + inverted, Value: name, Tags: e.Tags})

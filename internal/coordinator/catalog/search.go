@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -32,9 +33,10 @@ const (
 
 // A Filter selects crawls by more than a Query does. An empty field matches all.
 type Filter struct {
-	Name     string // a part of it, in either case
-	Schedule string
-	Warning  crawl.WarningCode
+	Name       string // a part of it, in either case
+	Schedule   string
+	Collection string // its id
+	Warning    crawl.WarningCode
 }
 
 // A Page is a part of a list, newest first. Of a crawl whose record is damaged it has only the ID, so that one cannot hide all others.
@@ -54,7 +56,8 @@ type search struct {
 
 	found    map[string]ledger.Crawl // with only an ID until it has been read
 	cached   map[string][]byte
-	horizon  string // some source has not looked below this id
+	labels   map[string]*wire.Label // from before any record was read
+	horizon  string                 // some source has not looked below this id
 	searched int
 }
 
@@ -72,6 +75,12 @@ func (c Catalog) Search(ctx context.Context, query ledger.Query, filter Filter) 
 	if err := s.searchLedger(ctx); err != nil {
 		return Page{}, err
 	}
+	s.labels = c.Ledger.Labels(query.Tenant)
+	for id := range s.labels { // The cache and the index have them under their old labels.
+		if (filter.Name != "" || filter.Collection != "") && (query.Before == "" || id < query.Before) && s.mayWant(s.labels[id]) && !c.Ledger.HasCrawl(id) {
+			s.add(id)
+		}
+	}
 	var floor string
 	s.cached, floor = c.Cache.page(query, s.matches)
 	for id := range s.cached {
@@ -87,20 +96,26 @@ func (c Catalog) Search(ctx context.Context, query ledger.Query, filter Filter) 
 
 // A label is what filters look at.
 type label struct {
-	name, schedule string
-	tags           []string
+	name, schedule, collection string
+	tags                       []string
 }
 
 func labelOf(c ledger.Crawl) label {
-	return label{strings.ToLower(c.Spec.Name), c.Record.Schedule, tagsOf(c)}
+	return label{strings.ToLower(c.Spec.Name), c.Record.Schedule, c.Record.Collection, tagsOf(c)}
 }
 
 func (s *search) matches(l *label) bool {
-	return s.Filter == Filter{} || (s.Schedule == "" || s.Schedule == l.schedule) && strings.Contains(l.name, s.Name) && s.tags.Wants(&tree.Row{Tags: l.tags})
+	return s.Filter == Filter{} || (s.Schedule == "" || s.Schedule == l.schedule) && (s.Collection == "" || s.Collection == l.collection) &&
+		strings.Contains(l.name, s.Name) && s.tags.Wants(&tree.Row{Tags: l.tags})
 }
 
 func (s *search) wants(c ledger.Crawl) bool {
 	return s.Filter == Filter{} || s.matches(new(labelOf(c)))
+}
+
+func (s *search) mayWant(l *wire.Label) bool {
+	var labels crawl.Labels
+	return (s.Collection == "" || s.Collection == l.Collection) && json.Unmarshal(l.Labels, &labels) == nil && strings.Contains(strings.ToLower(labels.Name), s.Name)
 }
 
 func (s *search) add(id string) {
@@ -156,6 +171,9 @@ func (s *search) searchStore(ctx context.Context) error {
 	}
 	return s.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		r := tree.Prefixed(crawlsPrefix(s.Tenant, s.Schedule))
+		if s.Collection != "" && s.Schedule == "" {
+			r = tree.Prefixed(membersPrefix(s.Collection))
+		}
 		if s.Before != "" {
 			r.From += invert(s.Before) + "\x00"
 		}
@@ -165,7 +183,7 @@ func (s *search) searchStore(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if s.tags.Wants(row) && strings.Contains(string(row.Value), s.Name) {
+			if len(row.Tags) > 0 && s.tags.Wants(row) && strings.Contains(string(row.Value), s.Name) {
 				if id := invert(lastPart(row.Key)); !s.Ledger.IsDeleted(id) {
 					s.add(id)
 					found++
@@ -227,6 +245,7 @@ func (s *search) readSome(ctx context.Context, ids []string) (crawls []ledger.Cr
 		switch id := ids[i]; {
 		case s.found[id].Record != nil:
 			crawls[i] = s.found[id]
+			return nil
 		case s.cached[id] != nil:
 			crawls[i], err = decode(id, s.cached[id])
 		case entries[id] != nil:
@@ -235,7 +254,9 @@ func (s *search) readSome(ctx context.Context, ids []string) (crawls []ledger.Cr
 			crawls[i], err = s.readRetired(ctx, s.Tenant, id)
 			sizes[i] = len(crawls[i].Record.GetSpec()) + len(strings.Join(crawls[i].Spec.Seeds, ""))
 		}
-		if errors.Is(err, pack.ErrDamaged) {
+		if err == nil {
+			crawls[i] = s.Ledger.Labelled(crawls[i], s.labels[ids[i]])
+		} else if errors.Is(err, pack.ErrDamaged) {
 			crawls[i] = ledger.Crawl{ID: ids[i]}
 		} else if !errors.Is(err, ledger.ErrNoCrawl) {
 			return err

@@ -13,11 +13,15 @@ import (
 
 const jsonLinesType = "text/x-ndjson" // as pywb has it
 
-func (s *Server) addCDXRoute() {
+func (s *Server) cdxReplies() map[string]*huma.Response {
 	replies := s.downloadReplies(cdxjType, nil)
 	replies["200"].Content[jsonLinesType] = &huma.MediaType{}
 	delete(replies, "206")
-	add(s, route{id: "lookup-cdx", method: http.MethodGet, path: "/v1/crawls/{id}/cdx", access: reader, basic: true, download: true, readToken: true, replies: replies,
+	return replies
+}
+
+func (s *Server) addCDXRoute() {
+	add(s, route{id: "lookup-cdx", method: http.MethodGet, path: "/v1/crawls/{id}/cdx", access: reader, basic: true, download: true, readToken: true, replies: s.cdxReplies(),
 		summary: "Find a URL's records, as pywb's CDX server does",
 		details: "The answer is lines of the CDXJ, or none. Each gives the offset and length of a record, which /warc serves by Range."}, s.lookUp)
 }
@@ -34,20 +38,32 @@ func (s *Server) lookUp(ctx context.Context, caller Caller, in *cdxInput) (*huma
 		return nil, err
 	}
 	c.Originals = nil // Their lines name the crawls that have them.
-	query, err := in.Query()
-	if blamed, ok := errors.AsType[*cdx.ParamError](err); ok {
-		return nil, invalid("query."+blamed.Name, "%s", blamed.Message)
+	query, err := cdxQuery(in.Params)
+	if err != nil {
+		return nil, err
 	}
-	name, mediaType := export.WARCName, cdxjType
+	name := export.WARCName
 	if caller.readsOnly {
 		name = s.readersNames(c.ID)
 	}
-	if in.Output == "json" {
-		mediaType = jsonLinesType
-	}
 	lines, err := s.cfg.Exports.Lookup(ctx, c, query, name)
+	return cdxReply(in.Params, lines), err
+}
+
+func cdxQuery(params cdx.Params) (cdx.Query, error) {
+	query, err := params.Query()
+	if blamed, ok := errors.AsType[*cdx.ParamError](err); ok {
+		err = invalid("query."+blamed.Name, "%s", blamed.Message)
+	}
+	return query, err
+}
+
+func cdxReply(params cdx.Params, lines []byte) *huma.StreamResponse {
 	return stream(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", mediaType)
+		w.Header().Set("Content-Type", cdxjType)
+		if params.Output == "json" {
+			w.Header().Set("Content-Type", jsonLinesType)
+		}
 		_, _ = w.Write(lines) // it fails only if the client has gone
-	}), err
+	})
 }

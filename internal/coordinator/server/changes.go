@@ -56,7 +56,7 @@ type updateCrawlInput struct {
 }
 
 func (s *Server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawlInput) (*reply[api.Crawl], error) {
-	err := s.runCheck(ctx, caller, func() error { return checkPatterns("body.scope.exclude", in.Body.Scope.Exclude) })
+	err := s.runCheck(ctx, caller, func() error { return checkPatch(in.Body) })
 	if err != nil {
 		return nil, err
 	}
@@ -64,13 +64,7 @@ func (s *Server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawl
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(s.UpdateCrawl(ctx, in.keyed(caller, string(content)), in.ID, func(spec *crawl.Spec) error {
-		if was := in.Body.Scope.ExcludeWas; was != nil && !slices.Equal(was, spec.Scope.Exclude) {
-			return fmt.Errorf("%w: scope.exclude is no longer what exclude_was says", ledger.ErrConflict)
-		}
-		in.Body.ApplyTo(spec)
-		return nil
-	}))
+	return replyWith(s.PatchCrawl(ctx, in.keyed(caller, string(content)), in.ID, in.Body))
 }
 
 // UpdateCrawl applies edit to a crawl's spec, atomically. It may call edit more than once.

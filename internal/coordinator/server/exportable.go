@@ -49,17 +49,21 @@ func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, o
 	out.Earlier, err = s.retriedBy(ctx, c)
 	if out.Deduplicated || slices.ContainsFunc(out.Earlier, func(c export.Crawl) bool { return c.Deduplicated }) {
 		out.Originals = func(id string) archive.Source {
-			latest := s.NeededManifests(Caller{Tenant: out.Tenant}, id)
-			var asked atomic.Bool
-			return func(ctx context.Context) (archive.Manifest, error) {
-				if !asked.Swap(true) { // It is older than the crawl that has just been read, and there may be thousands.
-					ctx = kv.Synced(ctx)
-				}
-				return latest(ctx)
-			}
+			return syncedAtFirst(s.NeededManifests(Caller{Tenant: out.Tenant}, id))
 		}
 	}
 	return out, err
+}
+
+// syncedAtFirst is for a crawl that is older than what has just been read from the ledger. There may be thousands of them.
+func syncedAtFirst(latest archive.Source) archive.Source {
+	var asked atomic.Bool
+	return func(ctx context.Context) (archive.Manifest, error) {
+		if !asked.Swap(true) {
+			ctx = kv.Synced(ctx)
+		}
+		return latest(ctx)
+	}
 }
 
 func (s *Server) exportableOf(c ledger.Crawl, latest archive.Source) export.Crawl {

@@ -25,7 +25,7 @@ type retryInput struct {
 
 func (s *Server) retryCrawl(ctx context.Context, caller Caller, in *retryInput) (*created[api.Crawl], error) {
 	patch := *cmp.Or(in.Body, new(api.CrawlPatch))
-	if err := s.runCheck(ctx, caller, func() error { return checkPatterns("body.scope.exclude", patch.Scope.Exclude) }); err != nil {
+	if err := s.runCheck(ctx, caller, func() error { return checkPatch(patch) }); err != nil {
 		return nil, err
 	}
 	var c api.Crawl
@@ -56,7 +56,9 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 		return api.Crawl{}, err
 	}
 	spec = tenant.Bound(spec) // They may be tighter than when the old crawl ended.
-	patch.ApplyTo(&spec)
+	if patch.ApplyTo(&spec); spec.Collection != old.Spec.Collection {
+		return api.Crawl{}, errRetryMoved(old.ID)
+	}
 	if err := s.cfg.Catalog.CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {
 		spec.DedupAgainst = "" // It has been deleted.
 	}

@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"errors"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
@@ -31,8 +32,17 @@ func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQ
 	if code := query.Warning; code != "" && code != catalog.AnyWarning && code.Advice() == "" {
 		return api.CrawlPage{}, invalid("query.warning", "neither any nor the code of a warning, such as url_failed")
 	}
-	found, err := s.cfg.Catalog.Search(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit},
-		catalog.Filter{Name: query.Name, Schedule: query.Schedule, Warning: query.Warning})
+	filter := catalog.Filter{Name: query.Name, Schedule: query.Schedule, Warning: query.Warning}
+	if query.Collection != "" {
+		c, err := s.collection(ctx, caller, CollectionPath{query.Collection, query.Tenant})
+		if errors.Is(err, ledger.ErrNoCollection) {
+			return api.CrawlPage{Crawls: []api.Crawl{}}, nil
+		} else if err != nil {
+			return api.CrawlPage{}, err
+		}
+		filter.Collection = c.Record.Id
+	}
+	found, err := s.cfg.Catalog.Search(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit}, filter)
 	if found.Searched > 0 {
 		s.limiters.of(caller.Tenant, reads).charge(found.Searched / crawlsPerCall)
 	}

@@ -113,6 +113,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.addCrawlRoutes()
 	s.addSeedRoutes()
 	s.addScheduleRoutes()
+	s.addCollectionRoutes()
 	s.addWebhookRoutes()
 	s.addBlockRoutes()
 	s.addDownloadRoutes()

@@ -19,6 +19,9 @@ func checkRequest(r api.CrawlRequest) error {
 	if err := checkSeeds(r.Seeds, r.SeedList); err != nil {
 		return err
 	}
+	if err := r.Metadata.Check(); err != nil {
+		return invalid("body.metadata", "%v", err)
+	}
 	if err := r.Headers.Check(); err != nil {
 		return invalid("body.headers", "%v", err)
 	}
@@ -29,6 +32,13 @@ func checkRequest(r api.CrawlRequest) error {
 		return err
 	}
 	return checkPatterns("body.scope.exclude", r.Scope.Exclude)
+}
+
+func checkPatch(p api.CrawlPatch) error {
+	if err := p.Metadata.Check(); err != nil {
+		return invalid("body.metadata", "%v", err)
+	}
+	return checkPatterns("body.scope.exclude", p.Scope.Exclude)
 }
 
 func checkSeeds(seeds []string, list string) error {

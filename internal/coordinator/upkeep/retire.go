@@ -87,7 +87,7 @@ func (r *retirer) inTurn(ctx context.Context, edit func() error) error {
 func (r *retirer) changeCatalog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	errs := []error{r.editor.Tidy(ctx), r.editor.ApplyDeletions(ctx)}
+	errs := []error{r.editor.Tidy(ctx), r.editor.ApplyDeletions(ctx), r.editor.ApplyLabels(ctx)}
 	for _, step := range []func(context.Context) (bool, error){r.editor.MoveOld, r.encryptCatalog} {
 		for began, more := time.Now(), true; more && time.Since(began) < longWork; {
 			var err error

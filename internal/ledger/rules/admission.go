@@ -86,6 +86,10 @@ func (a *Admission) Submit(s Submission) (string, error) {
 		a.account(s.Tenant).hasBase = true
 	}
 	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), CreatedBy: s.CreatedBy, Request: s.Request, Schedule: s.schedule, Due: s.due}
+	var err error
+	if record.Collection, err = a.collectionID(s.Tenant, s.Spec.Collection); err != nil {
+		return "", err
+	}
 	if s.SeedList != "" {
 		list, err := a.attach(record, s.SeedList, 0)
 		if err != nil {

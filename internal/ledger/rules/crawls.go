@@ -30,6 +30,10 @@ type Crawl struct {
 	Recovering    bool               // it has saved no page since it lost a holder
 	QueuePosition int                // from 1 while it is queued
 
+	// If it has retired, these were read before its record: see labels.go.
+	Label      *wire.Label
+	Relabelled int64 // as in wire.Catalog
+
 	// The holder that users are shown. A new one appears only together with all that the
 	// last one committed, or that would seem to have been saved after it was replaced.
 	Worker string // its name; empty if it has no live lease
@@ -75,7 +79,8 @@ func (s *State) Crawl(id string) (Crawl, error) {
 		ahead, _ := slices.BinarySearch(s.queues[""], c.queueKey())
 		result.QueuePosition = ahead + 1
 	}
-	return result, nil
+	result.Relabelled = s.catalog.root.GetRelabelled()
+	return s.Labelled(result, s.collections.labels[id]), nil
 }
 
 // Query selects crawls. Its empty strings match all.
@@ -165,7 +170,11 @@ func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
 	limits := t.tenant(c.record.Tenant).GetLimits()
 	spec = withinBounds(spec, limits)
 	spec.Seeds = slices.Clone(c.seeds)
+	spec = t.Labelled(Crawl{Record: record, Spec: spec}, nil).Spec
 	if err := edit(&spec); err != nil {
+		return err
+	}
+	if record.Collection, err = t.collectionID(record.Tenant, spec.Collection); err != nil {
 		return err
 	}
 	if err := checkBounds(spec, limits); err != nil {

@@ -164,8 +164,9 @@ func (s *State) UnappliedDeletions() (*wire.Catalog, []string) {
 	return s.catalog.root, slices.Collect(maps.Keys(s.catalog.unapplied))
 }
 
-// Applied is what a change of the catalog has done about deleted crawls.
+// Applied is what a change of the catalog has done about deleted and relabelled crawls.
 type Applied struct {
+	Labels          map[string]*wire.Label
 	Removed, Hidden []string
 	Doubted         []string         // the parents of those that it has removed
 	Thinned         map[string]int64 // the bytes that are left of each
@@ -177,6 +178,7 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 		return proto.Equal(t.catalog.root, next) // an earlier try may have landed
 	}
 	t.put(keyCatalog, next)
+	t.dropLabels(applied.Labels)
 	for _, id := range applied.Removed {
 		if t.isDeleted(id) {
 			t.put(keyDeleted+id, &wire.Deletion{Tenant: t.deleted[id].Tenant, At: t.deleted[id].At, Removed: true})

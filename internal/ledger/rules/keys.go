@@ -37,6 +37,11 @@ const (
 	keySchedule = "schedule/" // + schedule: wire.ScheduleRecord
 	keyRuns     = "runs/"     // + schedule: wire.ScheduleRuns
 
+	keyCollection = "collection/" // + tenant/name: wire.CollectionRecord
+	keyTable      = "table/"      // + collection's id/name: wire.CollectionTable
+	keyMember     = "member/"     // + collection's id/crawl: wire.Membership
+	keyLabel      = "label/"      // + crawl: wire.Label
+
 	keyWebhooks      = "webhooks/"       // + tenant: wire.Webhooks
 	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
 	keyEvent         = "event/"          // + time, crawl and version: wire.Event
@@ -86,7 +91,7 @@ func Durable(key string) bool {
 // Awaited reports whether a user is likely to be waiting for a change to this key to be witnessed.
 func Awaited(key string) bool {
 	switch kindOf(key) {
-	case keyBlock, keyReleased, keyCrawl, keyTenant, keyToken, keyHost, keyDeleted, keyKept, keySchedule, keyWebhooks:
+	case keyBlock, keyReleased, keyCrawl, keyTenant, keyToken, keyHost, keyDeleted, keyKept, keySchedule, keyWebhooks, keyCollection, keyLabel:
 		return true
 	}
 	return false
@@ -139,6 +144,14 @@ func newMessage(kind string) proto.Message {
 		return new(wire.ScheduleRecord)
 	case keyRuns:
 		return new(wire.ScheduleRuns)
+	case keyCollection:
+		return new(wire.CollectionRecord)
+	case keyTable:
+		return new(wire.CollectionTable)
+	case keyMember:
+		return new(wire.Membership)
+	case keyLabel:
+		return new(wire.Label)
 	case keyWebhooks:
 		return new(wire.Webhooks)
 	case keyWebhookStatus:

@@ -47,7 +47,7 @@ func (s *State) noteLeaving(id string) {
 // absent describes a crawl that the ledger does not hold.
 func (s *State) absent(id string) (Crawl, error) {
 	if s.deleted[id] == nil {
-		return Crawl{ID: id}, ErrRetired
+		return Crawl{ID: id, Label: s.collections.labels[id], Relabelled: s.catalog.root.GetRelabelled()}, ErrRetired
 	}
 	return Crawl{}, ErrNoCrawl
 }
@@ -194,6 +194,11 @@ func (t *Tx) Delete(doomed Crawl, asked int64) error {
 	if t.isGone(id) {
 		return nil
 	}
+	current, err := t.current(doomed)
+	if err != nil {
+		return err
+	}
+	t.setMember(current.Record.Collection, id, t.memberOf(current), nil)
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head)}
 	if t.mayHaveDependents(doomed, asked) || t.mayHaveRetries(id) {
@@ -214,6 +219,9 @@ func (t *Tx) erase(id string, c *wire.KeptCrawl) (retiredBytes int64) {
 	}
 	t.forget(id)
 	t.delete(keyDamage + id)
+	if t.collections.labels[id] != nil {
+		t.delete(keyLabel + id)
+	}
 	if t.IsReleased(id) {
 		t.delete(keyReleased + id)
 	}

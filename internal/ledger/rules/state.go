@@ -65,6 +65,7 @@ type State struct {
 	catalog     catalogState
 	witness     witnessState
 	schedules   scheduleState
+	collections collectionState
 	webhooks    webhookState
 	tokens      tokenState
 	retries     retryState
@@ -171,6 +172,7 @@ func NewState(config Config) *State {
 		config:        config,
 		witness:       witnessState{stopping: map[string]int64{}},
 		schedules:     scheduleState{map[string]Schedule{}, sortedSets[string]{}, sortedSets[string]{}, sortedSets[string]{}, map[string]int{}},
+		collections:   newCollectionState(),
 		webhooks:      newWebhookState(),
 		retries:       newRetryState(),
 		stamps:        map[string]stamp{},
@@ -283,6 +285,12 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.setSeedList(c.name, as[wire.SeedListRecord](c))
 	case keySchedule, keyRuns:
 		s.schedules.apply(c)
+	case keyCollection:
+		s.setCollection(c.name, as[wire.CollectionRecord](c))
+	case keyTable, keyMember:
+		s.applyToIndex(c)
+	case keyLabel:
+		s.setLabel(c.name, as[wire.Label](c))
 	case keyWebhooks:
 		s.webhooks.setWebhooks(c.name, as[wire.Webhooks](c))
 	case keyWebhookStatus:
@@ -407,6 +415,9 @@ func (s *State) setSpec(c *crawlState, encoded []byte, spec crawl.Spec) {
 func (s *State) editLists(c *crawlState, edit func(*sortedSet, string)) {
 	if base := c.spec.Base(); base != "" {
 		s.dependents.edit(base, c.id, edit)
+	}
+	if c.record.Collection != "" && !c.state().Ended() {
+		s.collections.unended.edit(c.record.Collection, c.id, edit)
 	}
 	for _, retried := range c.spec.Retry.Of {
 		s.retries.inLedger.edit(retried, c.id, edit)

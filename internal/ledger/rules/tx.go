@@ -111,6 +111,7 @@ func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	var known crawl.State
 	if old != nil {
 		known = old.state()
+		t.noteEnd(old, record, head)
 	}
 	if known == crawl.Finished && record.State != string(known) {
 		known = t.takeFinishBack(old, record)

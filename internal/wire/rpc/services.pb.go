@@ -954,7 +954,7 @@ var File_rpc_services_proto protoreflect.FileDescriptor
 
 const file_rpc_services_proto_rawDesc = "" +
 	"\n" +
-	"\x12rpc/services.proto\x12\tfairshare\x1a\n" +
+	"\x12rpc/services.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
 	"gate.proto\x1a\n" +
 	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\frender.proto\x1a\vshare.proto\x1a\rstandby.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
 	"\x11AwaitVisitRequest\x12\x14\n" +
@@ -1025,7 +1025,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x06leases\x18\x01 \x03(\tR\x06leases\"'\n" +
 	"\n" +
 	"QuietReply\x12\x19\n" +
-	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs2\xbf\x06\n" +
+	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs2\x90\a\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x124\n" +
 	"\x04Beat\x12\x16.fairshare.BeatRequest\x1a\x14.fairshare.BeatReply\x127\n" +
@@ -1039,7 +1039,8 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\bIdentify\x12\x1a.fairshare.IdentifyRequest\x1a\x18.fairshare.IdentifyReply\x124\n" +
 	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply\x12?\n" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x129\n" +
-	"\x06Locate\x12\x1a.fairshare.ManifestRequest\x1a\x13.fairshare.Manifest\x12=\n" +
+	"\x06Locate\x12\x1a.fairshare.ManifestRequest\x1a\x13.fairshare.Manifest\x12O\n" +
+	"\x10LocateCollection\x12\x1c.fairshare.CollectionRequest\x1a\x1d.fairshare.CollectionManifest\x12=\n" +
 	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2{\n" +
 	"\aWitness\x127\n" +
 	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x127\n" +
@@ -1079,71 +1080,73 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 
 var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_rpc_services_proto_goTypes = []any{
-	(*AwaitVisitRequest)(nil),    // 0: fairshare.AwaitVisitRequest
-	(*AwaitVisitReply)(nil),      // 1: fairshare.AwaitVisitReply
-	(*AwaitOrdersRequest)(nil),   // 2: fairshare.AwaitOrdersRequest
-	(*AwaitOrdersReply)(nil),     // 3: fairshare.AwaitOrdersReply
-	(*AwaitGateRequest)(nil),     // 4: fairshare.AwaitGateRequest
-	(*AwaitGateReply)(nil),       // 5: fairshare.AwaitGateReply
-	(*DoubtRequest)(nil),         // 6: fairshare.DoubtRequest
-	(*DoubtReply)(nil),           // 7: fairshare.DoubtReply
-	(*CollectRequest)(nil),       // 8: fairshare.CollectRequest
-	(*CollectReply)(nil),         // 9: fairshare.CollectReply
-	(*StandingsRequest)(nil),     // 10: fairshare.StandingsRequest
-	(*StandingsReply)(nil),       // 11: fairshare.StandingsReply
-	(*WorkerStanding)(nil),       // 12: fairshare.WorkerStanding
-	(*Start)(nil),                // 13: fairshare.Start
-	(*Standing)(nil),             // 14: fairshare.Standing
-	(*HoldsRequest)(nil),         // 15: fairshare.HoldsRequest
-	(*HoldsReply)(nil),           // 16: fairshare.HoldsReply
-	(*QuietRequest)(nil),         // 17: fairshare.QuietRequest
-	(*QuietReply)(nil),           // 18: fairshare.QuietReply
-	nil,                          // 19: fairshare.StandingsReply.CrawlsEntry
-	nil,                          // 20: fairshare.StandingsReply.LoadsEntry
-	nil,                          // 21: fairshare.StandingsReply.StoreFullEntry
-	nil,                          // 22: fairshare.StandingsReply.WorkersEntry
-	(*wire.RendererReport)(nil),  // 23: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),    // 24: fairshare.RenewRequest
-	(*wire.BeatRequest)(nil),     // 25: fairshare.BeatRequest
-	(*wire.LeaveRequest)(nil),    // 26: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 27: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 28: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),   // 29: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),     // 30: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 31: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 32: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),     // 33: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil), // 34: fairshare.ManifestRequest
-	(*wire.Usage)(nil),           // 35: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 36: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 37: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 38: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),     // 39: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil), // 40: fairshare.ReadCopyRequest
-	(*wire.RenderJob)(nil),       // 41: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),  // 42: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 43: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 44: fairshare.RenewReply
-	(*wire.BeatReply)(nil),       // 45: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),      // 46: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 47: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 48: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 49: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 50: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 51: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 52: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),       // 53: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),   // 54: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),        // 55: fairshare.Manifest
-	(*wire.Grants)(nil),          // 56: fairshare.Grants
-	(*wire.GateReply)(nil),       // 57: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 58: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 59: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),       // 60: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),   // 61: fairshare.ReadCopyReply
-	(*wire.RenderReply)(nil),     // 62: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),    // 63: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 64: fairshare.PreviewReply
+	(*AwaitVisitRequest)(nil),       // 0: fairshare.AwaitVisitRequest
+	(*AwaitVisitReply)(nil),         // 1: fairshare.AwaitVisitReply
+	(*AwaitOrdersRequest)(nil),      // 2: fairshare.AwaitOrdersRequest
+	(*AwaitOrdersReply)(nil),        // 3: fairshare.AwaitOrdersReply
+	(*AwaitGateRequest)(nil),        // 4: fairshare.AwaitGateRequest
+	(*AwaitGateReply)(nil),          // 5: fairshare.AwaitGateReply
+	(*DoubtRequest)(nil),            // 6: fairshare.DoubtRequest
+	(*DoubtReply)(nil),              // 7: fairshare.DoubtReply
+	(*CollectRequest)(nil),          // 8: fairshare.CollectRequest
+	(*CollectReply)(nil),            // 9: fairshare.CollectReply
+	(*StandingsRequest)(nil),        // 10: fairshare.StandingsRequest
+	(*StandingsReply)(nil),          // 11: fairshare.StandingsReply
+	(*WorkerStanding)(nil),          // 12: fairshare.WorkerStanding
+	(*Start)(nil),                   // 13: fairshare.Start
+	(*Standing)(nil),                // 14: fairshare.Standing
+	(*HoldsRequest)(nil),            // 15: fairshare.HoldsRequest
+	(*HoldsReply)(nil),              // 16: fairshare.HoldsReply
+	(*QuietRequest)(nil),            // 17: fairshare.QuietRequest
+	(*QuietReply)(nil),              // 18: fairshare.QuietReply
+	nil,                             // 19: fairshare.StandingsReply.CrawlsEntry
+	nil,                             // 20: fairshare.StandingsReply.LoadsEntry
+	nil,                             // 21: fairshare.StandingsReply.StoreFullEntry
+	nil,                             // 22: fairshare.StandingsReply.WorkersEntry
+	(*wire.RendererReport)(nil),     // 23: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),       // 24: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),        // 25: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),       // 26: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),       // 27: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),      // 28: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),      // 29: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 30: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 31: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 32: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 33: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 34: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 35: fairshare.CollectionRequest
+	(*wire.Usage)(nil),              // 36: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 37: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 38: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil),    // 39: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 40: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 41: fairshare.ReadCopyRequest
+	(*wire.RenderJob)(nil),          // 42: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 43: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 44: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 45: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 46: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 47: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 48: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 49: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),        // 50: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 51: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 52: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 53: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 54: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 55: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 56: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 57: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 58: fairshare.Grants
+	(*wire.GateReply)(nil),          // 59: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 60: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),      // 61: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 62: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 63: fairshare.ReadCopyReply
+	(*wire.RenderReply)(nil),        // 64: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 65: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 66: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	19, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -1167,57 +1170,59 @@ var file_rpc_services_proto_depIdxs = []int32{
 	33, // 18: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
 	23, // 19: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
 	34, // 20: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	8,  // 21: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	6,  // 22: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	15, // 23: fairshare.Witness.Holds:input_type -> fairshare.HoldsRequest
-	35, // 24: fairshare.Leader.Report:input_type -> fairshare.Usage
-	36, // 25: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 26: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	33, // 27: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	23, // 28: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	37, // 29: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	10, // 30: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	38, // 31: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 32: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 33: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	39, // 34: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	40, // 35: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	41, // 36: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	42, // 37: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	43, // 38: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	44, // 39: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	45, // 40: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 41: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	46, // 42: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	47, // 43: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	48, // 44: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	49, // 45: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	50, // 46: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	51, // 47: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	52, // 48: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	53, // 49: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	54, // 50: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	55, // 51: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	9,  // 52: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 53: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	16, // 54: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
-	56, // 55: fairshare.Leader.Report:output_type -> fairshare.Grants
-	57, // 56: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 57: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	53, // 58: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	54, // 59: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	58, // 60: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 61: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	59, // 62: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 63: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 64: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	60, // 65: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	61, // 66: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	62, // 67: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	63, // 68: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	64, // 69: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	39, // [39:70] is the sub-list for method output_type
-	8,  // [8:39] is the sub-list for method input_type
+	35, // 21: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	8,  // 22: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	6,  // 23: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	15, // 24: fairshare.Witness.Holds:input_type -> fairshare.HoldsRequest
+	36, // 25: fairshare.Leader.Report:input_type -> fairshare.Usage
+	37, // 26: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 27: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	33, // 28: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	23, // 29: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	38, // 30: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	10, // 31: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	39, // 32: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 33: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 34: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	40, // 35: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	41, // 36: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	42, // 37: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	43, // 38: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	44, // 39: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	45, // 40: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	46, // 41: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 42: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	47, // 43: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	48, // 44: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	49, // 45: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	50, // 46: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	51, // 47: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	52, // 48: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	53, // 49: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	54, // 50: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	55, // 51: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	56, // 52: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	57, // 53: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	9,  // 54: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 55: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	16, // 56: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
+	58, // 57: fairshare.Leader.Report:output_type -> fairshare.Grants
+	59, // 58: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 59: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	54, // 60: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	55, // 61: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	60, // 62: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 63: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	61, // 64: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 65: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 66: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	62, // 67: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	63, // 68: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	64, // 69: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	65, // 70: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	66, // 71: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	40, // [40:72] is the sub-list for method output_type
+	8,  // [8:40] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -20,20 +20,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Renew_FullMethodName    = "/fairshare.Ledger/Renew"
-	Ledger_Beat_FullMethodName     = "/fairshare.Ledger/Beat"
-	Ledger_Quiet_FullMethodName    = "/fairshare.Ledger/Quiet"
-	Ledger_Leave_FullMethodName    = "/fairshare.Ledger/Leave"
-	Ledger_Watch_FullMethodName    = "/fairshare.Ledger/Watch"
-	Ledger_Commit_FullMethodName   = "/fairshare.Ledger/Commit"
-	Ledger_Accuse_FullMethodName   = "/fairshare.Ledger/Accuse"
-	Ledger_Seal_FullMethodName     = "/fairshare.Ledger/Seal"
-	Ledger_Settle_FullMethodName   = "/fairshare.Ledger/Settle"
-	Ledger_Identify_FullMethodName = "/fairshare.Ledger/Identify"
-	Ledger_Hold_FullMethodName     = "/fairshare.Ledger/Hold"
-	Ledger_Announce_FullMethodName = "/fairshare.Ledger/Announce"
-	Ledger_Locate_FullMethodName   = "/fairshare.Ledger/Locate"
-	Ledger_Collect_FullMethodName  = "/fairshare.Ledger/Collect"
+	Ledger_Renew_FullMethodName            = "/fairshare.Ledger/Renew"
+	Ledger_Beat_FullMethodName             = "/fairshare.Ledger/Beat"
+	Ledger_Quiet_FullMethodName            = "/fairshare.Ledger/Quiet"
+	Ledger_Leave_FullMethodName            = "/fairshare.Ledger/Leave"
+	Ledger_Watch_FullMethodName            = "/fairshare.Ledger/Watch"
+	Ledger_Commit_FullMethodName           = "/fairshare.Ledger/Commit"
+	Ledger_Accuse_FullMethodName           = "/fairshare.Ledger/Accuse"
+	Ledger_Seal_FullMethodName             = "/fairshare.Ledger/Seal"
+	Ledger_Settle_FullMethodName           = "/fairshare.Ledger/Settle"
+	Ledger_Identify_FullMethodName         = "/fairshare.Ledger/Identify"
+	Ledger_Hold_FullMethodName             = "/fairshare.Ledger/Hold"
+	Ledger_Announce_FullMethodName         = "/fairshare.Ledger/Announce"
+	Ledger_Locate_FullMethodName           = "/fairshare.Ledger/Locate"
+	Ledger_LocateCollection_FullMethodName = "/fairshare.Ledger/LocateCollection"
+	Ledger_Collect_FullMethodName          = "/fairshare.Ledger/Collect"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -59,6 +60,8 @@ type LedgerClient interface {
 	Announce(ctx context.Context, in *wire.RendererReport, opts ...grpc.CallOption) (*wire.AnnounceReply, error)
 	// Locate says where a crawl's archive lies.
 	Locate(ctx context.Context, in *wire.ManifestRequest, opts ...grpc.CallOption) (*wire.Manifest, error)
+	// LocateCollection says where a collection's captures are found.
+	LocateCollection(ctx context.Context, in *wire.CollectionRequest, opts ...grpc.CallOption) (*wire.CollectionManifest, error)
 	// Collect is for the leader, which has another coordinator make each pass of the garbage collector.
 	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*CollectReply, error)
 }
@@ -201,6 +204,16 @@ func (c *ledgerClient) Locate(ctx context.Context, in *wire.ManifestRequest, opt
 	return out, nil
 }
 
+func (c *ledgerClient) LocateCollection(ctx context.Context, in *wire.CollectionRequest, opts ...grpc.CallOption) (*wire.CollectionManifest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.CollectionManifest)
+	err := c.cc.Invoke(ctx, Ledger_LocateCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*CollectReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CollectReply)
@@ -234,6 +247,8 @@ type LedgerServer interface {
 	Announce(context.Context, *wire.RendererReport) (*wire.AnnounceReply, error)
 	// Locate says where a crawl's archive lies.
 	Locate(context.Context, *wire.ManifestRequest) (*wire.Manifest, error)
+	// LocateCollection says where a collection's captures are found.
+	LocateCollection(context.Context, *wire.CollectionRequest) (*wire.CollectionManifest, error)
 	// Collect is for the leader, which has another coordinator make each pass of the garbage collector.
 	Collect(context.Context, *CollectRequest) (*CollectReply, error)
 }
@@ -283,6 +298,9 @@ func (UnimplementedLedgerServer) Announce(context.Context, *wire.RendererReport)
 }
 func (UnimplementedLedgerServer) Locate(context.Context, *wire.ManifestRequest) (*wire.Manifest, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
+}
+func (UnimplementedLedgerServer) LocateCollection(context.Context, *wire.CollectionRequest) (*wire.CollectionManifest, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateCollection not implemented")
 }
 func (UnimplementedLedgerServer) Collect(context.Context, *CollectRequest) (*CollectReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Collect not implemented")
@@ -541,6 +559,24 @@ func _Ledger_Locate_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_LocateCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.CollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).LocateCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_LocateCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).LocateCollection(ctx, req.(*wire.CollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Collect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CollectRequest)
 	if err := dec(in); err != nil {
@@ -617,6 +653,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Locate",
 			Handler:    _Ledger_Locate_Handler,
+		},
+		{
+			MethodName: "LocateCollection",
+			Handler:    _Ledger_LocateCollection_Handler,
 		},
 		{
 			MethodName: "Collect",

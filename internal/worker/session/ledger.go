@@ -147,6 +147,13 @@ func (c *Client) Archive(crawl string) archive.Source {
 	}
 }
 
+// Collection is a collection.Source. Each call makes only one attempt, and fails with codes.NotFound if the collection is gone.
+func (c *Client) Collection(tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
+	return func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
+		return call(ctx, c, callTimeout, rpc.LedgerClient.LocateCollection, &wire.CollectionRequest{Tenant: tenant, Name: name, Damaged: damaged})
+	}
+}
+
 // Accuse reports the death of a process, and the crawls that its evidence points at.
 func (c *Client) Accuse(ctx context.Context, request *wire.AccuseRequest) {
 	if len(request.Crawls) > 0 {

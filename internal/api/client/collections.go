@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/harborlight/fairshare/internal/api"
+)
+
+func collectionPath(name string) string { return "/v1/collections/" + url.PathEscape(name) }
+
+// CreateCollection makes one collection, however many tries that takes.
+func (c *Client) CreateCollection(ctx context.Context, r api.CollectionRequest) (api.Collection, error) {
+	return call[api.Collection](ctx, c, request{method: http.MethodPost, path: "/v1/collections", header: newKey(), body: r})
+}
+
+// Collection returns one of the caller's collections.
+func (c *Client) Collection(ctx context.Context, name string) (api.Collection, error) {
+	return get[api.Collection](ctx, c, collectionPath(name))
+}
+
+// ListCollections returns all of the caller's collections.
+func (c *Client) ListCollections(ctx context.Context) ([]api.Collection, error) {
+	all := []api.Collection{}
+	for cursor := new(""); cursor != nil; {
+		page, err := get[api.CollectionPage](ctx, c, "/v1/collections?limit=1000&cursor="+url.QueryEscape(*cursor))
+		if err != nil {
+			return nil, err
+		}
+		all, cursor = append(all, page.Collections...), page.Next
+	}
+	return all, nil
+}
+
+// UpdateCollection changes a collection.
+func (c *Client) UpdateCollection(ctx context.Context, name string, patch api.CollectionPatch) (api.Collection, error) {
+	return call[api.Collection](ctx, c, request{method: http.MethodPatch, path: collectionPath(name), header: newKey(), body: patch})
+}
+
+// DeleteCollection deletes a collection, but none of its crawls.
+func (c *Client) DeleteCollection(ctx context.Context, name string) error {
+	return c.remove(ctx, collectionPath(name))
+}
+
+// Pages returns a part of a search of a collection's pages.
+func (c *Client) Pages(ctx context.Context, name string, q api.PageQuery) (api.PageList, error) {
+	query := url.Values{"q": {q.Words}, "limit": {strconv.Itoa(q.Limit)}, "cursor": {q.Cursor}}
+	return get[api.PageList](ctx, c, collectionPath(name)+"/pages?"+query.Encode())
+}

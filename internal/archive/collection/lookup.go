@@ -1,0 +1,154 @@
+package collection
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/archive/cdx"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// parallelLookups is how many URLs of a batch are looked up at once.
+const parallelLookups = 8
+
+// spanOf covers the captures of all URLs that a replay tool takes for the same as a normalised one.
+func spanOf(url string) span {
+	prefix := index.URLPrefix(url)
+	return span{from: prefix, until: prefix + "~"}
+}
+
+// Scan yields the captures from one key of the kind index.ByURL until just before another, or the same backward.
+// A key is an index.URLPrefix and a timestamp. The captures of one second come in no certain order.
+func (r *Reader) Scan(ctx context.Context, from, until string, backward bool) iter.Seq2[Capture, error] {
+	return func(yield func(Capture, error) bool) {
+		var begun bool
+		var failure error // once it cannot begin again
+		err := r.read(ctx, func(parts []part) error {
+			// It takes no turns, since its caller may wait for a client.
+			err := r.scan(ctx, parts, span{from, until, backward}, pace{math.MaxInt, rowsPerTurn}, func(row index.Row) (bool, error) {
+				begun = true
+				return yield(detached(row), nil), nil
+			})
+			if begun {
+				failure, err = err, nil
+			}
+			return err
+		})
+		if err = errors.Join(err, failure); err != nil {
+			yield(Capture{}, err)
+		}
+	}
+}
+
+// Each yields the captures of all URLs that a replay tool takes for the same as a normalised one, oldest first.
+func (r *Reader) Each(ctx context.Context, url string) iter.Seq2[Capture, error] {
+	s := spanOf(url)
+	return r.Scan(ctx, s.from, s.until, false)
+}
+
+// Latest returns the newest capture of exactly each of some normalised URLs that a filter keeps. Where there is none, its Crawl is empty.
+// The filter is called from several goroutines.
+func (r *Reader) Latest(ctx context.Context, urls []string, filter Filter) ([]Capture, error) {
+	found := make([]Capture, len(urls))
+	return found, r.read(ctx, func(parts []part) error {
+		lookups, ctx := errgroup.WithContext(ctx)
+		lookups.SetLimit(parallelLookups)
+		for i, url := range urls {
+			s, exact := spanOf(url), index.Printable(url, "")
+			s.backward = true
+			lookups.Go(func() (err error) {
+				found[i], err = r.first(ctx, parts, s, func(a, b *Capture) bool { return a.Time.After(b.Time) }, func(c *Capture) (bool, error) {
+					if c.URL != exact {
+						return false, nil
+					}
+					return filter.keeps(c)
+				})
+				return err
+			})
+		}
+		return lookups.Wait()
+	})
+}
+
+// first returns the best of the captures that a filter keeps under the first key in a span that has any.
+func (r *Reader) first(ctx context.Context, parts []part, s span, better func(a, b *Capture) bool, filter Filter) (best Capture, err error) {
+	err = r.scan(ctx, parts, s, usualPace(), func(row index.Row) (bool, error) {
+		if best.Crawl != "" && row.Key != best.Key {
+			return false, nil
+		}
+		c := decode(row)
+		keep, err := filter.keeps(&c)
+		if keep && (best.Crawl == "" || better(&c, &best)) {
+			best = detached(row)
+		}
+		return true, err
+	})
+	return best, err
+}
+
+// Nearest returns the capture that a filter keeps whose second is nearest to a time, of any URL that a replay tool takes for the same as a
+// normalised one. Among equals it prefers that very URL, and then the earlier. So a link to a capture keeps its meaning when others are added.
+func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
+	s, exact := spanOf(url), index.Printable(url, "")
+	rank := func(c *Capture) int64 {
+		seconds := c.Time.Unix() - at.Unix()
+		if c.URL == exact {
+			return 2 * max(seconds, -seconds)
+		}
+		return 2*max(seconds, -seconds) + 1
+	}
+	better := func(a, b *Capture) bool {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), a.Time.Compare(b.Time), cmp.Compare(a.Crawl, b.Crawl), cmp.Compare(a.Offset, b.Offset)) < 0
+	}
+	middle := s.from + at.UTC().Format(index.TimeLayout)
+	err = r.read(ctx, func(parts []part) error {
+		best = Capture{}
+		for _, half := range []span{{s.from, middle, true}, {middle, s.until, false}} {
+			c, err := r.first(ctx, parts, half, better, filter)
+			if err != nil {
+				return err
+			} else if c.Crawl != "" && (best.Crawl == "" || better(&c, &best)) {
+				best = c
+			}
+		}
+		return nil
+	})
+	return best, err == nil && best.Crawl != "", err
+}
+
+// Lookup answers a query with the lines of the captures that a filter keeps. It reads no further than the answer needs, also from the middle of a URL's captures.
+func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line func(*Capture) string) (text []byte, _ error) {
+	p := usualPace()
+	if q.HasFilters() {
+		p = pace{0, filteredPerTurn}
+	}
+	err := r.read(ctx, func(parts []part) error {
+		selection := cdx.Selection{Query: q}
+		for _, walk := range q.Walks() {
+			enough := selection.Begin(walk)
+			err := r.scan(ctx, parts, span{walk.From, walk.Until, walk.Backward}, p, func(row index.Row) (bool, error) {
+				if enough(row.Key) {
+					return false, nil
+				}
+				c := decode(row)
+				keep, err := filter.keeps(&c)
+				if keep {
+					selection.Keep(cdx.Capture{Line: line(&c), Time: c.Time, Offset: c.Offset})
+				}
+				return true, err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		text = selection.Text()
+		return nil
+	})
+	return text, err
+}

@@ -1,0 +1,144 @@
+package collection
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A span is the keys of one kind from one until just before another, and the order in which they are wanted.
+type span struct {
+	from, until string
+	backward    bool
+}
+
+func allOf(kind string) span { return span{from: kind, until: lastOf(kind)} }
+
+// clip ends rows that begin within the span where they leave it. It passes each through convert, which may drop it.
+func (s span) clip(rows index.Rows, convert func(index.Row) (index.Row, bool)) index.Rows {
+	return func(yield func([]index.Row, error) bool) {
+		for some, err := range rows {
+			end := slices.IndexFunc(some, func(row index.Row) bool { return row.Key < s.from || row.Key >= s.until })
+			if end >= 0 {
+				some = some[:end]
+			}
+			kept := make([]index.Row, 0, len(some))
+			for _, row := range some {
+				if row, keep := convert(row); keep {
+					kept = append(kept, row)
+				}
+			}
+			if !yield(kept, err) || err != nil || end >= 0 {
+				return
+			}
+		}
+	}
+}
+
+// A part is a table, or a crawl that is in none. It yields the rows of its captures that count.
+type part interface {
+	rows(context.Context, span) index.Rows
+}
+
+// DamagedTable is the error of an index that must be made again.
+type DamagedTable struct {
+	Name  string
+	Cause error
+}
+
+func (d *DamagedTable) Error() string { return "the collection's index: " + d.Cause.Error() }
+
+type tablePart struct {
+	*wire.CollectionTable
+	reader index.Reader
+	stale  map[string]bool // crawls whose rows do not count, although they are not struck yet
+}
+
+func isStruck(t *wire.CollectionTable, number int) bool {
+	return number/8 < len(t.Struck) && t.Struck[number/8]>>(number%8)&1 == 1
+}
+
+func (t tablePart) rows(ctx context.Context, s span) index.Rows {
+	return s.clip(t.stored(ctx, s), func(row index.Row) (index.Row, bool) {
+		return row, !isStruck(t.CollectionTable, numberOf(row.Value)) && !t.stale[crawlOf(row.Value)]
+	})
+}
+
+// stored yields rows from the beginning of a span, to the end of their kind.
+func (t tablePart) stored(ctx context.Context, s span) index.Rows {
+	rows := t.reader.Rows(ctx, t.Root, s.from)
+	if s.backward {
+		rows = t.reader.RowsBefore(ctx, t.Root, s.until)
+	}
+	return func(yield func([]index.Row, error) bool) {
+		for some, err := range rows {
+			if pack.IsDamage(err) {
+				err = &DamagedTable{t.Name, err}
+			}
+			if !yield(some, err) {
+				return
+			}
+		}
+	}
+}
+
+type crawlPart struct {
+	*wire.Member
+	view   *archive.View
+	number int // in the table that it is going into
+}
+
+var errUnshown = errors.New("its last pages have yet to be confirmed")
+
+func openCrawl(ctx context.Context, x *archive.Index, source archive.Source, m *wire.Member) (crawlPart, error) {
+	view, err := x.Latest(ctx, func(ctx context.Context) (archive.Manifest, error) {
+		manifest, err := source(ctx)
+		if err == nil && manifest.Head.GetPosition().GetArchiveBytes() < m.Bytes {
+			err = errUnshown
+		}
+		return manifest, err
+	})
+	if err != nil {
+		err = fmt.Errorf("crawl %s: %w", m.Crawl, err)
+	}
+	return crawlPart{Member: m, view: view}, err
+}
+
+func (c crawlPart) rows(ctx context.Context, s span) index.Rows {
+	if s.from[:1] == pages {
+		return c.pages(ctx, s.from)
+	}
+	rows, stamp := c.view.Rows, stamp(c.Member, c.number)
+	start := s.from
+	if s.backward {
+		rows, start = c.view.RowsBefore, s.until
+	}
+	return s.clip(rows(ctx, start), func(row index.Row) (index.Row, bool) {
+		return index.Row{Key: row.Key, Value: stamp + row.Value}, holds(c.Member, new(index.Decode(row.Value)))
+	})
+}
+
+// pages are the crawl's entries by offset, the last first. So a crawl of any size can be searched before it is merged.
+func (c crawlPart) pages(ctx context.Context, from string) index.Rows {
+	prefix, stamp, own := index.NumberKey(pages, ^c.Ended)+c.Crawl, stamp(c.Member, c.number), allOf(index.ByOffset)
+	if rest, ok := strings.CutPrefix(from, prefix); ok && len(rest) == 8 {
+		own.until = index.NumberKey(index.ByOffset, ^index.Number(pages+rest)+1)
+	} else if from > prefix {
+		return index.From(nil, pages)
+	}
+	return own.clip(c.view.RowsBefore(ctx, own.until), func(row index.Row) (index.Row, bool) {
+		e := index.Decode(row.Value)
+		if !e.IsPage() || !holds(c.Member, &e) {
+			return row, false
+		}
+		e.Digest, e.Via, e.Detail, e.DurationMS, e.Seed, e.Token = "", "", "", 0, 0, 0
+		return index.Row{Key: index.NumberKey(prefix, ^e.End()), Value: string(e.Append([]byte(stamp)))}, true
+	})
+}

@@ -1,0 +1,223 @@
+package collection
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	parallelReads = 32
+	// readTries lets a lookup find a manifest out of date, then a table damaged, and still be answered.
+	readTries = 4
+	// unsealedLife is how long the entries of a crawl that was not sealed yet are kept in memory.
+	unsealedLife = 10 * time.Second
+	// maxParts bounds a lookup's memory. Merging keeps them far fewer, unless thousands of crawls have just been moved.
+	maxParts = 2000
+)
+
+// ErrUnreadable is what a lookup fails with if some of the index cannot be read now, since a part of an answer would pass for all of it.
+var ErrUnreadable = errors.New("the collection's index cannot be read now")
+
+// A Source returns a collection's latest manifest. Unless damaged is empty, it first has the index made again if that table is still in it.
+type Source func(ctx context.Context, damaged string) (*wire.CollectionManifest, error)
+
+// A Reader looks up one collection's captures. It is cheap to make, and safe for concurrent use.
+type Reader struct {
+	// Compute, unless it is nil, runs each piece of a lookup that has become long.
+	Compute func(ctx context.Context, work func()) error
+
+	index    *archive.Index
+	source   Source
+	archives func(crawl string) archive.Source
+	maxAge   time.Duration
+
+	opening *semaphore.Weighted // guards these two
+	parts   []part
+	opened  time.Time
+}
+
+// NewReader returns a Reader whose answers may be maxAge out of date.
+func NewReader(x *archive.Index, source Source, archives func(crawl string) archive.Source, maxAge time.Duration) *Reader {
+	return &Reader{index: x, source: source, archives: archives, maxAge: maxAge, opening: semaphore.NewWeighted(1)}
+}
+
+// An unread is the failure of a part. Unlike that of a source or a filter, it may pass with a later manifest.
+type unread struct{ cause error }
+
+func (u unread) Error() string { return fmt.Sprintf("%v: %v", ErrUnreadable, u.cause) }
+func (u unread) Unwrap() error { return ErrUnreadable }
+
+// read calls look with the collection's parts, and again with later ones if one of them fails.
+func (r *Reader) read(ctx context.Context, look func([]part) error) (err error) {
+	var suspect, damaged string // A table that is missing once has most likely been merged.
+	for try := range readTries {
+		var parts []part
+		if parts, err = r.open(ctx, try, damaged); err == nil {
+			err = look(parts)
+		}
+		failure, ok := errors.AsType[unread](err)
+		if !ok || ctx.Err() != nil {
+			break
+		}
+		if table, ok := errors.AsType[*DamagedTable](failure.cause); ok && table.Name == suspect {
+			damaged = suspect
+		} else if damaged = ""; ok {
+			suspect = table.Name
+		}
+	}
+	return err
+}
+
+func (r *Reader) open(ctx context.Context, try int, damaged string) ([]part, error) {
+	if err := r.opening.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.opening.Release(1)
+	if try == 0 && time.Since(r.opened) < r.maxAge {
+		return r.parts, nil
+	}
+	asked := time.Now()
+	manifest, err := r.source(ctx, damaged)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := r.partsOf(ctx, manifest, try > 0)
+	if err != nil {
+		return nil, unread{err}
+	}
+	r.parts, r.opened = parts, asked
+	return parts, nil
+}
+
+func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest, afresh bool) ([]part, error) {
+	joined := slices.DeleteFunc(slices.Clone(manifest.Memberships), func(m *wire.Membership) bool { return m.Now == nil })
+	if len(joined) > maxParts {
+		return nil, fmt.Errorf("%d crawls are waiting to be merged", len(joined))
+	}
+	parts := make([]part, len(joined))
+	opens, ctx := errgroup.WithContext(ctx)
+	opens.SetLimit(parallelReads)
+	for i, m := range joined {
+		if known, ok := r.index.Cache().Get(viewKey(m.Now.Crawl)).(openedCrawl); ok && !afresh && known.serves(m) {
+			parts[i] = known.crawlPart
+			continue
+		}
+		opens.Go(func() (err error) {
+			parts[i], err = r.openCrawl(ctx, m)
+			return err
+		})
+	}
+	err := opens.Wait()
+	stale := map[string]bool{}
+	for _, m := range manifest.Memberships {
+		if m.Indexed != nil {
+			stale[m.Indexed.Crawl] = true
+		}
+	}
+	for _, table := range manifest.Tables {
+		parts = append(parts, tablePart{table, r.index.Tables(), stale})
+	}
+	return slices.DeleteFunc(parts, func(p part) bool { return p == nil }), err
+}
+
+type viewKey string
+
+// An openedCrawl spares later lookups the crawl's record. An ended crawl changes only with its membership.
+type openedCrawl struct {
+	crawlPart
+	membership *wire.Membership
+	at         time.Time
+}
+
+func (o openedCrawl) serves(m *wire.Membership) bool {
+	return proto.Equal(o.membership, m) && (len(o.view.Batches()) == 0 || time.Since(o.at) < unsealedLife)
+}
+
+// openCrawl returns no part for a crawl whose index and records are both lost, or it would close the whole collection.
+func (r *Reader) openCrawl(ctx context.Context, m *wire.Membership) (part, error) {
+	c, err := openCrawl(ctx, r.index, r.archives(m.Now.Crawl), m.Now)
+	if pack.IsDamage(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	bytes := int64(1 << 10)
+	for _, batch := range c.view.Batches() {
+		_, held := batch.Extent()
+		bytes += held
+	}
+	r.index.Cache().Put(viewKey(m.Now.Crawl), openedCrawl{c, m, time.Now()}, bytes)
+	return c, nil
+}
+
+// merged yields the rows of all parts in a span. It first has each find its place at the same time, which the cache then knows.
+func merged(ctx context.Context, parts []part, s span) index.Rows {
+	sources := make([]index.Rows, len(parts))
+	var seeks sync.WaitGroup
+	for i, p := range parts {
+		rows := p.rows(ctx, s)
+		sources[i] = rows
+		if i < parallelReads {
+			seeks.Go(func() { rows(func([]index.Row, error) bool { return false }) })
+		}
+	}
+	seeks.Wait()
+	if s.backward {
+		return index.MergeBackward(sources...)
+	}
+	return index.Merge(sources...)
+}
+
+const (
+	// freeRows is how many rows a lookup reads before it takes turns, and rowsPerTurn how many in each.
+	freeRows, rowsPerTurn = 2000, 256
+	// filteredPerTurn is small, since a client's filters can make each row take milliseconds.
+	filteredPerTurn = 8
+)
+
+// A pace says how a scan takes turns.
+type pace struct{ free, perTurn int }
+
+func usualPace() pace { return pace{freeRows, rowsPerTurn} }
+
+// scan calls see with each row of a span, until it says that it has had enough.
+func (r *Reader) scan(ctx context.Context, parts []part, s span, p pace, see func(index.Row) (more bool, err error)) (failure error) {
+	more := true
+	for rows, err := range merged(ctx, parts, s) {
+		if err != nil {
+			return unread{err}
+		}
+		for some := range slices.Chunk(rows, p.perTurn) {
+			work := func() {
+				for i := 0; more && failure == nil && i < len(some); i++ {
+					more, failure = see(some[i])
+				}
+			}
+			if p.free -= len(some); p.free >= 0 || r.Compute == nil {
+				work()
+			} else if err := r.Compute(ctx, work); err != nil {
+				return err
+			}
+			if !more || failure != nil {
+				return failure
+			}
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package server
+
+// This file looks up the captures of collections.
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func (s *Server) addCaptureRoutes() {
+	add(s, route{id: "lookup-collection-cdx", access: reader, method: http.MethodGet, path: "/v1/collections/{name}/cdx", basic: true, replies: s.cdxReplies(),
+		summary: "Find every capture of a URL in a collection's ended crawls, as pywb's CDX server does",
+		details: "A line's filename begins with the id of its crawl, whose /warc serves the record by Range."}, s.lookUpInCollection)
+	add(s, route{id: "search-pages", access: reader, method: http.MethodGet, path: "/v1/collections/{name}/pages",
+		summary: "Find a collection's pages by words in their titles and URLs, newest first"}, s.searchPages)
+}
+
+// Captures returns a reader of a collection that has just been read from the ledger. It is for one call.
+func (s *Server) Captures(c ledger.Collection) *collection.Reader {
+	var asked atomic.Bool
+	locate := func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
+		if !asked.Swap(true) {
+			ctx = kv.Synced(ctx)
+		}
+		return s.cfg.Ledger.LocateCollection(ctx, c.Record, damaged)
+	}
+	return s.cfg.Exports.Collection(c.Record.Tenant, locate, func(id string) archive.Source {
+		return syncedAtFirst(s.NeededManifests(Caller{Tenant: c.Record.Tenant}, id))
+	})
+}
+
+type collectionCDXInput struct {
+	CollectionPath
+	cdx.Params
+}
+
+func (s *Server) lookUpInCollection(ctx context.Context, caller Caller, in *collectionCDXInput) (*huma.StreamResponse, error) {
+	lines, err := s.LookUpInCollection(ctx, caller, in.CollectionPath, in.Params)
+	return cdxReply(in.Params, lines), err
+}
+
+// LookUpInCollection returns the lines of one of the caller's collections that a query asks for.
+func (s *Server) LookUpInCollection(ctx context.Context, caller Caller, path CollectionPath, params cdx.Params) ([]byte, error) {
+	c, err := s.collection(ctx, caller, path)
+	if err != nil {
+		return nil, err
+	}
+	query, err := cdxQuery(params)
+	if err != nil {
+		return nil, err
+	}
+	return s.Captures(c).Lookup(ctx, query, nil, func(c *collection.Capture) string {
+		return export.CDXJLine(c.Key, &c.Entry, export.WARCName(c.Crawl, &c.Entry))
+	})
+}
+
+type pagesInput struct {
+	CollectionPath
+	api.PageQuery
+}
+
+func (s *Server) searchPages(ctx context.Context, caller Caller, in *pagesInput) (*reply[api.PageList], error) {
+	c, err := s.collection(ctx, caller, in.CollectionPath)
+	if err != nil {
+		return nil, err
+	}
+	found, next, err := s.Captures(c).Pages(ctx, collection.PageQuery{Words: in.Words, Cursor: in.Cursor, Limit: in.Limit}, nil)
+	if errors.Is(err, collection.ErrCursor) {
+		return nil, invalid("query.cursor", "%v", err)
+	}
+	list := api.PageList{Pages: make([]api.Page, len(found)), Next: optional(next)}
+	for i, c := range found {
+		list.Pages[i] = api.Page{URL: c.URL, Time: c.Time, Timestamp: c.Time.Format(index.TimeLayout), Title: c.Title, Crawl: c.Crawl}
+	}
+	return replyWith(list, err)
+}

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// PatchCrawl applies a patch that has been checked. One that has only labels applies after the crawl has ended too.
+func (s *Server) PatchCrawl(ctx context.Context, caller Caller, id string, patch api.CrawlPatch) (c api.Crawl, err error) {
+	var from string
+	if patch.Collection.Sent {
+		if from, err = s.checkMove(ctx, caller, id, patch); err != nil {
+			return c, err
+		}
+	}
+	edit := func(spec *crawl.Spec) error {
+		if was := patch.Scope.ExcludeWas; was != nil && !slices.Equal(was, spec.Scope.Exclude) {
+			return fmt.Errorf("%w: scope.exclude is no longer what exclude_was says", ledger.ErrConflict)
+		} else if patch.Collection.Sent && spec.Collection != from && !caller.is(admin) { // It may have been published meanwhile.
+			return ledger.ErrStale
+		}
+		patch.ApplyTo(spec)
+		return nil
+	}
+	if patch.HasOnlyLabels() {
+		c, err = s.relabel(ctx, caller, id, edit)
+	} else {
+		c, err = s.UpdateCrawl(ctx, caller, id, edit)
+	}
+	// If this fails half-way so does the call, and repeating it moves the rest.
+	for i := 0; err == nil && patch.Collection.Sent && i < len(c.Retries); i++ {
+		err = s.moveRetry(ctx, caller, id, c.Retries[i], patch.Collection)
+	}
+	return c, err
+}
+
+// moveRetry leaves the retry of a retry to that.
+func (s *Server) moveRetry(ctx context.Context, caller Caller, of, id string, to api.Nullable[string]) error {
+	retry, err := s.owned(ctx, caller, id)
+	var parent ledger.Crawl
+	if err == nil {
+		parent, err = s.lastRetried(ctx, retry)
+	}
+	if err == nil && parent.ID == of {
+		_, err = s.PatchCrawl(ctx, caller, id, api.CrawlPatch{Collection: to})
+	}
+	if errors.Is(err, ledger.ErrNoCrawl) {
+		return nil
+	}
+	return err
+}
+
+// lastRetried returns the latest of the crawls that one retries which users still have, or else the zero one.
+func (s *Server) lastRetried(ctx context.Context, retry ledger.Crawl) (ledger.Crawl, error) {
+	for _, id := range slices.Backward(retry.Spec.Retry.Of) {
+		if c, err := s.cfg.Catalog.Crawl(ctx, id); !errors.Is(err, ledger.ErrNoCrawl) {
+			return c, err
+		}
+	}
+	return ledger.Crawl{}, nil
+}
+
+// relabel does not wait for the crawl's holder, since no request depends on labels.
+func (s *Server) relabel(ctx context.Context, caller Caller, id string, edit func(*crawl.Spec) error) (api.Crawl, error) {
+	c, err := s.change(ctx, caller, id, func(ctx context.Context, id, key string) (ledger.Crawl, error) {
+		return s.cfg.Ledger.Edit(ctx, id, key, edit)
+	})
+	if !errors.Is(err, ledger.ErrConflict) {
+		return c, err
+	}
+	ended, err := s.owned(ctx, caller, id)
+	if err == nil {
+		err = s.cfg.Catalog.Relabel(ctx, ended, caller.Key, edit)
+	}
+	if err != nil {
+		return api.Crawl{}, err
+	}
+	return s.Crawl(ctx, caller, id)
+}
+
+func errRetryMoved(of string) error {
+	return invalid("body.collection", "a retry is in the collection of its crawl; move %s, and its retries follow", of)
+}
+
+// checkMove returns the collection that a crawl is in, if the caller may move it as a patch says.
+func (s *Server) checkMove(ctx context.Context, caller Caller, id string, patch api.CrawlPatch) (from string, _ error) {
+	c, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return "", err
+	}
+	from = c.Spec.Collection
+	if patch.ApplyTo(&c.Spec); c.Spec.Collection == from {
+		return from, nil
+	}
+	if parent, err := s.lastRetried(ctx, c); err != nil {
+		return "", err
+	} else if parent.ID != "" && parent.Spec.Collection != c.Spec.Collection {
+		return "", errRetryMoved(parent.ID)
+	}
+	for _, name := range []string{from, c.Spec.Collection} {
+		found, err := s.cfg.Ledger.Collection(ctx, c.Record.Tenant, name)
+		if err == nil && found.Record.Access != api.AccessPrivate {
+			err = caller.mustBe(admin, "move a crawl into or out of a collection that is not private")
+		}
+		if err != nil && !errors.Is(err, ledger.ErrNoCollection) {
+			return "", err
+		}
+	}
+	return from, nil
+}

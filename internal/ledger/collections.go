@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Collection is a collection at one revision.
+type Collection = rules.Collection
+
+// Errors of collections and labels.
+var (
+	ErrNoCollection = rules.ErrNoCollection
+	ErrReindexing   = rules.ErrReindexing
+	ErrStale        = rules.ErrStale
+)
+
+// CreateCollection gives a record its id and its time. With an idempotency key, repeating it is no conflict.
+func (l *Ledger) CreateCollection(ctx context.Context, record *wire.CollectionRecord, key string) (Collection, error) {
+	record.Id, record.Created = newID(), time.Now().UnixNano()
+	request := requestDigest("collection/"+rules.CollectionPath(record.Tenant, record.Name), key)
+	return l.updateCollection(ctx, record.Tenant, record.Name, func(t *rules.Tx) error { return t.CreateCollection(record, request) })
+}
+
+// EditCollection does nothing if a change with the same key has been made. It may call edit more than once, under the mirror's lock.
+func (l *Ledger) EditCollection(ctx context.Context, tenant, name, key string, edit func(*wire.CollectionRecord) error) (Collection, error) {
+	request := requestDigest("collection-change/"+rules.CollectionPath(tenant, name), key)
+	return l.updateCollection(ctx, tenant, name, func(t *rules.Tx) error { return t.EditCollection(tenant, name, request, edit) })
+}
+
+func (l *Ledger) updateCollection(ctx context.Context, tenant, name string, decide func(*rules.Tx) error) (Collection, error) {
+	if err := l.update(ctx, l.control, decide); err != nil {
+		return Collection{}, err
+	}
+	return view2(l, func(s *rules.State) (Collection, error) { return s.Collection(tenant, name) })
+}
+
+// Collection returns one of a tenant's collections.
+func (l *Ledger) Collection(ctx context.Context, tenant, name string) (Collection, error) {
+	return read(ctx, l, func(s *rules.State) (Collection, error) { return s.Collection(tenant, name) })
+}
+
+// Collections returns those of a tenant, or of all, whose rules.CollectionPath follows one.
+func (l *Ledger) Collections(ctx context.Context, tenant, after string, limit int) ([]Collection, error) {
+	return read(ctx, l, func(s *rules.State) ([]Collection, error) { return s.Collections(tenant, after, limit), nil })
+}
+
+// DeleteCollection leaves its crawls in no collection.
+func (l *Ledger) DeleteCollection(ctx context.Context, c *wire.CollectionRecord) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.DeleteCollection(c) })
+}
+
+// LocateCollection says where a collection's captures are found. If the caller names a table that it has
+// found damaged, the index is made again. It waits a few seconds for that, and then fails with ErrReindexing.
+func (l *Ledger) LocateCollection(ctx context.Context, c *wire.CollectionRecord, damaged string) (*wire.CollectionManifest, error) {
+	if damaged != "" {
+		l.log.Warn("a table of a collection's index is damaged, and the index is made again", "tenant", c.Tenant, "collection", c.Name, "table", damaged)
+		if err := l.update(ctx, l.control, func(t *rules.Tx) error { t.Reindex(c, damaged); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	index, err := read(ctx, l, func(s *rules.State) (rules.Index, error) { return s.Index(c.Id) })
+	isWhole := func(s *rules.State) bool {
+		index, err = s.Index(c.Id)
+		return index.Collection.GetReindexBelow() == ""
+	}
+	if index.Collection.GetReindexBelow() != "" && l.mirror.Await(ctx, isWhole) != nil {
+		return nil, ErrReindexing
+	}
+	return &wire.CollectionManifest{Tables: index.Tables, Memberships: slices.Collect(maps.Values(index.Memberships))}, err
+}
+
+// Labels returns, by crawl, those that the catalog lacks: of one tenant, or of all.
+func (l *Ledger) Labels(tenant string) map[string]*wire.Label {
+	return view(l, func(s *rules.State) map[string]*wire.Label { return s.Labels(tenant) })
+}
+
+// Labelled is rules.State.Labelled.
+func (l *Ledger) Labelled(c Crawl, label *wire.Label) Crawl {
+	return view(l, func(s *rules.State) Crawl { return s.Labelled(c, label) })
+}
+
+// Relabel changes the labels of an ended crawl. It may call edit more than once, and ignores what else that changes.
+func (l *Ledger) Relabel(ctx context.Context, ended Crawl, key string, edit func(*crawl.Spec) error) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.Relabel(ended, key, edit) })
+}
