@@ -6,7 +6,9 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sort"
@@ -113,7 +115,7 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 		return nil, err
 	}
 	needed.join()
-	base, changed := int64(len(m.info())), false
+	base, prefix, changed := int64(len(m.info())), keptPrefix(m.Crawl, sizeOf(all)), false
 	for len(all) > 0 {
 		var parts []run
 		var n int
@@ -126,7 +128,7 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 		}
 		kept := all[:n]
 		if all = all[n:]; IsWorthThinning(need, size) && need <= maxThinnedBytes {
-			if kept, err = copyRuns(ctx, s, m, parts); err != nil {
+			if kept, err = copyRuns(ctx, s, m, prefix, parts); err != nil {
 				return nil, err
 			}
 			changed = true
@@ -141,8 +143,28 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 	return files, nil
 }
 
+// keptPrefix begins the names of the copies that are made while a crawl's files have so many bytes. Each thinning leaves
+// fewer, so a copy that arrives late is known to be too late. The rest of a name follows from the content, so two leaders make one object.
+func keptPrefix(crawl string, size int64) string {
+	return fmt.Sprintf("%skept-%d-", Folder(crawl), size)
+}
+
+// isLateCopy reports whether an object was copied from files that have since been thinned to size bytes.
+func isLateCopy(crawl, object string, size int64) bool {
+	var before int64
+	_, err := fmt.Sscanf(object, Folder(crawl)+"kept-%d-", &before)
+	return err == nil && before > size
+}
+
+func sizeOf(files []*wire.SealedFile) (size int64) {
+	for _, f := range files {
+		size += f.Length
+	}
+	return size
+}
+
 // copyRuns stores one object, and returns a file for each run. Its HeaderBytes are those of the runs before it.
-func copyRuns(ctx context.Context, s store.Store, m Manifest, runs []run) (files []*wire.SealedFile, _ error) {
+func copyRuns(ctx context.Context, s store.Store, m Manifest, prefix string, runs []run) (files []*wire.SealedFile, _ error) {
 	if len(runs) == 0 {
 		return nil, nil
 	}
@@ -152,7 +174,7 @@ func copyRuns(ctx context.Context, s store.Store, m Manifest, runs []run) (files
 	}
 	defer r.Close()
 	base := int64(len(m.info()))
-	w := pack.NewWriter(uniqueName(Folder(m.Crawl)+"kept-", runs[0].start-base) + ".warc.gz")
+	w := pack.NewWriter(fmt.Sprintf("%s%.12x.warc.gz", prefix, sha256.Sum256(fmt.Append(nil, runs))))
 	for _, run := range runs {
 		data, checksums := make([]byte, run.end-run.start), new(pack.Splitter)
 		_, _ = r.Seek(run.start, io.SeekStart) // it fails only before the start

@@ -141,19 +141,23 @@ func FileAt(ctx context.Context, s store.Store, among []*wire.SealedFile, at int
 // Orphans returns a test for the objects in the Folder of a crawl that will never change again: whether one
 // belongs to a file or a volume whose place another has taken.
 func Orphans(ctx context.Context, s store.Store, crawl string, among []*wire.SealedFile) (func(object string) bool, error) {
-	volumes, byStart := map[string]bool{}, map[int64]string{}
-	_, err := Files(ctx, s, among, func(f *wire.SealedFile) bool {
+	volumes, named, byStart := map[string]bool{}, map[string]bool{}, map[int64]string{}
+	all, err := Files(ctx, s, among, func(f *wire.SealedFile) bool {
 		if f.Parts != nil {
 			volumes[f.Object] = true
 		} else {
-			byStart[f.Start] = f.Object
+			named[f.Object], byStart[f.Start] = true, f.Object
 		}
 		return true
 	})
 	if isDamage(err) {
 		return func(string) bool { return false }, nil // what is needed is not known
 	}
+	size := sizeOf(all)
 	return func(object string) bool {
+		if isLateCopy(crawl, object, size) {
+			return !named[object]
+		}
 		if strings.HasPrefix(object, volumePrefix(crawl)) {
 			return !volumes[index.Name(object)]
 		}

@@ -85,3 +85,56 @@ func TestNoNewRevisitNamesADamagedOriginalOnceItsCrawlIsThinned(t *testing.T) {
 		}
 	})
 }
+
+// awaitCopies returns the bytes of a thinned crawl's copies. If those are more than it has, it waits for a round of the search for strays.
+func (w *world) awaitCopies(id string, size int64) int64 {
+	for deadline := time.Now().Add(7 * time.Hour); ; time.Sleep(time.Minute) {
+		if _, stored := w.objects(archive.Folder(id) + "kept-"); stored <= size || time.Now().After(deadline) {
+			return stored
+		}
+	}
+}
+
+func TestADeposedLeaderLeavesNoCopyOfAThinnedCrawl(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: 10 * time.Second}, func(w *world) {
+		w.indexed = true
+		first := w.submit("library", "")
+		for range 12 {
+			first.commit(0, wire.Ending_KEEP)
+		}
+		first.commit(0, wire.Ending_FINISH)
+		records := w.recordsOf(first.id)
+		w.finishRevisit(first.id, records[0])
+		time.Sleep(time.Minute)
+
+		// One had found the same records needed, and an earlier one more. Their uploads are still on their way.
+		uploads, needed := []map[string][]byte{{}, {}}, new(archive.Runs)
+		for i, upload := range uploads {
+			needed.Add(records[i])
+			for _, file := range must(archive.Thin(w.ctx, w.store, must(w.manifests(first.id)(w.ctx)), needed)) {
+				upload[file.Object] = must(store.Read(w.ctx, w.store, file.Object))
+				check(w.store.Delete(w.ctx, file.Object))
+			}
+		}
+		land := func(upload map[string][]byte) (copies []string) {
+			for name, data := range upload {
+				check(store.Write(w.ctx, w.store, name, data))
+			}
+			copies, _ = w.objects(archive.Folder(first.id) + "kept-")
+			return copies
+		}
+		check(w.delete(w.catalog, first.id))
+		time.Sleep(time.Minute)
+
+		if copies := land(uploads[0]); len(copies) != 1 {
+			w.Errorf("the same records are in %v", copies)
+		}
+		if copies := land(uploads[1]); len(copies) != 2 {
+			w.Fatalf("other records are in %v", copies)
+		}
+		if stored := w.awaitCopies(first.id, records[0].Length); stored != records[0].Length {
+			w.Errorf("%d bytes stay for a record of %d", stored, records[0].Length)
+		}
+		w.read(records[0])
+	})
+}
