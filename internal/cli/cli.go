@@ -106,7 +106,7 @@ func newRoot() *cobra.Command {
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(), pywbCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
-	group("Publishing:", blockCommand(), releaseCommand())
+	group("Publishing:", saveCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())
 	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(ledgerCommand()), profileCommand())

@@ -94,6 +94,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
 	flags.StringVar(&j.sessionFile, "session", "", "be signed in, with the cookies and localStorage in this `file` from 'playwright open --save-storage'")
 	addVerifyFlag(cmd, &r.VerifyTLS)
+	flags.StringVar(&r.Collection, "collection", "", "put the crawl into the collection with this `name`")
 	flags.StringVar(&r.DedupAgainst, "dedup-against", "", "store as revisit records what the crawl with this `id` has already, or else the word collection")
 	j.onlyNew.add(cmd)
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/cli/local"
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/coordinator/leader"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/gate"
@@ -67,9 +68,22 @@ func (a *webAddress) Set(text string) error {
 	return nil
 }
 
-func addReplayFlag(flags *pflag.FlagSet, url *string) {
-	*url = "https://replayweb.page/"
-	flags.Var((*webAddress)(url), "replay-url", "the copy of ReplayWeb.page in which the dashboard's View opens a crawl; '' for none")
+// A publicAddress is a URL without a path.
+type publicAddress string
+
+func (a *publicAddress) String() string { return string(*a) }
+func (a *publicAddress) Type() string   { return "URL" }
+
+func (a *publicAddress) Set(text string) error {
+	*a = publicAddress(text)
+	_, err := public.ParseOrigin(text)
+	return err
+}
+
+func addReplayFlags(flags *pflag.FlagSet, replayURL, publicURL *string) {
+	*replayURL = "https://replayweb.page/"
+	flags.Var((*webAddress)(replayURL), "replay-url", "the copy of ReplayWeb.page that replays public links, and the dashboard's View; '' for none")
+	flags.Var((*publicAddress)(publicURL), "public-url", "where readers reach --public-listen, such as https://archive.example.org; all names below it must lead there too")
 }
 
 const ledgerStoreUsage = "keep the ledger's copy at this `URL`, such as a bucket without a quota, so that coordinators start although --store is full"
@@ -109,7 +123,8 @@ func coordinatorCommand() *cobra.Command {
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
 	flags.IntVar(&cfg.MaxWidth, "max-width", gate.DefaultMaxWidth, maxWidthUsage)
 	flags.AddFlagSet(upkeepFlags(&cfg.Upkeep))
-	addReplayFlag(flags, &cfg.ReplayURL)
+	flags.StringVar(&cfg.PublicListen, "public-listen", "", "serve the collections that are not private at this `address`, without a token")
+	addReplayFlags(flags, &cfg.ReplayURL, &cfg.PublicURL)
 	cfg.WarmRate = leader.DefaultWarmRate
 	flags.Var((*byteSize)(&cfg.WarmRate), "warm-rate",
 		"how much all workers together may read each second to cache the frontiers that they take over")
@@ -241,7 +256,8 @@ node's pid and command line. Other commands read that with --cluster DIR.`,
 	forCoordinators.String("ledger-store", "", ledgerStoreUsage)
 	forCoordinators.Var(new(byteSize), "store-capacity", capacityUsage)
 	forCoordinators.Int("max-width", gate.DefaultMaxWidth, maxWidthUsage)
-	addReplayFlag(forCoordinators, new(string))
+	flags.StringVar(&cfg.PublicListen, "public-listen", "", "the first coordinator's `address` for public links; each takes one port (default: free ones, the same in each run)")
+	addReplayFlags(forCoordinators, new(string), new(string))
 	flags.AddFlagSet(forCoordinators)
 	addFetchFlags(flags, &workers, "worker-memory")
 	browsers.add(flags, localBrowsers())
@@ -263,12 +279,13 @@ func runCluster(ctx context.Context, cfg local.Config) error {
 	fmt.Printf(`The cluster is up, with %s.
 
   dashboard  %s/
+  public     %s/
   token      in %s
   logs       in %s
   try        fairshare crawl --cluster %s https://example.org/
 
 Ctrl-C stops it.
-`, nodes, cluster.Info().API[0], filepath.Join(cfg.Dir, "cluster.json"), filepath.Join(cfg.Dir, "logs"), cfg.Dir)
+`, nodes, cluster.Info().API[0], cluster.Info().Public[0], filepath.Join(cfg.Dir, "cluster.json"), filepath.Join(cfg.Dir, "logs"), cfg.Dir)
 	<-ctx.Done()
 	cfg.Log.Info("stopping: first the workers, then the coordinators")
 	return nil

@@ -2,6 +2,7 @@
 // together around one ledger, and none of them knows of it:
 //
 //   - server answers the public API, and dashboard serves the pages that use it;
+//   - public serves the collections that are not private, to anybody;
 //   - catalog finds crawls, whether they are in the ledger or have moved to the store;
 //   - monitor says how crawls and workers are doing;
 //   - leader, in one coordinator at a time, divides slots and hosts, and runs health, upkeep and courier.
@@ -28,6 +29,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/leader"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -65,6 +67,7 @@ type Parts struct {
 	WarmRate      int64 // zero: leader.DefaultWarmRate
 	Upkeep        upkeep.Policy
 	ReplayURL     string
+	Public        public.Origin
 	Secret        string // the cluster's
 	OperatorToken string
 	OldSecret     string // the one before Secret, if something may still be encrypted with it
@@ -86,6 +89,7 @@ type Coordinator struct {
 	leader    *leader.Service
 	observer  *monitor.Observer
 	server    *server.Server
+	catalog   catalog.Catalog
 	witness   atomic.Pointer[witness.Witness] // set by Run
 }
 
@@ -105,17 +109,23 @@ func New(parts Parts) *Coordinator {
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Log: parts.Log,
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
+	c.catalog = catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}
 	downloads := archive.Share(parts.Store, downloadBytes)
 	c.server = server.New(server.Config{
-		Ledger: c.ledger, Catalog: catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}, Store: downloads, Network: parts.Network,
+		Ledger: c.ledger, Catalog: c.catalog, Store: downloads, Network: parts.Network,
 		Observer: c.observer, Exports: export.New(downloads), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,
-		OperatorToken: parts.OperatorToken, ReplayURL: parts.ReplayURL, Dialer: parts.Dialer,
+		OperatorToken: parts.OperatorToken, ReplayURL: parts.ReplayURL, Public: parts.Public, Dialer: parts.Dialer,
 	})
 	return c
 }
 
 // Server returns the coordinator's public API.
 func (c *Coordinator) Server() *server.Server { return c.server }
+
+// NewPublic returns a handler for the public origin.
+func (c *Coordinator) NewPublic() *public.Server {
+	return public.New(public.Config{Origin: c.parts.Public, ViewerURL: c.parts.ReplayURL, Ledger: c.ledger, Catalog: c.catalog, Log: c.parts.Log})
+}
 
 // Register serves the calls of other nodes.
 func (c *Coordinator) Register(services grpc.ServiceRegistrar) {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -42,6 +43,8 @@ type Config struct {
 	StoreCapacity     int64  // zero: what a folder's disk has room for, or else no bound
 	WarmRate          int64  // zero: leader.DefaultWarmRate
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
+	PublicListen      string // empty: this coordinator serves no public links
+	PublicURL         string // where readers reach that, or another coordinator's; empty: derived from PublicListen
 	ReplayURL         string // of a copy of ReplayWeb.page, if there is one to link to
 	Upkeep            upkeep.Policy
 	Restart           func() error `json:"-"` // as in member.Config
@@ -96,10 +99,15 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	apiListener, nodeListener, err := listen(cfg)
+	origin, err := publicOrigin(cfg)
 	if err != nil {
 		return err
 	}
+	listeners, err := listen(cfg)
+	if err != nil {
+		return err
+	}
+	apiListener, nodeListener, publicListener := listeners[0], listeners[1], listeners[2]
 	pool := rpc.NewPool(security)
 	defer pool.Close()
 	var identity atomic.Pointer[string]
@@ -109,7 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 		HandOver:  func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
 		Convening: func() witness.Convening { return joined.Load().Convening() }, LedgerStore: ledgerStore,
 		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
-		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	nodeServer := security.NewServer()
@@ -120,6 +128,9 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return store.CheckKeys(running, objects) }) // The others may be waiting for this one.
 	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
 	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener, secure) })
+	if publicListener != nil {
+		tasks.Go(func() error { return server.ServeStrangers(running, publicListener, secure, c.NewPublic(), cfg.Log) })
+	}
 	tasks.Go(func() error {
 		err := runOnMember(running, cfg, c, &identity, &joined)
 		if errors.Is(err, kv.ErrSuperseded) {
@@ -150,20 +161,47 @@ func names(cfg Config) map[string]string {
 	return byAddress
 }
 
-func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
+// listen returns the listeners for the API, for other nodes, and for public links or else nil.
+func listen(cfg Config) (listeners [3]net.Listener, _ error) {
 	nodeAddress, err := rpc.NodeAddress(cfg.Listen)
 	if err != nil {
-		return nil, nil, err
+		return listeners, err
 	}
-	apiListener, err = net.Listen("tcp", cfg.Listen)
+	for i, address := range []string{cfg.Listen, nodeAddress, cfg.PublicListen} {
+		if address == "" {
+			continue
+		}
+		if listeners[i], err = net.Listen("tcp", address); err != nil {
+			for _, opened := range listeners[:i] {
+				opened.Close()
+			}
+			break
+		}
+	}
+	return listeners, err
+}
+
+func publicOrigin(cfg Config) (public.Origin, error) {
+	url := cfg.PublicURL
+	if url == "" && cfg.PublicListen == "" {
+		return public.Origin{}, nil
+	} else if url == "" {
+		host, port, err := net.SplitHostPort(cfg.PublicListen)
+		if err != nil || port == "0" {
+			return public.Origin{}, fmt.Errorf("--public-listen: %q is not an address like 127.0.0.1:7780", cfg.PublicListen)
+		}
+		if host == "" || net.ParseIP(host).IsUnspecified() {
+			host, _, _ = net.SplitHostPort(cfg.Advertise) // It was checked.
+		}
+		if url = "http://" + net.JoinHostPort(host, port); cfg.TLSCert != "" {
+			url = "https://" + net.JoinHostPort(host, port)
+		}
+	}
+	origin, err := public.ParseOrigin(url)
 	if err != nil {
-		return nil, nil, err
+		return origin, fmt.Errorf("--public-url: %w", err)
 	}
-	nodeListener, err = net.Listen("tcp", nodeAddress)
-	if err != nil {
-		return nil, nil, errors.Join(err, apiListener.Close())
-	}
-	return apiListener, nodeListener, nil
+	return origin, nil
 }
 
 // apiSecurity returns nil if the API is to be served without TLS.

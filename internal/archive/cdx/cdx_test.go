@@ -20,7 +20,7 @@ func capture(at time.Time, offset, status int) Capture {
 
 // captures are at the edges of the year 2026.
 func captures() []Capture {
-	return []Capture{capture(startOf("20251231235959"), 0, 200), capture(startOf("2026"), 1, 404), capture(startOf("20261231235959"), 2, 200), capture(startOf("2027"), 3, 504)}
+	return []Capture{capture(StartOf("20251231235959"), 0, 200), capture(StartOf("2026"), 1, 404), capture(StartOf("20261231235959"), 2, 200), capture(StartOf("2027"), 3, 504)}
 }
 
 func answer(p Params, all []Capture) (string, error) {
@@ -90,7 +90,7 @@ func TestAWrongParameterIsNamed(t *testing.T) {
 
 func TestALimitGivesTheStartOfTheWholeAnswer(t *testing.T) {
 	for seed := range uint64(50) {
-		random, at := rand.New(rand.NewPCG(seed, 0)), startOf("2026")
+		random, at := rand.New(rand.NewPCG(seed, 0)), StartOf("2026")
 		var all []Capture
 		for i := range 200 {
 			at = at.Add(time.Duration(random.IntN(4)) * 24 * time.Hour)

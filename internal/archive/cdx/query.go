@@ -65,7 +65,7 @@ func (p Params) Query() (Query, error) {
 		}
 	}
 	if p.Closest != "" {
-		q.closest, q.reverse = startOf(p.Closest), false
+		q.closest, q.reverse = StartOf(p.Closest), false
 	}
 	for _, text := range p.Filters {
 		f, err := parseFilter(text)
@@ -98,8 +98,8 @@ func target(url, match string) (string, string) {
 	return cmp.Or(normal, url), cmp.Or(match, "exact")
 }
 
-// startOf returns the first moment of a timestamp, which may be cut short anywhere, or go on with milliseconds.
-func startOf(digits string) time.Time {
+// StartOf returns the first moment of a timestamp, which may be cut short anywhere, or go on with milliseconds.
+func StartOf(digits string) time.Time {
 	digits += "00000000000000000"
 	part := func(from, to int) int {
 		n, _ := strconv.Atoi(digits[from:to])

@@ -21,9 +21,10 @@ import (
 
 // Info is the content of cluster.json.
 type Info struct {
-	API   []string `json:"api"`
-	Token string   `json:"token"`
-	Nodes []Node   `json:"nodes"`
+	API    []string `json:"api"`
+	Public []string `json:"public"` // where each coordinator serves public links
+	Token  string   `json:"token"`
+	Nodes  []Node   `json:"nodes"`
 }
 
 // Node is one process of a cluster.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/ports"
 )
 
 // The directory may have the only copy of the secret that opens the webhooks' own.
@@ -20,7 +22,8 @@ func TestASecretThatIsReplacedIsKeptForCoordinatorsAlone(t *testing.T) {
 		if err := loadIdentity(&c.cfg); err != nil {
 			t.Fatal(err)
 		}
-		c.plan("127.0.0.1", 7700)
+		c.ports, c.publicPorts = &ports.Reservation{First: 7700}, &ports.Reservation{First: 7780}
+		c.plan("127.0.0.1", "127.0.0.1")
 		for i, n := range slices.Concat(c.coordinators, c.workers, c.renderers) {
 			var old string
 			for _, entry := range n.env { // The last one counts.

@@ -37,7 +37,7 @@ func Embed(ctx context.Context, dir string, w worker.Config, r renderer.Config) 
 		return nil, err
 	}
 	const host = "127.0.0.1"
-	reserved, err := ports.Reserve(host, portsPerCoordinator)
+	reserved, err := ports.Reserve(host, portsPerCoordinator+1)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,8 @@ func Embed(ctx context.Context, dir string, w worker.Config, r renderer.Config) 
 
 	c := coordinator.Config{
 		Name: "c0", Dir: nodeDir(dir, "c0"), Listen: address, Advertise: address, Peers: map[string]string{"c0": address},
-		StoreURL: folderStore(dir), Secret: e.Token, Log: w.Log,
+		PublicListen: net.JoinHostPort(host, strconv.Itoa(reserved.First+portsPerCoordinator)),
+		StoreURL:     folderStore(dir), Secret: e.Token, Log: w.Log,
 		AllowNets: w.AllowNets, ConnectTo: w.ConnectTo, Resolver: w.Resolver, Proxy: w.Proxy,
 	}
 	w.Name, w.Dir, w.Listen, w.Join = "w0", nodeDir(dir, "w0"), net.JoinHostPort(host, "0"), []string{address}

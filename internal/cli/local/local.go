@@ -5,6 +5,7 @@
 //
 //	cluster.json      there only while the cluster accepts crawls
 //	identity.json     what must stay the same from run to run
+//	public-port       the first port for public links, unless the user has chosen one
 //	store/            the object store, unless another is named
 //	nodes/NAME/       a node's data, which may be wiped to simulate a lost disk
 //	logs/NAME.log     its output, which therefore lies elsewhere
@@ -43,6 +44,7 @@ type Config struct {
 	Program      string // the fairshare executable
 	Dir          string
 	Listen       string // the first coordinator's address; port 0 picks free ports
+	PublicListen string // likewise for public links; empty: free ports, the same as the last time
 	Coordinators int    // zero: as many as the last time, or one
 	Workers      int
 	Racks        int
@@ -64,7 +66,8 @@ type Cluster struct {
 	cfg          Config
 	lock         *os.File
 	ports        *ports.Reservation
-	api          []string
+	publicPorts  *ports.Reservation
+	api, public  []string
 	coordinators []*node
 	workers      []*node
 	renderers    []*node
@@ -106,7 +109,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.plan(host, c.ports.First)
+	publicHost, err := c.claimPublicPorts(ctx, host)
+	if err != nil {
+		return err
+	}
+	c.plan(host, publicHost)
 	ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
 	if err := c.bringUp(ctx); err != nil {
@@ -149,7 +156,7 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 
 // Info returns what cluster.json says, or is about to.
 func (c *Cluster) Info() Info {
-	info := Info{API: c.api, Token: c.cfg.Token}
+	info := Info{API: c.api, Public: c.public, Token: c.cfg.Token}
 	for _, n := range slices.Concat(c.coordinators, c.workers, c.renderers) {
 		info.Nodes = append(info.Nodes, n.describe())
 	}
@@ -184,6 +191,7 @@ func (c *Cluster) Stop() {
 	stopAll(slices.Concat(c.workers, c.renderers), workerGrace)
 	stopAll(c.coordinators, coordinatorGrace)
 	c.ports.Release()
+	c.publicPorts.Release()
 	c.lock.Close()
 }
 

@@ -25,17 +25,14 @@ const (
 )
 
 // plan decides every node's name, address and command line.
-func (c *Cluster) plan(host string, first int) {
+func (c *Cluster) plan(host, publicHost string) {
 	if c.cfg.StoreURL == "" {
 		c.cfg.StoreURL = folderStore(c.cfg.Dir)
 	}
-	reachable := host
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		reachable = "127.0.0.1"
-	}
+	reachable := reachableAt(host)
 	var listen, join, peers []string
 	for i := range c.cfg.Coordinators {
-		port := strconv.Itoa(first + i*portsPerCoordinator)
+		port := strconv.Itoa(c.ports.First + i*portsPerCoordinator)
 		listen = append(listen, net.JoinHostPort(host, port))
 		join = append(join, net.JoinHostPort(reachable, port))
 		peers = append(peers, numbered("c", i)+"="+join[i])
@@ -45,7 +42,9 @@ func (c *Cluster) plan(host string, first int) {
 	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token, "FAIRSHARE_OLD_TOKEN="+cmp.Or(os.Getenv("FAIRSHARE_OLD_TOKEN"), c.cfg.oldSecret))
 	ownGroup := inForeground()
 	for i := range c.cfg.Coordinators {
-		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ",")}
+		port := strconv.Itoa(c.publicPorts.First + i)
+		c.public = append(c.public, "http://"+net.JoinHostPort(reachableAt(publicHost), port))
+		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ","), "--public-listen", net.JoinHostPort(publicHost, port)}
 		n := c.newNode("coordinator", numbered("c", i), "", append(flags, c.cfg.CoordinatorFlags...))
 		n.env, n.ownGroup = env, ownGroup
 		c.coordinators = append(c.coordinators, n)
@@ -70,6 +69,13 @@ func (c *Cluster) plan(host string, first int) {
 		n.niceness = workersNiceness(c.cfg.Workers, runtime.NumCPU())
 		c.workers = append(c.workers, n)
 	}
+}
+
+func reachableAt(host string) string {
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return "127.0.0.1"
+	}
+	return host
 }
 
 // leastNiceness is for any node that should give way to the others.
@@ -103,13 +109,9 @@ func (c *Cluster) newNode(role, name, rack string, flags []string) *node {
 // claimPorts reserves consecutive ports for the cluster. The nodes of an earlier run may still use
 // them. Those are killed only once the ports are reserved, so that no other cluster takes them meanwhile.
 func (c *Cluster) claimPorts(ctx context.Context) (host string, err error) {
-	host, port, err := net.SplitHostPort(c.cfg.Listen)
-	first := 0
-	if err == nil {
-		first, err = strconv.Atoi(port)
-	}
+	host, first, err := splitAddress(c.cfg.Listen)
 	if err != nil {
-		return "", fmt.Errorf("%q is not an address like 127.0.0.1:7700", c.cfg.Listen)
+		return "", err
 	}
 	count := c.cfg.Coordinators * portsPerCoordinator
 	taken := func(err error) error {
@@ -138,4 +140,44 @@ func (c *Cluster) claimPorts(ctx context.Context) (host string, err error) {
 		}
 	}
 	return host, nil
+}
+
+// claimPublicPorts takes one for each coordinator. Links contain them, so those that it has chosen once are chosen again.
+func (c *Cluster) claimPublicPorts(ctx context.Context, host string) (_ string, err error) {
+	chosen := 0
+	if c.cfg.PublicListen != "" {
+		if host, chosen, err = splitAddress(c.cfg.PublicListen); err != nil {
+			return "", err
+		}
+	}
+	path, first, count := filepath.Join(c.cfg.Dir, "public-port"), chosen, c.cfg.Coordinators
+	if chosen != 0 || readJSON(path, &first) == nil {
+		patience, cancel := context.WithTimeout(ctx, portsPatience)
+		defer cancel()
+		if c.publicPorts, err = ports.Hold(patience, first, count); err == nil {
+			err = ports.Check(host, first, count)
+		}
+		if err == nil {
+			return host, nil
+		} else if chosen != 0 {
+			return "", fmt.Errorf("ports %d to %d are needed; free them, or choose others with --public-listen: %w", first, first+count-1, err)
+		}
+		c.cfg.Log.Warn("the port for public links is taken, so links from earlier runs do not work in this one", "port", first)
+		c.publicPorts.Release()
+	}
+	if c.publicPorts, err = ports.Reserve(host, count); err != nil || first != 0 {
+		return host, err
+	}
+	return host, writeJSON(path, c.publicPorts.First)
+}
+
+func splitAddress(address string) (host string, port int, err error) {
+	host, number, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = strconv.Atoi(number)
+	}
+	if err != nil {
+		return "", 0, fmt.Errorf("%q is not an address like 127.0.0.1:7700", address)
+	}
+	return host, port, nil
 }

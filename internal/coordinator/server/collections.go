@@ -48,6 +48,9 @@ func (s *Server) describeCollection(c ledger.Collection, err error) (api.Collect
 		Name: r.Name, Tenant: r.Tenant, Title: r.Title, Access: r.Access, Metadata: crawl.Metadata{}, CreatedAt: timeOf(r.Created),
 		Crawls: c.Crawls, Bytes: c.Bytes, First: optionalTime(c.First), Last: optionalTime(c.Last),
 	}
+	if r.Access != api.AccessPrivate {
+		shown.PublicURL = optional(s.cfg.Public.URL(r.Tenant, r.Name))
+	}
 	if len(r.Metadata) > 0 {
 		err = json.Unmarshal(r.Metadata, &shown.Metadata)
 	}

@@ -38,6 +38,30 @@ const (
 // Serve answers calls until ctx ends or the listener fails. It uses TLS unless secure is nil. It speaks
 // only HTTP/1, since with HTTP/2 one connection could hold hundreds of calls.
 func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, handler http.Handler, log *slog.Logger) error {
+	// Over a quarter of the process's files is left to the ledger, the store and the workers.
+	// Callers are strangers at first, and a burst of them must reach their tenant's limiter, which answers each.
+	callers := lobby.New(maxCallers, 2)
+	return serve(ctx, &apiListener{listener, secure, lobby.New(maxStrangers, 8).LeadingTo(callers), callers}, handshakesPerSecond, handler, log)
+}
+
+// ServeStrangers is Serve for a port at which nobody shows a token.
+func ServeStrangers(ctx context.Context, listener net.Listener, secure *tls.Config, handler http.Handler, log *slog.Logger) error {
+	all := lobby.New(maxStrangers, 16)
+	return serve(ctx, &apiListener{smallBuffers{listener}, secure, all, all}, handshakesPerSecond/4, handler, log)
+}
+
+// smallBuffers bounds the kernel's memory for answers that are never read.
+type smallBuffers struct{ net.Listener }
+
+func (l smallBuffers) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		_ = tcp.SetWriteBuffer(128 << 10) // It fails only if the client has gone.
+	}
+	return socket, err
+}
+
+func serve(ctx context.Context, listener *apiListener, handshakesPerSecond int, handler http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c := connOf(r)
@@ -66,13 +90,10 @@ func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, handl
 	// Open calls are cut rather than awaited. Clients must cope with a crash
 	// anyway, and a download could last for hours.
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	// Over a quarter of the process's files is left to the ledger, the store and the workers.
-	// Callers are strangers at first, and a burst of them must reach their tenant's limiter, which answers each.
-	callers := lobby.New(maxCallers, 2)
-	if secure != nil {
-		secure = lobby.PaceHandshakes(secure, handshakesPerSecond)
+	if listener.secure != nil {
+		listener.secure = lobby.PaceHandshakes(listener.secure, handshakesPerSecond)
 	}
-	return server.Serve(&apiListener{listener, secure, lobby.New(maxStrangers, 8).LeadingTo(callers), callers})
+	return server.Serve(listener)
 }
 
 type apiListener struct {

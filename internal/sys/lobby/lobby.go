@@ -70,8 +70,14 @@ func (l *Lobby) EnterStranger(conn net.Conn) {
 func PartyOf(conn net.Conn) string {
 	var from netip.Addr
 	if remote, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
-		from = remote.AddrPort().Addr().Unmap()
+		from = remote.AddrPort().Addr()
 	}
+	return PartyAt(from)
+}
+
+// PartyAt is PartyOf for an address.
+func PartyAt(from netip.Addr) string {
+	from = from.Unmap()
 	network, _ := from.Prefix(min(48, from.BitLen())) // it cannot fail with these arguments
 	return network.String()
 }

@@ -1,7 +1,11 @@
 package fetch
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"errors"
+	"io"
 	"net/http"
 	"strings"
 
@@ -20,7 +24,48 @@ func ParseSaved(wire []byte, limit int) (status int, header http.Header, content
 	}
 	x.framing, _ = x.chooseFraming()
 	content, _ = x.Content(limit)
-	header = http.Header{}
+	return x.Status, x.fields(), bytes.Clone(content) // The buffer may be far larger.
+}
+
+// A Saved is a response that is read from an archive as it is needed.
+type Saved struct {
+	Status  int
+	Header  http.Header // the well-formed fields, with any transfer coding but chunked as a Content-Encoding
+	Chunked bool
+	Payload io.Reader // without chunk framing
+}
+
+// OpenSaved is ParseSaved for a response of any size, whose codings are to stay.
+func OpenSaved(wire io.Reader) (Saved, error) {
+	var head []byte
+	rest := bufio.NewReader(wire)
+	for searched := 0; headSize(head, max(searched-2, 0)) == 0; {
+		line, err := rest.ReadSlice('\n')
+		if searched, head = len(head), append(head, line...); err == io.EOF {
+			break
+		} else if err != nil && err != bufio.ErrBufferFull || len(head) > 2*maxHeadBytes {
+			return Saved{}, cmp.Or(err, errNoResponse)
+		}
+	}
+	x := &Exchange{head: string(head)}
+	if _, x.Status = warc.StatusLine(x.head); x.Status == 0 {
+		return Saved{}, errNoResponse
+	}
+	framing, _ := x.chooseFraming()
+	saved := Saved{x.Status, x.fields(), framing.chunked, rest}
+	if framing.chunked {
+		saved.Payload = &dechunker{framing: framing, wire: rest}
+	}
+	if saved.Header.Del("Content-Encoding"); len(x.codings()) > 0 {
+		saved.Header.Set("Content-Encoding", strings.Join(x.codings(), ", "))
+	}
+	return saved, nil
+}
+
+var errNoResponse = errors.New("the record holds no HTTP response")
+
+func (x *Exchange) fields() http.Header {
+	header := http.Header{}
 	for rest := x.head; rest != ""; {
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")
@@ -30,5 +75,5 @@ func ParseSaved(wire []byte, limit int) (status int, header http.Header, content
 			}
 		}
 	}
-	return x.Status, header, bytes.Clone(content) // The buffer may be far larger.
+	return header
 }

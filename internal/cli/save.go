@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func saveCommand() *cobra.Command {
+	var job crawlJob
+	cmd := &cobra.Command{
+		Use: "save URL... --collection NAME", Short: "Archive pages now, and print the links to cite", Args: cobra.RangeArgs(1, crawl.MaxInlineSeeds),
+		Long: `Archive pages now, with all that they embed, and print a link to cite for each.
+
+The links need no token, and last for as long as the collection has the pages.`,
+		Example:           "  fairshare save https://example.org/article --collection state-news",
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE:              func(cmd *cobra.Command, args []string) error { return job.cite(cmd.Context(), args) },
+	}
+	job.addRequestFlags(cmd)
+	job.addFlags(cmd)
+	cmd.Flags().Lookup("scope").Usage = "page, prefix, host, domain or any (default page)"
+	must(cmd.Flags().MarkHidden("seeds"))
+	required(cmd, "collection")
+	return cmd
+}
+
+// cite saves the pages even if no link can be given yet, since they may be gone by the time that is mended.
+func (j *crawlJob) cite(ctx context.Context, urls []string) error {
+	j.request.Scope.Kind = cmp.Or(j.request.Scope.Kind, new(crawl.ScopePage))
+	if err := j.readRequest(urls); err != nil {
+		return err
+	}
+	c, err := j.connect(patience)
+	if err != nil {
+		return err
+	}
+	last, err := withSeeds(ctx, c, j, c.CreateCrawl)
+	if err == nil {
+		c, err = j.connect(followTimeout)
+	}
+	if err == nil {
+		last, err = follow(ctx, c, last.ID)
+	}
+	if err != nil {
+		return err
+	}
+	printWarnings(os.Stderr, last.Warnings)
+	if err := checkOutcome(last); err != nil {
+		return err
+	}
+	links, err := linksTo(ctx, c, last)
+	if j.json {
+		return cmp.Or(printJSON(struct {
+			api.Crawl
+			Links []string `json:"links"`
+		}{last, links}), err)
+	}
+	for _, link := range links {
+		fmt.Println(link)
+	}
+	return err
+}
+
+// linksTo returns those of a finished crawl's seeds that have a capture, and an error unless all of them work.
+func linksTo(ctx context.Context, c *client.Client, saved api.Crawl) (links []string, outcome error) {
+	collection, err := c.Collection(ctx, saved.Collection)
+	switch {
+	case err != nil:
+		return nil, err
+	case collection.Access == api.AccessPrivate:
+		return nil, &failure{errors.New("the pages are saved, but a private collection has no links"), exitFailure,
+			fmt.Sprintf("An admin can publish it: fairshare collection set %s --access unlisted", collection.Name)}
+	case collection.PublicURL == nil:
+		return nil, &failure{errors.New("the pages are saved, but this cluster serves no public links"), exitFailure, "Its coordinators need --public-listen."}
+	case saved.Withheld:
+		outcome = &failure{errors.New("the pages were fetched with secrets, so their links do not work yet"), exitFailure,
+			"An admin who has looked at them can publish them: fairshare release " + saved.ID}
+	}
+	for _, seed := range saved.Seeds {
+		capture, err := c.Capture(ctx, saved.ID, seed)
+		if err != nil {
+			return links, err
+		} else if capture.URL == "" || capture.Status >= "400" {
+			outcome = &failure{fmt.Errorf("%s was not served, and has no link", seed), exitIncomplete, "The warnings above say why."}
+		} else {
+			links = append(links, *collection.PublicURL+"/"+capture.Timestamp+"/"+capture.URL)
+		}
+	}
+	return links, outcome
+}

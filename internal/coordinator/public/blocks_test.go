@@ -1,0 +1,90 @@
+package public
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func normal(url string) string {
+	normalised, err := weburl.Normalize("http://" + url)
+	if err != nil {
+		panic(err)
+	}
+	return normalised
+}
+
+func TestABlockCoversWhatItNamesAndNoMore(t *testing.T) {
+	for _, c := range []struct{ match, url, covered, spared string }{
+		{"exact", "a.test/p?x=1&y=2", "www.a.test/P/?y=2&x=1 u:p@a.test./%70?x=1&y=2&fbclid=3 a.test/p;jsessionid=9?x=1&y=2", "a.test/p a.test/p?x=1&y=22 a.test:81/p?x=1&y=2"},
+		{"exact", "a.test/p?utm_source=x", "a.test/p a.test/p?utm_source=y", "a.test/p?id=1 a.test/pp"},
+		{"prefix", "a.test/court/", "a.test/court a.test/court/?page=2 a.test/COURT/1", "a.test/courts a.test/"},
+		{"prefix", "a.test/court", "a.test/courts a.test/court/1", "a.test/cour"},
+		{"prefix", "a.test/", "a.test/ a.test/x?y", "b.a.test/ a.tests/"},
+		{"prefix", "a.test/view?kind=case&id=1", "a.test/view?kind=case&id=12&a=3", "a.test/view?kind=cases&id=1 a.test/view?id=1 a.test/views?kind=case&id=1"},
+		{"host", "a.test/ignored", "a.test:8080/x www2.a.test/", "b.a.test/ aa.test/"},
+		{"host", "[::1]", "[::1]:81/", "[::2]/"},
+		{"domain", "bücher.test", "xn--bcher-kva.test/ a.b.bücher.test:81/x", "büchers.test/ bücher.test.example/"},
+	} {
+		list := newBlockList([]*wire.Block{{Url: normal(c.url), Match: c.match}})
+		for want, urls := range map[bool]string{true: c.covered, false: c.spared} {
+			for url := range strings.FieldsSeq(urls) {
+				if list.covers(normal(url), time.Time{}) != want {
+					t.Errorf("%s %s covers %s: %v", c.match, c.url, url, !want)
+				}
+			}
+		}
+	}
+}
+
+func TestABlocksPeriodIncludesBothItsEnds(t *testing.T) {
+	list := newBlockList([]*wire.Block{{Url: normal("a.test"), Match: "host", From: "2027-01-31T13:00:00+01:00", To: "202702"}})
+	for stamp, want := range map[string]bool{"20270131115959": false, "20270131120000": true, "20270228235959": true, "202703": false} {
+		if at, _ := startOf(stamp); list.covers(normal("a.test"), at) != want {
+			t.Errorf("%s is covered: %v", stamp, !want)
+		}
+	}
+}
+
+func TestABlockCoversAllThatTheIndexTakesForItsURL(t *testing.T) {
+	urls := rapid.Map(rapid.StringMatching(`(www\.)?[aA]\.test\.?(:81)?/(/|a|A|%61|\.){0,3}(\?(a=1|b=2|&|%61){0,3})?`), normal)
+	rapid.Check(t, func(t *rapid.T) {
+		blocked, match := urls.Draw(t, "blocked"), rapid.SampledFrom([]string{"exact", "prefix", "host", "domain"}).Draw(t, "match")
+		list := newBlockList([]*wire.Block{{Url: blocked, Match: match}})
+		for _, url := range append(rapid.SliceOfN(urls, 50, 50).Draw(t, "others"), blocked) {
+			if index.URLPrefix(url) == index.URLPrefix(blocked) && !list.covers(url, time.Time{}) {
+				t.Fatalf("%s gets round it", url)
+			}
+		}
+	})
+}
+
+func FuzzALinkLeadsToItsURL(f *testing.F) {
+	for _, seed := range []string{"http://a.test/x//y?z=%2F", "a.test", "2027id_/https:/a.test", "*/http%3A%2F%2Fa.test", "timemap/link/", "1/2/3", "cdx?url=%"} {
+		f.Add("City Library+", seed)
+	}
+	f.Fuzz(func(t *testing.T, tenant, text string) {
+		l, err := parseLink(text)
+		if err != nil || l.url == "" {
+			return
+		}
+		gotTenant, name, rest := splitPath(pathOf(tenant, "news") + "/20270131120000/" + l.url)
+		if again, err := parseLink(rest); gotTenant != tenant || name != "news" || again != (link{replayed, "20270131120000", l.url}) {
+			t.Errorf("%q of %q leads to %+v of %q, %v", l.url, tenant, again, gotTenant, err)
+		}
+	})
+}
+
+func TestOnlyTimesAndRandomNumbersMayDifferInAnEmbed(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	const key = "test,a)/1800000000?1800000001&_=1800000000123&id=1234567890&long=18000000001234&r=0.123456789 "
+	if got, want := withoutChance(key, now), "test,a)/1800000000?#&_=#&id=1234567890&long=18000000001234&r=# "; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -1,0 +1,64 @@
+package public
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/harborlight/fairshare/internal/archive/cdx"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/export"
+)
+
+// placesFor allows for URLs of the greatest length, since a site chooses that.
+func placesFor(l link, target *url.URL) int64 {
+	switch l.view {
+	case lines:
+		return int64(min(1+max(limitOf(target.Query()), 0)/64, 3*cdx.MaxBytes>>20))
+	case front, dates:
+		return 4
+	}
+	return 1
+}
+
+func limitOf(query url.Values) int {
+	limit, _ := strconv.Atoi(cmp.Or(query.Get("limit"), "1000"))
+	return limit
+}
+
+// serveLines is pywb's CDX server. Its lines name no file, so pywb asks for each capture by its time and URL.
+func (r *request) serveLines(ctx context.Context) error {
+	asked := r.URL.Query()
+	params := cdx.Params{
+		URL: asked.Get("url"), Match: asked.Get("matchType"), From: asked.Get("from"), To: asked.Get("to"), Closest: asked.Get("closest"),
+		Sort: asked.Get("sort"), Filters: asked["filter"], Fields: asked.Get("fl"), Output: asked.Get("output"), Limit: limitOf(asked),
+	}
+	choices := map[string][]string{
+		"matchType": {"", "exact", "prefix", "host", "domain"}, "sort": {"", "closest", "reverse"}, "output": {"", "cdxj", "json"},
+		"url": nil, "from": nil, "to": nil, "closest": nil, "filter": nil, "fl": nil, "limit": nil,
+	}
+	for name, values := range asked {
+		if allowed, known := choices[name]; !known || len(values) > 16 || allowed != nil && !slices.Contains(allowed, values[0]) || name == "limit" && params.Limit < 1 {
+			return badRequest(fmt.Sprintf("This index does not take %.40s=%.40s.", name, values[0]))
+		}
+	}
+	query, err := params.Query()
+	if err != nil {
+		return badRequest(err.Error())
+	}
+	text, err := r.captures.Lookup(ctx, query, r.isListed, func(c *collection.Capture) string {
+		resolved := c.Entry
+		resolved.Original = ""
+		return export.CDXJLine(c.Key, &resolved, "")
+	})
+	if err != nil {
+		return err
+	}
+	r.reply.Header().Set("Content-Type", cmp.Or(map[string]string{"json": "text/x-ndjson"}[params.Output], "text/x-cdxj"))
+	r.reply.Header().Set("X-Content-Type-Options", "nosniff")
+	_, err = r.reply.Write(text)
+	return err
+}

@@ -1,0 +1,213 @@
+package public
+
+// This file is RFC 7089, in its pattern 2.1: a TimeGate that redirects to Mementos, each of which has a URL of its own.
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/cdx"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+const (
+	timeMapType = "application/link-format"
+	// sameVisit is how much further off a capture of the very URL may be, and still be preferred to one of a variant.
+	sameVisit = 24 * time.Hour
+	// maxBodyBytes is more than any crawl sends.
+	maxBodyBytes = 256 << 10
+)
+
+// inLink escapes what would end a URL in a Link header.
+func inLink(url string) string { return index.Printable(url, `<>"`) }
+
+func (r *request) mementoURL(c *collection.Capture, modifier string) string {
+	return r.home() + "/" + stampOf(c.Time) + modifier + "/" + inLink(c.URL)
+}
+
+func (r *request) mementoLink(c *collection.Capture, relation string) string {
+	return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, r.mementoURL(c, ""), relation, c.Time.Format(http.TimeFormat))
+}
+
+// linksOf gives a URL's TimeMap some relation, which is "self" within that.
+func (r *request) linksOf(url, ofTimeMap string) []string {
+	return []string{
+		fmt.Sprintf(`<%s>; rel="original"`, inLink(url)),
+		fmt.Sprintf(`<%s/%s>; rel="timegate"`, r.home(), inLink(url)),
+		fmt.Sprintf(`<%s/timemap/link/%s>; rel="%s"; type="%s"`, r.home(), inLink(url), ofTimeMap, timeMapType),
+	}
+}
+
+func (r *request) setLinks(url string, more ...string) {
+	r.reply.Header().Set("Link", strings.Join(append(r.linksOf(url, "timemap"), more...), ", "))
+}
+
+func (r *request) redirect(status int, url string) {
+	r.reply.Header().Set("Location", url)
+	r.reply.WriteHeader(status)
+}
+
+func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
+	r.reply.Header().Set("Vary", "accept-datetime")
+	r.setLinks(l.url)
+	at := time.Now()
+	if wanted := r.Header.Get("Accept-Datetime"); wanted != "" {
+		if at, err = time.Parse(http.TimeFormat, wanted); err != nil {
+			return badRequest("Accept-Datetime must be like Sun, 31 Jan 2027 12:00:00 GMT.")
+		}
+	}
+	c, err := r.choose(ctx, l.url, at, r.isListed)
+	if err == errNotArchived {
+		if _, err = r.choose(ctx, l.url, at, r.exists); err == nil {
+			err = errBlocked
+		}
+	}
+	if err != nil {
+		return err
+	}
+	var ends []string
+	relation := "memento"
+	for _, end := range []struct {
+		relation string
+		at       time.Time
+	}{{"last ", time.Now().Add(sameVisit)}, {"first ", time.Unix(0, 0)}} {
+		switch other, found, err := r.captures.Nearest(ctx, l.url, end.at, r.isListed); {
+		case err != nil:
+			return err
+		case !found || r.mementoURL(&other, "") == r.mementoURL(c, ""):
+			relation = end.relation + relation
+		default:
+			ends = append(ends, r.mementoLink(&other, end.relation+"memento"))
+		}
+	}
+	r.setLinks(l.url, append(ends, r.mementoLink(c, relation))...)
+	r.redirect(http.StatusFound, r.mementoURL(c, ""))
+	return nil
+}
+
+// choose returns the capture that a link means. The index takes variants of a URL for the same, such as those with www. or in
+// upper case, but one may redirect to another or be another page. So they only stand in where the URL itself is missing.
+func (r *request) choose(ctx context.Context, url string, at time.Time, filter collection.Filter) (*collection.Capture, error) {
+	nearest, found, err := r.captures.Nearest(ctx, url, at, filter)
+	if err != nil {
+		return nil, err
+	} else if !found {
+		return nil, errNotArchived
+	}
+	isNear := func(c *collection.Capture) bool { return c.Time.Sub(nearest.Time).Abs() <= sameVisit }
+	for _, fits := range []func(*collection.Capture) bool{
+		func(c *collection.Capture) bool { return c.URL == index.Printable(url, "") },
+		func(c *collection.Capture) bool { return c.Status/100 != 3 },
+	} {
+		if fits(&nearest) {
+			break
+		}
+		c, found, err := r.captures.Nearest(ctx, url, at, func(c *collection.Capture) (bool, error) {
+			keep, err := filter(c)
+			return keep && (fits(c) || !isNear(c) && c.Time.Before(at) == nearest.Time.Before(at)), err // One that is too far ends the search.
+		})
+		if err != nil || found && isNear(&c) {
+			return &c, err
+		}
+	}
+	return &nearest, nil
+}
+
+// eachCapture calls see with those of a URL that are listed, oldest first, within a period that is the start of a timestamp. It fails if there is none.
+func (r *request) eachCapture(ctx context.Context, url, period string, see func(*collection.Capture) error) error {
+	var outcome error = errNotArchived
+	var key string
+	inSecond := map[string]bool{} // Captures that one link would name are listed once.
+	from := index.URLPrefix(url) + period
+	for c, err := range r.captures.Scan(ctx, from, from+"~", false) {
+		if err == nil {
+			err = r.account.pay(ctx, 0)
+		}
+		if err != nil {
+			return err
+		}
+		if c.Key != key {
+			key = c.Key
+			clear(inSecond)
+		}
+		switch exists, _ := r.exists(&c); {
+		case !exists, inSecond[c.URL]:
+		case !r.blocks.coversEntry(&c.Entry):
+			if inSecond[c.URL], outcome = true, see(&c); outcome != nil {
+				return outcome
+			}
+		case outcome != nil:
+			outcome = errBlocked
+		}
+	}
+	return outcome
+}
+
+// serveTimeMap writes as it reads, so a URL may have any number of captures.
+func (r *request) serveTimeMap(l link) error {
+	r.reply.Header().Set("Content-Type", timeMapType)
+	r.reply.Header().Set("Link", fmt.Sprintf(`%s; anchor="%s"`, r.linksOf(l.url, "timemap")[2], inLink(l.url)))
+	text := bufio.NewWriterSize(r.reply, pieceBytes)
+	var last *collection.Capture
+	place := "first "
+	err := r.eachCapture(r.ctx, l.url, "", func(c *collection.Capture) (err error) {
+		if last == nil {
+			_, err = text.WriteString(strings.Join(r.linksOf(l.url, "self"), ",\n"))
+		} else {
+			_, err = text.WriteString(",\n" + r.mementoLink(last, place+"memento"))
+			place = ""
+		}
+		last = c
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(text, ",\n%s\n", r.mementoLink(last, place+"last memento"))
+	return text.Flush()
+}
+
+// wantsPage reports whether a browser is opening the URL for its user.
+func (r *request) wantsPage() bool { return strings.Contains(r.Header.Get("Accept"), "text/html") }
+
+// serveMemento answers 451 where the capture that the link means is blocked, and never shows another in its place.
+func (r *request) serveMemento(ctx context.Context, l link) error {
+	at, url := time.Now(), l.url
+	if l.stamp != "" {
+		at = cdx.StartOf(l.stamp)
+	}
+	if r.Method == http.MethodPost {
+		body, err := r.reply.receive(r.Body, maxBodyBytes)
+		if err != nil || len(body) > maxBodyBytes {
+			return errNotArchived
+		}
+		r.account.owed.Add(int64(len(body)) * 20 * int64(byteCost))
+
+	}
+	c, err := r.choose(ctx, url, at, r.exists)
+	if r.forViewer && !r.wantsPage() {
+		c, err = r.standIn(ctx, url, at, c, err)
+	}
+	if err == nil && r.blocks.coversEntry(&c.Entry) || err == errNotArchived && r.blocks.covers(l.url, at) {
+		return errBlocked
+	} else if err != nil {
+		return err
+	}
+	r.setLinks(c.URL, r.mementoLink(c, "memento"))
+	if l.view == replayed && (l.stamp != stampOf(c.Time) || inLink(l.url) != inLink(c.URL)) {
+		r.redirect(http.StatusFound, r.mementoURL(c, ""))
+		return nil
+	}
+	r.sending.Store(c)
+	r.reply.Header().Set("Memento-Datetime", c.Time.Format(http.TimeFormat))
+	r.reply.Header().Set("Vary", "accept")
+	if l.view == replayed && r.wantsPage() && c.Status/100 != 3 {
+		return r.showFrame(c)
+	}
+	return r.send(c, l.view)
+}

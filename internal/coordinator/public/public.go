@@ -1,0 +1,262 @@
+// Package public serves the collections that are not private to readers who have no token: as plain pages, as links
+// that replay a page (viewer.go), by the Memento protocol of RFC 7089 (memento.go), and as an index for pywb.
+//
+// It has a port of its own, since archived pages must not share an origin with the dashboard (origin.go). A request first
+// gets its part of what all readers may cost (bounds.go). It then passes a barrier of the ledger, so it knows every
+// block that has been confirmed (blocks.go), and a coordinator that is cut off answers nothing but 503. No
+// answer may be cached without asking again, and one that takes long is cut once it could not be given any more.
+package public
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/sys/lru"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// Readers have caches of their own, so that they push nothing of the tenants' out.
+	indexBytes, recordBytes, blockListBytes = 128 << 20, 64 << 20, 64 << 20
+
+	// Together these are the 2 s for which an answer can outlast a block.
+	recheckEvery, recheckTimeout = 400 * time.Millisecond, 1500 * time.Millisecond
+	// lingering is how long an answer may keep its places while others wait for them.
+	lingering = 2 * time.Second
+)
+
+// Config is what a Server works with.
+type Config struct {
+	Origin    Origin
+	ViewerURL string // of a copy of ReplayWeb.page, or empty
+	Ledger    *ledger.Ledger
+	Catalog   catalog.Catalog
+	Log       *slog.Logger
+}
+
+// A Server is the http.Handler of the public origin.
+type Server struct {
+	cfg        Config
+	bounds     *bounds
+	index      *archive.Index
+	blockLists *lru.Cache // by tenant
+	complaints rate.Sometimes
+}
+
+// New returns a Server.
+func New(cfg Config) *Server {
+	cfg.Catalog.Store = paidStore{cfg.Catalog.Store}
+	return &Server{
+		cfg: cfg, bounds: newBounds(runtime.GOMAXPROCS(0)), blockLists: lru.New(blockListBytes), complaints: rate.Sometimes{Interval: time.Second},
+		index: archive.NewIndex(archive.Share(cfg.Catalog.Store, recordBytes), indexBytes),
+	}
+}
+
+// A request is one reader's, with what has been found out about it so far.
+type request struct {
+	*Server
+	*http.Request
+	reply   *reply
+	ctx     context.Context
+	cut     context.CancelCauseFunc
+	account *account
+
+	tenant, name string
+	forViewer    bool // it comes from the viewer's service worker
+	collection   *wire.CollectionRecord
+	captures     *collection.Reader
+	blocks       *blockList
+	sending      atomic.Pointer[collection.Capture]
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
+	r := &request{Server: s, Request: in, account: s.bounds.accountFor(in)}
+	r.ctx, r.cut = context.WithCancelCause(context.WithValue(kv.Polling(in.Context()), accountKey{}, r.account))
+	defer r.cut(nil)
+	r.reply = newReply(w, in)
+	defer r.account.leave()
+	err := r.route()
+	if err != nil && r.ctx.Err() != nil {
+		err = context.Cause(r.ctx)
+	}
+	if err != nil && r.reply.hasBegun() {
+		panic(http.ErrAbortHandler) // or the part would pass for the whole
+	} else if err != nil {
+		r.showProblem(r.problemFor(err))
+	}
+}
+
+func (r *request) route() error {
+	target := r.RequestURI
+	if !strings.HasPrefix(target, "/") {
+		target = r.URL.RequestURI()
+	}
+	tenant, name, rest := splitPath(target)
+	l, malformed := parseLink(rest)
+	if err := r.account.enter(r.ctx, placesFor(l, r.URL)); err != nil {
+		wait.Sleep(r.ctx, time.Second) // A refusal is not paid for.
+		return err
+	}
+	switch {
+	case r.Method != http.MethodGet && r.Method != http.MethodHead && r.Method != http.MethodPost:
+		return errMethod
+	case r.cfg.Origin.isReplayingAt(r.Host):
+		return r.serveViewer(target)
+	case r.URL.Path == "/":
+		return r.showCollections()
+	case malformed != nil, name == "":
+		return errNoSuchPage
+	}
+	r.tenant, r.name = tenant, name
+	return r.serveLink(l)
+}
+
+func (r *request) serveLink(l link) (err error) {
+	if r.Method == http.MethodPost && l.view != asServed {
+		return errMethod
+	}
+	if r.collection, err = r.published(r.ctx); err != nil {
+		return err
+	}
+	if r.collection.Access != api.AccessPublic {
+		r.reply.Header().Set("X-Robots-Tag", "noindex")
+	}
+	r.blocks, r.captures = r.blocksOf(r.tenant), r.openCaptures()
+	defer r.watch()()
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	switch l.view {
+	case front:
+		return r.showFront(ctx)
+	case lines:
+		return r.serveLines(ctx)
+	case dates:
+		return r.showDates(ctx, l)
+	case timeMap:
+		return r.serveTimeMap(l)
+	case timeGate:
+		return r.serveTimeGate(ctx, l)
+	}
+	return r.serveMemento(ctx, l)
+}
+
+// home is the collection's public_url.
+func (r *request) home() string { return r.cfg.Origin.URL(r.tenant, r.name) }
+
+// published does not tell a private collection from none.
+func (r *request) published(ctx context.Context) (*wire.CollectionRecord, error) {
+	c, err := r.cfg.Ledger.Collection(ctx, r.tenant, r.name)
+	if access := c.Record.GetAccess(); errors.Is(err, ledger.ErrNotFound) || err == nil && access != api.AccessPublic && access != api.AccessUnlisted {
+		return nil, errNoSuchPage
+	}
+	return c.Record, err
+}
+
+func (s *Server) blocksOf(tenant string) *blockList {
+	blocks := s.cfg.Ledger.Blocks(tenant)
+	list, ok := s.blockLists.Get(tenant).(*blockList)
+	if !ok || !list.isOf(blocks) {
+		list = newBlockList(blocks)
+		s.blockLists.Put(tenant, list, 300*int64(len(blocks)))
+	}
+	return list
+}
+
+func (r *request) openCaptures() *collection.Reader {
+	synced := syncedAtFirst()
+	captures := collection.NewReader(r.index, func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
+		return r.cfg.Ledger.LocateCollection(synced(ctx), r.collection, damaged)
+	}, r.archive, patience)
+	captures.Compute = func(ctx context.Context, work func()) error {
+		began := time.Now()
+		work()
+		return r.account.pay(ctx, min(time.Since(began), 100*turn)) // Beyond that, the process was frozen.
+	}
+	return captures
+}
+
+// archive finds only the crawls of the collection's tenant.
+func (r *request) archive(crawl string) archive.Source {
+	synced := syncedAtFirst()
+	return func(ctx context.Context) (archive.Manifest, error) {
+		c, err := r.cfg.Catalog.Needed(synced(ctx), r.tenant, crawl)
+		if err != nil {
+			return archive.Manifest{}, err
+		}
+		return catalog.Manifest(c), nil
+	}
+}
+
+// syncedAtFirst spares a source's first call its barrier, since the request has passed one.
+func syncedAtFirst() func(context.Context) context.Context {
+	var asked atomic.Bool
+	return func(ctx context.Context) context.Context {
+		if asked.Swap(true) {
+			return ctx
+		}
+		return kv.Synced(ctx)
+	}
+}
+
+// exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures.
+func (r *request) exists(c *collection.Capture) (bool, error) {
+	r.account.owed.Add(int64(rowCost))
+	return !c.Secret || r.cfg.Ledger.IsReleased(c.Crawl), nil
+}
+
+// isListed is the collection.Filter of all lists.
+func (r *request) isListed(c *collection.Capture) (bool, error) {
+	exists, err := r.exists(c)
+	return exists && !r.blocks.coversEntry(&c.Entry), err
+}
+
+// watch cuts the answer when it must not go on, until stop is called.
+func (r *request) watch() (stop func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for wait.Sleep(ctx, recheckEvery) {
+			if err := r.recheck(ctx); err != nil && ctx.Err() == nil {
+				r.cut(err)
+				r.reply.abort()
+			}
+		}
+	})
+	return func() { cancel(); watcher.Wait() }
+}
+
+func (r *request) recheck(ctx context.Context) error {
+	if r.reply.clientTime() > lingering && r.account.isInTheWay() {
+		return errBusy
+	}
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	if _, err := r.published(ctx); err != nil {
+		return err
+	}
+	blocks, c := r.blocksOf(r.tenant), r.sending.Load()
+	if c == nil && !r.blocks.isOf(blocks.source) {
+		return ledger.ErrUnavailable
+	} else if c == nil {
+		return nil
+	}
+	if exists, _ := r.exists(c); !exists || blocks.coversEntry(&c.Entry) {
+		return errBlocked
+	}
+	return nil
+}

@@ -1,0 +1,304 @@
+package public_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var film = sync.OnceValue(func() []byte {
+	data := make([]byte, 24<<20)
+	must(rand.NewChaCha8([32]byte{}).Read(data))
+	return data
+})
+
+// newspaper has a front page that changes with each request.
+func newspaper() http.Handler {
+	var mu sync.Mutex
+	edition := 0
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch w.Header().Set("Content-Type", "text/html"); r.URL.Path {
+		case "/robots.txt", "/gone":
+			http.NotFound(w, r)
+		case "/":
+			mu.Lock()
+			defer mu.Unlock()
+			edition++
+			w.Header().Set("Set-Cookie", "reader=1")
+			w.Header().Set("Clear-Site-Data", `"*"`)
+			fmt.Fprintf(w, "<title>Edition %d &lt;b&gt;</title>", edition)
+		case "/moved":
+			http.Redirect(w, r, "/court/case", http.StatusMovedPermanently)
+		case "/folder":
+			http.Redirect(w, r, "/folder/", http.StatusMovedPermanently)
+		case "/zipped":
+			w.Header().Set("Content-Encoding", "gzip")
+			w.(http.Flusher).Flush()
+			zipped := gzip.NewWriter(w)
+			io.WriteString(zipped, "in chunks, and compressed")
+			zipped.Close()
+		case "/film":
+			w.Header().Set("Content-Type", "video/mp4")
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(film()))
+		default:
+			fmt.Fprintf(w, "<title>The page %s</title>", r.URL.Path)
+		}
+	})
+}
+
+// A library is a tenant.
+type library struct {
+	*client.Client
+	t       *testing.T
+	cluster *localtest.Cluster
+}
+
+func open(t *testing.T) library {
+	t.Parallel()
+	site := httptest.NewServer(newspaper())
+	t.Cleanup(site.Close)
+	return library{t: t, cluster: localtest.StartWith(t, "*="+site.Listener.Addr().String())}.neighbour("City Library")
+}
+
+func (l library) neighbour(name string) library {
+	l.Client = must(client.New(client.Config{URLs: []string{l.cluster.URL}, Token: l.cluster.Tenant(l.t, name), Patience: time.Minute}))
+	return l
+}
+
+// publish returns the public_url of a new collection.
+func (l library) publish(name, access string) string {
+	return *must(l.CreateCollection(l.t.Context(), api.CollectionRequest{Name: name, CollectionPatch: api.CollectionPatch{Access: &access}})).PublicURL
+}
+
+// save returns a finished crawl, once the second of its last capture is over.
+func (l library) save(collection, urls string, change ...func(*api.CrawlRequest)) api.Crawl {
+	request := localtest.Hasty(strings.Fields(urls)...)
+	request.Collection, request.Scope.Kind = collection, new(crawl.ScopePage)
+	for _, change := range change {
+		change(&request)
+	}
+	done := l.cluster.Await(l.t, must(l.CreateCrawl(l.t.Context(), request)).ID)
+	second := time.Now().Unix()
+	localtest.Eventually(l.t, "the second is over", func() bool { return time.Now().Unix() > second })
+	return done
+}
+
+func (l library) stamp(c api.Crawl, url string) string {
+	return must(l.Capture(l.t.Context(), c.ID, url)).Timestamp
+}
+
+type answer struct {
+	*http.Response
+	t    *testing.T
+	body string
+}
+
+// begin asks again after a 503, which a ledger on a busy machine may give.
+func begin(t *testing.T, url string, headers ...string) (response *http.Response) {
+	t.Helper()
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	request.Host = request.Header.Get("Host")
+	localtest.Eventually(t, url+" is available", func() bool {
+		response = must(http.DefaultTransport.RoundTrip(request))
+		return response.StatusCode != http.StatusServiceUnavailable
+	})
+	return response
+}
+
+func get(t *testing.T, status int, url string, headers ...string) answer {
+	t.Helper()
+	response := begin(t, url, headers...)
+	defer response.Body.Close()
+	a := answer{response, t, string(must(io.ReadAll(response.Body)))}
+	if a.StatusCode != status {
+		t.Errorf("%s: got %d, want %d: %.300s", url, a.StatusCode, status, a.body[strings.Index(a.body, "</style>")+1:])
+	}
+	return a
+}
+
+func (a answer) says(text string, times int) answer {
+	a.t.Helper()
+	if n := strings.Count(a.body, text); n != times {
+		a.t.Errorf("%s has %q %d times, not %d: %.3000s", a.Request.URL, text, n, times, a.body)
+	}
+	return a
+}
+
+// has takes pairs of a field's name and its value.
+func (a answer) has(pairs ...string) answer {
+	a.t.Helper()
+	for pair := range slices.Chunk(pairs, 2) {
+		if got := a.Header.Get(pair[0]); got != pair[1] {
+			a.t.Errorf("%s has %s: %q, not %q", a.Request.URL, pair[0], got, pair[1])
+		}
+	}
+	return a
+}
+
+func httpDate(stamp string) string {
+	return must(time.Parse("20060102150405", stamp)).Format(http.TimeFormat)
+}
+
+const frontPage, trial = "http://news.test/", "http://news.test/court/case"
+
+func TestCapturesAreFoundByTheMementoProtocol(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	first, second := l.stamp(l.save("news", frontPage), frontPage), l.stamp(l.save("news", frontPage), frontPage)
+	link := func(stamp string) string { return p + "/" + stamp + "/" + frontPage }
+	memento := func(stamp, relation string) string {
+		return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, link(stamp), relation, httpDate(stamp))
+	}
+	links := fmt.Sprintf(`<%[2]s>; rel="original", <%[1]s/%[2]s>; rel="timegate", <%[1]s/timemap/link/%[2]s>; rel="timemap"; type="application/link-format", `, p, frontPage)
+
+	get(t, 302, p+"/"+frontPage).has("Location", link(second), "Vary", "accept-datetime", "Memento-Datetime", "",
+		"Link", links+memento(first, "first memento")+", "+memento(second, "last memento"))
+	get(t, 302, p+"/news.test", "Accept-Datetime", httpDate("19990101000000")).has("Location", link(first))
+	get(t, 400, p+"/"+frontPage, "Accept-Datetime", "yesterday")
+	get(t, 200, link(first)).says("Edition 1", 1).has("Memento-Datetime", httpDate(first), "Link", links+memento(first, "memento"))
+	get(t, 302, link("2999")).has("Location", link(second), "Memento-Datetime", "")
+	get(t, 200, p+"/1999id_/"+frontPage).says("Edition 1", 1).has("Memento-Datetime", httpDate(first))
+	get(t, 200, p+"/timemap/link/"+frontPage).has("Content-Type", "application/link-format").
+		says(`rel="self"`, 1).says(memento(first, "first memento")+",\n"+memento(second, "last memento")+"\n", 1)
+	for _, way := range []string{"/", "/2027/", "/2027id_/", "/timemap/link/", "/*/"} {
+		get(t, 404, p+way+"http://news.test/never").has("Memento-Datetime", "")
+	}
+
+	get(t, 200, p+"/cdx?url=news.test&closest=&sort=closest&limit=100").says("test,news)/ ", 2).says(".warc", 0)
+	get(t, 400, p+"/cdx?url=news.test&collapse=digest")
+	get(t, 200, p+"/*/"+frontPage).says(first+"/"+frontPage, 1).says(second+"/"+frontPage, 1)
+	get(t, 200, p+"/").says("Edition 2 &lt;b&gt;", 1).says("<b>", 0)
+	get(t, 200, p+"/?q=sports").says("Edition", 0)
+	get(t, 200, link(first), "Accept", "text/html").says("<iframe", 1).has("Memento-Datetime", httpDate(first))
+}
+
+func TestACaptureIsServedAsItWasButCanActOnNothing(t *testing.T) {
+	l := open(t)
+	at := l.publish("news", api.AccessUnlisted) + "/2999id_/"
+	seeds := frontPage + strings.ReplaceAll(" moved folder zipped film gone Case case", " ", " "+frontPage)
+	base := l.save("news", seeds)
+	again := l.save("news", seeds, func(r *api.CrawlRequest) { r.DedupAgainst = base.ID })
+	must(0, l.DeleteCrawl(t.Context(), base.ID))
+
+	page := get(t, 200, at+frontPage).has("Set-Cookie", "", "Clear-Site-Data", "", "X-Archive-Orig-Set-Cookie", "reader=1", "X-Robots-Tag", "noindex",
+		"Content-Security-Policy", "sandbox; default-src 'self' 'unsafe-inline' data:", "Cache-Control", "private, no-cache")
+	get(t, 304, at+frontPage, "If-None-Match", page.Header.Get("ETag"))
+	get(t, 200, strings.Replace(at, "2999", "1999", 1)+frontPage).says("Edition 2", 1) // The first was deleted.
+	get(t, 200, at+frontPage+"zipped").says("in chunks, and compressed", 1).has("Memento-Datetime", httpDate(l.stamp(again, frontPage+"zipped")))
+	get(t, 404, at+frontPage+"gone").has("Memento-Datetime", httpDate(l.stamp(again, frontPage+"gone")))
+	get(t, 200, get(t, 301, at+frontPage+"moved").Header.Get("Location")).says("The page /court/case", 1)
+	get(t, 200, get(t, 301, at+frontPage+"folder").Header.Get("Location")).says("The page /folder/", 1)
+	get(t, 200, at+"https://www.news.test/folder").says("The page /folder/", 1)
+	get(t, 200, at+frontPage+"Case").says("/Case", 1)
+	get(t, 200, at+"http:/news.test/case").says("/case", 1)
+	if get(t, 200, at+frontPage+"film").body != string(film()) || get(t, 206, at+frontPage+"film", "Range", "bytes=9000000-9000099").body != string(film()[9e6:][:100]) {
+		t.Error("the film has changed")
+	}
+}
+
+func TestOnlyWhatIsPublishedIsServed(t *testing.T) {
+	l := open(t)
+	other := l.neighbour("other")
+	p, theirs := l.publish("news", api.AccessPublic), other.publish("news", api.AccessUnlisted)
+	other.save("news", frontPage)
+	closed := l.save("news", trial, func(r *api.CrawlRequest) { r.Headers = crawl.Headers{"Authorization": "secret"} })
+	absent := func(p, url string) {
+		t.Helper()
+		for _, way := range []string{"/", "/2027/", "/2027id_/", "/timemap/link/", "/*/"} {
+			get(t, 404, p+way+url)
+		}
+	}
+	absent(p, frontPage)
+	absent(p, trial)
+	get(t, 200, p+"/").says("news.test", 0)
+	get(t, 200, p+"/cdx?url=*.test").says("news.test", 0)
+	get(t, 200, strings.TrimSuffix(theirs, "other/news")).says("City%20Library/news", 1).says("other", 0)
+
+	if !closed.Withheld || must(l.ReleaseCrawl(t.Context(), closed.ID)).Withheld {
+		t.Error("the crawl does not say whether it is withheld")
+	}
+	get(t, 200, p+"/2027id_/"+trial)
+	if _, err := other.WithholdCrawl(t.Context(), closed.ID); client.StatusOf(err) != 404 {
+		t.Errorf("another tenant took the release back: %v", err)
+	}
+	must(l.WithholdCrawl(t.Context(), closed.ID))
+	absent(p, trial)
+
+	get(t, 200, theirs+"/2027id_/"+frontPage)
+	must(other.UpdateCollection(t.Context(), "news", api.CollectionPatch{Access: new(api.AccessPrivate)}))
+	absent(theirs, frontPage)
+	if get(t, 404, theirs+"/cdx?url=news.test").body != get(t, 404, theirs+"-none/").body {
+		t.Error("a private collection can be told from none")
+	}
+}
+
+func TestNoWayLeadsRoundABlock(t *testing.T) {
+	l := open(t)
+	other := l.neighbour("other")
+	p, theirs := l.publish("news", api.AccessPublic), other.publish("news", api.AccessPublic)
+	other.save("news", trial)
+	base := l.save("news", frontPage+" "+frontPage+"moved")
+	l.save("news", "http://www.news.test/Court//%63ase?utm_source=mail")
+	until := time.Now().UTC().Add(-time.Second).Format(time.RFC3339)
+	revisit := l.save("news", frontPage+" "+trial, func(r *api.CrawlRequest) { r.DedupAgainst = base.ID })
+	get(t, 200, p+"/cdx?url=news.test/court*").says("\n", 3)
+
+	block := must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "news.test/court/case", To: &until, Reason: "sealed by order"}))
+	for _, way := range []string{"/", "/2999/", "/1999id_/", "/" + l.stamp(revisit, trial) + "id_/", "/timemap/link/", "/*/"} {
+		for _, url := range []string{trial, "https://WWW.news.test./court/./CASE/", trial + "?utm_source=mail", "http%3A%2F%2Fnews.test%2Fcourt%2Fcase"} {
+			get(t, 451, p+way+url, "Accept", "text/html").says("sealed", 0).says("The page", 0)
+		}
+	}
+	get(t, 451, get(t, 301, p+"/2027id_/"+frontPage+"moved").Header.Get("Location"))
+	get(t, 200, p+"/cdx?url=*.test").says("ase", 0)
+	get(t, 200, p+"/").says("The page", 0)
+	get(t, 200, theirs+"/2027id_/"+trial)
+	if len(must(other.ListBlocks(t.Context())).Blocks) > 0 || client.StatusOf(other.DeleteBlock(t.Context(), block.ID)) != 404 {
+		t.Error("another tenant can see the block")
+	}
+	must(0, l.DeleteBlock(t.Context(), block.ID))
+	get(t, 200, p+"/2027id_/"+trial)
+
+	early, late := l.stamp(base, frontPage), l.stamp(revisit, frontPage)
+	must(l.cluster.Operator.CreateBlock(t.Context(), api.BlockRequest{URL: "*.news.test", From: &late, Tenant: "City Library"}))
+	get(t, 451, p+"/"+late+"/"+frontPage)
+	get(t, 302, p+"/"+frontPage).has("Location", p+"/"+early+"/"+frontPage)
+	get(t, 200, p+"/timemap/link/"+frontPage).says(early, 1).says(late, 0)
+	get(t, 200, p+"/").says("Edition 1", 1).says("Edition 2", 0)
+
+	for _, bad := range []api.BlockRequest{
+		{URL: ""}, {URL: "ftp://news.test/"}, {URL: "ne*ws.test"}, {URL: trial, From: new("202")}, {URL: trial, To: new("20271301")},
+		{URL: trial, From: new("2028"), To: new("2027-12-31")},
+	} {
+		if _, err := l.CreateBlock(t.Context(), bad); client.StatusOf(err) != 422 {
+			t.Errorf("%+v: %v", bad, err)
+		}
+	}
+	if _, err := other.CreateBlock(t.Context(), api.BlockRequest{URL: trial, Tenant: "City Library"}); client.StatusOf(err) != 403 {
+		t.Errorf("a block for another tenant: %v", err)
+	}
+}

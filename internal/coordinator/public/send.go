@@ -1,0 +1,141 @@
+package public
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+)
+
+const (
+	// sandbox gives a capture no origin, no scripts, no forms, and nothing from the live web.
+	sandbox = "sandbox; default-src 'self' 'unsafe-inline' data:"
+	// recordPieceBytes of a record are read at once.
+	recordPieceBytes = 512 << 10
+	// Beyond these a site's fields are left out. Python takes no more than 100.
+	maxFields, maxFieldsBytes = 64, 16 << 10
+)
+
+// send answers with a capture: its status, and its body in the coding that the site gave it.
+func (r *request) send(c *collection.Capture, v view) error {
+	header, tag := r.reply.Header(), fmt.Sprintf(`"%x-%x-%s"`, c.Time.UnixMilli(), c.Offset, c.Digest)
+	header.Set("Content-Security-Policy", sandbox)
+	if header.Set("ETag", tag); c.Status == http.StatusOK && r.Header.Get("If-None-Match") == tag {
+		r.reply.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	late := time.AfterFunc(patience, func() { r.cut(errUnavailable) })
+	saved, err := r.open(c)
+	if late.Stop(); err != nil {
+		return err
+	}
+	copyFields(header, saved.Header, c.Secret)
+	status := saved.Status
+	if target, err := weburl.Resolve(c.URL, saved.Header.Get("Location")); err == nil && status/100 == 3 && saved.Header.Get("Location") != "" {
+		if r.forViewer { // Its fetch would follow a redirect unseen.
+			header.Set("X-Redirect-Status", strconv.Itoa(status))
+			header.Set("X-Orig-Location", target)
+			status = http.StatusOK
+		} else {
+			modifier := map[view]string{asServed: "id_"}[v]
+			header.Set("Location", r.mementoURL(&collection.Capture{Entry: index.Entry{URL: target, Time: c.Time}}, modifier))
+		}
+	}
+	if r.forViewer && !c.Secret {
+		header["X-Proxy-Set-Cookie"] = header["X-Archive-Orig-Set-Cookie"] // It gives them to the page's scripts.
+	}
+	if !saved.Chunked {
+		header.Set("Content-Length", strconv.FormatInt(c.Bytes, 10)) // That is less if the site broke off.
+	}
+	body := &skipper{Reader: paidReader{saved.Payload, r.ctx, r.account}, size: c.Bytes}
+	if ranges := r.Header.Get("Range"); saved.Status == http.StatusOK && !saved.Chunked && !strings.Contains(ranges, ",") && header["Content-Encoding"] == nil {
+		http.ServeContent(r.reply, r.Request, "", time.Time{}, body)
+		return body.err
+	}
+	r.reply.WriteHeader(max(status, http.StatusOK))
+	if r.Method != http.MethodHead {
+		_, err = io.Copy(r.reply, body)
+	}
+	return err
+}
+
+func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
+	records := r.index.Records(r.ctx, r.archive)
+	own := records.Reader(index.Place{Crawl: c.Crawl, Offset: c.Offset, Length: c.Length}, recordPieceBytes)
+	var response io.Reader
+	var err error
+	if c.IsRevisit() {
+		response, err = warc.Revisited(own, records.Reader(c.Payload(c.Crawl), recordPieceBytes))
+	} else {
+		response, err = warc.Block(own)
+	}
+	if err != nil {
+		return fetch.Saved{}, err
+	}
+	return fetch.OpenSaved(response)
+}
+
+// copyFields passes on the fields that describe the body. Any other could act on our origin, and is renamed as the Wayback Machine does.
+func copyFields(to, from http.Header, secret bool) {
+	to["Content-Type"] = nil // or one would be guessed
+	for _, name := range []string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition"} {
+		if value := strings.Join(slices.Compact(from[name]), ", "); value != "" {
+			to.Set(name, value[:min(len(value), 1<<10)])
+			delete(from, name)
+		}
+	}
+	if secret { // Earlier releases did not redact these.
+		delete(from, "Set-Cookie")
+	}
+	fields, size := 0, 0
+	for _, name := range slices.Sorted(maps.Keys(from)) {
+		for _, value := range from[name] {
+			if n := len(name) + len(value); fields < maxFields && size+n <= maxFieldsBytes {
+				to.Add("X-Archive-Orig-"+name, value)
+				fields, size = fields+1, size+n
+			}
+		}
+	}
+}
+
+// A skipper lets http.ServeContent seek forward in a body, which is compressed in the store, by reading it.
+type skipper struct {
+	io.Reader
+	size, read, wanted int64
+	err                error
+}
+
+func (s *skipper) Seek(offset int64, whence int) (int64, error) {
+	if s.wanted = offset; whence == io.SeekEnd {
+		s.wanted += s.size
+	}
+	if whence == io.SeekCurrent || s.wanted < s.read {
+		return 0, errors.ErrUnsupported
+	}
+	return s.wanted, nil
+}
+
+func (s *skipper) Read(p []byte) (n int, err error) {
+	if s.wanted > s.read {
+		_, err = io.CopyN(io.Discard, s.Reader, s.wanted-s.read)
+	}
+	if err == nil {
+		n, err = s.Reader.Read(p)
+	}
+	if s.read = max(s.read, s.wanted) + int64(n); err != io.EOF {
+		s.err = cmp.Or(s.err, err)
+	}
+	return n, err
+}

@@ -1,0 +1,72 @@
+package public
+
+// pywb looks for a similar capture where an embed has none. The viewer does not, when it asks a server, so we do.
+
+import (
+	"context"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// maxSimilar is how many captures with the same path are looked at, the last in the index first.
+const maxSimilar = 2000
+
+// standIn improves on what was chosen for an embed: an error gives way to what a retry has saved, and
+// a URL that a script made from the time or by chance is answered with the one that it made in the crawl.
+func (r *request) standIn(ctx context.Context, url string, at time.Time, chosen *collection.Capture, err error) (*collection.Capture, error) {
+	if err == errNotArchived {
+		return r.similar(ctx, url, at)
+	}
+	if err != nil || !chosen.NeedsRetry() {
+		return chosen, err
+	}
+	sound, err := r.choose(ctx, url, at, func(c *collection.Capture) (bool, error) {
+		exists, err := r.exists(c)
+		return exists && !c.NeedsRetry(), err
+	})
+	if err == errNotArchived {
+		return chosen, nil
+	}
+	return sound, err
+}
+
+func (r *request) similar(ctx context.Context, url string, at time.Time) (best *collection.Capture, _ error) {
+	key := index.URLPrefix(url)
+	wanted := withoutChance(key, at)
+	if wanted == key {
+		return nil, errNotArchived
+	}
+	from, seen := key[:strings.IndexByte(wanted, '#')], 0
+	for c, err := range r.captures.Scan(ctx, from, from+"~", true) {
+		if err != nil {
+			return nil, err
+		} else if seen++; seen > maxSimilar {
+			break
+		}
+		exists, _ := r.exists(&c)
+		if exists && (best == nil || c.Time.Sub(at).Abs() < best.Time.Sub(at).Abs()) && withoutChance(c.Key[:len(c.Key)-len(index.TimeLayout)], c.Time) == wanted {
+			best = &c
+		}
+	}
+	if best == nil {
+		return nil, errNotArchived
+	}
+	return best, nil
+}
+
+var chance = regexp.MustCompile(`[?&=](0\.\d{8,}|\d{13}|\d{10})\b`)
+
+// withoutChance puts a # for each value in a key's query that is a random fraction, or the time within a day.
+func withoutChance(key string, now time.Time) string {
+	return chance.ReplaceAllStringFunc(key, func(value string) string {
+		if seconds, err := strconv.ParseInt(value[1:11], 10, 64); err == nil && time.Unix(seconds, 0).Sub(now).Abs() > sameVisit {
+			return value // It names something.
+		}
+		return value[:1] + "#"
+	})
+}

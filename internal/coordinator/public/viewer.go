@@ -1,0 +1,65 @@
+package public
+
+// Pages are rewritten in the reader's browser, by the service worker of ReplayWeb.page. That is under the AGPL, so
+// the browser gets it from the operator's --replay-url. It asks us for one capture at a time, so the size of a
+// collection costs the reader nothing, and it keeps nothing that a block would have to reach.
+//
+// The link to cite is a frame with the date and the URL. In that, at the collection's own origin, lies a loader, which
+// starts the service worker. In that lies the page. No tenant's name begins with a dot, as the paths at that origin do.
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+const workerPath, loaderPath, capturesPath, rewrittenPath = "/.sw.js", "/.loader/", "/.captures/", "/.w/"
+
+// slugOf names a collection without any character that the viewer might take for something else.
+func slugOf(tenant, name string) string {
+	return "c" + base64.RawURLEncoding.EncodeToString([]byte(tenant+"/"+name))
+}
+
+// loaderURL returns nothing if the cluster has no viewer.
+func (r *request) loaderURL() string {
+	origin, ok := r.cfg.Origin.replaying(r.tenant, r.name)
+	if !ok || r.cfg.ViewerURL == "" {
+		return ""
+	}
+	return origin.String() + loaderPath + slugOf(r.tenant, r.name)
+}
+
+// serveViewer answers at the origins that replay. Each has one collection, and knows of no other.
+func (r *request) serveViewer(target string) error {
+	if r.URL.Path == workerPath && r.cfg.ViewerURL != "" {
+		viewer, _ := url.Parse(r.cfg.ViewerURL) // It was checked.
+		viewer.Path, viewer.RawQuery = strings.TrimSuffix(viewer.Path, "index.html"), ""
+		script, _ := json.Marshal(viewer.JoinPath("sw.js").String())
+		r.reply.Header().Set("Content-Type", "text/javascript")
+		_, err := fmt.Fprintf(r.reply, "importScripts(%s);\n", script)
+		return err
+	}
+	kind, slug, rest := splitPath(target)
+	names, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(slug, "c"))
+	r.tenant, r.name, _ = strings.Cut(string(names), "/")
+	if label(r.Host) != labelOf(r.tenant, r.name) {
+		return errNoSuchPage
+	}
+	switch "/" + kind + "/" {
+	case loaderPath:
+		return r.show(http.StatusOK, "loader", fields{"Slug": slug, "Captures": capturesPath + slug + "/", "Home": r.home() + "/"})
+	case rewrittenPath: // A link was opened in a new tab, where the browser keeps another service worker.
+		stamp, page, _ := strings.Cut(rest, "/")
+		r.redirect(http.StatusFound, r.home()+"/"+strings.TrimRight(stamp, "abcdefghijklmnopqrstuvwxyz_")+"/"+page)
+		return nil
+	case capturesPath:
+		if l, err := parseLink(rest); err == nil && l.view == asServed {
+			r.forViewer = true
+			return r.serveLink(l)
+		}
+	}
+	return errNoSuchPage
+}
