@@ -26,6 +26,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -157,8 +158,8 @@ func Drive(ctx context.Context, o Options, target Target) (*record.Run, error) {
 	}
 	s := session{Options: o, Target: target, driver: driver}
 	faults, err := s.crawl(ctx)
-	if err != nil {
-		return nil, err
+	if ctx.Err() != nil {
+		return nil, cmp.Or(err, context.Cause(ctx))
 	}
 	usage := target.Cluster.Usage()
 	for _, size := range folderFiles(target.StoreDir) {
@@ -174,20 +175,30 @@ func Drive(ctx context.Context, o Options, target Target) (*record.Run, error) {
 		}
 		target.Meter.Lift() // the downloads are the audit's, not the workload's
 	}
+	// The downloads may never end, as when the store is full. The record must not be lost with them.
+	_, unsaved := s.save(ctx, faults, usage, "the run ended before its archives were downloaded")
+	if err := errors.Join(err, unsaved); err != nil {
+		return nil, err
+	}
 	s.announce("download the archives")
-	run, err := driver.Collect(ctx)
-	if err != nil {
+	if err := driver.Collect(ctx); err != nil {
 		return nil, err
 	}
 	// Cancelled crawls have two seconds to stop, and the log should show whether they did.
-	wait.Sleep(ctx, run.End+3*time.Second-time.Since(run.Epoch))
-	log, err := web.FetchLogs(ctx, target.Web, run.Epoch)
+	wait.Sleep(ctx, driver.Record().End+3*time.Second-time.Since(driver.Epoch()))
+	return s.save(ctx, faults, usage)
+}
+
+// save writes the record as it is now.
+func (s *session) save(ctx context.Context, faults []record.Fault, usage record.Usage, surprises ...string) (*record.Run, error) {
+	run := s.driver.Record()
+	log, err := web.FetchLogs(ctx, s.Target.Web, run.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	usage.Deaths = target.Cluster.Usage().Deaths
-	run.Log, run.Faults, run.Usage = *log, faults, usage
-	return run, run.Save(filepath.Join(o.Dir, RecordFile))
+	usage.Deaths = s.Cluster.Usage().Deaths
+	run.Log, run.Faults, run.Usage, run.Surprises = *log, faults, usage, slices.Concat(run.Surprises, surprises)
+	return run, run.Save(filepath.Join(s.Dir, RecordFile))
 }
 
 type session struct {

@@ -191,8 +191,8 @@ func await(ctx context.Context, done <-chan struct{}) {
 	}
 }
 
-// Collect downloads the archives, and returns the clients' part of the record.
-func (d *Driver) Collect(ctx context.Context) (*record.Run, error) {
+// Collect downloads the archives.
+func (d *Driver) Collect(ctx context.Context) error {
 	if d.hooks != nil {
 		d.hooks.finish(ctx)
 	}
@@ -204,13 +204,20 @@ func (d *Driver) Collect(ctx context.Context) (*record.Run, error) {
 		}
 	}
 	if err := downloads.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := inParallel(ctx, 8, len(d.tenants), d.checkListing); err != nil {
-		return nil, err
+		return err
 	}
 	d.polls.CloseIdleConnections()
 	d.others.CloseIdleConnections()
+	return ctx.Err()
+}
+
+// Record returns the clients' part of the record so far. Neither Crawl nor Collect may be running.
+func (d *Driver) Record() *record.Run {
+	d.client.mu.Lock()
+	defer d.client.mu.Unlock()
 	run := &record.Run{Workload: *d.Workload, Epoch: d.epoch, End: d.end, Capacity: d.capacity, Calls: d.calls, Surprises: d.surprises}
 	for _, c := range d.crawls {
 		run.Crawls = append(run.Crawls, &c.Crawl)
@@ -218,7 +225,7 @@ func (d *Driver) Collect(ctx context.Context) (*record.Run, error) {
 	for _, a := range d.attacks {
 		run.Attacks = append(run.Attacks, &a.Attack)
 	}
-	return run, ctx.Err()
+	return run
 }
 
 type clusterView struct {
