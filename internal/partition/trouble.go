@@ -136,7 +136,7 @@ func (p *Partition) notePassed(now time.Time, t *task, result *wire.Result) {
 func (p *Partition) describeFailure(page crawl.Entry, f *wire.Failure, beganInOutage bool) *trouble.Failure {
 	return &trouble.Failure{
 		Failure: f, Terms: p.troubleTerms(), Origin: weburl.Origin(page.URL), Standing: p.standing(page, f),
-		Robots: strings.HasPrefix(f.Error, robotsError), Excused: beganInOutage || p.webDown(),
+		Robots: strings.HasPrefix(f.Error, robotsError), Excused: beganInOutage || p.webDown(), Resumed: p.resumed,
 	}
 }
 

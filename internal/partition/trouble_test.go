@@ -311,6 +311,23 @@ func TestAnOutageLosesNoPageAndCostsTheHostFewRequests(t *testing.T) {
 	}
 }
 
+// The last holder may have made the quick probes while it could not commit.
+func TestANewHolderThatFindsAHostDownMakesNoQuickProbes(t *testing.T) {
+	w := newTroubledWeb(t, 1, 0, nil)
+	w.site = tree(100, 1)
+	w.status = func(_ string, at time.Duration) int { return statusIf(at > time.Second && at < 12*time.Second, 503) }
+	w.everySecond = func(at time.Duration) {
+		if at == time.Second {
+			w.crash()
+		}
+	}
+	w.crawl(time.Minute)
+	w.want(100, 0)
+	if failed := w.requests(func(r loggedRequest) bool { return r.status != 200 }); len(failed) > 6 || failed[1].at-failed[0].at < trouble.MinRest {
+		t.Errorf("the probes were %v", failed)
+	}
+}
+
 // The page is the first to be asked for when the host is back, so it meets each outage that follows.
 func TestOutagesThatAllBeginAtOnePageDoNotUseUpItsTries(t *testing.T) {
 	for name, site := range map[string]func(*wire.Task) *wire.Result{"the only page": chain(3), "one of many": tree(200, 1)} {

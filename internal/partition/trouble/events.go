@@ -39,6 +39,7 @@ type Failure struct {
 	Standing wire.HostStanding // of that origin
 	Robots   bool              // it asked for the page's robots.txt
 	Excused  bool              // we may have had no route to the web
+	Resumed  bool              // the crawl has saved nothing since it was taken over
 	OneLeft  bool              // the host has exactly one page, the spare or not, that was never asked for
 	Cramped  bool              // the crawl has no memory for more retries
 }
@@ -139,6 +140,9 @@ func (h *Host[T]) IgnoreRobots(now time.Time) bool {
 
 // HostFailed begins or continues the host's trouble.
 func (h *Host[T]) HostFailed(now time.Time, f *Failure) {
+	if !h.InTrouble() {
+		h.outage.found = f.Resumed
+	}
 	h.outage.add(now, f)
 	h.Schedule(f.Terms)
 	// A name that vanishes after its site has answered is more likely a passing fault of DNS.

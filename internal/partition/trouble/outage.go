@@ -38,6 +38,8 @@ type outage struct {
 	standing  wire.HostStanding // the best among the sites that have failed
 
 	resumed bool // its host has been postponed
+	// found says that a new holder met the trouble before it saved a page. The last one may have made the quick probes, and not lived to commit them.
+	found bool
 
 	// These are known only of this holder's failures.
 	firstAt   time.Time
@@ -94,7 +96,7 @@ func (o *outage) patienceLeft(limit time.Duration) time.Duration {
 // rest is how long after its latest failure the host is left alone.
 func (o *outage) rest() time.Duration {
 	rest := min(max(o.lasted*3/4, MinRest), MaxRest)
-	if o.hasAnswered() {
+	if o.hasAnswered() && !o.found {
 		return wait.Backoff(max(o.failures-1, 0), firstRest, rest)
 	}
 	return rest
