@@ -54,7 +54,7 @@ type s3 struct {
 func newTransport() *http.Transport {
 	return strict.Transport(&http.Transport{
 		Proxy:               environmentsProxy(),
-		DialContext:         (&net.Dialer{}).DialContext, // each try has a watchdog
+		DialContext:         (&net.Dialer{Timeout: stallAfter}).DialContext, // a dial outlives the try that began it
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,

@@ -6,10 +6,11 @@ import (
 )
 
 const (
-	// The commit interval grows to intervalPerLatency times what the ledger takes to answer
-	// a commit, or to what the ledger advises, but for those reasons not beyond maxInterval.
-	intervalPerLatency = 10
-	maxInterval        = 5 * time.Second
+	// The commit interval grows to so many times what the ledger takes to answer a commit, or the store
+	// to take a pack, or to what the ledger advises, but for those reasons not beyond maxInterval.
+	intervalPerCommit = 10
+	intervalPerUpload = 5
+	maxInterval       = 5 * time.Second
 )
 
 // A schedule says when a worker's crawls commit. Doing so together is what lets them share a pack.
@@ -17,12 +18,12 @@ const (
 // A commit costs the ledger the same however many pages it holds, so a ledger that
 // is slow, or has very many crawls, gets fewer. That also leaves gaps for a user's
 // change to a crawl, which is decided again whenever a commit gets in before it.
+// A store that has more requests than it can serve gets fewer too, or its queue would grow until they time out.
 type schedule struct {
 	origin   time.Time
 	interval time.Duration // as configured; the one in use is a multiple of it
 
-	lastAnswer time.Time
-	latencies  [2]time.Duration // of the last commit, and of the one before
+	commits, uploads latency
 }
 
 // newSchedule picks a random origin, so that workers which start together do not commit together.
@@ -30,21 +31,30 @@ func newSchedule(now time.Time, interval time.Duration) schedule {
 	return schedule{origin: now.Add(-rand.N(max(maxInterval, interval))), interval: interval}
 }
 
-// answered notes how long a commit took. Commits that overlap count as one, so an
-// election, which holds up all that are open, is not taken for overload.
-func (s *schedule) answered(sent, now time.Time) {
-	if !sent.Before(s.lastAnswer) {
-		s.lastAnswer, s.latencies = now, [2]time.Duration{now.Sub(sent), s.latencies[0]}
+// next returns the first moment to commit after now.
+func (s *schedule) next(now time.Time, advised time.Duration) time.Time {
+	wanted := max(advised, intervalPerCommit*s.commits.lasting(now), intervalPerUpload*s.uploads.lasting(now))
+	interval := max(s.interval, min(wanted, maxInterval).Truncate(s.interval))
+	return s.origin.Add(now.Sub(s.origin).Truncate(interval) + interval)
+}
+
+// A latency is how long the last two calls of one kind took.
+type latency struct {
+	lastAnswer time.Time
+	took       [2]time.Duration
+}
+
+// answered counts calls that overlap as one, so an election, which holds up all that are open, is not taken for overload.
+func (l *latency) answered(sent, now time.Time) {
+	if !sent.Before(l.lastAnswer) {
+		l.lastAnswer, l.took = now, [2]time.Duration{now.Sub(sent), l.took[0]}
 	}
 }
 
-// next returns the first moment to commit after now.
-func (s *schedule) next(now time.Time, advised time.Duration) time.Time {
-	wanted := advised
-	// Old latencies are forgotten, since a worker that only borrows never measures new ones.
-	if now.Sub(s.lastAnswer) < 2*maxInterval {
-		wanted = max(wanted, intervalPerLatency*min(s.latencies[0], s.latencies[1]))
+// lasting forgets old calls, since a worker that only borrows makes no new commits.
+func (l *latency) lasting(now time.Time) time.Duration {
+	if now.Sub(l.lastAnswer) >= 2*maxInterval {
+		return 0
 	}
-	interval := max(s.interval, min(wanted, maxInterval).Truncate(s.interval))
-	return s.origin.Add(now.Sub(s.origin).Truncate(interval) + interval)
+	return min(l.took[0], l.took[1])
 }

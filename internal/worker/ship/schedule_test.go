@@ -3,6 +3,8 @@ package ship
 import (
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
 func TestCommitIntervalGrowsOnlyWhileTheLedgerStaysSlow(t *testing.T) {
@@ -21,7 +23,7 @@ func TestCommitIntervalGrowsOnlyWhileTheLedgerStaysSlow(t *testing.T) {
 	} {
 		s := schedule{origin: time.Unix(1, 0), interval: time.Second}
 		for _, commit := range c.commits {
-			s.answered(s.origin.Add(commit.sent), s.origin.Add(commit.answered))
+			s.commits.answered(s.origin.Add(commit.sent), s.origin.Add(commit.answered))
 		}
 		first := s.next(s.origin.Add(7*time.Second), 0)
 		if got := s.next(first, 0).Sub(first); got != c.want {
@@ -39,4 +41,23 @@ func TestCommitIntervalFollowsTheLedgersAdviceInWholeMultiples(t *testing.T) {
 			t.Errorf("advised %v: the interval is %v, want %v", advised, got, want)
 		}
 	}
+}
+
+func TestCommitIntervalGrowsOnlyWhileTheStoreStaysSlow(t *testing.T) {
+	withShipper(t, func(t *testing.T, s *Shipper, _ *fakeLedger, objects *storetest.Store) {
+		const ms = time.Millisecond
+		for i, step := range []struct{ upload, want time.Duration }{
+			{300 * ms, time.Second}, {300 * ms, time.Second}, {8000 * ms, time.Second}, {700 * ms, 3 * time.Second},
+			{2000 * ms, 3 * time.Second}, {2000 * ms, maxInterval}, {20 * ms, time.Second},
+		} {
+			objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: step.upload} })
+			if err := ship(t.Context(), s, "c", 10); err != nil {
+				t.Fatal(err)
+			}
+			first := s.NextCommit()
+			if got := s.schedule.next(first, 0).Sub(first); got != step.want {
+				t.Errorf("step %d: the interval is %v, want %v", i, got, step.want)
+			}
+		}
+	})
 }

@@ -222,8 +222,7 @@ func (s *Shipper) sendShared(sh *shipment) {
 func (s *Shipper) send(sh *shipment) {
 	defer close(sh.done)
 	defer sh.cancel()
-	sh.err = wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })
-	if sh.err != nil || len(sh.commits) == 0 {
+	if sh.err = s.upload(sh); sh.err != nil || len(sh.commits) == 0 {
 		return
 	}
 	sent := time.Now()
@@ -233,5 +232,17 @@ func (s *Shipper) send(sh *shipment) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.schedule.answered(sent, time.Now())
+	s.schedule.commits.answered(sent, time.Now())
+}
+
+// upload notes how long the store took beyond the time of the bytes, which fewer packs would not shorten.
+func (s *Shipper) upload(sh *shipment) error {
+	sent := time.Now().Add(TransferTime(sh.pack.Size()))
+	err := wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })
+	if err == nil && sh.pack.Size() > 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.schedule.uploads.answered(sent, time.Now())
+	}
+	return err
 }
