@@ -38,9 +38,9 @@ func (a member) compare(b member) int {
 
 type crowdKey string
 
-// lookUpInCrowd returns the entries of exactly this URL.
-func (v *View) lookUpInCrowd(ctx context.Context, url string) (found []index.Entry, _ error) {
-	prefix, url := index.URLPrefix(url), index.Printable(url, "")
+// lookUpInCrowd returns the entries of exactly this name.
+func (v *View) lookUpInCrowd(ctx context.Context, wanted *index.Entry) (found []index.Entry, _ error) {
+	prefix, name := index.URLPrefix(wanted.ReplayURL()), wanted.Name()
 	for _, p := range v.parts {
 		keys := []string{prefix}
 		if p.batch == nil {
@@ -48,7 +48,7 @@ func (v *View) lookUpInCrowd(ctx context.Context, url string) (found []index.Ent
 			if err != nil {
 				return nil, err
 			}
-			keys = c.keys(url)
+			keys = c.keys(prefix, name)
 		}
 		for _, key := range keys {
 			for row, err := range index.Each(v.lookup(ctx, p, key)) {
@@ -56,7 +56,7 @@ func (v *View) lookUpInCrowd(ctx context.Context, url string) (found []index.Ent
 					return nil, err
 				} else if !strings.HasPrefix(row.Key, key) {
 					break
-				} else if e := index.Decode(row.Value); e.URL == url && e.End() <= v.Version {
+				} else if e := index.Decode(row.Value); e.Name() == name && e.End() <= v.Version {
 					found = append(found, index.Decode(strings.Clone(row.Value)))
 				}
 			}
@@ -66,12 +66,11 @@ func (v *View) lookUpInCrowd(ctx context.Context, url string) (found []index.Ent
 }
 
 // keys returns those under which a URL may lie.
-func (c *crowd) keys(url string) (keys []string) {
-	hash := maphash.String(c.seed, url)
+func (c *crowd) keys(prefix, name string) (keys []string) {
+	hash := maphash.String(c.seed, name)
 	i, _ := slices.BinarySearchFunc(c.members, hash, func(m member, hash uint64) int { return cmp.Compare(m.hash, hash) })
 	for ; i < len(c.members) && c.members[i].hash == hash; i++ {
-		e := index.Entry{URL: url, Time: time.Unix(c.members[i].second, 0).UTC()}
-		keys = append(keys, e.URLKey())
+		keys = append(keys, prefix+time.Unix(c.members[i].second, 0).UTC().Format(index.TimeLayout))
 	}
 	return keys
 }
@@ -93,7 +92,7 @@ func (v *View) crowd(ctx context.Context, file *wire.SealedFile, prefix string) 
 				break
 			}
 			e := index.Decode(row.Value)
-			c.members = append(c.members, member{maphash.String(c.seed, e.URL), e.Time.Unix()})
+			c.members = append(c.members, member{maphash.String(c.seed, e.Name()), e.Time.Unix()})
 		}
 		slices.SortFunc(c.members, member.compare)
 		c.members = slices.Compact(c.members)

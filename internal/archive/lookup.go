@@ -60,7 +60,7 @@ func NewIndex(s store.Store, cacheBytes int64) *Index {
 // Cache returns what the index keeps between calls, so that its owner can change the bound.
 func (x *Index) Cache() *lru.Cache { return x.cache }
 
-// Find returns the latest entry of exactly this URL, which must be normalised.
+// Find returns the latest entry of exactly this URL, which must be normalised, or of the POST with this index.Entry.Name.
 func (x *Index) Find(ctx context.Context, source Source, url string) (latest index.Entry, found bool, _ error) {
 	v, err := x.Latest(ctx, source)
 	if err != nil {
@@ -70,13 +70,13 @@ func (x *Index) Find(ctx context.Context, source Source, url string) (latest ind
 }
 
 func (v *View) latest(ctx context.Context, url string) (latest index.Entry, found bool, _ error) {
-	entries, err := v.Lookup(ctx, url)
+	wanted := index.Named(url)
+	entries, err := v.Lookup(ctx, wanted.ReplayURL())
 	if errors.Is(err, ErrCrowded) {
-		entries, err = v.lookUpInCrowd(ctx, url)
+		entries, err = v.lookUpInCrowd(ctx, wanted)
 	}
-	url = index.Printable(url, "")
 	for _, e := range entries {
-		if e.URL == url && e.Offset > latest.Offset {
+		if e.Name() == wanted.Name() && e.Offset > latest.Offset {
 			latest, found = e, true
 		}
 	}

@@ -23,6 +23,7 @@ const (
 	WarnAddressRefused   WarningCode = "address_refused"
 	WarnCertificate      WarningCode = "certificate_invalid"
 	WarnHeadersNotSent   WarningCode = "headers_not_sent"
+	WarnSessionEnded     WarningCode = "session_ended"
 	WarnTruncated        WarningCode = "truncated"
 	WarnEndUnknown       WarningCode = "end_unknown"
 	WarnTrapSuspected    WarningCode = "trap_suspected"
@@ -68,7 +69,8 @@ func (c WarningCode) Advice() string {
 	case WarnRenderIncomplete:
 		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay."
 	case WarnNotCaptured:
-		return "These pages make requests that a crawl cannot, such as POSTs and WebSockets. What they would show from the answers is missing."
+		return "These pages make requests that were not sent, such as WebSockets, or POSTs that might change something. What they would show from the answers is missing. " +
+			"If the site's owner says that its POSTs are harmless, crawl it again with posts set to all."
 	case WarnURLFailed:
 		return "These URLs gave no response, or still a server error at their last try. The crawl log lists them. Retry the crawl later."
 	case WarnURLBlocked:
@@ -80,6 +82,8 @@ func (c WarningCode) Advice() string {
 			"Ask the operator to name its authority in the workers' SSL_CERT_FILE. Or, if the headers may be overheard, retry the crawl with verify_tls set to false."
 	case WarnHeadersNotSent:
 		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and these differ by www. Give a seed under each name."
+	case WarnSessionEnded:
+		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again."
 	case WarnTruncated:
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."

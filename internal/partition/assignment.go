@@ -66,7 +66,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	}
 	widened := spec
 	widened.Seeds = slices.Concat(spec.Seeds, p.addedSeeds)
-	terms, err := newTerms(p.terms.version()+1, p.lease, widened, len(a.Lists) > 0 || p.addedSeedBytes > maxAddedSeedBytes)
+	terms, err := newTerms(p.terms.version()+1, p.lease, widened, len(spec.GivenSeeds()), len(a.Lists) > 0 || p.addedSeedBytes > maxAddedSeedBytes)
 	if err != nil {
 		return fmt.Errorf("%w: %w", pack.ErrDamaged, err)
 	}

@@ -14,6 +14,9 @@ import (
 // keepCookies puts a response's cookies into the jar, if other URLs are to get them.
 func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 	before := p.cookies.Size()
+	if !p.spec.SharesCookies() {
+		p.cookies.Add(now, cookies.Member, t.host.name, p.terms.Session.Renewed(t.item.URL, result.Cookies))
+	}
 	switch set := cookies.List(result.Cookies); {
 	case len(set) == 0:
 		return
@@ -59,7 +62,7 @@ func (p *Partition) cookiesOf(now time.Time, t *task) cookies.List {
 	if t.lookup != nil {
 		return p.cookies.For(cookies.Robot, t.host.name)
 	}
-	list := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)
+	list := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name).With(now, p.cookies.For(cookies.Member, t.host.name))
 	if t.item.Details.Get(crawl.Chain) == "" {
 		return list
 	}

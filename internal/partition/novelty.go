@@ -47,6 +47,9 @@ func (c *content) size() int64 { return c.tracker.Bytes() + int64(len(c.fetching
 
 // judge returns the links to follow from a page that is being saved, and the page with the trail that they inherit.
 func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links) (crawl.Entry, crawl.Links) {
+	if e.Details.Get(crawl.Method) != "" { // Its URL does not say what it is.
+		return e, links
+	}
 	if !p.terms.Scope.JudgesContent() {
 		p.watchForTrap(e)
 		return e, links
@@ -103,7 +106,7 @@ func (p *Partition) countDropped(links int64, pageURL string) {
 
 // checkAlias saves a URL without a request if it is only another name of a saved page. Any other it briefs.
 func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
-	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 {
+	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 || t.item.Details.Get(crawl.Method) != "" {
 		return allowed
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+p.reserved+int64(chosen+len(p.redirects.held)) >= *limit {

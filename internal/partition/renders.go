@@ -4,6 +4,7 @@ package partition
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -57,7 +58,8 @@ func (p *renderedCrawl) NewJob() *wire.RenderJob {
 	return &wire.RenderJob{Crawl: p.crawl, Tenant: p.owner.GetTenant(), Terms: p.encodedTerms}
 }
 
-func (p *renderedCrawl) Prospect(url string) rendering.Prospect {
+func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
+	url, _, _ := strings.Cut(name, " ") // See index.Entry.Name.
 	if h := p.queue.hosts[weburl.Host(url)]; h != nil && h.phase != noWork {
 		return rendering.Prospect{
 			MayCome:     h.phase != overdue,

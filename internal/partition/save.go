@@ -15,6 +15,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		p.warnOfFolder(t.item.URL, result.Links)
 	}
 	p.warnOfResponse(t.item.Entry, result, redirects)
+	p.watchSession(t.item.Entry, result)
 	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
 	p.chargeLimits(t, result, p.follow(t.item.Entry, result))
 	p.settle(t)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -15,15 +17,21 @@ type Terms struct {
 	Lease   string     // PARTITION/TOKEN, for the records
 	Spec    crawl.Spec // the targets of redirected seeds are among its seeds
 	Scope   *crawl.Scope
+	Session *signin.Session // nil in a crawl without secrets
+
+	given int // so many of the Spec's GivenSeeds, the first, are a user's
 }
 
-func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms, error) {
+func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bool) (*Terms, error) {
 	// Sites supply the targets of redirects, and another release may have judged a name differently.
 	// If a seed is no URL now, no link will lead to its host, so the scope can do without it.
-	var seeds []string
-	for _, seed := range spec.GivenSeeds() {
+	var seeds, own []string
+	for i, seed := range spec.GivenSeeds() {
 		if url, err := crawl.ParseSeed(seed); err == nil {
 			seeds = append(seeds, url)
+		}
+		if i < given {
+			own = seeds
 		}
 	}
 	scope, err := crawl.NewScope(spec.Scope, seeds)
@@ -41,7 +49,7 @@ func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms
 	} else if listed {
 		scope = scope.WithLists()
 	}
-	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope}, nil
+	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Session: signin.New(&spec, own), given: given}, nil
 }
 
 // DecodeTerms reads the terms that a holder sent.
@@ -50,12 +58,23 @@ func DecodeTerms(t *wire.Terms) (*Terms, error) {
 	if err := json.Unmarshal(t.Spec, &spec); err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
-	return newTerms(t.Version, t.Lease, spec, t.Listed)
+	return newTerms(t.Version, t.Lease, spec, int(t.Given), t.Listed)
+}
+
+// SeedHosts returns the hosts of the seeds that the user gave.
+func (t *Terms) SeedHosts() map[string]bool {
+	hosts := map[string]bool{}
+	for i, seed := range t.Spec.GivenSeeds() {
+		if url, err := crawl.ParseSeed(seed); err == nil && i < t.given {
+			hosts[weburl.Host(url)] = true
+		}
+	}
+	return hosts
 }
 
 func (t *Terms) encode() *wire.Terms {
 	spec, _ := json.Marshal(t.Spec) // it holds only strings and integers
-	return &wire.Terms{Version: t.Version, Lease: t.Lease, Spec: spec, Listed: t.Scope.Listed()}
+	return &wire.Terms{Version: t.Version, Lease: t.Lease, Spec: spec, Given: int32(t.given), Listed: t.Scope.Listed()}
 }
 
 func (t *Terms) version() int64 {

@@ -7,9 +7,11 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
@@ -21,7 +23,7 @@ import (
 
 const (
 	// maxAwaited bounds the URLs that a page remembers between rounds. It keeps the last, which are fetched last.
-	maxAwaited = 32
+	maxAwaited, maxAwaitedBytes = 32, 32 * crawl.MaxURLBytes
 	// maxKnown is how many of the URLs in a page's text are looked at.
 	maxKnown = 10_000
 	// maxFoundBytes bounds the URLs in a reply, which a holder may get for many pages at once.
@@ -66,7 +68,7 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 	if j.Page.Scripts == 0 {
 		err = j.findSpoiled(ctx, terms.Spec.Retry.Of)
 	} else {
-		err = j.render(ctx, &terms.Spec)
+		err = j.render(ctx, terms)
 	}
 	if errors.Is(err, browser.ErrPage) || errors.Is(err, browser.ErrRefused) || errors.Is(err, pack.ErrDamaged) {
 		j.Incomplete, j.Missing, err = true, 0, nil // Trying again would end the same way.
@@ -74,7 +76,8 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 	return &j.RenderReply, err
 }
 
-func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
+func (j *round) render(ctx context.Context, terms *partition.Terms) error {
+	spec := &terms.Spec
 	document, err := j.archive.record(ctx, j.from.URL)
 	if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap.
 		j.Incomplete = true
@@ -95,6 +98,7 @@ func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
 	}
 	result, err := j.archive.load(ctx, browser.Page{
 		URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
+		Posts: spec.Posts, AtSeeds: atSeeds(terms), Session: terms.Session,
 	}, j.archive)
 	for _, retried := range spec.Retry.Of {
 		if err := j.dropRetried(ctx, &result, j.archive.coordinators.Archive(retried)); err != nil {
@@ -105,6 +109,12 @@ func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
 	_, spoiled, unread := j.archive.check(ctx, result.Needed)
 	j.Incomplete = j.Incomplete || spoiled
 	return cmp.Or(unread, err)
+}
+
+// atSeeds goes by the seeds that the user gave. A site must not be able to add a host by redirecting a seed.
+func atSeeds(terms *partition.Terms) func(url string) bool {
+	hosts := sync.OnceValue(terms.SeedHosts)
+	return func(url string) bool { return hosts()[weburl.Host(url)] }
 }
 
 // search finds again what the worker found in the page's text, and returns the embeds among that.
@@ -145,17 +155,22 @@ func (j *round) judge(url string, hop crawl.Hop) (crawl.Link, crawl.Skip) {
 }
 
 func (j *round) await(missing []string) {
-	j.Page.Missed, j.Missing = missing[max(0, len(missing)-maxAwaited):], int32(len(missing))
+	first := len(missing)
+	for room := maxAwaitedBytes; first > max(0, len(missing)-maxAwaited) && len(missing[first-1]) <= room; first-- {
+		room -= len(missing[first-1])
+	}
+	j.Page.Missed, j.Missing = missing[first:], int32(len(missing))
 }
 
 // report puts into the reply what the browser has found, as far as that is in scope and not known.
 func (j *round) report(result browser.Result) {
 	var fresh, tooDeep crawl.LinksBuilder
 	j.Skips = map[string]int64{}
-	add := func(link browser.Link) (inScope bool) {
+	add := func(link browser.Link, details crawl.Details) (inScope bool) {
 		admitted, skip := j.judge(link.URL, link.Hop)
+		admitted.Details, link.URL = details, crawl.Request{URL: link.URL, Details: details}.Key()
 		if skip == "" && !j.known[link] {
-			j.known[link], j.bytes = true, j.bytes+len(link.URL)
+			j.known[link], j.bytes = true, j.bytes+len(link.URL)+len(details)
 			fresh.AddLink(admitted)
 		} else if !j.known[link] {
 			j.Skips[string(skip)]++
@@ -171,12 +186,16 @@ func (j *round) report(result browser.Result) {
 		if !miss.Used {
 			hop = links.PrefetchHop([]byte(miss.URL))
 		}
-		if add(browser.Link{URL: miss.URL, Hop: hop}) && miss.Again {
-			missing = append(missing, miss.URL)
+		// A site may answer a script with a part of a page, and a crawl has one answer for each URL.
+		if page := (browser.Link{URL: miss.URL, Hop: crawl.HopLink}); miss.Details != "" && miss.Name() == miss.URL && (j.known[page] || slices.Contains(result.Links, page)) {
+			miss.Details = ""
+		}
+		if add(browser.Link{URL: miss.URL, Hop: hop}, miss.Details) && miss.Again {
+			missing = append(missing, miss.Name())
 		}
 	}
 	for _, link := range result.Links {
-		add(link)
+		add(link, "")
 	}
 	j.Links, j.TooDeep = fresh.Links(), tooDeep.Links()
 	j.Sought, j.Sketch = result.Sought, result.Sketch

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/lru"
@@ -26,7 +27,7 @@ func TestAPageThatLiesInAGapIsNotTriedForEver(t *testing.T) {
 			job:      &wire.RenderJob{Crawl: "c"}, manifest: archive.Manifest{Crawl: "c", Head: head}, located: time.Now(),
 		}
 		j := &round{archive: saved, from: crawl.Entry{URL: "http://h.test/"}}
-		if err := j.render(t.Context(), new(crawl.DefaultSpec())); err != nil || !j.Incomplete || j.Missing > 0 {
+		if err := j.render(t.Context(), &partition.Terms{Spec: crawl.DefaultSpec()}); err != nil || !j.Incomplete || j.Missing > 0 {
 			t.Errorf("the reply is %v: %v", &j.RenderReply, err)
 		}
 	})

@@ -1107,6 +1107,7 @@ type Terms struct {
 	Version       int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Lease         string                 `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`     // PARTITION/TOKEN
 	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`       // crawl.Spec as JSON, with the targets of redirected seeds among its seeds
+	Given         int32                  `protobuf:"varint,41,opt,name=given,proto3" json:"given,omitempty"`   // so many of those seeds, the first, are a user's
 	Listed        bool                   `protobuf:"varint,40,opt,name=listed,proto3" json:"listed,omitempty"` // the crawl has further seeds, in lists
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1161,6 +1162,13 @@ func (x *Terms) GetSpec() []byte {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *Terms) GetGiven() int32 {
+	if x != nil {
+		return x.Given
+	}
+	return 0
 }
 
 func (x *Terms) GetListed() bool {
@@ -1525,11 +1533,12 @@ const file_visit_proto_rawDesc = "" +
 	"\x05Chain\x12+\n" +
 	"\acookies\x18\x01 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
 	"\aearlier\x18\x02 \x03(\x06R\aearlier\x12\x18\n" +
-	"\areturns\x18\x03 \x01(\x05R\areturns\"c\n" +
+	"\areturns\x18\x03 \x01(\x05R\areturns\"y\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x16\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x14\n" +
+	"\x05given\x18) \x01(\x05R\x05given\x12\x16\n" +
 	"\x06listed\x18( \x01(\bR\x06listed\"\xd7\x02\n" +
 	"\x0fExchangeRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +

@@ -2,6 +2,8 @@ package export
 
 import (
 	"cmp"
+	"encoding/hex"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,14 +47,37 @@ func surveyAliases(j job) (ranges []aliasRange, size int, _ error) {
 func aliasesOf(lines []byte) (aliases []string) {
 	for line := range strings.Lines(string(lines)) {
 		key, rest, _ := strings.Cut(line, " ")
-		_, fields, _ := strings.Cut(rest, ` {"url": `)
-		quoted, _ := strconv.QuotedPrefix(fields) // These read back what appendCDXJ has quoted.
-		url, _ := strconv.Unquote(quoted)
+		url := fieldOf(rest, ` {"url": `)
+		if method := fieldOf(rest, `, "method": `); method != "" {
+			url = index.WithMethod(url, method) + "&" + asSought(fieldOf(rest, `, "requestBody": `))
+		}
 		if other := index.ViewerKey(url); other != key {
 			aliases = append(aliases, other+" "+rest)
 		}
 	}
 	return aliases
+}
+
+// fieldOf reads back what appendCDXJ has quoted after a label, or returns "".
+func fieldOf(line, label string) string {
+	_, rest, found := strings.Cut(line, label)
+	if !found {
+		return ""
+	}
+	quoted, _ := strconv.QuotedPrefix(rest)
+	text, _ := strconv.Unquote(quoted)
+	return text
+}
+
+// needlessEscapes are those that JavaScript's decodeURI undoes, and that a URL's query does not get back.
+var needlessEscapes = regexp.MustCompile(`(?i)%(2[1589ADE]|3\d|[46][1-9A-F]|5[0-9A-F]|60|7[0-9A-E])`)
+
+// asSought returns a requestBody as it is in the URL that the viewer looks for.
+func asSought(query string) string {
+	return needlessEscapes.ReplaceAllStringFunc(query, func(escape string) string {
+		plain, _ := hex.DecodeString(escape[1:]) // The pattern has only digits.
+		return string(plain)
+	})
 }
 
 // An aliasReader gives out aliases in order.

@@ -125,7 +125,11 @@ func appendCDXJ(line []byte, key string, e *index.Entry, filename string) []byte
 	line = append(append(line, `", "digest": "`...), e.Digest...)
 	line = strconv.AppendInt(append(line, `", "length": "`...), e.Length, 10)
 	line = strconv.AppendInt(append(line, `", "offset": "`...), e.Offset, 10)
-	return append(append(append(line, `", "filename": "`...), filename...), "\"}\n"...)
+	line = append(append(append(line, `", "filename": "`...), filename...), '"')
+	if e.Method != "" {
+		line = appendQuoted(append(appendQuoted(append(line, `, "requestBody": `...), e.RequestBody()), `, "method": `...), e.Method)
+	}
+	return append(line, "}\n"...)
 }
 
 // appendQuoted takes printable ASCII, which Go and JSON quote alike.

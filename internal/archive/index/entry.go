@@ -24,6 +24,7 @@ type Entry struct {
 	Time       time.Time `json:"time" doc:"When the fetch began."`
 	DurationMS int64     `json:"duration_ms"`
 	URL        string    `json:"url"`
+	Method     string    `json:"method,omitempty" doc:"Absent for a GET."`
 	Status     int64     `json:"status" doc:"HTTP's, or negative for a URL that was given up."`
 	Bytes      int64     `json:"bytes" doc:"Of the body, as it came over the wire."`
 	MIME       string    `json:"mime,omitempty"`
@@ -48,15 +49,23 @@ type Entry struct {
 	Charset string `json:"-"`
 	// Routes are its crawl.Routes, escaped like a segment of a path, and likewise.
 	Routes string `json:"-"`
+	// Scripted is "true" if only a script can make the request, and likewise.
+	Scripted string `json:"-"`
+
+	// BodyDigest and Query stand for the body of a POST. OddQuery is "&" and its RequestBody, if that is not simply Query.
+	BodyDigest string `json:"-"`
+	Query      string `json:"-"`
+	OddQuery   string `json:"-"`
 }
 
 // usualTexts is how many texts every entry stores. Few entries have the later ones, and the others need not grow.
 const usualTexts = 10
 
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([7]*int64, [13]*string) {
+func (e *Entry) fields() ([7]*int64, [18]*string) {
 	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
-		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset, &e.Routes}
+		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset, &e.Routes,
+			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery}
 }
 
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.

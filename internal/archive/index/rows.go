@@ -42,7 +42,7 @@ func Number(key string) int64 { return int64(binary.BigEndian.Uint64([]byte(key[
 func URLPrefix(url string) string { return ByURL + surt(url) + " " }
 
 // URLKey returns the key of the entry's row of the kind ByURL.
-func (e *Entry) URLKey() string { return URLPrefix(e.URL) + e.Time.Format(TimeLayout) }
+func (e *Entry) URLKey() string { return URLPrefix(e.ReplayURL()) + e.Time.Format(TimeLayout) }
 
 // Rows yields sorted rows of one kind, some at a time, and nothing after an error.
 // Nobody may change what it yields.

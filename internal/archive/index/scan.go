@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/post"
 )
 
 // maxFieldBytes is the most that is read of a header's line.
@@ -50,6 +52,8 @@ type scanner struct {
 	plain  counter       // of member
 	text   *bufio.Reader // of plain
 	line   []byte
+
+	request crawl.Details // of the last record, if that was the request of a POST
 }
 
 // A counter counts what is read through it.
@@ -85,7 +89,10 @@ func (s *scanner) record() (*Entry, error) {
 		return nil, err
 	}
 	e := entryOf(header.get)
-	switch {
+	e.SetRequest(s.request)
+	switch s.request = ""; {
+	case header.get("WARC-Type") == warc.TypeRequest:
+		e, err = nil, s.readRequest()
 	case header.get("WARC-Type") == warc.TypeResponse:
 		err = s.readResponse(e, number(header.get("Content-Length")))
 	case e.IsRevisit():
@@ -110,8 +117,9 @@ func entryOf(header func(name string) string) *Entry {
 		URL: text("WARC-Target-URI"), Digest: text("WARC-Payload-Digest"), Truncated: text("WARC-Truncated"),
 		Hops: text(warc.FieldHops), Via: text(warc.FieldVia), Failure: text(warc.FieldFailure), Title: header(warc.FieldTitle),
 		DurationMS: number(text(warc.FieldDuration)), Seed: number(text(warc.FieldSeed)), Token: Token(text(warc.FieldLease)),
-		Original: text(warc.FieldOriginal), Charset: text(warc.FieldCharset), Routes: text(warc.FieldRoutes),
+		Original: text(warc.FieldOriginal), Charset: text(warc.FieldCharset), Routes: text(warc.FieldRoutes), Scripted: text(warc.FieldScripted),
 	}
+	e.parsePost(header(warc.FieldPost))
 	e.Time, _ = time.Parse(time.RFC3339, text("WARC-Date"))
 	if e.IsRevisit() { // Its record lacks the payload, but the response was whole.
 		e.Truncated = ""
@@ -132,6 +140,21 @@ func Token(lease string) int64 { return number(lease[strings.LastIndexByte(lease
 func number(text string) int64 {
 	n, _ := strconv.ParseInt(text, 10, 64)
 	return n
+}
+
+// readRequest keeps the body of a POST for the record that follows.
+func (s *scanner) readRequest() error {
+	line, err := s.readLine()
+	if err != nil || !strings.HasPrefix(line, http.MethodPost) {
+		return err
+	}
+	header, err := s.readFields()
+	if err != nil {
+		return err
+	}
+	body, err := io.ReadAll(io.LimitReader(s.text, min(number(header.get("Content-Length")), post.MaxBodyBytes)))
+	s.request = s.request.With(crawl.Method, http.MethodPost).With(crawl.Body, string(body)).With(crawl.ScriptHeaders, "Content-Type: "+header.get("Content-Type"))
+	return err
 }
 
 // readResponse reads an HTTP head, which is whatever a site chose to send.

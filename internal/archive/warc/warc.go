@@ -40,6 +40,8 @@ const (
 	FieldVia        = "Fairshare-Via"         // where the URL was found; absent for a seed
 	FieldCharset    = "Fairshare-Charset"     // of the document where it was found, if the URL needs a retry
 	FieldRoutes     = "Fairshare-Routes"      // that seeds name in it, likewise
+	FieldScripted   = "Fairshare-Scripted"    // "true" if only a script can make the request, likewise
+	FieldPost       = "Fairshare-Post"        // on a metadata record: the method, the digest and the query of a POST, which has no request record
 	FieldSeed       = "Fairshare-Seed"        // index into the crawl's seeds
 	FieldDuration   = "Fairshare-Fetch-Ms"    // on a response: milliseconds from WARC-Date to its end
 	FieldTitle      = "Fairshare-Title"       // on a response: the title of its page

@@ -23,8 +23,10 @@ import (
 
 	"github.com/chromedp/cdproto/cdp"
 
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/web/novelty"
+	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
 // MaxRounds is how often one page is worth rendering.
@@ -76,13 +78,17 @@ type Page struct {
 	UserAgent    string
 	ObeyNofollow bool
 	Earlier      []string // from the last round's Result
+
+	Posts   string                // as in crawl.Spec. If it is empty, requests have none of their scripts' headers either
+	AtSeeds func(url string) bool // whether a URL is at the host of a seed
+	Session *signin.Session       // nil in a crawl without secrets
 }
 
 // An Archive holds one crawl's responses.
 type Archive interface {
-	// Open returns the response for a normalised URL as it arrived, or ErrMissing or ErrRefused. Any other error
-	// ends the render. A render asks for each URL once, and for several at a time.
-	Open(ctx context.Context, url string) (io.ReadCloser, error)
+	// Open returns the response for a Miss.Name as it arrived, or ErrMissing or ErrRefused. Any other error
+	// ends the render. A render asks for each once, and for several at a time.
+	Open(ctx context.Context, name string) (io.ReadCloser, error)
 }
 
 // A Result is what a render found.
@@ -103,7 +109,12 @@ type Miss struct {
 	URL   string
 	Again bool // With its answer the page may ask for more, so it is worth another round.
 	Used  bool // The page has not only prefetched it.
+
+	Details crawl.Details
 }
+
+// Name is the miss's normalised URL, or for a POST the name that it has in an index.
+func (m Miss) Name() string { return index.NameOf(crawl.Request{URL: m.URL, Details: m.Details}) }
 
 // A Link is a normalised URL that a page refers to.
 type Link struct {

@@ -108,7 +108,7 @@ func (s *site) crawl(t testing.TB, b *Browser) (result Result, rounds int) {
 		t.Logf("%v, %v of CPU: missed %.300s", time.Since(began), result.CPU, fmt.Sprint(result.Missed))
 		again = slices.ContainsFunc(result.Missed, func(m Miss) bool { return m.Again })
 		for _, miss := range result.Missed {
-			s.save(miss.URL)
+			s.save(miss.Name())
 		}
 	}
 	return result, rounds
@@ -246,7 +246,7 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 	got, _ := s.crawl(t, b)
 	slices.Sort(got.Uncaptured)
 	want := Result{
-		Missed:     []Miss{{home + "shown", false, true}},
+		Missed:     []Miss{{home + "shown", false, true, ""}},
 		Links:      []Link{{home + "elsewhere", crawl.HopRedirect}},
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
@@ -319,7 +319,7 @@ func TestNothingIsCarriedToTheNextPage(t *testing.T) {
 	second := scripted(`Promise.all([indexedDB.databases(), caches.keys(), navigator.serviceWorker.getRegistrations(), get('/api').catch(() => '')])
 		.then(found => new Image().src = '/found' + [...found, document.cookie, localStorage.a, sessionStorage.a, name].join(''))`)
 	got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, second)
-	if want := []Miss{{home + "api", true, true}, {home + "found", false, true}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{home + "api", true, true, ""}, {home + "found", false, true, ""}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }
@@ -443,7 +443,7 @@ func TestALateRequestOfOnePageIsNotTheNextPagesMiss(t *testing.T) {
 		once.Do(func() { request(first.frame, home+"late"); request("inner", home+"later") })
 		return ErrMissing
 	}})
-	if want := []Miss{{home + "api", true, true}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{home + "api", true, true, ""}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }
@@ -476,7 +476,7 @@ func TestALateFirstRequestOfAFrameOrWorkerIsNotTheNextPagesMiss(t *testing.T) {
 		}
 		return ErrMissing
 	}})
-	if want := []Miss{{home + "api", true, true}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{home + "api", true, true, ""}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/fetch"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -22,6 +21,7 @@ import (
 	webfetch "github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/web/novelty"
+	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
 // The bounds of one render.
@@ -40,35 +40,12 @@ var beacons = regexp.MustCompile(`^https?://(([^/]*\.)?(` +
 	`(google-analytics\.com|analytics\.google\.com|clarity\.ms)/(\w/)?(collect|__utm\.gif)|stats\.g\.doubleclick\.net/|facebook\.com/tr[/?]|bat\.bing\.com/action|` +
 	`pixel\.wp\.com/|px\.ads\.linkedin\.com/|scorecardresearch\.com/[bp]\b|nr-data\.net/|mc\.yandex\.(ru|com)/watch|hm\.baidu\.com/hm\.gif)|[^?]*/(matomo|piwik)\.php\?)`)
 
-// A request is what we read of the event Fetch.requestPaused.
-type request struct {
-	RequestID, RedirectedRequestID fetch.RequestID
-	FrameID                        cdp.FrameID
-	ResourceType                   string
-	Request                        struct {
-		URL, URLFragment, Method string
-		Headers                  struct {
-			Origin       string
-			Purpose      string `json:"Sec-Purpose"`
-			AskedHeaders string `json:"Access-Control-Request-Headers"`
-			AskedMethod  string `json:"Access-Control-Request-Method"`
-		}
-	}
-}
-
-// isLeaf reports whether the page will ask for the same things with or without the answer.
-func (q request) isLeaf() bool {
-	return slices.Contains([]string{"Image", "Media", "Font", "TextTrack", "Manifest"}, q.ResourceType) || q.isPrefetch()
-}
-
-func (q request) isPrefetch() bool {
-	return q.ResourceType == "Prefetch" || strings.Contains(q.Request.Headers.Purpose, "prefetch")
-}
-
-// A resource is a URL that the page has asked for.
+// A resource is what the page has asked for, once or more.
 type resource struct {
 	Miss
-	forScripts bool // It is a script, or a script has asked for it as data.
+	key        string
+	name       string // under which the archive has it
+	forScripts bool   // It is a script, or a script has asked for it as data.
 	repeats    int
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
@@ -98,7 +75,7 @@ type requests struct {
 	page    Page
 	archive Archive
 	stop    context.CancelCauseFunc
-	earlier map[string]string // page.Earlier by key
+	earlier map[string]string // the names in page.Earlier by key
 
 	open, reading atomic.Int64  // requests that we have yet to answer, and those of them that wait for the archive
 	readers       chan struct{} // bounds the latter
@@ -117,12 +94,8 @@ type requests struct {
 }
 
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
-	earlier := map[string]string{}
-	for _, url := range page.Earlier {
-		earlier[page.key(url)] = url
-	}
 	return &requests{
-		page: page, earlier: earlier, archive: archive, stop: stop, readers: make(chan struct{}, 16),
+		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16),
 		resources: map[string]*resource{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{},
 	}
 }
@@ -138,7 +111,7 @@ func (r *requests) admit(ctx context.Context, q request, mainFrame bool, tools *
 		defer r.open.Add(-1)
 		// This fails, too, if the page has lost interest.
 		if answer := load(); answer.status == 0 || r.bytesSent.Add(int64(answer.size())) > 4*maxBodyBytes ||
-			tools.call(ctx, "", fetch.FulfillRequest.Method, fulfil(q, answer), nil) != nil {
+			tools.call(ctx, "", fetch.FulfillRequest.Method, r.page.fulfil(q, answer), nil) != nil {
 			tools.call(ctx, "", fetch.FailRequest.Method, fetch.FailRequestParams{RequestID: q.RequestID, ErrorReason: "Failed"}, nil)
 		}
 	}
@@ -148,15 +121,17 @@ func (r *requests) admit(ctx context.Context, q request, mainFrame bool, tools *
 func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func() response {
 	empty := func(status int) func() response { return func() response { return response{status: status} } }
 	url, err := weburl.Normalize(q.Request.URL)
-	switch method := q.Request.Method; {
+	switch {
 	case err != nil || len(url) > crawl.MaxURLBytes:
 		return empty(0)
 	case q.ResourceType == "Other" && weburl.RequestURI(url) == "/favicon.ico": // The full Chromium guesses that.
 		return empty(0)
-	case method == "OPTIONS" || q.ResourceType == "Ping" || q.ResourceType == "CSPViolationReport" || beacons.MatchString(url):
+	case q.Request.Method == "OPTIONS" || q.ResourceType == "Ping" || q.ResourceType == "CSPViolationReport" || beacons.MatchString(url):
 		return empty(http.StatusNoContent)
-	case method != "GET" && method != "HEAD":
-		r.cannotCapture(method, url)
+	}
+	details, ok := r.page.details(q, url)
+	if !ok || len(details.Get(crawl.ScriptHeaders)) > maxHeaderBytes {
+		r.cannotCapture(q.Request.Method, url)
 		if q.ResourceType == "Document" {
 			return empty(http.StatusNoContent)
 		}
@@ -173,13 +148,16 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		}
 		r.navigated = true
 	}
-	key := r.page.key(url)
+	key := r.page.keyOf(url, details)
 	res := r.resources[key]
 	if res == nil {
 		if len(r.resources) == maxURLs {
 			return empty(0)
 		}
-		res = &resource{Miss: Miss{URL: cmp.Or(r.earlier[key], url)}}
+		res = &resource{Miss: Miss{URL: url, Details: details}, key: key}
+		if res.name = cmp.Or(r.earlier[key], res.Name()); details.Get(crawl.Method) == "" {
+			res.URL = res.name
+		}
 		if !q.isLeaf() {
 			r.variants[path(url)]++
 			res.surplus = r.variants[path(url)] > maxVariants
@@ -190,7 +168,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	res.Again = res.Again || !q.isLeaf()
 	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"
-	if res.repeats++; res.repeats > maxVariants && (q.ResourceType == "XHR" || q.ResourceType == "Fetch") { // Any answer would only make it ask again.
+	if res.repeats++; res.repeats > maxVariants && q.isCall() { // Any answer would only make it ask again.
 		return nil
 	}
 	return res.load
@@ -204,14 +182,17 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 	if ctx.Err() != nil {
 		return answer
 	}
-	saved, err := r.archive.Open(ctx, res.URL)
+	saved, err := r.archive.Open(ctx, res.name)
+	if own := res.Name(); own != res.name && errors.Is(err, ErrMissing) {
+		saved, err = r.archive.Open(ctx, own)
+	}
 	if err == nil {
 		defer saved.Close()
 		answer, err = r.decode(saved)
 	}
 	switch {
 	case errors.Is(err, ErrMissing) && res.surplus:
-		r.cannotCapture("GET", res.URL)
+		r.cannotCapture(cmp.Or(res.Details.Get(crawl.Method), "GET"), res.URL)
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -236,23 +217,26 @@ func (r *requests) decode(saved io.Reader) (answer response, err error) {
 	return answer, err
 }
 
-func fulfil(q request, answer response) fetch.FulfillRequestParams {
+func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	header := http.Header{}
 	maps.Copy(header, answer.header)
 	for _, name := range []string{"Content-Encoding", "Content-Length", "Transfer-Encoding"} {
 		header.Del(name)
 	}
-	// The crawl named no origin when it asked, so the site may have left out the permission that a visitor gets.
-	if origin := q.Request.Headers.Origin; origin != "" {
-		header.Set("Access-Control-Allow-Origin", origin)
+	url, _ := weburl.Normalize(q.Request.URL) // It has an answer, so it is one.
+	// The crawl may have named no origin when it asked, or another, so the site may have left out the permission that a visitor gets.
+	if asked := q.header(); asked.Get("Origin") != "" && !p.Session.Shields(url, asked.Get("Origin")) {
+		header.Set("Access-Control-Allow-Origin", asked.Get("Origin"))
 		header.Set("Access-Control-Allow-Credentials", "true")
-		header.Set("Access-Control-Allow-Headers", q.Request.Headers.AskedHeaders)
-		header.Set("Access-Control-Allow-Methods", q.Request.Headers.AskedMethod)
+		header.Set("Access-Control-Allow-Headers", asked.Get("Access-Control-Request-Headers"))
+		header.Set("Access-Control-Allow-Methods", asked.Get("Access-Control-Request-Method"))
 	}
 	params := fetch.FulfillRequestParams{RequestID: q.RequestID, ResponseCode: int64(answer.status), ResponsePhrase: cmp.Or(http.StatusText(answer.status), "Other"), Body: answer.body}
 	for name, values := range header {
 		for _, value := range values {
-			params.ResponseHeaders = append(params.ResponseHeaders, &fetch.HeaderEntry{Name: name, Value: value})
+			if name != "Set-Cookie" || signin.Replays(value) {
+				params.ResponseHeaders = append(params.ResponseHeaders, &fetch.HeaderEntry{Name: name, Value: value})
+			}
 		}
 	}
 	return params

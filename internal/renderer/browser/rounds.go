@@ -1,10 +1,14 @@
 package browser
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // Scripts and responses race, so a page that puts the time or a random number into a URL may name another
@@ -29,6 +33,38 @@ func (p Page) key(url string) string {
 	})
 }
 
+// keyOf is key for any request. That of a POST ends in a digest of its body, as if that were a query.
+func (p Page) keyOf(url string, details crawl.Details) string {
+	if details.Get(crawl.Method) == "" {
+		return p.key(url)
+	}
+	return fmt.Sprintf("%s?%.12x\n", p.key(url), sha256.Sum256([]byte(p.key(details.Get(crawl.Body)))))
+}
+
+// note returns what Result.Earlier keeps of a resource: its URL, or the key of a POST, and its name if a later round may have another.
+func (p Page) note(res *resource) string {
+	switch body := res.Details.Get(crawl.Body); {
+	case res.Details.Get(crawl.Method) == "":
+		return res.URL
+	case p.key(res.URL) == res.URL && p.key(body) == body:
+		return res.key
+	}
+	return res.key + res.name
+}
+
+// earlier returns the names in p.Earlier by their keys.
+func (p Page) earlier() map[string]string {
+	names := map[string]string{}
+	for _, note := range p.Earlier {
+		if key, name, isPost := strings.Cut(note, "\n"); isPost {
+			names[key+"\n"] = name
+		} else {
+			names[p.key(note)] = note
+		}
+	}
+	return names
+}
+
 func path(url string) string {
 	path, _, _ := strings.Cut(url, "?")
 	return path
@@ -40,25 +76,25 @@ func (r *requests) result() Result {
 	// A query that the page no longer asks for may have come from data that was missing then.
 	// If those of two rounds were fetched in vain, the third would be too.
 	inVain := map[string]int{}
-	for key, url := range r.earlier {
+	for key := range r.earlier {
 		if r.resources[key] == nil {
-			inVain[path(url)]++
+			inVain[path(key)]++
 		}
 	}
 	result := r.found
 	result.Earlier = slices.Clone(r.page.Earlier)
 	for _, res := range r.order {
 		if res.forScripts {
-			result.Needed = append(result.Needed, res.URL)
+			result.Needed = append(result.Needed, res.name)
 		}
 		if !res.missed {
 			continue
 		}
 		miss := res.Miss
-		miss.Again = miss.Again && inVain[path(miss.URL)] < 2*max(1, r.variants[path(miss.URL)])
+		miss.Again = miss.Again && inVain[path(res.key)] < 2*max(1, r.variants[path(miss.URL)])
 		result.Missed = append(result.Missed, miss)
-		if key := r.page.key(miss.URL); miss.Again && path(key) != miss.URL && r.earlier[key] == "" {
-			result.Earlier = append(result.Earlier, miss.URL)
+		if _, noted := r.earlier[res.key]; miss.Again && path(res.key) != miss.URL && !noted {
+			result.Earlier = append(result.Earlier, r.page.note(res))
 		}
 	}
 	size := 0

@@ -29,6 +29,10 @@ type Provenance struct {
 	Lease   string // PARTITION/TOKEN
 	Charset string // of the document that embeds it; see links.Document
 
+	// In a crawl that is signed in, Redact takes the secrets out of a response's head, and Storage is for a viewer: see package signin.
+	Redact  func(head string) string
+	Storage string
+
 	// Earlier is the URL's entry in the crawl Base, if there is one. A response with the same payload becomes a revisit.
 	Base    string
 	Earlier index.Entry
@@ -134,11 +138,11 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	s := searchers.Get().(*searcher)
 	s.begin(from, checks, len(doc.Body), proceed)
 	var summary links.Summary
-	if target != "" {
+	if target == "" {
+		summary = s.find(doc, scope)
+	} else if !from.Details.IsScripted() {
 		s.add([]byte(target), crawl.HopRedirect)
 		summary.Charset = p.Charset
-	} else {
-		summary = s.find(doc, scope)
 	}
 	found := s.end()
 	found.Entry.Title, found.NeedsBrowser, found.Scripts, found.Names = summary.Title, summary.NeedsBrowser, summary.Scripts, summary.Names

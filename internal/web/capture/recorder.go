@@ -45,8 +45,11 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 		break
 	}
 	head, oddLine := warc.MendStatusLine(x.Head())
+	if p.Redact != nil {
+		head = p.Redact(head)
+	}
 	kind, block := warc.TypeResponse, x.Response
-	if oddLine != "" {
+	if head != x.Head() {
 		block = func() io.Reader { return io.MultiReader(strings.NewReader(head), x.Body()) }
 	}
 	if repeats(&e, &p.Earlier, payloadBytes) {
@@ -58,9 +61,9 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	}
 	r.writer.Reset(w)
 	defer r.writer.Reset(nil)
-	h, responseID := &r.header, warc.NewID()
+	h, requestID, responseID := &r.header, warc.NewID(), warc.NewID()
 
-	h.Begin(warc.TypeRequest, warc.NewID(), x.Began)
+	h.Begin(warc.TypeRequest, requestID, x.Began)
 	h.Add("WARC-Target-URI", x.URL)
 	h.AddID("WARC-Concurrent-To", responseID)
 	h.Add("Content-Type", "application/http; msgtype=request")
@@ -69,6 +72,12 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	e.Offset = r.writer.Size()
 	h.Begin(kind, responseID, x.Began)
 	h.Add("WARC-Target-URI", x.URL)
+	if e.Method != "" { // pywb's indexer pairs two records only if the second names the first.
+		h.AddID("WARC-Concurrent-To", requestID)
+	}
+	if e.IsHTML() {
+		h.Add("WARC-JSON-Metadata", p.Storage)
+	}
 	if x.IP.IsValid() {
 		h.Add("WARC-IP-Address", x.IP.String())
 	}
@@ -173,16 +182,20 @@ func (r *recorder) failure(w io.Writer, p Provenance, why crawl.Skip, detail str
 	p.addTo(h)
 	p.keepForRetry(h, &e)
 	h.Add(warc.FieldFailure, string(why))
+	h.Add(warc.FieldPost, e.Post())
+	e.OddQuery = "" // It is in no CDXJ.
 	r.writer.Write(h, block.Bytes())
 	e.Length = r.writer.Size()
 	return e, r.writer.Flush()
 }
 
 func (p Provenance) entry(url string, at time.Time) index.Entry {
-	return index.Entry{
+	e := index.Entry{
 		Time: at, URL: index.Printable(url, ""), Hops: p.Entry.Path, Via: index.Printable(p.Entry.Via, ""),
 		Seed: int64(p.Entry.Seed), Token: index.Token(p.Lease),
 	}
+	e.SetRequest(p.Entry.Details)
+	return e
 }
 
 func (p Provenance) addTo(h *warc.Header) {
@@ -192,10 +205,14 @@ func (p Provenance) addTo(h *warc.Header) {
 	h.Add(warc.FieldVia, p.Entry.Via)
 }
 
-// keepForRetry lets a retry read a style sheet as its page would have had it read, and render the routes of a seed.
+// keepForRetry lets a retry read a style sheet as its page would have had it read, render the routes of a seed, and leave a script's request to its page.
 func (p Provenance) keepForRetry(h *warc.Header, e *index.Entry) {
 	e.Charset = index.Printable(p.Charset, "")
 	h.Add(warc.FieldCharset, e.Charset)
 	e.Routes = url.PathEscape(p.Entry.Details.Get(crawl.Routes))
 	h.Add(warc.FieldRoutes, e.Routes)
+	if p.Entry.Details.IsScripted() {
+		e.Scripted = "true"
+		h.Add(warc.FieldScripted, e.Scripted)
+	}
 }

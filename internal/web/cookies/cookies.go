@@ -43,7 +43,7 @@ func siteOf(host string) string {
 func within(host, domain string) bool { return host == domain || strings.HasSuffix(host, "."+domain) }
 
 func size(c *wire.Cookie) int {
-	return cookieBytes + len(c.Name) + len(c.Value) + len(c.Domain) + len(c.Path)
+	return cookieBytes + len(c.Name) + sentBytes(c.Value) + len(c.Domain) + len(c.Path)
 }
 
 // Parse reads the Set-Cookie headers of a response, as far as they fit in a List. It leaves out
@@ -203,11 +203,9 @@ func (l List) Header(now time.Time, url string) string {
 		return !under || !within(host, c.Domain) || c.HostOnly && host != c.Domain || c.Secure && !secure || expired(c, now)
 	})
 	slices.SortStableFunc(wanted, func(a, b *wire.Cookie) int { return len(b.Path) - len(a.Path) })
-	pairs := make([]string, len(wanted))
+	pairs := make(Pairs, len(wanted))
 	for i, c := range wanted {
-		if pairs[i] = unpack(c.Value); c.Name != "" {
-			pairs[i] = unpack(c.Name) + "=" + pairs[i]
-		}
+		pairs[i] = Pair{unpack(c.Name), unpack(c.Value)}
 	}
-	return strings.Join(pairs, "; ")
+	return pairs.String()
 }

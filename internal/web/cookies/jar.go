@@ -23,6 +23,7 @@ type Visitor int64
 const (
 	Everyone Visitor = 0  // in a crawl that shares all its cookies
 	Robot    Visitor = -1 // asks for robots.txt
+	Member   Visitor = -2 // has the credentials of the crawl's session, as sites have renewed them
 )
 
 // FromSeed returns the visitor who came from the seed with that number.

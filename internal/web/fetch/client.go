@@ -25,9 +25,12 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -59,9 +62,10 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
-// A Request is one GET, or one HEAD.
+// A Request is one GET, one HEAD, or a script's POST.
 type Request struct {
 	URL          string        // normalised
+	Script       crawl.Details // its method, body and headers, if a script makes it
 	UserAgent    string        // it names the crawl, so it also says whose connections and TLS sessions may be used
 	Referer      string        // normalised, or empty
 	Cookie       string        // the value of that header, or empty
@@ -72,7 +76,13 @@ type Request struct {
 	Locate       bool          // if DNS decides where the request would go, send nothing and return Located
 	// NewConnection is for a request that must not fail with ErrDropped.
 	NewConnection bool
-	// AnyCertificate lets Headers go to a site whose certificate is not valid. Otherwise that fails with ErrCertificate.
+	// SignedIn keeps the values of Cookie and of a script's credentials out of Exchange.Request, like those of Headers.
+	SignedIn bool
+	// Secret says that the site must prove its name although there are no Headers.
+	Secret bool
+	// Reveal, unless nil, is applied to what is sent of the path, the query, Cookie and Script. Exchange.Request has them as they were.
+	Reveal func(string) string
+	// AnyCertificate lets secrets go to a site whose certificate is not valid. Otherwise that fails with ErrCertificate.
 	AnyCertificate bool
 	// HeadOnly makes it a HEAD, which asks caches to pass it on.
 	HeadOnly bool
@@ -124,7 +134,7 @@ func (c *Client) Close() { c.idle.close() }
 // once, and gives ctx's error.
 func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	req.forwarded = c.dialer.forwards(weburl.Origin(req.URL))
-	request, err := req.encode()
+	request, err := req.revealed().encode()
 	if err != nil {
 		return nil, err
 	}
@@ -132,9 +142,8 @@ func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	if x.forwarded = req.forwarded; x.forwarded {
 		x.sent = c.dialer.proxy.address(request, weburl.Origin(req.URL))
 	}
-	if len(req.Headers) > 0 {
-		req.Headers = req.Headers.Redacted()
-		x.Request, _ = req.encode() // It differs only in those values, so it cannot fail now.
+	if len(req.Headers) > 0 || req.SignedIn {
+		x.Request, _ = req.redacted().encode() // It differs only in those values, so it cannot fail now.
 	}
 	if err := c.exchange(ctx, req, x); err != nil {
 		x.Close()
@@ -275,9 +284,12 @@ func isTimeout(err error) bool {
 	return ok && netErr.Timeout()
 }
 
+// errBadRequest quotes nothing, since the request may have secrets by then.
+var errBadRequest = errors.New("malformed request")
+
 func (r Request) encode() ([]byte, error) {
 	if hasControl(r.URL) || hasControl(r.UserAgent) || hasControl(r.Referer) || hasControl(r.Cookie) || weburl.RequestURI(r.URL) == "" {
-		return nil, fmt.Errorf("malformed request for %q", r.URL)
+		return nil, errBadRequest
 	}
 	text := make([]byte, 0, 96+len(r.URL)+len(r.UserAgent)+len(r.Referer))
 	add := func(parts ...string) {
@@ -288,10 +300,13 @@ func (r Request) encode() ([]byte, error) {
 	}
 	add(r.method(), " ", weburl.RequestURI(r.URL), " HTTP/1.1")
 	for _, field := range r.fields() {
+		if !httpguts.ValidHeaderFieldName(field.name) || strings.ContainsAny(field.value, "\r\n") {
+			return nil, errBadRequest
+		}
 		add(field.name, ": ", field.value)
 	}
 	add()
-	return text, nil
+	return append(text, r.Script.Get(crawl.Body)...), nil
 }
 
 type field struct{ name, value string }
@@ -300,7 +315,7 @@ func (r Request) method() string {
 	if r.HeadOnly {
 		return http.MethodHead
 	}
-	return http.MethodGet
+	return cmp.Or(r.Script.Get(crawl.Method), http.MethodGet)
 }
 
 func (r Request) accept() string {
@@ -326,15 +341,28 @@ func (r Request) fields() []field {
 	if r.Cookie != "" {
 		fields = append(fields, field{"Cookie", r.Cookie})
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.Headers)) {
+	set := func(name, value string) {
 		switch i := slices.IndexFunc(fields, func(f field) bool { return strings.EqualFold(f.name, name) }); {
 		case i < 0:
-			fields = append(fields, field{name, r.Headers[name]})
+			fields = append(fields, field{name, value})
 		case fields[i].name == "Cookie":
-			fields[i].value = r.Headers[name] + "; " + fields[i].value
+			fields[i].value = value + "; " + fields[i].value
 		default:
-			fields[i].value = r.Headers[name]
+			fields[i].value = value
 		}
+	}
+	for name, value := range r.Script.Headers() {
+		if name != "Cookie" { // The caller has chosen among those.
+			set(name, value)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Headers)) {
+		if r.Script.Get(crawl.Method) == "" || !strings.EqualFold(name, "Content-Type") {
+			set(name, r.Headers[name])
+		}
+	}
+	if r.Script.Get(crawl.Method) != "" {
+		set("Content-Length", strconv.Itoa(len(r.Script.Get(crawl.Body))))
 	}
 	return fields
 }

@@ -21,7 +21,7 @@ var ErrCertificate = errors.New(crawl.InvalidCertificate)
 const maxRSABits = 8192
 
 func (r Request) line() line {
-	return line{owner: r.UserAgent, origin: weburl.Origin(r.URL), verified: len(r.Headers) > 0 && !r.AnyCertificate}
+	return line{owner: r.UserAgent, origin: weburl.Origin(r.URL), verified: (len(r.Headers) > 0 || r.Secret) && !r.AnyCertificate}
 }
 
 // verify fails with ErrCertificate unless a chain leads from one of our authorities to the host.

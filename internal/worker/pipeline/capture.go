@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -28,6 +29,7 @@ type response struct {
 	earlier index.Entry  // of its URL in the crawl's base; empty if there is none
 	slow    bool         // it has a goroutine of its own, and must take turns at the CPU itself
 
+	signedOut bool          // it shows that the crawl's session has ended
 	processed chan struct{} // unless nil, it is closed once the page has been delivered or dropped
 
 	disk      *bulkhead.Allocation
@@ -41,9 +43,13 @@ func (r *response) charge() int64 { return max(r.Memory(), min(r.Size(), fetch.M
 
 func (r *response) provenance() capture.Provenance {
 	entry := partition.EntryOf(r.task)
-	return capture.Provenance{
+	from := capture.Provenance{
 		Entry: entry, Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
 	}
+	if s := r.terms.Session; s != nil {
+		from.Redact, from.Storage = signin.Redact, s.Storage(r.URL)
+	}
+	return from
 }
 
 func (r *response) leaveWorkspace() {
@@ -67,7 +73,7 @@ func (p *Pipeline) capture(r *response) {
 		return
 	}
 	lookUp := p.asBacklog(units, func() {
-		r.earlier = p.findInBase(base, r.URL, r.Size())
+		r.earlier = p.findInBase(base, index.NameOf(crawl.Request{URL: r.URL, Details: crawl.Details(r.task.Details)}), r.Size())
 		p.queue(r, units)
 	})
 	go lookUp()
@@ -154,7 +160,7 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	})
 	from := r.provenance()
 	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "" && !r.Live, Cookies: r.cookies}
-	if target := capture.RedirectTarget(r.Exchange); target != "" && !task.Robots {
+	if target := capture.RedirectTarget(r.Exchange); target != "" && !task.Robots && !from.Entry.Details.IsScripted() {
 		result.Redirect = &wire.Redirect{Target: target[:min(len(target), crawl.MaxURLBytes+1)]}
 	}
 	var found capture.Found
@@ -176,6 +182,9 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	}
 	if leadsNowhere(&r.terms.Spec, from.Entry, found) {
 		found.Warnings = append(found.Warnings, crawl.WarnSeedLeadsNowhere)
+	}
+	if r.signedOut {
+		found.Warnings = append(found.Warnings, crawl.WarnSessionEnded)
 	}
 	addFound(result, found)
 	return result

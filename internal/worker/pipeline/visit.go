@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share"
@@ -41,6 +42,7 @@ type visit struct {
 	slot     *share.Request // nil while it has none
 	slotAt   time.Time      // when it got that
 	cookies  cookies.List   // as lent, and as its responses have set them since
+	renewed  cookies.List   // the session's credentials, as its responses have set them
 	end      wire.VisitEnd
 	lastEnd  time.Time // of its latest request
 	pageEnd  time.Time // of its latest page
@@ -237,11 +239,20 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	if !task.Robots {
 		request.AsPage, request.SampleLive = !spec.Retry.IsGuest(partition.EntryOf(task)), spec.Limits.FetchTimeoutMS == nil
 	}
+	if !task.Robots && !task.Head {
+		request.Script = crawl.Details(task.Details)
+	}
 	if spec.UserAgent != "" {
 		request.UserAgent = spec.UserAgent + " crawl/" + p.opts.Crawl
 	}
-	if task.WithHeaders {
-		request.Headers, request.AnyCertificate = spec.Headers, !spec.VerifiesTLS()
+	if request.AnyCertificate = !spec.VerifiesTLS(); task.WithHeaders {
+		request.Headers = spec.Headers
+	}
+	if s := v.terms.Session; s != nil {
+		request.Cookie = cookies.ParsePairs(request.Cookie).With(cookies.ParsePairs(v.renewed.Header(time.Now(), task.Url))).String()
+		s.Sign(time.Now(), &request, !request.AsPage)
+	} else if own := request.Script.Header("Cookie"); own != "" {
+		request.Cookie = cookies.ParsePairs(request.Cookie).With(cookies.ParsePairs(own)).String()
 	}
 	if task.Robots {
 		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
@@ -271,8 +282,13 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 		v.detours++
 	}
 	set := cookies.Parse(x.Began, x.URL, x.Headers("Set-Cookie"))
+	var signedOut bool
+	if s := v.terms.Session; s != nil {
+		signedOut, set = !task.Robots && s.Ended(request, x, set), s.Seal(set)
+		v.renewed = v.renewed.With(x.Began, s.Renewed(x.URL, set))
+	}
 	if v.terms.Spec.SharesCookies() {
 		v.cookies = v.cookies.With(x.Began, set)
 	}
-	return &response{Exchange: x, task: task, terms: v.terms, cookies: set, disk: disk}, nil
+	return &response{Exchange: x, task: task, terms: v.terms, cookies: set, signedOut: signedOut, disk: disk}, nil
 }

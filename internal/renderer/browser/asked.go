@@ -1,0 +1,125 @@
+package browser
+
+// This file decides which of a page's requests a crawl may make, and with which of their headers.
+
+import (
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/fetch"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/post"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/signin"
+)
+
+// maxHeaderBytes bounds the headers of a script's request. Most servers take no more.
+const maxHeaderBytes = 16 << 10
+
+// A request is what we read of the event Fetch.requestPaused.
+type request struct {
+	RequestID, RedirectedRequestID fetch.RequestID
+	FrameID                        cdp.FrameID
+	ResourceType                   string
+	Request                        struct {
+		URL, URLFragment, Method string
+		Headers                  map[string]string
+		HasPostData              bool
+		PostDataEntries          []struct{ Bytes []byte }
+	}
+}
+
+func (q request) header() http.Header {
+	header := http.Header{}
+	for name, value := range q.Request.Headers {
+		header.Set(name, value)
+	}
+	return header
+}
+
+// body fails for one that is too large, or that the browser does not show, such as a file.
+func (q request) body() (_ string, ok bool) {
+	var body []byte
+	for _, entry := range q.Request.PostDataEntries {
+		if body = append(body, entry.Bytes...); entry.Bytes == nil || len(body) > post.MaxBodyBytes {
+			return "", false
+		}
+	}
+	return string(body), !q.Request.HasPostData || len(q.Request.PostDataEntries) > 0
+}
+
+// isLeaf reports whether the page will ask for the same things with or without the answer.
+func (q request) isLeaf() bool {
+	return slices.Contains([]string{"Image", "Media", "Font", "TextTrack", "Manifest"}, q.ResourceType) || q.isPrefetch()
+}
+
+func (q request) isPrefetch() bool {
+	return q.ResourceType == "Prefetch" || strings.Contains(q.header().Get("Sec-Purpose"), "prefetch")
+}
+
+// isCall reports whether a script has made the request itself, and not by adding an element.
+func (q request) isCall() bool { return q.ResourceType == "XHR" || q.ResourceType == "Fetch" }
+
+// details returns what a crawl needs to make a request as the page did, or false if it must not make it.
+func (p Page) details(q request, url string) (_ crawl.Details, ok bool) {
+	method := q.Request.Method
+	isGet := method == http.MethodGet || method == http.MethodHead
+	if p.Posts == "" || !q.isCall() {
+		return "", isGet
+	}
+	call := post.Call{URL: url, Header: q.header()}
+	call.Page, _ = crawl.SplitRoute(p.URL)
+	if isGet {
+		changes := call.IsDisguised() || urlwords.ActionRule{}.Matches([]byte(url))
+		return crawl.Details("").With(crawl.ScriptHeaders, scriptHeaders(call.Header, false)), !changes || p.mayChange(call)
+	}
+	if call.Body, ok = q.body(); !ok || method != http.MethodPost || p.Posts == crawl.PostsNone || !call.Reads() && !p.mayChange(call) {
+		return "", false
+	}
+	contentType, body := post.Repeatable(call.Header.Get("Content-Type"), call.Body)
+	if contentType != "" {
+		call.Header.Set("Content-Type", contentType)
+	}
+	return crawl.Details("").With(crawl.Method, method).With(crawl.Body, body).With(crawl.ScriptHeaders, scriptHeaders(call.Header, true)), true
+}
+
+// mayChange is false for another site's frame, which could otherwise act there in the user's name.
+func (p Page) mayChange(call post.Call) bool {
+	from := call.Header.Get("Origin")
+	if from == "" { // A browser leaves that out only of a GET to the page's own origin, or of one whose answer no script can read.
+		from = call.Header.Get("Referer")
+	}
+	return p.Posts == crawl.PostsAll && p.AtSeeds(call.URL) && strings.HasPrefix(from, "http") &&
+		crawl.RegisteredDomain(weburl.Host(from+"/")) == crawl.RegisteredDomain(weburl.Host(call.URL))
+}
+
+var (
+	// notCarried matches the headers that are the browser's own or ours, or that would make the archive hold less than the answer.
+	notCarried = regexp.MustCompile(`^(Sec-|Proxy-|If-|Upgrade|(Host|User-Agent|Referer|Connection|Keep-Alive|Te|Trailer|Expect|Content-Length|Transfer-Encoding|` +
+		`Accept-Encoding|Range|Cache-Control|Pragma|Priority)$)`)
+	// asksForPage matches those by which a router asks for a part of a page. A crawl has one answer for each URL, which must be the whole.
+	asksForPage = regexp.MustCompile(`^(X-Inertia|X-Pjax|Hx-Boosted|X-Barba|X-Up-Target|Turbo-Frame)$`)
+)
+
+// scriptHeaders returns crawl.ScriptHeaders. Only requests that may depend on the page's own cookies carry those.
+func scriptHeaders(header http.Header, isPost bool) string {
+	names := slices.Sorted(maps.Keys(header))
+	if !isPost && slices.ContainsFunc(names, asksForPage.MatchString) {
+		return ""
+	}
+	withCookies := isPost || slices.ContainsFunc(names, signin.ProvesCookie)
+	var lines strings.Builder
+	for _, name := range names {
+		line := name + ": " + header.Get(name) + "\n"
+		if !notCarried.MatchString(name) && line != "Accept: */*\n" && (name != "Cookie" || withCookies) {
+			lines.WriteString(line)
+		}
+	}
+	return lines.String()
+}
