@@ -60,8 +60,7 @@ func (l *Ledger) DeleteCollection(ctx context.Context, c *wire.CollectionRecord)
 // found damaged, the index is made again. It waits a few seconds for that, and then fails with ErrReindexing.
 func (l *Ledger) LocateCollection(ctx context.Context, c *wire.CollectionRecord, damaged string) (*wire.CollectionManifest, error) {
 	if damaged != "" {
-		l.log.Warn("a table of a collection's index is damaged, and the index is made again", "tenant", c.Tenant, "collection", c.Name, "table", damaged)
-		if err := l.update(ctx, l.control, func(t *rules.Tx) error { t.Reindex(c, damaged); return nil }); err != nil {
+		if err := l.Reindex(ctx, c, damaged); err != nil {
 			return nil, err
 		}
 	}

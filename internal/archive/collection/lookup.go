@@ -3,9 +3,9 @@ package collection
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,21 +27,31 @@ func spanOf(url string) span {
 // A key is an index.URLPrefix and a timestamp. The captures of one second come in no certain order.
 func (r *Reader) Scan(ctx context.Context, from, until string, backward bool) iter.Seq2[Capture, error] {
 	return func(yield func(Capture, error) bool) {
-		var begun bool
-		var failure error // once it cannot begin again
+		// A key's captures are yielded together, so that it can go on with other parts if one fails.
+		rest := span{from, until, backward}
+		var held []Capture
+		flush := func() bool {
+			stopped := slices.ContainsFunc(held, func(c Capture) bool { return !yield(c, nil) })
+			held = held[:0]
+			return !stopped
+		}
 		err := r.read(ctx, func(parts []part) error {
+			held = held[:0]
 			// It takes no turns, since its caller may wait for a client.
-			err := r.scan(ctx, parts, span{from, until, backward}, pace{math.MaxInt, rowsPerTurn}, func(row index.Row) (bool, error) {
-				begun = true
-				return yield(detached(row), nil), nil
+			return r.scan(ctx, parts, rest, pace{math.MaxInt, rowsPerTurn}, func(row index.Row) (bool, error) {
+				if len(held) > 0 && held[0].Key != row.Key {
+					if rest = rest.after(held[0].Key); !flush() {
+						return false, nil
+					}
+				}
+				held = append(held, detached(row))
+				return true, nil
 			})
-			if begun {
-				failure, err = err, nil
-			}
-			return err
 		})
-		if err = errors.Join(err, failure); err != nil {
+		if err != nil {
 			yield(Capture{}, err)
+		} else {
+			flush()
 		}
 	}
 }

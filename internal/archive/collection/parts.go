@@ -3,7 +3,6 @@ package collection
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -20,6 +19,14 @@ type span struct {
 }
 
 func allOf(kind string) span { return span{from: kind, until: lastOf(kind)} }
+
+// after returns what is left of a span once a key has been read.
+func (s span) after(key string) span {
+	if s.backward {
+		return span{s.from, key, true}
+	}
+	return span{key + "\x00", s.until, false}
+}
 
 // clip ends rows that begin within the span where they leave it. It passes each through convert, which may drop it.
 func (s span) clip(rows index.Rows, convert func(index.Row) (index.Row, bool)) index.Rows {
@@ -77,10 +84,14 @@ func (t tablePart) stored(ctx context.Context, s span) index.Rows {
 	if s.backward {
 		rows = t.reader.RowsBefore(ctx, t.Root, s.until)
 	}
+	return blaming(rows, func(damage error) error { return &DamagedTable{t.Name, damage} })
+}
+
+func blaming(rows index.Rows, blame func(damage error) error) index.Rows {
 	return func(yield func([]index.Row, error) bool) {
 		for some, err := range rows {
 			if pack.IsDamage(err) {
-				err = &DamagedTable{t.Name, err}
+				err = blame(err)
 			}
 			if !yield(some, err) {
 				return
@@ -106,15 +117,20 @@ func openCrawl(ctx context.Context, x *archive.Index, source archive.Source, m *
 		return manifest, err
 	})
 	if err != nil {
-		err = fmt.Errorf("crawl %s: %w", m.Crawl, err)
+		err = &UnreadCrawl{m.Crawl, err}
 	}
 	return crawlPart{Member: m, view: view}, err
 }
 
 func (c crawlPart) rows(ctx context.Context, s span) index.Rows {
+	blame := func(damage error) error { return &UnreadCrawl{c.Crawl, damage} }
 	if s.from[:1] == pages {
-		return c.pages(ctx, s.from)
+		return blaming(c.pages(ctx, s.from), blame)
 	}
+	return blaming(c.byURL(ctx, s), blame)
+}
+
+func (c crawlPart) byURL(ctx context.Context, s span) index.Rows {
 	rows, stamp := c.view.Rows, stamp(c.Member, c.number)
 	start := s.from
 	if s.backward {

@@ -62,6 +62,15 @@ func objectName(table string, n int64) string { return table + "." + strconv.For
 // Name returns the name of the table to which an object belongs.
 func Name(object string) string { return object[:max(0, strings.LastIndexByte(object, '.'))] }
 
+// Objects returns the names of all of a table's objects. Its root lies in the last.
+func Objects(root *wire.Ref) (names []string) {
+	table := Name(root.Object)
+	for n := range number(strings.TrimPrefix(root.Object, table+".")) + 1 {
+		names = append(names, objectName(table, n))
+	}
+	return names
+}
+
 // Section stores data beside the table, once Write has returned.
 func (w *Writer) Section(data []byte) *wire.Ref { return w.object.Section(data) }
 

@@ -46,8 +46,11 @@ const (
 // IsID reports whether a text has the form of a crawl's id.
 func IsID(id string) bool { return len(id) == idLength && strings.Trim(id, idAlphabet) == "" }
 
+// errRecordDamaged tells the damage of one crawl's record from that of the index, which the leader mends.
+var errRecordDamaged = fmt.Errorf("%w", pack.ErrDamaged)
+
 func errDamaged(id string) error {
-	return fmt.Errorf("the record of crawl %s: %w", id, pack.ErrDamaged)
+	return fmt.Errorf("the record of crawl %s: %w", id, errRecordDamaged)
 }
 
 func decode(id string, data []byte) (ledger.Crawl, error) {

@@ -12,7 +12,7 @@
 //   - a pack lies below the floor, and no crawl holds it;
 //   - another file has taken a sealed file's place in its archive;
 //   - a user has deleted the crawl, and no other needs its pages (kept.go);
-//   - a change of the catalog has replaced it;
+//   - a change of the catalog, or of a collection's index (tables.go), has replaced it;
 //   - a seed list has no record any more (seedlists.go).
 //
 // So deleting needs no fence. A leader that was deposed or frozen, and carries
@@ -130,6 +130,10 @@ func (k *Keeper) Run(ctx context.Context) error {
 	defer examiner.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "examine deleted crawls", examineInterval, examiner.start) })
 	loops.Go(func() error { return k.repeat(ctx, "look at damaged objects again", healInterval, k.forgetHealed) })
+	indexer := newIndexer(k.cfg, retirer.editor.Catalog)
+	defer indexer.running.Wait()
+	loops.Go(func() error { return k.repeat(ctx, "merge the indexes of collections", indexInterval, indexer.start) })
+	loops.Go(func() error { return k.repeat(ctx, "delete merged tables", retireInterval, indexer.tables.collect) })
 	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)
 	loops.Go(func() error { return k.repeat(ctx, "delete stray files", strayInterval, strays.sweep) })
 	loops.Go(func() error { return k.repeat(ctx, "check the catalog", checkInterval, strays.checkCatalog) })

@@ -27,14 +27,16 @@ const aboveAllIDs = "~"
 type indexState struct {
 	tables      map[string]*wire.CollectionTable // by name
 	memberships map[string]*wire.Membership      // by crawl
+	changed     int64                            // a revision
 }
 
 func (s *State) editIndex(collection string, edit func(*indexState)) {
 	index := s.collections.indexes[collection]
 	if index == nil {
-		index = &indexState{map[string]*wire.CollectionTable{}, map[string]*wire.Membership{}}
+		index = &indexState{tables: map[string]*wire.CollectionTable{}, memberships: map[string]*wire.Membership{}}
 		s.collections.indexes[collection] = index
 	}
+	index.changed = s.revision
 	if edit(index); len(index.tables)+len(index.memberships) == 0 && s.collections.byID[collection] == nil {
 		delete(s.collections.indexes, collection)
 	}

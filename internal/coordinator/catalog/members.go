@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Members returns some of a collection's ended crawls, also those that are only kept, with the highest ids below a text.
+// It returns where to go on, or "" at the end. A crawl whose record is damaged is left out.
+func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord, below string, limit int) (members []ledger.Crawl, next string, _ error) {
+	ids, err := c.Ledger.EndedIn(ctx, collection) // first, since crawls and labels move from there
+	if err == nil {
+		err = c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+			r, n := tree.Prefixed(membersPrefix(collection.Id)), 0
+			if IsID(below) {
+				r.From += invert(below) + "\x00"
+			}
+			for row, err := range x.Scan(ctx, r, nil) {
+				if n++; err != nil || n > limit+1 {
+					return err
+				}
+				ids = append(ids, invert(lastPart(row.Key)))
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	slices.Sort(ids)
+	if ids = slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return id >= below }); len(ids) > limit {
+		ids = ids[len(ids)-limit:]
+		next = ids[0]
+	}
+	members = make([]ledger.Crawl, len(ids))
+	err = tree.Each(len(ids), func(i int) (err error) {
+		if members[i], err = c.Needed(kv.Synced(ctx), "", ids[i]); errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, errRecordDamaged) {
+			return nil
+		}
+		return err
+	})
+	return slices.DeleteFunc(members, func(m ledger.Crawl) bool {
+		return m.Record.GetCollection() != collection.Id || !crawl.State(m.Record.State).Ended()
+	}), next, err
+}

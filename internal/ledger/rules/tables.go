@@ -1,0 +1,125 @@
+package rules
+
+// This file has the leader's changes to the indexes of collections. None of them changes what a lookup finds.
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ChangedIndexes returns the collections whose indexes may have changed after a revision, and the revision for the next call.
+func (s *State) ChangedIndexes(after int64) (changed []*wire.CollectionRecord, upTo int64) {
+	for id, index := range s.collections.indexes {
+		if c := s.collections.byID[id]; c != nil && index.changed > after {
+			changed = append(changed, c)
+		}
+	}
+	return changed, min(s.revision, s.witness.revision()) // A finish is shown only once it is witnessed.
+}
+
+// HasTable reports whether the collection with an id has a table.
+func (s *State) HasTable(collection, name string) bool {
+	return s.stamps[keyTable+collection+"/"+name].version > 0
+}
+
+// An IndexChange replaces some of a collection's tables.
+type IndexChange struct {
+	Collection    *wire.CollectionRecord
+	Before, After []*wire.CollectionTable
+	// As they were read: those whose members the new tables have, and those of which no table has any row that counts.
+	Merged, Struck map[string]*wire.Membership
+}
+
+// ChangeIndex does nothing if the tables are no longer those from before, as when an earlier try has landed.
+func (t *Tx) ChangeIndex(c IndexChange) {
+	if !t.stillHas(c.Collection) {
+		return
+	}
+	prefix, expected, next := c.Collection.Id+"/", map[string]*wire.CollectionTable{}, map[string]*wire.CollectionTable{}
+	for _, table := range c.After {
+		expected[table.Name], next[table.Name] = nil, table
+	}
+	for _, table := range c.Before {
+		expected[table.Name] = table
+	}
+	for name, table := range expected {
+		if t.depend(keyTable + prefix + name); !proto.Equal(t.collections.indexes[c.Collection.Id].tables[name], table) {
+			return
+		}
+	}
+	for id := range c.Merged {
+		if m := t.membership(c.Collection.Id, id); m == nil || m.Indexed != nil { // Another merge has taken it.
+			return
+		}
+	}
+	for name := range expected {
+		if next[name] == nil {
+			t.delete(keyTable + prefix + name)
+		} else {
+			t.put(keyTable+prefix+name, next[name])
+		}
+	}
+	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(c.Merged)), maps.Keys(c.Struck)) {
+		m, merged := t.membership(c.Collection.Id, id), c.Merged[id]
+		if merged == nil && !proto.Equal(m.GetIndexed(), c.Struck[id].Indexed) {
+			continue // A merge has taken it meanwhile.
+		} else if merged != nil && proto.Equal(m, merged) || merged == nil && m.GetNow() == nil {
+			t.delete(keyMember + prefix + id)
+		} else {
+			t.put(keyMember+prefix+id, &wire.Membership{Now: m.GetNow(), Indexed: merged.GetNow(), Serial: m.GetSerial() + 1})
+		}
+	}
+}
+
+// EndedIn returns the ended crawls of a collection that are in the ledger, or have labels there.
+func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
+	for _, id := range slices.Concat(s.lists[listKey{c.Tenant, crawl.Finished}], s.lists[listKey{c.Tenant, crawl.Cancelled}]) {
+		if s.crawls[id].record.Collection == c.Id {
+			ids = append(ids, id)
+		}
+	}
+	for id, label := range s.collections.labels {
+		if label.Collection == c.Id {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Reenter is a step of making an index again, which goes on below an id, or ends if that is empty. A crawl that
+// has changed since it was read has a membership, provided that the leader has deleted none meanwhile.
+func (t *Tx) Reenter(c *wire.CollectionRecord, ended []Crawl, below string) {
+	if !t.stillHas(c) || t.collections.byID[c.Id].ReindexBelow != c.ReindexBelow {
+		return
+	}
+	for _, found := range ended {
+		// A merge may have taken it since the tables were dropped.
+		if m := t.memberOf(found); t.membership(c.Id, found.ID) == nil && m != nil {
+			t.setMember(c.Id, found.ID, m, m)
+		}
+	}
+	record := proto.CloneOf(t.collections.byID[c.Id])
+	record.ReindexBelow = below
+	t.putCollection(record)
+}
+
+// LeftoverIndexes returns the keys of the indexes of deleted collections, and their tables.
+func (s *State) LeftoverIndexes() (keys []Leftover, tables []*wire.CollectionTable) {
+	for id, index := range s.collections.indexes {
+		if s.collections.byID[id] != nil {
+			continue
+		}
+		for name, table := range index.tables {
+			keys, tables = append(keys, s.leftover(keyTable+id+"/"+name)), append(tables, table)
+		}
+		for crawl := range index.memberships {
+			keys = append(keys, s.leftover(keyMember+id+"/"+crawl))
+		}
+	}
+	return keys, tables
+}
