@@ -85,7 +85,7 @@ func (o *Own) findPlaces(ctx context.Context, sealedEnd int64) error {
 			Time: e.Time, Status: e.Status, Bytes: e.Bytes, MIME: e.MIME, Offset: e.Offset, Length: e.Length,
 			Truncated: e.Truncated, Failure: e.Failure, Detail: e.Detail[:min(len(e.Detail), 32)], Original: e.Original,
 		}
-		known.end, known.places = e.End(), append(known.places, urlPlace{xxh3.HashString(e.URL), e.End(), string(slim.Append(nil))})
+		known.end, known.places = e.End(), append(known.places, urlPlace{xxh3.HashString(e.Name()), e.End(), string(slim.Append(nil))})
 		return true
 	})
 	slices.SortFunc(known.places, func(a, b urlPlace) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.end, a.end)) })
