@@ -14,6 +14,7 @@ const (
 	WarnRedirectLoop     WarningCode = "redirect_loop"
 	WarnSearchCutShort   WarningCode = "search_cut_short"
 	WarnLive             WarningCode = "live_stream"
+	WarnProtected        WarningCode = "film_protected"
 	WarnNeedsBrowser     WarningCode = "needs_browser"
 	WarnNotRendered      WarningCode = "not_rendered"
 	WarnRenderIncomplete WarningCode = "render_incomplete"
@@ -61,6 +62,8 @@ func (c WarningCode) Advice() string {
 		return "These files are saved, but not all of each could be searched for links: they are very large, or PDFs that are encrypted or damaged. Give what they link to as seeds."
 	case WarnLive:
 		return "These responses are live streams, or did not end, so only a sample of each was saved. For a longer one, or if one is a slow file after all, set fetch_timeout_ms."
+	case WarnProtected:
+		return "These films are saved, but they are encrypted for players that get a licence from the site, so they will not play in replay. Ask their owner for a copy."
 	case WarnNeedsBrowser:
 		return "These pages show nothing until their scripts have run, and no browser ran them. What the scripts would fetch is missing, so the pages may replay blank. " +
 			"Crawl them again with render set to auto, on a cluster that has a renderer: that needs Chromium."

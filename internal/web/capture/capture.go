@@ -122,7 +122,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	doc := links.Document{
 		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed, Inherited: p.Charset,
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
-		IsSeed: from.IsSeed(), Stream: x.ReadContent,
+		IsSeed: from.IsSeed(), Stream: x.ReadContent, Fetched: x.Began,
 	}
 	var checks *crawl.Scope
 	if !scope.HasPatterns() {
@@ -137,6 +137,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	}
 	s := searchers.Get().(*searcher)
 	s.begin(from, checks, len(doc.Body), proceed)
+	if links.IsFilm(x.URL, doc.ContentType) {
+		s.maxBytes = maxLinksBytes
+	}
 	var summary links.Summary
 	if target == "" {
 		summary = s.find(doc, scope)
@@ -156,6 +159,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	}
 	if summary.CutShort {
 		found.Warnings = append(found.Warnings, crawl.WarnSearchCutShort)
+	}
+	if summary.Protected {
+		found.Warnings = append(found.Warnings, crawl.WarnProtected)
 	}
 	if x.Live || summary.Live {
 		found.Warnings = append(found.Warnings, crawl.WarnLive)
@@ -218,7 +224,7 @@ func RedirectTarget(x *fetch.Exchange) string {
 // Heavy reports whether Page may take long or need much memory. To be sure, it
 // may decompress half a megabyte, which Page then need not do again.
 func Heavy(x *fetch.Exchange) bool {
-	if x.Size() > fetch.MemoryBytes || links.IsPDF(x.URL, contentType(x)) {
+	if kind := contentType(x); x.Size() > fetch.MemoryBytes || links.IsPDF(x.URL, kind) || links.IsFilm(x.URL, kind) {
 		return true
 	}
 	if !Searchable(x) {

@@ -178,6 +178,9 @@ func lazySyntax(name, value []byte, ofMedia bool) (_ syntax, followed bool) {
 	if hasPrefixFold(name, "on") {
 		return handler, bytes.ContainsAny(value, "'\"`&")
 	}
+	if path, _, _ := bytes.Cut(value, []byte("?")); bytes.HasSuffix(path, []byte(".m3u8")) || bytes.HasSuffix(path, []byte(".mpd")) {
+		return likelyEmbedURL, hasPrefixFold(name, "data-")
+	}
 	followed = hasPrefixFold(name, "data-") && isImagePath(value) && !hasPrefixFold(value, "url(")
 	if equalFold(name[max(len(name)-len("srcset"), 0):], "srcset") {
 		return sourceSet, followed

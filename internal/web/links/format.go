@@ -3,7 +3,10 @@ package links
 import (
 	"bytes"
 	"path"
+	"slices"
 	"strings"
+
+	"github.com/harborlight/fairshare/internal/web/film"
 )
 
 type format int
@@ -18,7 +21,7 @@ const (
 	formatScript
 	formatManifest
 	formatFeed // any other XML, or text, which is searched if it turns out to be a feed or a sitemap
-	formatPlaylist
+	formatFilm
 	formatPDF
 )
 
@@ -28,17 +31,25 @@ func Searchable(url, contentType string) bool { return formatOf(url, contentType
 // IsPDF reports whether the response is searched by Document.Stream alone.
 func IsPDF(url, contentType string) bool { return formatOf(url, contentType) == formatPDF }
 
+// IsFilm reports whether the response is a film's manifest, which can name far more URLs than its size suggests.
+func IsFilm(url, contentType string) bool { return formatOf(url, contentType) == formatFilm }
+
 // SaysOnlyFile reports whether a type leaves it to Sniff what the response is.
 func SaysOnlyFile(contentType string) bool {
 	return mentions([]byte(contentType), "gzip octet-stream download")
 }
 
-// Sniff returns a better type for a response whose own says only that it is a file, if that is a list or a PDF.
+// Sniff returns a better type for a response whose own says only that it is a file, if that is a list, a PDF
+// or a film's manifest. Programs also send the last as any text or XML.
 func Sniff(contentType string, start func(size int64) []byte) string {
-	if !SaysOnlyFile(contentType) {
+	isFile := SaysOnlyFile(contentType)
+	if !isFile && !slices.Contains([]string{"", "text/plain", "text/xml", "application/xml"}, essence(contentType)) {
 		return contentType
 	}
 	switch start := start(startBytes); {
+	case film.IsManifest(start):
+		return "application/dash+xml"
+	case !isFile:
 	case bytes.HasPrefix(start, []byte("%PDF-")):
 		return "application/pdf"
 	case isList(start):
@@ -61,8 +72,8 @@ func formatOf(url, contentType string) format {
 		return formatManifest
 	case "text/xml", "application/xml", "application/rss+xml", "application/atom+xml", "application/rdf+xml":
 		return formatFeed
-	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "audio/mpegurl", "audio/x-mpegurl":
-		return formatPlaylist
+	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "audio/mpegurl", "audio/x-mpegurl", "application/dash+xml", "video/vnd.mpeg.dash.mpd":
+		return formatFilm
 	case "application/pdf", "application/x-pdf":
 		return formatPDF
 	case "text/plain":
@@ -109,8 +120,8 @@ func formatOfName(url string) format {
 		return formatCSS
 	case strings.EqualFold(extension, ".pdf"):
 		return formatPDF
-	case extension == ".m3u8":
-		return formatPlaylist
+	case extension == ".m3u8", extension == ".mpd":
+		return formatFilm
 	case extension == ".xml", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):
 		return formatFeed
 	}

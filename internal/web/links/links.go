@@ -1,5 +1,5 @@
 // Package links finds the URLs that a response refers to: in HTML, CSS, scripts,
-// manifests, feeds, sitemaps, HLS playlists, PDFs and headers. It reports what a format's
+// manifests, feeds, sitemaps, DASH and HLS, PDFs and headers. It reports what a format's
 // own rules say is a URL, and what a page writes out for its scripts and plug-ins (written.go).
 //
 // It follows the HTML and CSS tokenizers' rules for where markup begins and
@@ -15,6 +15,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -44,11 +45,12 @@ const stepsPerPause = 16 << 10
 
 // A Document is a response, with its body's content encoding undone.
 type Document struct {
-	URL         string // normalised
-	ContentType string // all fields of that name, joined by commas
-	Body        []byte // one byte more than MaxBytes shows that it goes on. A PDF needs none
-	Inherited   string // the Charset of the document that embeds it, for a style sheet that names none
-	IsSeed      bool   // if it only forwards to another page, that is reported as a redirect
+	URL         string    // normalised
+	ContentType string    // all fields of that name, joined by commas
+	Body        []byte    // one byte more than MaxBytes shows that it goes on. A PDF needs none
+	Inherited   string    // the Charset of the document that embeds it, for a style sheet that names none, or a playlist
+	Fetched     time.Time // zero if unknown
+	IsSeed      bool      // if it only forwards to another page, that is reported as a redirect
 
 	// Stream calls use with a reader of the body from its start, up to a limit.
 	Stream func(limit int64, use func(io.Reader))
@@ -71,11 +73,12 @@ type Summary struct {
 	NeedsBrowser bool  // it has scripts, and nothing to see until they have run
 	CutShort     bool  // part of it could not be searched
 	Live         bool  // it is the playlist of a stream that goes on
+	Protected    bool  // it is that of a film which plays only with a licence
 	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose data
 	// attributes have the same names. It is zero if there is no script, and no frame.
 	Scripts uint64
 	Names   crawl.Names // its class names and ids, unless Scripts is zero
-	Charset string      // the encoding that it names or has inherited, unless that is UTF-8
+	Charset string      // the encoding that it names or has inherited, unless that is UTF-8. A playlist hands down its variables instead
 }
 
 // A Finder searches one document at a time, and keeps its memory for the next.
@@ -148,8 +151,8 @@ func (f *Finder) findInText(body []byte, format format) {
 		f.findInScript(body)
 	case formatManifest:
 		f.findInManifest(body)
-	case formatPlaylist:
-		f.findInPlaylist(body)
+	case formatFilm:
+		f.findInFilm(body)
 	case formatHTML, formatXHTML:
 		f.findInMarkup(body, format)
 	default:

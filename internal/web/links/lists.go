@@ -1,7 +1,7 @@
 package links
 
 // This file has the formats that are little more than lists of URLs: feeds,
-// sitemaps, HLS playlists, and the headers of a response.
+// sitemaps, films' manifests, and the headers of a response.
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/film"
 	"github.com/harborlight/fairshare/internal/web/robots"
 )
 
@@ -68,22 +69,14 @@ func (s *htmlScanner) urlText(at int) int {
 	return start + length
 }
 
-// findInPlaylist reports the segments, keys and further playlists that an HLS playlist names (RFC 8216).
-func (f *Finder) findInPlaylist(playlist []byte) {
-	if !bytes.HasPrefix(playlist, []byte("#EXTM3U")) || !bytes.Contains(playlist, []byte("#EXT-X-")) {
-		return // A plain M3U file tends to name a radio station's endless stream.
-	}
-	f.summary.Live = bytes.Contains(playlist, []byte("#EXTINF")) && !bytes.Contains(playlist, []byte("#EXT-X-ENDLIST"))
-	for line := range bytes.Lines(playlist) {
-		if bytes.HasPrefix(line, []byte("#EXT-X-")) {
-			_, line, _ = bytes.Cut(line, []byte(`URI="`))
-			line, _, _ = bytes.Cut(line, []byte(`"`))
-		}
-		if !f.proceed(1) {
-			return
-		}
-		f.reportEmbed(line)
-	}
+// findInFilm reports the files of a film as embeds.
+func (f *Finder) findInFilm(manifest []byte) {
+	found := film.List(film.Manifest{
+		URL: f.doc.URL, Body: manifest, Fetched: f.doc.Fetched, Variables: f.doc.Inherited, Proceed: f.proceed,
+		Found: func(url []byte) { f.yield(url, crawl.HopEmbed) },
+	})
+	f.summary.Live, f.summary.Protected, f.summary.CutShort = found.Live, found.Protected, f.summary.CutShort || found.CutShort
+	f.charset.name = found.Variables
 }
 
 func isURLList(text []byte) bool {
