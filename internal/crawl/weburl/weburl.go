@@ -12,8 +12,10 @@ package weburl
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	neturl "net/url"
 	"strings"
 )
 
@@ -75,6 +77,23 @@ func RequestURI(url string) string {
 func Userinfo(url string) string {
 	start, _, _ := hostBounds(url)
 	return strings.TrimSuffix(url[authorityStart(url):start], "@")
+}
+
+// Authorization returns the value of that header for a normalised URL's user and password, or "" if it has none.
+func Authorization(url string) string {
+	userinfo := Userinfo(url)
+	if userinfo == "" {
+		return ""
+	}
+	user, password, _ := strings.Cut(userinfo, ":")
+	return "Basic " + base64.StdEncoding.EncodeToString([]byte(unescapeIfValid(user)+":"+unescapeIfValid(password)))
+}
+
+func unescapeIfValid(text string) string {
+	if plain, err := neturl.PathUnescape(text); err == nil {
+		return plain
+	}
+	return text
 }
 
 // Split returns a normalised URL's host name, its host[:port]/path, and its path.

@@ -66,6 +66,9 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	h.Begin(warc.TypeRequest, requestID, x.Began)
 	h.Add("WARC-Target-URI", x.URL)
 	h.AddID("WARC-Concurrent-To", responseID)
+	if x.Protocol() == fetch.ProtocolHTTP2 { // Any other request says so itself.
+		h.Add("WARC-Protocol", fetch.ProtocolHTTP2)
+	}
 	h.Add("Content-Type", "application/http; msgtype=request")
 	r.writer.Write(h, x.Request)
 
@@ -81,6 +84,7 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	if x.IP.IsValid() {
 		h.Add("WARC-IP-Address", x.IP.String())
 	}
+	h.Add("WARC-Protocol", x.Protocol())
 	h.Add("WARC-Truncated", x.Truncated)
 	h.AddDigest("WARC-Payload-Digest", payloadDigest)
 	h.Add("Content-Type", responseType(x))

@@ -1,5 +1,5 @@
 // Package fetch makes HTTP/1.1 requests and keeps their bytes exactly as they
-// crossed the wire.
+// crossed the wire. Where a site refuses those, it speaks HTTP/2.
 //
 // It is a client of our own because an archive needs what general clients hide:
 // the raw response, and certainty about how often a site was asked. A fetch runs
@@ -14,7 +14,6 @@ package fetch
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +22,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +32,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
 // Failures that callers tell apart. CauseOf sorts all the others.
@@ -86,6 +85,8 @@ type Request struct {
 	AnyCertificate bool
 	// HeadOnly makes it a HEAD, which asks caches to pass it on.
 	HeadOnly bool
+	// HTTP2 offers that protocol, which a client otherwise does only once it has seen the need. See Exchange.PrefersHTTP2.
+	HTTP2 bool
 	// AsPage prefers HTML, as a browser does when it follows a link.
 	AsPage bool
 	// SampleLive cuts a response short that has no end. See Exchange.Live.
@@ -109,6 +110,7 @@ type Client struct {
 	dialer  *dialer
 	idle    *idlePool
 	storage *storage
+	habits  *lru.Cache // by line
 }
 
 // NewClient returns a client, or an error if cfg is malformed.
@@ -121,7 +123,7 @@ func NewClient(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage}, nil
+	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage, habits: lru.New(habitsBytes)}, nil
 }
 
 // Close closes the idle connections, and those in use as their fetches end.
@@ -145,11 +147,11 @@ func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	if len(req.Headers) > 0 || req.SignedIn {
 		x.Request, _ = req.redacted().encode() // It differs only in those values, so it cannot fail now.
 	}
-	if err := c.exchange(ctx, req, x); err != nil {
+	if err := c.exchangeByHabit(ctx, req, x); err != nil {
 		x.Close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
-	x.Duration, x.gzipped = time.Since(x.Began), x.isGzipFile()
+	x.gzipped = x.isGzipFile()
 	return x, nil
 }
 
@@ -162,11 +164,11 @@ var errStale = errors.New("connection closed before the request arrived")
 // errOutOfStep means that a kept connection brought a response which may belong to an earlier request.
 var errOutOfStep = fmt.Errorf("%w that can be trusted", ErrDropped)
 
-func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
+func (c *Client) exchange(ctx context.Context, req Request, to line, x *Exchange) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	to, reader := req.line(), &timedReader{timeout: req.Timeout, began: x.Began, samples: req.SampleLive}
+	reader := &timedReader{timeout: req.Timeout, began: x.Began, samples: req.SampleLive}
 	if req.Locate {
 		if err := c.dialer.locate(ctx, to.origin, reader.deadline()); err != nil {
 			return err
@@ -235,7 +237,7 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 }
 
 func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) (reusable bool, err error) {
-	x.IP, reader.stream = conn.ip, conn.stream
+	x.IP, x.byHTTP2, reader.stream = conn.ip, conn.http2 != nil, conn.stream
 	if err := conn.stream.SetDeadline(reader.deadline()); err != nil || conn.reused && !conn.isQuiet() {
 		return false, errStale
 	}
@@ -267,14 +269,18 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 		}
 	}
 	// An answer acknowledges its request. This one left before the request arrived.
-	if conn.reused && conn.hasUnacknowledged() {
+	if conn.reused && !x.byHTTP2 && conn.hasUnacknowledged() {
 		return false, errOutOfStep
 	}
 	reusable, err = x.readBody(reader, reader.beginSample(x, maxBodyBytes))
 	x.Took = max(time.Since(sending)-conn.roundTrip(), 0)
+	x.closedByProxy = conn.proxied && x.framing.left == untilClose && (conn.records == nil || conn.records.ended)
 	x.Live = reader.tookSample(x)
 	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.
 		return false, errOutOfStep
+	}
+	if x.byHTTP2 {
+		return err == nil && x.Truncated == "", err
 	}
 	return reusable && !x.forwarded, err // See proxy.go.
 }
@@ -331,9 +337,8 @@ func (r Request) fields() []field {
 	if r.Referer != "" && (isHTTPS(r.URL) || !isHTTPS(r.Referer)) {
 		fields = append(fields, field{"Referer", weburl.Origin(r.Referer) + weburl.RequestURI(r.Referer)})
 	}
-	if userinfo := weburl.Userinfo(r.URL); userinfo != "" {
-		user, password, _ := strings.Cut(userinfo, ":")
-		fields = append(fields, field{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte(unescape(user)+":"+unescape(password)))})
+	if credentials := weburl.Authorization(r.URL); credentials != "" {
+		fields = append(fields, field{"Authorization", credentials})
 	}
 	if r.HeadOnly || r.forwarded {
 		fields = append(fields, field{"Cache-Control", "no-cache"})
@@ -377,10 +382,3 @@ func hasControl(text string) bool {
 }
 
 func isHTTPS(url string) bool { return strings.HasPrefix(url, "https:") }
-
-func unescape(text string) string {
-	if plain, err := url.PathUnescape(text); err == nil {
-		return plain
-	}
-	return text
-}

@@ -15,23 +15,26 @@ import (
 type line struct {
 	owner, origin string
 	verified      bool // The site must prove its name, so nothing that was opened without that is ever used for it.
+	offersHTTP2   bool
 }
 
 func (l line) size() int64 { return int64(len(l.owner) + len(l.origin)) }
 
 // A conn is a connection of one line.
 type conn struct {
-	stream net.Conn        // what HTTP is spoken over: the socket, or TLS on it
-	socket net.Conn        // beneath TLS
-	raw    syscall.RawConn // nil if socket is not the system's
-	line   line
-	ip     netip.Addr
-	reused bool
-	near   bool // its round trip is too short to matter
-	stray  bool // the site has sent more than was asked for
+	stream  net.Conn        // what HTTP is spoken over: the socket, or TLS on it
+	socket  net.Conn        // beneath TLS
+	raw     syscall.RawConn // nil if socket is not the system's
+	line    line
+	ip      netip.Addr
+	proxied bool
+	reused  bool
+	near    bool // its round trip is too short to matter
+	stray   bool // the site has sent more than was asked for
 
 	// With TLS:
 	records      *recordReader
+	http2        *http2Conn // nil unless it is the stream
 	chainBytes   int64
 	plainBytes   int64  // of all its responses
 	releaseHeavy func() // nil unless it is heavy
@@ -48,7 +51,11 @@ func (c *conn) memory() int64 {
 		return connBytes
 	}
 	// Whatever was no response may have been a message for which TLS has grown a buffer.
-	return max(connBytes, connBytes/2+c.chainBytes+min(c.records.received-c.plainBytes, maxBufferBytes))
+	bytes := max(connBytes, connBytes/2+c.chainBytes+min(c.records.received-c.plainBytes, maxBufferBytes))
+	if c.http2 != nil {
+		bytes += http2Bytes + int64(c.http2.out.Cap())
+	}
+	return bytes
 }
 
 // roundTrip returns the shortest that the system has measured on the connection, or zero if it does not tell.
@@ -106,6 +113,9 @@ func (c *conn) isQuiet() bool {
 	if c.records != nil {
 		read, c.records.poll = c.stream.Read, c.poll
 		defer func() { c.records.poll = nil }()
+	}
+	if c.http2 != nil {
+		return c.http2.isQuiet()
 	}
 	var one [1]byte
 	n, err := read(one[:])

@@ -78,8 +78,8 @@ func newDialer(cfg Config) (*dialer, error) {
 	return d, nil
 }
 
-// wrongVersionAlert is how a site says that it speaks none of the versions of TLS that we offered.
-const wrongVersionAlert tls.AlertError = 70
+// By these a site says that it speaks none of the versions of TLS that we offered, and none of those of HTTP.
+const wrongVersionAlert, noProtocolAlert tls.AlertError = 70, 120
 
 // connect opens a connection.
 func (d *dialer) connect(ctx context.Context, to line, deadline time.Time) (*conn, error) {
@@ -87,6 +87,10 @@ func (d *dialer) connect(ctx context.Context, to line, deadline time.Time) (*con
 	defer cancel()
 	to.origin = strings.Clone(to.origin) // The pool and the caches outlive the URL.
 	c, err := d.connectWith(ctx, to, d.secure)
+	if err != nil && !to.offersHTTP2 && strings.Contains(err.Error(), noProtocolAlert.Error()) { // Go does not export the type of a peer's alert.
+		to.offersHTTP2 = true
+		return d.connectWith(ctx, to, d.secure)
+	}
 	if usual := err; usual != nil && needsLegacy(usual) {
 		if c, err = d.connectWith(ctx, to, d.secureLegacy); errors.Is(err, wrongVersionAlert) {
 			c, err = d.connectWith(ctx, to, d.secureLegacy13)
@@ -115,7 +119,7 @@ func (d *dialer) connectOnce(ctx context.Context, to line, secure handshake, rel
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errConnect, err)
 	}
-	c := &conn{stream: socket, socket: socket, line: to, releaseHeavy: releaseHeavy}
+	c := &conn{stream: socket, socket: socket, line: to, proxied: d.proxy != nil, releaseHeavy: releaseHeavy}
 	c.discardOnClose(true)
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok && d.proxy == nil {
 		c.ip = address.AddrPort().Addr().Unmap()

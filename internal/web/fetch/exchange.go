@@ -34,17 +34,21 @@ type Exchange struct {
 	Status    int
 	Truncated string // empty if the response is whole
 	Live      bool   // it is truncated because it has no end, so another try would bring no more
+	// PrefersHTTP2 is set if the response may only be the site's way of refusing HTTP/1.1.
+	PrefersHTTP2 bool
 
-	sent      []byte  // the request
-	headOnly  bool    // it is a HEAD
-	forwarded bool    // by our proxy
-	head      string  // status line, fields and the empty line
-	framing   framing // at the start of the body
-	stray     bool    // more followed its end
-	twice     bool    // and that began like another response
-	gzipped   bool    // the content is a gzip file, as sitemaps often are
-	wire      spool
-	decoded   decoded
+	sent          []byte // the request
+	headOnly      bool   // it is a HEAD
+	forwarded     bool   // by our proxy
+	byHTTP2       bool
+	closedByProxy bool    // its body ended with a connection that the site is not known to have closed
+	head          string  // status line, fields and the empty line
+	framing       framing // at the start of the body
+	stray         bool    // more followed its end
+	twice         bool    // and that began like another response
+	gzipped       bool    // the content is a gzip file, as sitemaps often are
+	wire          spool
+	decoded       decoded
 }
 
 // Size returns the length of the response as it arrived, header included.

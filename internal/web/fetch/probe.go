@@ -11,8 +11,8 @@ import (
 // probeHold is how long a probe's connection must stay open.
 const probeHold = 100 * time.Millisecond
 
-// Probe tests the way to an origin without making a request. It asks the resolver, even
-// if the name is cached, and then opens and closes a connection if connect is set.
+// Probe tests the way to an origin. It asks the resolver, even if the name is cached, and then opens
+// and closes a connection if connect is set. It makes a request only where a proxy leaves no other way.
 func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 	host, port := hostAndPort(origin)
 	if c.dialer.usesResolver(host) {
@@ -24,8 +24,8 @@ func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 		return nil
 	}
 	socket, err := c.dialer.open(ctx, host, port)
-	if errors.Is(err, errProxyRefuses) { // Most allow no tunnel to port 80, and nothing else tests more without a request.
-		return c.dialer.probePassword(ctx, host)
+	if errors.Is(err, errProxyRefuses) { // Most allow no tunnel to port 80.
+		return c.probePastProxy(ctx, origin, host)
 	} else if err != nil {
 		return err
 	}
@@ -34,16 +34,21 @@ func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 	return errors.Join(awaitFarEnd(socket), ctx.Err())
 }
 
-// probePassword fails if the proxy refuses ours. Squid looks at that only for a port to which it allows
-// tunnels. Any other failure shows nothing, since the host need not speak https.
-func (d *dialer) probePassword(ctx context.Context, host string) error {
-	switch socket, err := d.open(ctx, host, "443"); {
-	case err == nil:
-		socket.Close()
-	case errors.Is(err, errProxyWantsPassword):
-		return err
+// probePastProxy tries port 443 first. The host need not speak https, and a proxy's answer
+// does not tell that from the loss of its own way to the web. Only a request then does.
+func (c *Client) probePastProxy(ctx context.Context, origin, host string) error {
+	tunnelling, cancel := context.WithTimeout(ctx, StuckAfter)
+	defer cancel()
+	if socket, err := c.dialer.open(tunnelling, host, "443"); err == nil {
+		return socket.Close()
 	}
-	return nil
+	x, err := c.Do(ctx, Request{URL: origin + "/robots.txt", UserAgent: "fairshare/1.0", HeadOnly: true})
+	if errors.Is(err, errProxyRefuses) {
+		return nil
+	} else if err == nil {
+		x.Close()
+	}
+	return err
 }
 
 func (d *dialer) usesResolver(host string) bool {

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -218,13 +219,19 @@ func TestARealProxyCarriesWhatSitesSayAndNothingOfItsOwn(t *testing.T) {
 	}
 }
 
-// Squid refuses a tunnel to port 80 before it looks at the password.
-func TestAProbeNoticesAWrongPasswordWhereTunnelsToPort80AreRefused(t *testing.T) {
-	for status, want := range map[int]error{http.StatusProxyAuthRequired: errProxyWantsPassword, http.StatusServiceUnavailable: nil, http.StatusForbidden: nil, http.StatusOK: nil} {
+// Squid refuses a tunnel to port 80 before it looks at the password, or at its way to the web.
+func TestAProbeNoticesWhatAProxyLacksWhereTunnelsToPort80AreRefused(t *testing.T) {
+	for _, c := range []struct {
+		tunnel, head int
+		reached      bool
+	}{{407, 407, false}, {503, 503, false}, {503, 504, false}, {503, 404, true}, {403, 200, true}, {200, 0, true}} {
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.RequestURI == "public.test:443" {
-				w.WriteHeader(status)
-			} else {
+			switch {
+			case r.Method == http.MethodHead:
+				w.WriteHeader(cmp.Or(c.head, 200)) // The tunnel may have been too slow.
+			case r.RequestURI == "public.test:443":
+				w.WriteHeader(c.tunnel)
+			default:
 				w.WriteHeader(http.StatusForbidden)
 			}
 		}))
@@ -235,8 +242,8 @@ func TestAProbeNoticesAWrongPasswordWhereTunnelsToPort80AreRefused(t *testing.T)
 		}
 		t.Cleanup(client.Close)
 		client.dialer.names.lookup = lookUpOnLoopback
-		if err := client.Probe(t.Context(), "http://public.test", true); !errors.Is(err, want) {
-			t.Errorf("with %d for port 443: got %v, want %v", status, err, want)
+		if err := client.Probe(t.Context(), "http://public.test", true); (err == nil) != c.reached {
+			t.Errorf("%+v: got %v", c, err)
 		}
 	}
 }

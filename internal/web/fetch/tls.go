@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"reflect"
@@ -73,6 +74,9 @@ func (d *dialer) connectHeavy(ctx context.Context, to line, secure handshake) (*
 func (d *dialer) secure(ctx context.Context, c *conn, host string) error {
 	config, records := d.tls.Clone(), &recordReader{Conn: c.socket}
 	config.ServerName, config.ClientSessionCache = host, sessions{d.sessions, c.line}
+	if c.line.offersHTTP2 {
+		config.NextProtos = []string{ProtocolHTTP2, "http/1.1"}
+	}
 	if c.releaseHeavy == nil {
 		records.limit = maxHandshakeBytes
 	}
@@ -90,6 +94,10 @@ func (d *dialer) secure(ctx context.Context, c *conn, host string) error {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	c.stream, c.records, records.limit = secure, records, 0
+	if secure.ConnectionState().NegotiatedProtocol == ProtocolHTTP2 {
+		c.http2 = newHTTP2Conn(secure)
+		c.stream = c.http2
+	}
 	return nil
 }
 
@@ -161,6 +169,7 @@ type recordReader struct {
 	net.Conn
 	limit    int64 // of received; zero means none
 	received int64
+	ended    bool                      // the socket has, so TLS has got no close_notify
 	poll     func([]byte) (int, error) // if set, it reads in place of the socket, and nothing is written
 
 	header [5]byte
@@ -177,7 +186,7 @@ func (r *recordReader) Read(p []byte) (n int, err error) {
 	default:
 		n, err = r.Conn.Read(p)
 	}
-	r.received += int64(n)
+	r.received, r.ended = r.received+int64(n), err == io.EOF
 	for rest := p[:n]; len(rest) > 0; {
 		skipped := min(r.left, len(rest))
 		copied := copy(r.header[r.filled:], rest[skipped:])

@@ -1,0 +1,163 @@
+package fetch
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/net/http2"
+)
+
+// secureSite speaks those protocols, and counts its connections.
+func secureSite(t *testing.T, answer http.HandlerFunc, protocols ...string) (*httptest.Server, *Client, *atomic.Int32) {
+	site, conns := httptest.NewUnstartedServer(answer), new(atomic.Int32)
+	site.EnableHTTP2, site.TLS, site.Config.ErrorLog = true, &tls.Config{NextProtos: protocols}, log.New(io.Discard, "", 0)
+	site.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			conns.Add(1)
+		}
+	}
+	site.StartTLS()
+	t.Cleanup(site.Close)
+	client, err := NewClient(Config{AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return site, client, conns
+}
+
+func contentOf(t *testing.T, client *Client, req Request) (*Exchange, string) {
+	t.Helper()
+	x, err := client.Do(t.Context(), req)
+	if err != nil {
+		t.Fatalf("%s: %v", req.URL, err)
+	}
+	defer x.Close()
+	content, _ := x.Content(1 << 30)
+	return x, string(content)
+}
+
+func TestASiteThatTurnsHTTP1AwayGetsTheNextRequestByHTTP2(t *testing.T) {
+	for _, status := range []int{0, 302, 403, 421, 426, 503, 505} {
+		var requests atomic.Int32
+		site, direct, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+			switch requests.Add(1); {
+			case r.ProtoMajor == 2:
+				io.WriteString(w, "the page")
+			case status == 0:
+				panic(http.ErrAbortHandler)
+			default:
+				http.Redirect(w, r, "/elsewhere", status)
+			}
+		}, "h2", "http/1.1")
+		_, proxied, _ := behindProxy(t, "200 OK", site.Listener.Addr().String())
+		for url, client := range map[string]*Client{site.URL + "/": direct, "https://public.test/": proxied} {
+			if x, err := client.Do(t.Context(), Request{URL: url}); err == nil {
+				if x.Close(); x.Protocol() != "http/1.1" || x.PrefersHTTP2 == (status == 503) {
+					t.Errorf("%d: it came by %s, and prefers HTTP/2: %v", status, x.Protocol(), x.PrefersHTTP2)
+				}
+			}
+			if x, got := contentOf(t, client, Request{URL: url}); got != "the page" || x.Protocol() != "h2" || requests.Swap(0) != 2 {
+				t.Errorf("%d at %s: got %q by %s", status, url, got, x.Protocol())
+			}
+		}
+	}
+}
+
+func TestARefusalStandsWhereThereIsNoHTTP2AndCostsOneHandshake(t *testing.T) {
+	site, client, conns := secureSite(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(403) }, "http/1.1")
+	for range 3 {
+		if x, _ := contentOf(t, client, Request{URL: site.URL + "/"}); x.PrefersHTTP2 {
+			t.Error("it is to be asked for again")
+		}
+	}
+	if conns.Load() != 2 {
+		t.Errorf("the site got %d connections", conns.Load())
+	}
+}
+
+func TestHTTP2GivesWholeBodiesAsWholeAndCutOnesAsCut(t *testing.T) {
+	large := strings.Repeat("0123456789", 300_000)
+	site, client, conns := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusEarlyHints)
+		w.Header().Set("Trailer", "Sum")
+		io.WriteString(w, r.Header.Get("Cookie"))
+		w.(http.Flusher).Flush()
+		switch r.URL.Path {
+		case "/large":
+			io.WriteString(w, large)
+		case "/cut":
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Sum", "1")
+	}, "h2", "http/1.1")
+	long := strings.Repeat("~", 40_000)
+	for _, c := range []struct {
+		path, cookie, want, truncated string
+		limit                         int64
+		conns                         int32
+	}{
+		{"/", "a=1", "a=1", "", 0, 1}, {"/", "", "", "", 0, 1}, {"/", long, long, "", 0, 1}, {"/large", "", large, "", 0, 1},
+		{"/large", "", "01234", TruncatedLength, 5, 1}, {"/cut", "a=1", "a=1", TruncatedDisconnect, 0, 2},
+	} {
+		x, got := contentOf(t, client, Request{URL: site.URL + c.path, Cookie: c.cookie, MaxBodyBytes: c.limit, HTTP2: true})
+		if got != c.want || x.Truncated != c.truncated || !strings.HasPrefix(x.Head(), "HTTP/1.1 200 OK\r\n") || conns.Load() != c.conns {
+			t.Errorf("%s: got %.20q, truncated by %q, on connection %d, after %q", c.path, got, x.Truncated, conns.Load(), x.Head())
+		}
+	}
+}
+
+func TestHTTP2SendsABodyThatIsLargerThanTheSitesWindow(t *testing.T) {
+	site, client, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.Write(body)
+	}, "h2")
+	conn, err := client.dialer.connectOnce(t.Context(), line{origin: site.URL, offersHTTP2: true}, client.dialer.secure, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.close()
+	body := "\r\n\r\n" + strings.Repeat("x", 3<<20)
+	io.WriteString(conn.stream, "POST / HTTP/1.1\r\nHost: a"+body)
+	if got, err := io.ReadAll(conn.stream); err != nil || !strings.HasSuffix(string(got), body) {
+		t.Errorf("got %d bytes: %v", len(got), err)
+	}
+}
+
+// A script is a site that says the same whatever it is sent.
+type script struct {
+	net.Conn
+	text io.Reader
+}
+
+func (s script) Read(p []byte) (int, error)  { return s.text.Read(p) }
+func (s script) Write(p []byte) (int, error) { return len(p), nil }
+
+func FuzzHTTP2EndsWellOnlyIfTheSiteSaysSo(f *testing.F) {
+	var sound bytes.Buffer
+	frames := http2.NewFramer(&sound, nil)
+	frames.WriteSettings()
+	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x88}, EndHeaders: true})
+	frames.WritePing(false, [8]byte{})
+	frames.WriteData(1, true, []byte("page"))
+	for n := range sound.Len() + 1 {
+		f.Add(sound.Bytes()[:n])
+	}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		c := newHTTP2Conn(script{text: bytes.NewReader(wire)})
+		io.WriteString(c, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		got, err := io.ReadAll(c)
+		if len(got) > 0 && !bytes.HasPrefix(got, []byte("HTTP/1.1 ")) || bytes.HasPrefix(sound.Bytes(), wire) && (err == nil) != (len(wire) == sound.Len()) {
+			t.Errorf("got %q: %v", got, err)
+		}
+	})
+}
