@@ -1,6 +1,12 @@
 package crawl
 
-import "strings"
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
 
 // A Hop is the way from one URL to the next, in the letters of a crawl log.
 type Hop byte
@@ -89,4 +95,12 @@ func SplitRoute(url string) (document, route string) {
 		route = url[len(document):]
 	}
 	return document, route
+}
+
+// IsNamedLikeAFile reports whether a normalised URL's path ends in an extension that pages do not have.
+func IsNamedLikeAFile(url string) bool {
+	name, _, _ := strings.Cut(weburl.RequestURI(url), "?")
+	extension := strings.ToLower(path.Ext(name))
+	return strings.Trim(extension, ".0123456789") != "" && len(extension) <= len(".woff2") &&
+		!slices.Contains([]string{".htm", ".html", ".shtml", ".xhtml", ".php", ".asp", ".aspx", ".jsp", ".cfm", ".cgi", ".pl", ".do"}, extension)
 }

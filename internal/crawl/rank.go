@@ -13,7 +13,8 @@ type Rank uint16
 const (
 	RankUnknown Rank = 0 // of a URL that was admitted before format 7. It covers every other
 	RankSeed    Rank = 2
-	RankTooDeep Rank = math.MaxUint16 // of a URL that max_depth has left out. Every other covers it
+	RankTooDeep Rank = math.MaxUint16  // of a URL that max_depth has left out. Every other covers it
+	RankDropped Rank = RankTooDeep - 1 // is no way, but marks a link that left the queue unfetched
 )
 
 const (
@@ -71,13 +72,16 @@ func (e Entry) AtRank(r Rank) Entry {
 // IsPage reports whether the rank is that of a seed or a link.
 func (r Rank) IsPage() bool { return r&rankEmbed == 0 }
 
+// IsEmbed reports whether the rank is that of an embed.
+func (r Rank) IsEmbed() bool { return !r.IsPage() && r != RankTooDeep }
+
 // Covers reports whether a URL of this rank leads to all that it would with the other. Of a shallow embed and a deep
 // page neither covers the other: the links of the first reach further, but only the second has its scripts run.
 func (r Rank) Covers(other Rank) bool { return r <= other && (r.IsPage() || !other.IsPage()) }
 
 // Role returns the rank without its depth.
 func (r Rank) Role() Rank {
-	if r == RankTooDeep {
+	if r >= RankDropped {
 		return r
 	}
 	return min(r, rankPage+r&rankEmbed)

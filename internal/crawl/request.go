@@ -36,11 +36,11 @@ const (
 	Trail         Detail = 6  // how much was new on the pages that led here: see package novelty
 	SchemeGuessed Detail = 7  // set in a seed that was a bare name
 	WasCheck      Detail = 8  // the URL has left the frontier unsaved, as a check of cookies. It needs another key to return as a page
-	Forbidden     Detail = 9  // robots.txt forbids the link. It has another key, so that the URL can still be fetched as an embed
+	Forbidden     Detail = 9  // robots.txt forbids the link, and it has another key. Only format 7 set this
 	PutOff        Detail = 20 // how often the request has left the frontier unsaved, to come back later. Each time it has another key
 	Spared        Detail = 21 // an embed whose URL was first queued as a link, and dropped. It has another key
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
-	HTTP2         Detail = 23 // it is to be made by HTTP/2, since HTTP/1.1 got this status
+	HTTP2         Detail = 23 // it is to be made by HTTP/2, since HTTP/1.1 seems to be refused
 	EndedAt       Detail = 24 // the sizes of earlier bodies that a proxy may have cut short
 )
 

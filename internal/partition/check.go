@@ -22,6 +22,7 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 		p.fail(now, t, crawl.FailFetch, "the site answers by the other scheme")
 		return givenUp
 	}
+	p.keepForLast(t)
 	if t.checkKey != 0 && !p.redirects.isCheck(digest(t.item.URL)) { // It may have been saved meanwhile.
 		p.settle(t)
 		return givenUp

@@ -38,26 +38,31 @@ func TestACheckOfCookiesThatIsAPageTooIsSavedOnce(t *testing.T) {
 	}
 }
 
-func TestALinkToACheckThatNoSeedHasPassedLeavesItForOtherPages(t *testing.T) {
-	const check = "http://h0.test/check"
-	b, pages := newBench(t, func(*crawl.Spec) {}), articles(4)
-	b.site = func(task *wire.Task) *wire.Result {
-		switch {
-		case task.Robots:
-			return &wire.Result{}
-		case task.Url == homePage:
-			return linking(crawl.HopLink, pages[0])
-		case task.Url == check && cookieOf(task, "back") == "":
-			return &wire.Result{Status: 200}
-		case task.Url == check:
-			return b.redirecting(task, cookieOf(task, "back"), "seen=1; Path=/")
-		case cookieOf(task, "seen") == "":
-			return b.redirecting(task, check, "back="+task.Url)
+func TestALinkedCheckIsSavedOnceNoOtherPageNeedsIt(t *testing.T) {
+	const check, behind = "http://h0.test/check", "http://h0.test/behind"
+	for seed := range uint64(20) {
+		b, pages := newBench(t, func(*crawl.Spec) {}), articles(4)
+		b.site = func(task *wire.Task) *wire.Result {
+			switch {
+			case task.Robots:
+				return &wire.Result{}
+			case b.archived()[task.Url] > 0:
+				t.Errorf("seed %d: %s is saved, and was asked for again", seed, task.Url)
+			case task.Url == homePage:
+				return linking(crawl.HopLink, pages[0])
+			case task.Url == check && cookieOf(task, "back") == "":
+				return linking(crawl.HopLink, behind)
+			case task.Url == check:
+				return b.redirecting(task, cookieOf(task, "back"), "seen=1; Path=/")
+			case cookieOf(task, "seen") == "":
+				return b.redirecting(task, check, "back="+task.Url)
+			}
+			return linking(crawl.HopLink, append([]string{check}, pages...)...)
 		}
-		return linking(crawl.HopLink, append([]string{check}, pages...)...)
-	}
-	b.runToEnd()
-	if end := b.head.Position; b.archived()[pages[3]] != 1 || end.Saved != 5 || end.Discovered != end.Saved+end.Failed {
-		t.Errorf("archived %v, and ended at %v", b.archived(), end)
+		b.runWithCrashes(seed)
+		archived, end := b.archived(), b.head.Position
+		if archived[pages[3]]+archived[check]+archived[behind] != 3 || end.Saved != 7 || end.Discovered != 7 || hasWarned(end, crawl.WarnRedirectLoop) {
+			t.Errorf("seed %d: archived %v, and ended at %v", seed, archived, end)
+		}
 	}
 }

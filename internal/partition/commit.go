@@ -97,7 +97,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
 	c.redirects = p.redirects.commit(c.keep == 0)
-	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
+	c.hosts, c.cookies = p.history.take(c.keep == 0), append(p.cookies.Take(c.keep == 0), p.innerCookies.Take(c.keep == 0)...)
 	c.renders, c.sweep = p.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.takeSweep(c.frontier)
 	c.novelty = p.content.tracker.Take(c.keep == 0)
 	c.commit.Position = &wire.Position{

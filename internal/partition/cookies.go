@@ -50,7 +50,8 @@ func (p *Partition) cookiesAt(h *host) cookies.List {
 func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) {
 	for i, t := range tasks {
 		if !p.spec.SharesCookies() {
-			lent.Cookies, lent.Tasks[i].Cookie = nil, []byte(p.cookiesOf(now, t).Header(now, t.item.URL))
+			lent.Cookies, lent.Tasks[i].Cookie = nil, []byte(p.withInnerCookies(now, t, p.cookiesOf(now, t)).Header(now, t.item.URL))
+			lent.Tasks[i].Details = []byte(t.item.Details)
 		}
 		if t.lookup != nil && len(lent.Cookies)+len(lent.Tasks[i].Cookie) > 0 {
 			t.lookup.cookies = true

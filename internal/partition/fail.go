@@ -31,6 +31,9 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	p.settle(t)
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
+	if why == crawl.FailRobots && p.spec.Politeness.Robots == crawl.RobotsLinks {
+		p.spareAsEmbed(t.item.Entry, why)
+	}
 	if !p.servedByOtherScheme(t.item.Entry) {
 		p.warnOfFailure(t.item.Entry, why, detail)
 	}

@@ -26,9 +26,10 @@ type host struct {
 	trouble  trouble.Host[*task] // it has the pages that have failed
 	controls *trouble.Controls   // the crawl's
 
-	hangs bool          // its latest failure took long
-	paced bool          // it has refused or forbidden a request, so the gate must hear of its answers
-	gap   time.Duration // that the gate keeps between its requests
+	futile int           // see maxFutile
+	hangs  bool          // its latest failure took long
+	paced  bool          // it has refused or forbidden a request, so the gate must hear of its answers
+	gap    time.Duration // that the gate keeps between its requests
 
 	// Only hostChanged changes these.
 	room

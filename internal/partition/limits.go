@@ -200,6 +200,7 @@ func (p *Partition) dropLink(t *task, why crawl.Skip) {
 		return
 	}
 	p.counts.Skips[string(why)]++
+	p.spareAsEmbed(t.item.Entry, why)
 	switch why {
 	case p.limits.reached:
 		p.warn(crawl.WarnCrawlLimit, 1, t.item.URL)

@@ -58,7 +58,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	}
 	for _, entry := range stored.Entries {
 		p.robots.Restore(entry.Robots)
-		p.cookies.Restore(entry.Cookies)
+		p.restoreCookies(entry.Cookies)
 		p.redirects.restore(clock(), entry.Redirects)
 	}
 	p.renders = rendering.Open(&renderedCrawl{Partition: p}, cfg.Memory, position, stored.Entries)

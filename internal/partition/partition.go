@@ -66,10 +66,11 @@ type holding struct {
 
 // sites is what the crawl has learnt of the sites that it visits.
 type sites struct {
-	history   *history
-	robots    *robotstxt.Cache
-	cookies   cookies.Jar
-	embedders map[string]string // see noteEmbed
+	history      *history
+	robots       *robotstxt.Cache
+	cookies      cookies.Jar
+	innerCookies cookies.Jar
+	embedders    map[string]string // see noteEmbed
 }
 
 // bounds is the state of the rules by which the crawl leaves URLs out.

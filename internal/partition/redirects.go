@@ -7,6 +7,8 @@ package partition
 // If the chain comes back with new cookies, the page is asked for again. The URLs in between are checks. They
 // are not saved, since other pages may need them too, and so they can be asked for outside the frontier.
 //
+// A page whose redirect finds no room is put off, and asked for again when there is some.
+//
 // A new holder asks for the held URLs again, before their targets. The log tells it which targets are still awaited, and which are checks.
 
 import (
@@ -41,14 +43,18 @@ func withChain(details crawl.Details, chain *wire.Chain) crawl.Details {
 
 // answered takes the response to a request for a page.
 func (p *Partition) answered(now time.Time, t *task, result *wire.Result) {
-	if result.Redirect != nil && wasCheck(t) {
+	switch role := t.item.Details.Get(crawl.WasCheck); {
+	case role == checkSavedLast: // This was only to see its links.
+		p.addLinks(t.item.InCharset(result.Charset), result.Links)
+		p.settle(t)
+	case result.Redirect != nil && role == checkSavedAsPage:
 		p.fail(now, t, crawl.FailFetch, onlyChecks)
-	} else if result.Redirect == nil || !p.redirected(now, t, result) {
-		p.saveAnswer(t, result)
+	case result.Redirect == nil, role != "", !p.redirected(now, t, result):
+		p.saveAnswer(now, t, result)
 	}
 }
 
-func (p *Partition) saveAnswer(t *task, result *wire.Result) {
+func (p *Partition) saveAnswer(now time.Time, t *task, result *wire.Result) {
 	if t.checkKey != 0 {
 		p.checkAnswered(t, result)
 		p.settle(t)
@@ -59,22 +65,28 @@ func (p *Partition) saveAnswer(t *task, result *wire.Result) {
 	}
 	p.changes.addRecords(pack.Run{Records: result.Redirect.GetRecords(), Entries: result.Redirect.GetEntries()})
 	p.limits.bytes += result.RecordBytes
+	p.keepInnerCookies(now, t, result.Cookies)
 	p.save(t, result)
 }
 
 // redirected follows a redirect. It reports false if that is to be saved now.
 func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool {
-	chain, target := chainOf(t.item.Entry), digest(result.Redirect.Target)
+	chain, to := chainOf(t.item.Entry), digest(result.Redirect.Target)
 	set := cookies.List(result.Cookies)
 	if len(chain.Earlier) == 0 { // Further on, the page has asked for the switch itself.
 		set = set.PassedOn(t.item.URL, result.Redirect.Target)
 	}
 	chain.Earlier = append(chain.Earlier, digest(t.item.URL))
 	chain.Cookies = cookies.List(chain.Cookies).Then(now, set)
-	if i := slices.Index(chain.Earlier, target); i >= 0 {
+	if i := slices.Index(chain.Earlier, to); i >= 0 {
 		return p.cameBack(now, t, result.Redirect.Target, chain, i)
 	}
-	r := &heldRedirect{item: t.item, result: result, awaits: target, unlikely: capture.IsPermanent(int(result.Status)) && len(chain.Cookies) == 0}
+	r := &heldRedirect{item: t.item, result: result, awaits: to, unlikely: capture.IsPermanent(int(result.Status)) && len(chain.Cookies) == 0}
+	if len(chain.Earlier) == 1 && !r.unlikely && len(result.Redirect.Records) > 0 && len(result.Links) > 0 && p.redirects.isFull(p.cfg.Memory.Crowded()) {
+		p.frontier.PutOff(t.item)
+		p.drop(t)
+		return true
+	}
 	for link := range crawl.Links(result.Links).Each() { // The only one is the target, unless the crawl leaves that out.
 		link.Details = withChain(link.Details, chain)
 		p.goTo(now, t, r, link)
@@ -85,10 +97,22 @@ func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool
 	case awaited && p.redirects.hold(r, p.cfg.Memory.Crowded()):
 		p.drop(t)
 		return true
-	case r.broken:
-		p.warn(crawl.WarnRedirectLoop, 1, t.item.URL)
+	default:
+		p.saveRedirect(now, t, r, !awaited)
+		return true
 	}
 	return false
+}
+
+// saveRedirect saves one that has not come back. Its target was not asked for its sake if the crawl had seen that before.
+func (p *Partition) saveRedirect(now time.Time, t *task, r *heldRedirect, seenBefore bool) {
+	if len(r.result.Redirect.Records) > 0 && !capture.IsPermanent(int(r.result.Status)) && p.askWithInnerCookies(t) {
+		return
+	}
+	if r.broken || seenBefore && p.redirects.mayNeedCheck(r) {
+		p.warn(crawl.WarnRedirectLoop, 1, r.item.URL)
+	}
+	p.saveAnswer(now, t, r.result)
 }
 
 // goTo has a redirect's target fetched and awaited, unless the crawl has seen it before.
@@ -96,7 +120,7 @@ func (p *Partition) goTo(now time.Time, t *task, r *heldRedirect, link crawl.Lin
 	if p.redirects.isCheck(r.awaits) {
 		p.lastID++
 		r.awaits, r.broken = r.awaits+uint64(p.lastID), true // Many pages may be at this check, each with a request of its own.
-		p.redirects.await(now, r.awaits)
+		p.redirects.await(r.awaits, target{since: now})
 		p.withTask(now, frontier.Item{Entry: t.item.Follow(link)}, func(check *task) {
 			check.checkKey = r.awaits
 			p.queue.putBack(check)
@@ -107,8 +131,8 @@ func (p *Partition) goTo(now time.Time, t *task, r *heldRedirect, link crawl.Lin
 	only.AddLink(link)
 	links := only.Links()
 	r.result.Links = links
-	if p.addLinks(t.item.InCharset(r.result.Charset), links) > 0 {
-		p.redirects.await(now, r.awaits)
+	if p.addLinks(t.item.InCharset(r.result.Charset), links) > 0 && !p.redirects.isAwaited(r.awaits) {
+		p.redirects.await(r.awaits, target{since: now, unsure: p.frontier.Stats().Spilled})
 	}
 }
 
@@ -162,6 +186,7 @@ func (p *Partition) dropChecks(now time.Time, t *task, checks []uint64) {
 	p.redirects.forget(t.checkKey)
 	for _, r := range dropped {
 		key := digest(r.item.URL)
+		linked := p.redirects.awaited[key].linked
 		if p.redirects.isAwaited(key) {
 			p.frontier.Done(r.item)
 			p.counts.Skips[string(crawl.SkipCookieCheck)]++
@@ -170,6 +195,11 @@ func (p *Partition) dropChecks(now time.Time, t *task, checks []uint64) {
 		}
 		if p.redirects.addCheck(key); r.item.IsSeed() {
 			p.redirects.addCheck(passedBySeed(key))
+		}
+		if linked {
+			var link crawl.LinksBuilder
+			link.Add([]byte(r.item.URL), crawl.HopLink)
+			p.addLinks(r.item.Entry, link.Links())
 		}
 	}
 }
@@ -195,10 +225,16 @@ func (p *Partition) settle(t *task) {
 func (p *Partition) reviewRedirects(now time.Time) {
 	all := &p.redirects
 	p.takeRescued(now)
+	p.takeSieved(now)
+	if now.Sub(all.reviewed) >= time.Second {
+		all.reviewed = now
+		p.expireTargets(now)
+		p.bringBack()
+	}
+	p.releaseChecks(now)
 	if all.behind = p.checksAwaitSieve(now); len(all.awaited)+len(all.held)+len(all.parked) == 0 {
 		return
 	}
-	all.expire(now)
 	if all.due {
 		p.takeAllIn(now, all.unpark())
 	}
@@ -215,12 +251,79 @@ func (p *Partition) reviewRedirects(now time.Time) {
 		all.due = false
 		for _, r := range all.take(func(r *heldRedirect) bool { return !all.isAwaited(r.awaits) || leaving && all.mayLetGo(r) }) {
 			all.giveUp(r.awaits)
-			if r.broken {
-				p.warn(crawl.WarnRedirectLoop, 1, r.item.URL)
-			}
-			p.withTask(now, r.item, func(t *task) { p.saveAnswer(t, r.result) })
+			p.withTask(now, r.item, func(t *task) { p.saveRedirect(now, t, r, false) })
 		}
 		p.takeAllIn(now, all.unpark())
+	}
+}
+
+// takeSieved saves the redirects whose targets a large frontier has found to be old.
+func (p *Partition) takeSieved(now time.Time) {
+	all := &p.redirects
+	var old map[uint64]bool
+	for _, sieved := range p.frontier.Targets() {
+		key := digest(sieved.URL)
+		switch to := all.awaited[key]; {
+		case !to.unsure:
+		case sieved.New:
+			all.awaited[key] = target{since: now, linked: to.linked}
+		case old == nil:
+			old = map[uint64]bool{}
+			fallthrough
+		default:
+			all.forget(key)
+			old[key] = true
+		}
+	}
+	if old == nil {
+		return
+	}
+	for _, r := range all.take(func(r *heldRedirect) bool { return old[r.awaits] }) {
+		p.withTask(now, r.item, func(t *task) {
+			if all.isCheck(r.awaits) { // It has become one meanwhile.
+				p.answered(now, t, r.result)
+			} else {
+				p.saveRedirect(now, t, r, true)
+			}
+		})
+	}
+}
+
+// expireTargets stops waiting for those that are getting no nearer. Time does not count while
+// the seeds are read, or while the target's host is serving the URLs before it.
+func (p *Partition) expireTargets(now time.Time) {
+	all := &p.redirects
+	if len(all.awaited) == 0 {
+		return
+	}
+	for _, r := range all.held {
+		h := p.queue.hosts[weburl.Host(r.result.Redirect.Target)]
+		if to, ok := all.awaited[r.awaits]; ok && !r.unlikely && h != nil && !h.trouble.InTrouble() && !to.unsure && h.idleSince.After(to.since) {
+			all.renew(r.awaits, h.idleSince)
+		}
+	}
+	for _, r := range slices.Backward(all.held) { // A redirect waits for as long as the next of its chain.
+		all.renew(r.key, all.awaited[r.awaits].since)
+	}
+	patience, unread := maxRedirectWait, p.frontier.Stats().Unread
+	if all.isFull(p.cfg.Memory.Crowded()) {
+		patience = crowdedRedirectWait
+	}
+	for key, to := range all.awaited {
+		if unread {
+			all.renew(key, now)
+		} else if now.Sub(to.since) > patience {
+			all.forget(key)
+		}
+	}
+}
+
+// bringBack lets some of the pages go on that were put off. They may redirect again, so they leave room for those that are on their way.
+func (p *Partition) bringBack() {
+	all := &p.redirects
+	if room := all.room(p.cfg.Memory.Crowded()); room > len(all.awaited) && p.frontier.CountPutOff() > 0 {
+		p.frontier.BringBack(room / 4)
+		p.cfg.Wake()
 	}
 }
 
@@ -258,11 +361,10 @@ func (p *Partition) checksAwaitSieve(now time.Time) bool {
 	return true
 }
 
-// onlyRedirectsAreLeft reports whether no awaited URL can be fetched any more. A large frontier does not say whether a target was new.
+// onlyRedirectsAreLeft reports whether no awaited URL can be fetched any more.
 func (p *Partition) onlyRedirectsAreLeft() bool {
-	held := int64(len(p.redirects.held))
 	stats := p.frontier.Stats()
-	return p.queue.tasks == 0 && stats.Pending+stats.Unsieved == held+int64(len(p.redirects.parked)) && !stats.Unread
+	return p.queue.tasks == 0 && stats.Pending+stats.Unsieved == int64(p.redirects.items()) && !stats.Unread
 }
 
 // discovered leaves the checks out of the URLs that were admitted. It must never fall, so neither does it count those that may yet turn out to be checks.

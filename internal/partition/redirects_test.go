@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -229,5 +230,49 @@ func TestACrawlThatEndsAtALoweredLimitCountsNoTargetOfAnUnsavedRedirect(t *testi
 	b.takeOver()
 	if b.runToEnd(); b.head.Position.Saved != limit || b.head.Position.Discovered != 2 {
 		t.Errorf("it ended at %v", b.head.Position)
+	}
+}
+
+// All checks lie at one polite host, so far more pages redirect than can be held.
+func TestAnyNumberOfPagesGetThroughTheirChecks(t *testing.T) {
+	const check = "http://check.test/?"
+	for name, listed := range map[string]bool{"a small frontier": false, "a list of seeds": true} {
+		synctest.Test(t, func(t *testing.T) {
+			pages := numbered("http://s%d.test/", 400)
+			b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots, s.Scope.Kind = crawl.RobotsIgnore, crawl.ScopeAny })
+			b.hoard("") // That leaves room for 128.
+			if listed {
+				b.addSeeds(pages...)
+				b.change(func(*crawl.Spec) {})
+			}
+			asked, putOff := 0, int64(0)
+			b.site = func(task *wire.Task) *wire.Result {
+				asked++
+				switch page, isCheck := strings.CutPrefix(task.Url, check); {
+				case task.Url == homePage && !listed:
+					return linking(crawl.HopLink, pages...)
+				case isCheck:
+					return b.redirecting(task, page)
+				case task.Url != homePage && cookieOf(task, "seen") == "":
+					return b.redirecting(task, check+task.Url, "seen=1")
+				}
+				return &wire.Result{Status: 200}
+			}
+			for step := 0; b.ending == nil && step < 5000; step++ {
+				time.Sleep(time.Second)
+				b.advance(time.Second)
+				for b.visit() {
+				}
+				putOff = max(putOff, b.p.frontier.CountPutOff())
+				if b.commit(); step == 100 && b.ending == nil {
+					b.takeOver()
+				}
+			}
+			archived, end := b.archived(), b.head.Position
+			missing := slices.DeleteFunc(pages, func(url string) bool { return archived[url] == 1 })
+			if len(missing) > 0 || end.Saved != 401 || end.Discovered != 401 || hasWarned(end, crawl.WarnRedirectLoop) || putOff == 0 || asked > 5*400 {
+				t.Errorf("%s: %d are missing after %d requests, with %d put off; it saved %d of %d, and warns %v", name, len(missing), asked, putOff, end.Saved, end.Discovered, end.Warnings)
+			}
+		})
 	}
 }

@@ -1,7 +1,6 @@
 package partition
 
-// This file is the memory of redirects.go. A redirect that finds no room here, or waits too long, is saved as
-// it is. If its chain comes back after all, the crawl warns.
+// This file is the memory of redirects.go. A redirect that waits too long is saved as it is. If its chain comes back after all, the crawl warns.
 
 import (
 	"maps"
@@ -13,15 +12,18 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
+	// No further chain begins beyond these two. Those that have begun may take as much again.
 	maxRedirectBytes = 3 << 20
 	maxAwaited       = 2048
-	maxChecks        = 2048
-	maxRedirectWait  = 15 * time.Minute
-	// In a large frontier many are awaited that will never come, since they were seen before. They must not take all the room.
+
+	maxChecks       = 2048
+	maxRedirectWait = 15 * time.Minute
+	// Targets at dead hosts must not take all the room.
 	crowdedRedirectWait = time.Minute
 )
 
@@ -36,14 +38,23 @@ type heldRedirect struct {
 	broken   bool // its target is a check, so if it is saved it will not replay
 }
 
+// A target is a URL that held redirects wait for.
+type target struct {
+	since  time.Time
+	unsure bool // whether it is new, until a large frontier has sieved it
+	linked bool // a link leads to it too
+}
+
 // redirects are those that a crawl holds. The zero value is empty.
 type redirects struct {
 	held    []*heldRedirect
 	bytes   int
-	likely  int                  // those of them that may well come back
-	awaited map[uint64]time.Time // since when
-	parked  []frontier.Item      // targets whose redirects an earlier holder held
-	checks  []uint64             // the one that was used longest ago is first
+	likely  int // those of them that may well come back
+	awaited map[uint64]target
+	parked  []frontier.Item // targets whose redirects an earlier holder held
+	checks  []uint64        // the one that was used longest ago is first
+	listed  map[uint64]bool // the same
+	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
 
 	pagesAt, pagesIn map[string]int64 // those that the limits of a host, and of a domain, must leave room for
 
@@ -55,14 +66,36 @@ type redirects struct {
 }
 
 func (s *redirects) size() int {
-	return s.bytes + 512*(len(s.held)+len(s.parked)) + 64*len(s.awaited) + 8*len(s.checks)
+	return s.bytes + 512*s.items() + 64*len(s.awaited) + 32*len(s.checks)
+}
+
+// items counts those that are taken from the frontier, and are no tasks.
+func (s *redirects) items() int { return len(s.held) + len(s.parked) + len(s.last) }
+
+// room returns about how many more chains may begin.
+func (s *redirects) room(shortOfMemory bool) int {
+	most := maxAwaited
+	if shortOfMemory {
+		most /= 16
+	}
+	return most - max(len(s.awaited), s.bytes/(maxRedirectBytes/maxAwaited))
+}
+
+func (s *redirects) isFull(shortOfMemory bool) bool { return s.room(shortOfMemory) <= 0 }
+
+// mayNeedCheck reports whether a redirect seems to expect its visitor back, from a check that is saved or forgotten.
+func (s *redirects) mayNeedCheck(r *heldRedirect) bool {
+	set := cookies.List(r.result.Cookies).PassedOn(r.item.URL, r.result.Redirect.Target)
+	return len(r.result.Links) > 0 && (set.Name(r.item.URL) || len(set) > 0 && len(s.checks) > maxChecks*7/8)
 }
 
 // hold reports false if the redirect must be saved at once.
 func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
 	r.key, r.bytes = digest(r.item.URL), proto.Size(r.result)
-	room := maxRedirectBytes
-	if r.unlikely || shortOfMemory {
+	room := 2 * maxRedirectBytes
+	if r.unlikely {
+		room = maxRedirectBytes / 16
+	} else if shortOfMemory {
 		room /= 16
 	}
 	if len(r.result.Redirect.Records) == 0 || s.bytes+r.bytes > room { // Large records come as other pages' do.
@@ -118,16 +151,24 @@ func (s *redirects) itemOf(key uint64) *frontier.Item {
 	return nil
 }
 
-func (s *redirects) await(now time.Time, key uint64) {
+func (s *redirects) await(key uint64, to target) {
 	if s.awaited == nil {
-		s.awaited = map[uint64]time.Time{}
+		s.awaited = map[uint64]target{}
 	}
-	if len(s.awaited) < maxAwaited {
-		s.awaited[key], s.changed = now, true
+	if len(s.awaited) < 2*maxAwaited {
+		s.awaited[key], s.changed = to, true
 	}
 }
 
-func (s *redirects) isAwaited(key uint64) bool { return !s.awaited[key].IsZero() }
+// renew counts the wait for a target from a later time.
+func (s *redirects) renew(key uint64, since time.Time) {
+	if to, ok := s.awaited[key]; ok && since.After(to.since) {
+		to.since = since
+		s.awaited[key] = to
+	}
+}
+
+func (s *redirects) isAwaited(key uint64) bool { return !s.awaited[key].since.IsZero() }
 
 func (s *redirects) forget(key uint64) {
 	if s.isAwaited(key) {
@@ -179,22 +220,6 @@ func (s *redirects) forgetAll() {
 	}
 }
 
-func (s *redirects) expire(now time.Time) {
-	if now.Sub(s.reviewed) < time.Second {
-		return
-	}
-	s.reviewed = now
-	patience := maxRedirectWait
-	if len(s.awaited) > maxAwaited/2 || s.bytes > maxRedirectBytes/2 {
-		patience = crowdedRedirectWait
-	}
-	for key, since := range s.awaited {
-		if now.Sub(since) > patience {
-			s.forget(key)
-		}
-	}
-}
-
 // passOn has the redirect that waited for a check wait for the check's target.
 func (s *redirects) passOn(from, to uint64) {
 	for _, r := range s.held {
@@ -206,17 +231,26 @@ func (s *redirects) passOn(from, to uint64) {
 
 // isCheck also keeps a check that is in use from being forgotten.
 func (s *redirects) isCheck(key uint64) bool {
-	i := slices.Index(s.checks, key)
-	if i >= 0 {
+	if s.listed[key] {
+		i := slices.Index(s.checks, key)
 		s.checks = append(slices.Delete(s.checks, i, i+1), key)
 	}
-	return i >= 0
+	return s.listed[key]
 }
 
 // addCheck puts a check in the middle of the list. Most serve one page only, and must not push out those that serve many.
 func (s *redirects) addCheck(key uint64) {
-	s.forget(key)
-	s.checks = s.checks[max(0, len(s.checks)+1-maxChecks):]
+	if s.forget(key); s.listed[key] {
+		return
+	}
+	if s.listed == nil {
+		s.listed = map[uint64]bool{}
+	}
+	if len(s.checks) == maxChecks {
+		delete(s.listed, s.checks[0])
+		s.checks = s.checks[1:]
+	}
+	s.listed[key] = true
 	s.checks = slices.Insert(s.checks, min(len(s.checks), maxChecks/2), key)
 	s.changed = true
 }
@@ -227,18 +261,26 @@ func (s *redirects) commit(checkpoint bool) *wire.Redirects {
 		return nil
 	}
 	s.changed = false
-	return &wire.Redirects{Awaited: slices.Sorted(maps.Keys(s.awaited)), Checks: slices.Clone(s.checks)}
+	stored := &wire.Redirects{Awaited: slices.Sorted(maps.Keys(s.awaited)), Checks: slices.Clone(s.checks)}
+	for _, key := range stored.Awaited {
+		if s.awaited[key].linked {
+			stored.Linked = append(stored.Linked, key)
+		}
+	}
+	return stored
 }
 
 func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
 	if stored == nil {
 		return
 	}
-	*s = redirects{checks: stored.Checks}
-	if len(s.checks) > 0 {
-		s.checked = now
+	*s = redirects{listed: map[uint64]bool{}}
+	for _, key := range stored.Checks {
+		if !s.listed[key] {
+			s.checks, s.listed[key], s.checked = append(s.checks, key), true, now
+		}
 	}
 	for _, key := range stored.Awaited {
-		s.await(now, key)
+		s.await(key, target{since: now, linked: slices.Contains(stored.Linked, key)})
 	}
 }

@@ -39,11 +39,17 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 				p.noteEmbed(now, t.host, t.item.Entry, true)
 			}
 			p.notePassed(now, t, result)
+			judgeInnerCookies(t, result)
 			p.answered(now, t, result)
 		}
 	case wire.Outcome_UNRECORDED:
 		p.retryUnrecorded(now, t)
 		p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.failures.Due()}, time.Time.Compare).Add(unrecordedBackoff)
+	case wire.Outcome_ASK_AGAIN:
+		if !result.WantsCookies || !p.askWithInnerCookies(t) {
+			t.item.Details = crawl.Details(result.Details)
+			p.queue.putBack(t)
+		}
 	case wire.Outcome_UNSENT:
 		p.retryLater(now, t)
 	case wire.Outcome_REFUSED:

@@ -7,46 +7,34 @@ import (
 	"cmp"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// spareEmbeds puts a page's embeds before its links, and gives a key of its own to each link that robots.txt is known to forbid.
-func (p *Partition) spareEmbeds(links crawl.Links) crawl.Links {
-	linksAlone := p.spec.Politeness.Robots == crawl.RobotsLinks
-	if l := p.spec.Limits; !linksAlone && cmp.Or(l.MaxBytes, l.MaxSeconds, l.MaxPagesPerHost, l.MaxBytesPerHost, l.MaxPagesPerDomain, l.MaxBytesPerDomain) == nil {
+// manyStopped links are all noted, at the price of a key each. A national crawl stops billions, of which only files are.
+const manyStopped = 1_000_000
+
+// spareAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it.
+func (p *Partition) spareAsEmbed(e crawl.Entry, why crawl.Skip) {
+	if !e.IsEmbed() && (p.counts.Skips[string(why)] <= manyStopped || crawl.IsNamedLikeAFile(e.URL)) {
+		p.frontier.Dropped(e)
+	}
+}
+
+// wasForbidden is true of a link that format 7 has queued beside an embed of its URL. It must not be fetched whatever the rules have become.
+func wasForbidden(t *task) bool { return t.item.Details.Get(crawl.Forbidden) != "" }
+
+// embedsFirst keeps a URL that one page both links to and embeds from being counted, and warned of, as a link that was stopped.
+func (p *Partition) embedsFirst(links crawl.Links) crawl.Links {
+	l := p.spec.Limits
+	if p.spec.Politeness.Robots != crawl.RobotsLinks && cmp.Or(l.MaxBytes, l.MaxSeconds, l.MaxPagesPerHost, l.MaxBytesPerHost, l.MaxPagesPerDomain, l.MaxBytesPerDomain) == nil {
 		return links
 	}
 	var sorted crawl.LinksBuilder
-	embedded := map[uint64]bool{}
-	for link := range links.Each() {
-		if link.Hop == crawl.HopEmbed {
-			if sorted.AddLink(link); linksAlone {
-				embedded[digest(string(link.URL))] = true
+	for _, embeds := range []bool{true, false} {
+		for link := range links.Each() {
+			if (link.Hop == crawl.HopEmbed) == embeds {
+				sorted.AddLink(link)
 			}
-		}
-	}
-	steps := 5 * stepsPerVisit // A hostile file must not make one page cost much.
-	for link := range links.Each() {
-		switch {
-		case link.Hop == crawl.HopEmbed:
-		case link.Hop != crawl.HopLink || !linksAlone || !p.isKnownForbidden(string(link.URL), &steps):
-			sorted.AddLink(link)
-		case !embedded[digest(string(link.URL))]:
-			link.Details = link.Details.With(crawl.Forbidden, "1")
-			sorted.AddLink(link)
 		}
 	}
 	return sorted.Links()
 }
-
-func (p *Partition) isKnownForbidden(url string, steps *int) bool {
-	e, uri := p.robots.Get(weburl.Origin(url)), weburl.RequestURI(url)
-	if e == nil || e.Guessed {
-		return false
-	}
-	*steps -= e.Rules.Steps(len(uri))
-	return *steps >= 0 && !e.Rules.Allows(uri)
-}
-
-// wasForbidden is true of a link that must not be fetched whatever the rules have become, since an embed may have its URL.
-func wasForbidden(t *task) bool { return t.item.Details.Get(crawl.Forbidden) != "" }

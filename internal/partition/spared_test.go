@@ -33,26 +33,29 @@ func gallery(pages map[string]string) func(*wire.Task) *wire.Result {
 func TestALinkThatIsStoppedDoesNotKeepOutAnEmbedOfItsURL(t *testing.T) {
 	linksAlone := func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsLinks }
 	onePage := func(s *crawl.Spec) { s.Limits.MaxPagesPerHost = new(int64(1)) }
+	twoPages := func(s *crawl.Spec) { s.Limits.MaxPagesPerHost = new(int64(2)) }
 	for name, c := range map[string]struct {
 		configure func(*crawl.Spec)
 		pages     map[string]string
 		want      string
 		failed    int64
 	}{
-		"robots.txt, on one page":      {linksAlone, map[string]string{"/0": "/x1 +/x1"}, "/0 /x1", 0},
-		"robots.txt, on a later page":  {linksAlone, map[string]string{"/0": "/x1 /x2 /a", "/a": "/b /x2", "/b": "+/x1"}, "/0 /a /b /x1", 2},
-		"robots.txt, on an early page": {linksAlone, map[string]string{"/0": "+/x1 /a", "/a": "/x1"}, "/0 /a /x1", 1},
-		"a limit":                      {onePage, map[string]string{"/0": "/a /picture +/picture"}, "/0 /picture", 1},
+		"robots.txt, on one page":       {linksAlone, map[string]string{"/0": "/x1 +/x1"}, "/0 /x1", 0},
+		"robots.txt, on a later page":   {linksAlone, map[string]string{"/0": "/x1 /x2 /a", "/a": "/b /x2", "/b": "+/x1"}, "/0 /a /b /x1", 2},
+		"robots.txt, on an early page":  {linksAlone, map[string]string{"/0": "+/x1 /a", "/a": "/x1"}, "/0 /a /x1", 0},
+		"a limit, while the link waits": {twoPages, map[string]string{"/0": "/a /picture", "/a": "+/picture"}, "/0 /a /picture", 1},
+		"a limit, when it is dropped":   {onePage, map[string]string{"/0": "/picture +/1", "/1": "+/2", "/2": "+/picture +/3", "/3": "+/picture"}, "/0 /1 /2 /3 /picture", 1},
+		"a limit":                       {onePage, map[string]string{"/0": "/a /picture +/picture"}, "/0 /picture", 1},
 	} {
-		b := newBench(t, c.configure)
-		b.site = gallery(c.pages)
-		b.runToEnd()
-		saved := b.archived()
-		if got := strings.ReplaceAll(strings.Join(slices.Sorted(maps.Keys(saved)), " "), "http://h0.test", ""); got != c.want || b.p.counts.Saved != int64(len(saved)) {
-			t.Errorf("%s: it saved %v, want %s once each", name, saved, c.want)
-		}
-		if got := b.p.counts.Failed; got != c.failed {
-			t.Errorf("%s: %d have failed, want %d", name, got, c.failed)
+		for seed := range uint64(8) {
+			b := newBench(t, c.configure)
+			b.site = gallery(c.pages)
+			b.runWithCrashes(seed)
+			saved, end := b.archived(), b.head.Position
+			got := strings.ReplaceAll(strings.Join(slices.Sorted(maps.Keys(saved)), " "), "http://h0.test", "")
+			if got != c.want || end.Saved != int64(len(saved)) || end.Failed != c.failed || end.Discovered != end.Saved+end.Failed {
+				t.Errorf("%s, seed %d: it saved %v, want %s once each; it ended at %v", name, seed, saved, c.want, end)
+			}
 		}
 	}
 }

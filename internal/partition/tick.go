@@ -45,6 +45,9 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 			}
 		}
 	}
+	if len(p.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 {
+		result.Next = wait.Earliest(result.Next, now.Add(reviewEvery))
+	}
 	if p.wanted {
 		result.Next = wait.Earliest(result.Next, now.Add(handOverPoll))
 	}

@@ -150,7 +150,7 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 	places := w.freePlaces(lines, stats.Places/2-len(q.hosts))
 	places[probeLine] = mostProbes - probes
 	p.frontier.Recall(frontier.Recall{
-		Now: now, Terms: p.waitingTerms(), All: w.recallAll, Places: places, Held: len(p.redirects.held) + len(p.redirects.parked),
+		Now: now, Terms: p.waitingTerms(), All: w.recallAll, Places: places, Held: p.redirects.items(),
 	})
 	if handsFull || stats.HandFull {
 		keep = 0

@@ -20,20 +20,25 @@ const (
 	Shallower                     // than by any way before
 	NewRoutes                     // a seed names routes in it
 	WiderScope                    // the crawl may now want links that it had left out
+	putOff                        // it is not saved yet, and is to be fetched again: see unsaved.go
 )
 
-// The ids of the two queues. The odds that a host's id is one of them are as low as that it is another host's.
+// The ids of the queues. The odds that a host's id is one of them are as low as that it is another host's.
 const (
 	againQueue     = 1
 	shallowerQueue = 2
+	putOffQueue    = 3
 )
 
-func (h *host) isReal() bool { return h.id != againQueue && h.id != shallowerQueue }
+func (h *host) isReal() bool { return h.id < againQueue || h.id > putOffQueue }
 
 func againItem(e crawl.Entry, why Reason) *Item {
 	item := &Item{Entry: e, Again: why, host: againQueue}
-	if why == Shallower {
+	switch why {
+	case Shallower:
 		item.host = shallowerQueue
+	case putOff:
+		item.host = putOffQueue
 	}
 	return item
 }
@@ -45,12 +50,16 @@ func (f *Frontier) countOf(item *Item) *int64 {
 		return &f.pending
 	case Shallower:
 		return &f.ranks.shallower
+	case putOff:
+		return &f.ranks.putOff
 	}
 	return &f.ranks.again
 }
 
 // items counts all that are not done.
-func (f *Frontier) items() int64 { return f.pending + f.ranks.again + f.ranks.shallower }
+func (f *Frontier) items() int64 {
+	return f.pending + f.ranks.again + f.ranks.shallower + f.ranks.putOff
+}
 
 // TakeAgain returns up to n items that are to be read again. Their URLs may still be pending. Those that are only
 // shallower stay queued unless they are asked for, since they change nothing before some page lies at max_depth.
@@ -68,13 +77,17 @@ func (f *Frontier) TakeAgain(n int, shallower bool) (items []Item) {
 // Requeue moves an item from TakeAgain to the end of its queue.
 func (f *Frontier) Requeue(item Item) {
 	f.locked(func() {
-		if f.spilled {
-			f.tellSieve(requeued+linkKind(item.Again), item.Entry)
-		} else {
-			f.number(key{}, againItem(item.Entry, item.Again))
-		}
+		f.queueAgain(item.Entry, item.Again)
 		f.done(item)
 	})
+}
+
+func (f *Frontier) queueAgain(e crawl.Entry, why Reason) {
+	if f.spilled {
+		f.tellSieve(requeued+linkKind(why), e)
+	} else {
+		f.number(key{}, againItem(e, why))
+	}
 }
 
 // ReadAgain queues saved pages with the reason WiderScope, each under the best ranks that it has had.
@@ -109,7 +122,7 @@ func (f *Frontier) NoteFetched(page crawl.Entry, url string) {
 // readings returns one for each of a page's ranks that no other covers. There are two at most.
 func readings(page crawl.Entry, has []crawl.Rank, mindDepth bool) (all []admission) {
 	slices.Sort(has)
-	if i := slices.IndexFunc(has, crawl.Rank.IsPage); i > 0 {
+	if i := slices.IndexFunc(has, crawl.Rank.IsPage); i > 0 && has[i] != crawl.RankDropped {
 		all = append(all, admission{item: againItem(page.AtRank(has[i]), WiderScope)})
 	}
 	if len(has) > 0 && (all == nil || mindDepth) {
@@ -118,7 +131,7 @@ func readings(page crawl.Entry, has []crawl.Rank, mindDepth bool) (all []admissi
 	return all
 }
 
-// waitingQueues returns those of the two that have items, but whose records have yet to be read.
+// waitingQueues returns those that have items, but whose records have yet to be read.
 func (f *Frontier) waitingQueues() (ids []uint64) {
 	waits := func(h *host) bool { return h == nil || !h.whole || h.waits() }
 	if f.ranks.again > 0 && waits(f.hosts[againQueue]) {
@@ -126,6 +139,9 @@ func (f *Frontier) waitingQueues() (ids []uint64) {
 	}
 	if f.ranks.shallower > 0 && waits(f.hosts[shallowerQueue]) {
 		ids = append(ids, shallowerQueue)
+	}
+	if f.ranks.putOff > 0 && waits(f.hosts[putOffQueue]) {
+		ids = append(ids, putOffQueue)
 	}
 	return ids
 }

@@ -245,7 +245,11 @@ const (
 	foundAgain            // like toFollow, but in a page that has been read before
 	toReadAgain           // see ReadAgain
 	requeued              // see Requeue. The item's Reason is added to this
+
+	dropped linkKind = 128 // see Dropped
 )
+
+func (k linkKind) isRequeued() bool { return requeued < k && k < dropped }
 
 // A link is one member of a block. Its URL is valid until the next.
 type link struct {
@@ -262,6 +266,8 @@ func ownLink(kind linkKind, e *crawl.Entry) link {
 // rank returns that which the link would give its URL. One that is no way to it has crawl.RankUnknown.
 func (l link) rank() crawl.Rank {
 	switch {
+	case l.kind == dropped:
+		return crawl.RankDropped
 	case l.kind >= toReadAgain:
 		return crawl.RankUnknown
 	case l.own && l.kind != tooDeep:

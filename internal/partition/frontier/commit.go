@@ -317,7 +317,8 @@ func (c *PendingCommit) encode(pace func()) []byte {
 			b = objects.appendExtent(b, block.object, block.extent)
 		}
 	}
-	return appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
+	b = appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
+	return appendInt(b, c.ranks.putOff)
 }
 
 func (c *PendingCommit) flags() int {

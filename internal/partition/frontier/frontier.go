@@ -55,7 +55,7 @@ type Stats struct {
 	Unsieved         int64            // links in the backlog, and those that are filed
 	Filed            int64            // about; these may wait for hours
 	Unread           bool             // seeds are left in the lists, and the backlog waits for them
-	Exhausted        bool             // nothing is pending, unsieved or unread
+	Exhausted        bool             // nothing is pending, put off, unsieved or unread
 	Dirty            bool             // a commit would hold something
 	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
 	Spilled          bool
@@ -133,6 +133,7 @@ type spill struct {
 	rescue  rescue
 	front   front
 	filed   filed
+	targets []Target
 
 	background
 }
@@ -203,11 +204,7 @@ func (f *Frontier) Seed(entries []crawl.Entry) {
 	defer f.mu.Unlock()
 	defer f.spillForLists()
 	for _, e := range entries {
-		if f.spilled {
-			f.tellSieve(toFollow, e)
-		} else {
-			f.admitNow(ownLink(toFollow, &e))
-		}
+		f.addOwn(toFollow, e)
 		f.afterChange()
 	}
 }
@@ -342,7 +339,7 @@ func (f *Frontier) Stats() Stats {
 		Unsieved:  f.unsieved(),
 		Filed:     f.filed.links,
 		Unread:    f.lists.unread() != nil,
-		Exhausted: f.pending == 0 && f.unsieved() == 0 && f.lists.unread() == nil,
+		Exhausted: f.pending+f.ranks.putOff == 0 && f.unsieved() == 0 && f.lists.unread() == nil,
 		Dirty:     f.dirty(),
 		Throttled: f.throttled(),
 		Spilled:   f.spilled,

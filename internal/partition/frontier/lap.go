@@ -98,7 +98,7 @@ func (l *lapper) check(j *job, from lapPosition) (*candidates, error) {
 		l.stride, found.next = max(reached+reached/8, blockLinks), lapPosition{from.lap, all.keys[reached]}
 	}
 	for i, v := range all.verdicts[:reached] {
-		if v&covered == 0 {
+		if !v.settles((&decoder{rest: all.value(i)}).filedRank()) {
 			found.add(all.keys[i], append(found.values, all.value(i)...))
 			found.verdicts = append(found.verdicts, v)
 		}

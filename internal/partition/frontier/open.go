@@ -192,6 +192,9 @@ func (f *Frontier) replay(d *decoder) {
 	if len(d.rest) > 0 {
 		f.window.postponed = d.tally()
 	}
+	if len(d.rest) > 0 {
+		f.ranks.putOff = d.count()
+	}
 	d.require(len(d.rest) == 0)
 }
 

@@ -57,12 +57,14 @@ func (s *keySet) has(fingerprint key) bool {
 }
 
 // A verdict is what has been found out about a link. It is zero for a URL that is new.
-type verdict uint8
+type verdict uint16
 
 const (
 	wasTooDeep  verdict = 1 << iota // max_depth has left its URL out
 	wasAdmitted                     // by some way
 	wasPage                         // as a seed or a link
+	wasEmbedded                     // by some page
+	wasDropped                      // as a link
 	hadRole                         // in a role as good as this link's
 	covered                         // by a way that leaves this one nothing to add
 	outOfScope                      // no seed covers it
@@ -71,13 +73,15 @@ const (
 
 // with takes in a rank that a URL has already, for a link that would give it another.
 func (v verdict) with(has, would crawl.Rank, mindDepth bool) verdict {
-	if has == crawl.RankTooDeep {
+	switch {
+	case has == crawl.RankTooDeep:
 		v |= wasTooDeep
-	} else {
-		v |= wasAdmitted
-	}
-	if has.IsPage() {
-		v |= wasPage
+	case has == crawl.RankDropped:
+		v |= wasDropped
+	case has.IsPage():
+		v |= wasAdmitted | wasPage
+	default:
+		v |= wasAdmitted | wasEmbedded
 	}
 	if covers(has, would, false) {
 		v |= hadRole
@@ -88,7 +92,15 @@ func (v verdict) with(has, would crawl.Rank, mindDepth bool) verdict {
 	return v
 }
 
+// settles reports whether a link of some rank adds no key. A URL's first embed always does, since its link may be dropped.
+func (v verdict) settles(r crawl.Rank) bool {
+	return v&covered != 0 && (v&wasEmbedded != 0 || !r.IsEmbed())
+}
+
 func covers(has, would crawl.Rank, mindDepth bool) bool {
+	if has == crawl.RankDropped || would == crawl.RankDropped {
+		return has == would
+	}
 	if mindDepth {
 		return has.Covers(would)
 	}
@@ -112,6 +124,7 @@ func (v verdict) reason(r crawl.Rank) (why Reason) {
 // An admission is what one link adds to a frontier.
 type admission struct {
 	key      key    // zero for none
+	mark     key    // a further one, likewise
 	item     *Item  // nil for none
 	tooDeep  string // the URL, if max_depth leaves it out
 	regained bool   // max_depth had left it out
@@ -120,13 +133,16 @@ type admission struct {
 
 // decide returns what a link adds to the frontier, if anything. It needs no lock.
 func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
-	if v&covered != 0 && !l.hasRoutes() {
+	rank := l.rank()
+	if !v.settles(rank) {
+		a.key = h.fingerprintOf(l).ranked(rank)
+	} else if !l.hasRoutes() || l.kind == dropped {
 		return a, false
 	}
-	if v&covered == 0 {
-		a.key = h.fingerprintOf(l).ranked(l.rank())
-	}
 	switch {
+	case l.kind == dropped && v&wasEmbedded != 0, rank.IsEmbed() && v&(wasDropped|wasEmbedded) == wasDropped:
+		a = h.spare(l)
+	case l.kind == dropped, v&covered != 0 && !l.hasRoutes():
 	case l.kind == scopeKey:
 		a.widens = true
 	case l.kind == tooDeep:
@@ -162,6 +178,9 @@ func (f *Frontier) admitNow(l link) {
 func (f *Frontier) admit(a admission) {
 	f.ranks.leftOut.note(a)
 	f.delta.widened = f.delta.widened || a.widens
+	if a.mark != (key{}) {
+		f.number(a.mark, nil)
+	}
 	if a.item != nil && a.item.Again == 0 {
 		f.number(a.key, a.item)
 		return
@@ -175,7 +194,7 @@ func (f *Frontier) admit(a admission) {
 }
 
 func (f *Frontier) number(k key, item *Item) {
-	if item == nil || item.Again != 0 {
+	if item == nil || item.Again != 0 || item.Details.Get(crawl.PutOff) != "" {
 		f.ranks.uncounted++
 	}
 	if item == nil {
@@ -194,6 +213,7 @@ type ranks struct {
 	uncounted int64 // numbers that went to anything but such a URL
 	again     int64 // items to be read again that are not done, except for:
 	shallower int64 // those that have no other reason than that
+	putOff    int64
 	leftOut   leftOut
 }
 
@@ -220,11 +240,11 @@ func (r recentLinks) holds(fingerprint key, rank crawl.Rank) bool {
 	return (has.hi^want.hi)|(has.lo^want.lo) == 0
 }
 
-// repeats reports whether a link that covers this one has passed. If none has, this one now does.
+// repeats reports whether a link that settles this one has passed. If none has, this one now does.
 func (r recentLinks) repeats(fingerprint key, would crawl.Rank, mindDepth bool) bool {
 	least := fingerprint.least()
 	slot := r.slot(fingerprint)
-	if slot.least() == least && covers(least.rankIn(*slot), would, mindDepth) {
+	if slot.least() == least && verdict(0).with(least.rankIn(*slot), would, mindDepth).settles(would) {
 		return true
 	}
 	*slot = least.ranked(would)

@@ -109,7 +109,7 @@ func (s *sieve) sift(j *job, batch []*block, fromBacklog bool) error {
 		return err
 	}
 	s.ended, s.cost = time.Now(), j.computed()-before
-	s.locked(func() { j.reading, s.scratchBytes = nil, s.scratchBytes-int64(len(found.verdicts))*(probeBytes-1) })
+	s.locked(func() { j.reading, s.scratchBytes = nil, s.scratchBytes-int64(len(found.verdicts))*(probeBytes-2) })
 	if found.outOfReach {
 		if err := s.file(j, batch, found); err != nil {
 			return err
@@ -181,7 +181,7 @@ func (f *findings) hear(p probe, has crawl.Rank) (enough bool) {
 	}
 	v := &f.verdicts[p.position]
 	*v = v.with(has, p.rank, f.mindDepth)
-	return *v&covered != 0
+	return v.settles(p.rank)
 }
 
 // check gives each link of the batch its verdict.
@@ -199,7 +199,7 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool, found *findings) 
 	probes, position := make([]probe, 0, links), int32(0)
 	for _, b := range batch {
 		err := s.visit(j, b, func(l link) {
-			if l.kind < requeued && s.fitToScope(&l, found.verdicts[position]) {
+			if !l.kind.isRequeued() && s.fitToScope(&l, found.verdicts[position]) {
 				probes = append(probes, probe{s.hasher.fingerprintOf(l), position, l.rank(), l.urgency()})
 			}
 			position++
@@ -250,7 +250,7 @@ func (f *findings) withinBatch(j *job, probes []probe) []probe {
 				f.hear(p, earlier.rank)
 			}
 		}
-		if f.verdicts[p.position]&covered == 0 {
+		if !f.verdicts[p.position].settles(p.rank) {
 			kept = append(kept, p)
 		}
 		if first < len(kept) { // A URL's probes are within reach together, and the first stands for those that it covers.
@@ -272,11 +272,13 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		admissions = admissions[:0]
 		var refused int64
 		var all verdict
+		var targets []Target
 		err := s.visit(j, b, func(l link) {
 			all |= found.verdicts[position]
+			isNew := false
 			switch v := found.verdicts[position]; {
 			case v&outOfReach != 0:
-			case l.kind > requeued:
+			case l.kind.isRequeued():
 				admissions = append(admissions, admission{item: againItem(*l.from, Reason(l.kind-requeued))})
 			case l.kind == toReadAgain:
 				admissions = append(admissions, readings(*l.from, found.ranks[position], found.mindDepth)...)
@@ -286,8 +288,11 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 				}
 			default:
 				if a, adds := s.hasher.decide(l, v); adds {
-					admissions = append(admissions, a)
+					admissions, isNew = append(admissions, a), a.item != nil && a.item.Again == 0
 				}
+			}
+			if l.isTarget() && found.verdicts[position]&outOfReach == 0 {
+				targets = append(targets, Target{string(l.URL), isNew})
 			}
 			position++
 		})
@@ -295,6 +300,9 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 			return err
 		}
 		err = s.admitAll(j, admissions, func() {
+			if len(s.targets) < maxTargets {
+				s.targets = append(s.targets, targets...)
+			}
 			s.delta.outOfScope += refused
 			s.delta.leftOutside = s.delta.leftOutside || all&outOfScope != 0
 			if fromBacklog {

@@ -17,7 +17,7 @@ func (l List) PassedOn(from, to string) List {
 	if !slices.ContainsFunc(l, isPreference) || !namesTarget(from, to) {
 		return l
 	}
-	return slices.DeleteFunc(slices.Clone(l), isPreference)
+	return l.WithoutPreferences()
 }
 
 func isPreference(c *wire.Cookie) bool {
@@ -46,4 +46,15 @@ func namesTarget(from, to string) bool {
 		}
 	}
 	return strings.HasPrefix(from, to+"?") || strings.HasPrefix(from, to+"&")
+}
+
+// WithoutPreferences returns the cookies but those that choose a language or a currency.
+func (l List) WithoutPreferences() List { return slices.DeleteFunc(slices.Clone(l), isPreference) }
+
+// Name reports whether one of the cookies has a page's path, as the way back to it.
+func (l List) Name(page string) bool {
+	path := pathOf(page)
+	return len(path) > len("/") && slices.ContainsFunc(l, func(c *wire.Cookie) bool {
+		return strings.Contains(c.Value, path) || strings.Contains(c.Value, url.QueryEscape(path))
+	})
 }

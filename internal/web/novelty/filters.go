@@ -84,7 +84,10 @@ func (t *Tracker) countSameAnswer(p *page) int64 {
 	if !mayBeNotice || !p.isServed() || p.Entry.IsEmbed() || p.parent.grade == barren {
 		return 0
 	}
-	return t.countAnswer(p.key(answersKey, uint64(p.identity)))
+	if isShort && p.parent.withheld != 0 {
+		return t.countAnswer(p.key(answersKey, uint64(p.identity)), 2)
+	}
+	return t.countAnswer(p.key(answersKey, uint64(p.identity)), manyAnswers)
 }
 
 // countSameTarget is countSameAnswer for pages that all turn a visitor away to one place, such as a form
@@ -100,13 +103,13 @@ func (t *Tracker) countSameTarget(p *page) int64 {
 			to = link.URL
 		}
 		if key := p.key(answersKey, xxh3.Hash(to)); link.Hop == crawl.HopRedirect && t.marks.add(mix(key, xxh3.HashString(from))) {
-			return t.countAnswer(key)
+			return t.countAnswer(key, manyAnswers)
 		}
 	}
 	return 0
 }
 
-func (t *Tracker) countAnswer(key uint64) int64 {
+func (t *Tracker) countAnswer(key uint64, enough int64) int64 {
 	if t.scores.get(key) == manyAnswers {
 		return 1
 	}
@@ -114,8 +117,9 @@ func (t *Tracker) countAnswer(key uint64) int64 {
 		return 0
 	}
 	count := max(t.scores.get(key), 1) + 1
-	if t.scores.put(key, count); count == manyAnswers {
-		return manyAnswers
+	if t.scores.put(key, count); int64(count) >= enough {
+		t.scores.put(key, manyAnswers)
+		return int64(count)
 	}
 	return 0
 }

@@ -160,6 +160,10 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	})
 	from := r.provenance()
 	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "" && !r.Live, Cookies: r.cookies}
+	result.WantsCookies = r.wantsCookies()
+	if r.Status/100 == 2 && r.EndIsUnknown() {
+		result.Warnings = append(result.Warnings, string(crawl.WarnEndUnknown))
+	}
 	if target := capture.RedirectTarget(r.Exchange); target != "" && !task.Robots && !from.Entry.Details.IsScripted() {
 		result.Redirect = &wire.Redirect{Target: target[:min(len(target), crawl.MaxURLBytes+1)]}
 	}

@@ -3,7 +3,6 @@ package pipeline
 // This file tells a site's answer from its trouble, and describes both to the crawl's holder.
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +41,7 @@ func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool 
 		return false // Its head says all.
 	case task.Robots && lacksNoRule(x):
 		return false
-	case task.Robots && x.Truncated == "" && x.CodingBreaksOff():
+	case x.Truncated == "" && x.CodingBreaksOff():
 		x.Truncated = fetch.TruncatedDisconnect
 	}
 	return brokeOff(x, task, limits) && !breaksAt(x, task.Broke)
@@ -74,14 +73,7 @@ func breaksAt(x *fetch.Exchange, before *wire.Break) bool {
 	if before == nil {
 		return false
 	}
-	return x.BodySize() == before.Got || x.Missing() == before.Missing && (before.Missing > 0 || endsItsPage(x))
-}
-
-// endsItsPage reports whether a body that names no length has come as far as the last tag of a page.
-func endsItsPage(x *fetch.Exchange) bool {
-	const lastTag, reach = "</html>", 1 << 10 // Comments may follow it.
-	content, _ := x.SmallContent()
-	return bytes.Contains(bytes.ToLower(content[max(0, len(content)-reach):]), []byte(lastTag))
+	return x.BodySize() == before.Got || x.Missing() == before.Missing && (before.Missing > 0 || x.EndsItsPage())
 }
 
 // badResponse describes a response that shows trouble. It is saved only at the URL's last try,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share"
@@ -174,9 +175,20 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	v.requests++
 	v.busy += elapsed
 	v.end.Refused = isRefusal(r, err)
+	var again *wire.Result
+	if err == nil && !task.Head {
+		again = askAgain(r)
+	}
 	switch {
 	case err != nil:
 		v.end.Failure = p.noResponse(task, err)
+	case again != nil:
+		v.end.Tried++
+		v.end.Answers = append(v.end.Answers, wire.Answer_OTHER)
+		r.Close()
+		r.disk.Release()
+		p.report(again)
+		return false
 	case showsTrouble(r.Exchange, task, v.terms.Spec.Limits):
 		v.end.Failure = p.badResponse(v, r)
 	case task.Head:
@@ -242,11 +254,12 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	if !task.Robots && !task.Head {
 		request.Script = crawl.Details(task.Details)
 	}
+	request.HTTP2 = crawl.Details(task.Details).Get(crawl.HTTP2) != "" && !task.LastTry // A refusal is better than no answer.
 	if spec.UserAgent != "" {
 		request.UserAgent = spec.UserAgent + " crawl/" + p.opts.Crawl
 	}
 	if request.AnyCertificate = !spec.VerifiesTLS(); task.WithHeaders {
-		request.Headers = spec.Headers
+		request.Headers = spec.Headers.At(weburl.Host(task.Url))
 	}
 	if s := v.terms.Session; s != nil {
 		request.Cookie = cookies.ParsePairs(request.Cookie).With(cookies.ParsePairs(v.renewed.Header(time.Now(), task.Url))).String()

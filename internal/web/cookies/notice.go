@@ -1,0 +1,48 @@
+package cookies
+
+import (
+	"bytes"
+	"net/http"
+	"regexp"
+	"slices"
+
+	"golang.org/x/net/html"
+)
+
+// A notice has at most so much text outside its links, in so much markup.
+const maxNoticeText, maxNoticeBytes = 1000, 64 << 10
+
+const wanted = `(enabl|disabl|requir|\boff\b|turn on|must|need|missing|without|\bno\b|blocked|not set|a[ck]tiv|abilit|n[eé]ce?ss?a|erforder|benötig|schakel|włącz|включ|有効|启用)`
+
+var notice = regexp.MustCompile(`cookie.{0,60}` + wanted + `|` + wanted + `.{0,60}cookie|(session|sitzung|sesión).{0,30}(expir|invalid|timed out|abgelaufen|caduc)|(no|invalid) session`)
+
+// AreWanted reports whether a response turns its visitor away as sites do that miss a cookie.
+func AreWanted(status int, content func() []byte) bool {
+	if status != http.StatusOK {
+		return slices.Contains([]int{400, 401, 403, 412, 419, 428, 440}, status)
+	}
+	page := content()
+	if len(page) > maxNoticeBytes {
+		return false
+	}
+	var text []byte
+	hidden := false
+	for tokens := html.NewTokenizer(bytes.NewReader(page)); len(text) <= maxNoticeText; {
+		switch kind := tokens.Next(); kind {
+		case html.ErrorToken:
+			return notice.Match(bytes.ToLower(text))
+		case html.StartTagToken, html.EndTagToken:
+			if name, _ := tokens.TagName(); slices.Contains([]string{"a", "script", "noscript", "style"}, string(name)) {
+				hidden = kind == html.StartTagToken
+			}
+		case html.TextToken:
+			for word := range bytes.FieldsSeq(tokens.Text()) {
+				if hidden {
+					break
+				}
+				text = append(append(text, word...), ' ')
+			}
+		}
+	}
+	return false
+}

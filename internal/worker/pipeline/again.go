@@ -1,0 +1,56 @@
+package pipeline
+
+// This file knows the responses that are no trouble of the site's, and yet not to be saved, because another request may get
+// a better one. The holder makes that in a later turn. Each such request has a detail that the last one lacked, so they end.
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxUnknownEnds is how many bodies are thrown away for the sake of one that is no shorter than those before it.
+const maxUnknownEnds = 3
+
+// askAgain returns nil for a response that stands.
+func askAgain(r *response) *wire.Result {
+	details := crawl.Details(r.task.Details)
+	again := func(details crawl.Details) *wire.Result {
+		return &wire.Result{Task: r.task.Id, Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details)}
+	}
+	switch sizes := strings.Fields(details.Get(crawl.EndedAt)); {
+	case details.Get(crawl.Method) != "" && r.Status < http.StatusBadRequest: // It may have changed something.
+	case r.PrefersHTTP2 && details.Get(crawl.HTTP2) == "":
+		return again(details.With(crawl.HTTP2, "1"))
+	case details.Get(crawl.InnerCookies) == partition.InnerCookiesKept && r.wantsCookies():
+		result := again(details)
+		result.WantsCookies = true
+		return result
+	case r.Status/100 != 2, len(sizes) == maxUnknownEnds:
+	case len(sizes) > 0 && !slices.ContainsFunc(sizes, r.isShorterThan):
+	case r.EndIsUnknown():
+		return again(details.With(crawl.EndedAt, strings.Join(append(sizes, strconv.FormatInt(r.BodySize(), 10)), " ")))
+	}
+	return nil
+}
+
+func (r *response) isShorterThan(size string) bool {
+	n, _ := strconv.ParseInt(size, 10, 64) // Only askAgain writes it.
+	return r.BodySize() < n
+}
+
+// wantsCookies is false unless the holder has further ones, or has sent them.
+func (r *response) wantsCookies() bool {
+	return crawl.Details(r.task.Details).Get(crawl.InnerCookies) != "" && cookies.AreWanted(r.Status, func() (content []byte) {
+		if kind := strings.ToLower(r.Header("Content-Type")); strings.Contains(kind, "html") || strings.Contains(kind, "text/plain") {
+			content, _ = r.SmallContent()
+		}
+		return content
+	})
+}
