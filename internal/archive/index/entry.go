@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // An Entry describes one response, or one URL that was given up. Its strings are
@@ -94,10 +95,16 @@ func (e *Entry) Way() crawl.Entry {
 	}
 }
 
-// IsPage reports whether a reader would open it: it was served, and is a seed or HTML that is no embed.
+// IsPage reports whether a reader would open it: it was served, and is a seed, or HTML that is linked or is a frame of its own site.
+// A record keeps the first way to its URL, so it does not say whether such a frame was linked later.
 func (e *Entry) IsPage() bool {
 	way := crawl.Entry{Path: e.Hops}
-	return e.Status/100 == 2 && !e.IsRobots() && (way.IsSeed() || e.IsHTML() && !way.IsEmbed())
+	return e.Status/100 == 2 && !e.IsRobots() && (way.IsSeed() || e.IsHTML() && (!way.IsEmbed() || e.isOwnFrame()))
+}
+
+// isOwnFrame is false of the page that a site serves in place of a missing picture or script.
+func (e *Entry) isOwnFrame() bool {
+	return !crawl.IsNamedLikeAFile(e.URL) && crawl.RegisteredDomain(weburl.Host(e.URL)) == crawl.RegisteredDomain(weburl.Host(e.Via))
 }
 
 // NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or answered with an error that may pass.
