@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -186,10 +188,19 @@ func credentials(u user) {
 			}
 		}
 	}
-	const seed = "http://ann:p%40ss%3A1@members.test/"
+	const given, seed = "http://ann:p%40ss%3A1@members.test/", "http://members.test/"
 	u.web.site("members.test", routes{"/": guarded(linksTo("/in /out")), "/in": guarded(html("")), "/out": redirect("http://outside.test/")})
 	u.web.site("outside.test", routes{"/": guarded(html(""))})
-	pages := u.submit(seed, hasty, `"scope": {"kind": "any"}`).finishes("", seed+" "+seed+"in "+seed+"out http://outside.test/", 0)
+	j := u.submit(given+" http://outside.test/", hasty, `"scope": {"kind": "any"}`)
+	pages := j.finishes("", seed+" "+seed+"in "+seed+"out http://outside.test/", 0)
+	for _, output := range []string{"", "/warc", "/log", "/report"} {
+		text := j.get(output).body
+		if plain, err := gzip.NewReader(bytes.NewReader(text)); err == nil {
+			text, _ = io.ReadAll(plain)
+		}
+		same(u.T, "the password in "+output, bytes.Contains(text, []byte("ann:")) || bytes.Contains(text, []byte("Basic ")), false)
+	}
+	u.call(422, "POST", "/v1/seed-lists", given)
 	for url, status := range map[string]string{seed + "in": "200", "http://outside.test/": "401"} {
 		same(u.T, "the status of "+url, strings.HasPrefix(pages[url].block, "HTTP/1.1 "+status), true)
 	}

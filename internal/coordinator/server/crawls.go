@@ -104,7 +104,13 @@ func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) 
 		if spec.Session, err = r.ParseSession(); err != nil {
 			return invalid("body.session", "%v", err)
 		}
-		return checkRequest(r)
+		if err := checkRequest(r); err != nil {
+			return err
+		}
+		if err := spec.HidePassword(); err != nil {
+			return invalid("body.seeds", "%v", err)
+		}
+		return nil
 	}
 	if err := s.runCheck(ctx, caller, check); err != nil {
 		return spec, err

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/seedlist"
 )
 
 type retryInput struct {
@@ -77,7 +78,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 			}
 			w.CloseWithError(err)
 		}()
-		list, err := s.storeSeeds(reading, old.Record.Tenant, seeds, uploadTimeout)
+		list, err := s.storeSeeds(reading, old.Record.Tenant, seedlist.Archived{Reader: seeds}, uploadTimeout)
 		if err != nil {
 			return api.Crawl{}, cmp.Or(context.Cause(reading), err)
 		}

@@ -45,17 +45,21 @@ func Line(seed string) string { return seed + "\t\n" }
 
 // A Reader reads one text.
 type Reader struct {
-	text     io.Reader
-	layout   layout
-	seeds    int
-	headings []string // what the rows before the first seed have in its column
-	comments int
-	notes    int // beside seeds
-	unfilled int // rows that have something, but not in the seeds' column
+	text             io.Reader
+	layout           layout
+	refusesPasswords bool
+	seeds            int
+	headings         []string // what the rows before the first seed have in its column
+	comments         int
+	notes            int // beside seeds
+	unfilled         int // rows that have something, but not in the seeds' column
 }
 
 // NewReader returns a Reader of a text in UTF-8, or in UTF-16 with a byte order mark, which may be gzipped.
 func NewReader(text io.Reader) *Reader { return &Reader{text: text} }
+
+// RefusePasswords is for seeds that are to be stored as they are.
+func (r *Reader) RefusePasswords() { r.refusesPasswords = true }
 
 // Seeds yields the seeds as crawl.SpellSeed spells them. It ends at the first error, which is a *LineError.
 func (r *Reader) Seeds() iter.Seq2[string, error] {
@@ -108,6 +112,8 @@ func (r *Reader) seedOf(cells []string) (string, error) {
 		return "", nil
 	case err != nil:
 		return "", err
+	case r.refusesPasswords && crawl.HasPassword(seed):
+		return "", crawl.ErrListedPassword
 	case r.seeds == MaxSeeds:
 		return "", errTooLarge
 	case noted:

@@ -40,6 +40,9 @@ type Summary struct {
 	Notes []string // on how its text was read
 }
 
+// Archived marks a text of URLs that an archive has already, so that no password in it is a secret.
+type Archived struct{ io.Reader }
+
 // Write stores the seeds of a text, as package seedfile finds them. If it fails, some parts may be left to Delete.
 func Write(ctx context.Context, objects store.Store, id string, text io.Reader, partTimeout time.Duration, poller *wait.Poller) (Summary, error) {
 	uploads, ctx := errgroup.WithContext(ctx)
@@ -65,6 +68,9 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		part, first = part[:0], list.Seeds
 	}
 	file := seedfile.NewReader(text)
+	if _, known := text.(Archived); !known {
+		file.RefusePasswords()
+	}
 	for url, err := range file.Seeds() {
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			_ = uploads.Wait() // any error of theirs comes second
