@@ -203,6 +203,10 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 		r.redirect(http.StatusFound, r.mementoURL(c, ""))
 		return nil
 	}
+	if own, _ := r.cfg.Origin.replaying(r.tenant, r.name); l.view == replayed && r.needsOwnSite() {
+		r.redirect(http.StatusFound, own.String()+strings.TrimPrefix(r.mementoURL(c, ""), r.cfg.Origin.String()))
+		return nil
+	}
 	r.sending.Store(c)
 	r.reply.Header().Set("Memento-Datetime", c.Time.Format(http.TimeFormat))
 	r.reply.Header().Set("Vary", "accept")

@@ -43,12 +43,17 @@ func pathOf(tenant, name string) string {
 // take every name below localhost for their own machine. At any other address nothing can be replayed.
 func (o Origin) replaying(tenant, name string) (_ Origin, ok bool) {
 	u := url.URL{Host: o.host}
-	if address := net.ParseIP(u.Hostname()); address.IsLoopback() {
+	if o.isLocal() {
 		u.Host = strings.TrimSuffix("localhost:"+u.Port(), ":")
-	} else if address != nil {
+	} else if net.ParseIP(u.Hostname()) != nil {
 		return Origin{}, false
 	}
 	return Origin{o.scheme, labelOf(tenant, name) + "." + u.Host}, true
+}
+
+func (o Origin) isLocal() bool {
+	name := (&url.URL{Host: o.host}).Hostname()
+	return name == "localhost" || net.ParseIP(name).IsLoopback()
 }
 
 func labelOf(tenant, name string) string {

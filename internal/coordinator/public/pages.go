@@ -54,7 +54,7 @@ type fields = map[string]any
 func (r *request) show(status int, page string, data any) error {
 	header := r.reply.Header()
 	header.Set("Content-Type", "text/html; charset=utf-8")
-	header.Set("Content-Security-Policy", policy)
+	header.Add("Content-Security-Policy", policy)
 	header.Set("Cross-Origin-Opener-Policy", "same-origin")
 	header.Set("Origin-Agent-Cluster", "?1")
 	header.Set("Referrer-Policy", "same-origin")

@@ -115,8 +115,11 @@ func (r *request) route() error {
 	switch {
 	case r.Method != http.MethodGet && r.Method != http.MethodHead && r.Method != http.MethodPost:
 		return errMethod
-	case r.cfg.Origin.isReplayingAt(r.Host):
+	case r.cfg.Origin.isReplayingAt(r.Host) && label(r.Host) != labelOf(tenant, name):
 		return r.serveViewer(target)
+	case r.cfg.Origin.isReplayingAt(r.Host) && (l.view != replayed || !r.cfg.Origin.isLocal()):
+		r.redirect(http.StatusFound, r.cfg.Origin.String()+target)
+		return nil
 	case r.URL.Path == "/":
 		return r.showCollections()
 	case malformed != nil, name == "":

@@ -32,6 +32,12 @@ func (r *request) loaderURL() string {
 	return origin.String() + loaderPath + slugOf(r.tenant, r.name)
 }
 
+// needsOwnSite reports whether a browser must get the frame from the collection's own origin too. Each name
+// below localhost is a site of its own, and browsers may deny a service worker to one site in another's frame.
+func (r *request) needsOwnSite() bool {
+	return r.cfg.Origin.isLocal() && r.loaderURL() != "" && !r.cfg.Origin.isReplayingAt(r.Host) && r.Header.Get("Sec-Fetch-Dest") == "document"
+}
+
 // serveViewer answers at the origins that replay. Each has one collection, and knows of no other.
 func (r *request) serveViewer(target string) error {
 	if r.URL.Path == workerPath && r.cfg.ViewerURL != "" {
@@ -49,7 +55,12 @@ func (r *request) serveViewer(target string) error {
 		return errNoSuchPage
 	}
 	switch "/" + kind + "/" {
-	case loaderPath:
+	case loaderPath: // It must lie in our frame, which keeps its cookies apart.
+		if r.Header.Get("Sec-Fetch-Dest") == "document" {
+			break
+		} else if !r.cfg.Origin.isLocal() {
+			r.reply.Header().Set("Content-Security-Policy", "frame-ancestors "+r.cfg.Origin.String())
+		}
 		return r.show(http.StatusOK, "loader", fields{"Slug": slug, "Captures": capturesPath + slug + "/", "Home": r.home() + "/"})
 	case rewrittenPath: // A link was opened in a new tab, where the browser keeps another service worker.
 		stamp, page, _ := strings.Cut(rest, "/")

@@ -1,7 +1,6 @@
 // Shows the replayed page, and follows it as the reader moves on. Archived scripts can send any message, so none is trusted.
 const frame = document.querySelector("iframe");
 const { loader, plain, home } = frame.dataset;
-let alive = false;
 
 function showPlain() {
   document.querySelector("#plain").hidden = false;
@@ -21,15 +20,20 @@ function follow({ url, stamp, title }) {
   document.querySelector("#dates").href = `${home}/*/${url}`;
 }
 
-if (loader && isSecureContext) {
+// Names below one domain share cookies. A frame that is apart has a jar of its own, which ends with it.
+function start(apart) {
+  let alive = false, started = false;
   onmessage = ({ source, data }) => {
     if (source !== frame.contentWindow) return;
     alive = true;
-    if (data?.failed) showPlain();
+    started ||= data?.started;
     if (data?.url) follow(data);
+    if (data?.failed && !started) apart ? start(false) : showPlain(); // Some settings deny such a frame its service worker.
   };
-  frame.src = loader + location.hash;
+  frame.credentialless = apart;
   frame.onload = () => setTimeout(() => alive || showPlain(), 2000); // An error's page loads too.
-} else {
-  showPlain();
+  frame.contentWindow.location.replace(loader.replace("#", apart ? "?apart#" : "#") + location.hash);
 }
+
+if (loader && isSecureContext) start("credentialless" in frame && !loader.startsWith(origin + "/"));
+else showPlain();

@@ -15,6 +15,7 @@ async function start() {
     });
   });
   const [, stamp, url] = location.hash.match(/^#(\d+)\/(.*)/);
+  tell({ started: true });
   page.contentWindow.location.replace(`/.w/${slug}/${stamp}mp_/${url}`);
 }
 
