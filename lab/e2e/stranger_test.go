@@ -88,9 +88,9 @@ func environment(more ...string) []string {
 
 // A deployment is `fairshare up`, as cluster.json describes it.
 type deployment struct {
-	API   []string
-	Token string
-	Nodes []node
+	API, Public []string
+	Token       string
+	Nodes       []node
 
 	dir string
 	up  *exec.Cmd

@@ -1,0 +1,249 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+)
+
+// TestContractOfPublicLinks follows docs/publishing.md, with three coordinators.
+func TestContractOfPublicLinks(t *testing.T) {
+	t.Parallel()
+	binary := program(t)
+	together(t, func(t *testing.T) *installation { return plan(t, binary) }, map[string]func(*installation){
+		"blocks outlast faults": blocksOutlastFaults, "slow readers": slowReaders,
+	})
+}
+
+func (in *installation) publicAddress(name string) string {
+	return strings.Replace(in.address[name], ":7740", ":7780", 1)
+}
+
+func (in *installation) startPublishing(names string) {
+	for name := range strings.FieldsSeq(names) {
+		in.start(name, "--public-listen", in.publicAddress(name), "--public-url", "https://archive.test")
+	}
+}
+
+// publish returns the path of the link to cite.
+func (in *installation) publish(url string) string {
+	in.startPublishing(coordinators)
+	in.start(workers)
+	in.awaitService()
+	in.call(201, "POST", "/v1/collections", `{"name": "news", "access": "public"}`)
+	link, err := in.command("save", url, "--collection", "news").Output()
+	noError(in.T, err)
+	path, ok := strings.CutPrefix(strings.TrimSpace(string(link)), "https://archive.test")
+	same(in.T, "the link "+path+" begins with --public-url", ok, true)
+	return path
+}
+
+// firstAnswers requires the first status other than 503 at each coordinator.
+func (in *installation) firstAnswers(when, path string, want int) {
+	in.Helper()
+	for name := range strings.FieldsSeq(coordinators) {
+		var status int
+		eventually(in.T, name+" answers "+when, func() bool {
+			status = ask("http://"+in.publicAddress(name), "", "GET", path, "").status
+			return status != 0 && status != 503
+		})
+		same(in.T, name+" "+when, status, want)
+	}
+}
+
+func blocksOutlastFaults(in *installation) {
+	path := in.publish(in.web.site("court.test", routes{"/": html("the verdict")}))
+	in.firstAnswers("before the block", path, 200)
+
+	// c1 never hears of the block, and wakes up alone.
+	noError(in.T, in.running["c1"].Process.Signal(syscall.SIGSTOP))
+	eventually(in.T, "the block is made", func() bool {
+		return ask(in.API[1], in.token, "POST", "/v1/blocks", `{"url": "court.test", "match": "host"}`, "Idempotency-Key", "once").status == 201
+	})
+	in.signal("c2 c3", syscall.SIGKILL)
+	noError(in.T, in.running["c1"].Process.Signal(syscall.SIGCONT))
+	same(in.T, "a coordinator that is cut off", ask("http://"+in.publicAddress("c1"), "", "GET", path, "").status, 503)
+	in.startPublishing("c2 c3")
+	in.firstAnswers("once the others are back", path, 451)
+
+	in.signal(everything, syscall.SIGKILL)
+	in.wipe(everything)
+	in.startPublishing(coordinators)
+	eventually(in.T, "the restore succeeds", func() bool { _, code := in.cli("ledger", "restore", in.address["c1"]); return code == 0 })
+	in.firstAnswers("after a restore", path, 451)
+
+	blocks := in.poll("/v1/blocks")
+	blocks.has(in.T, "blocks.#", 1)
+	output, code := in.cli("block", "delete", blocks.text("blocks.0.id"))
+	same(in.T, output, code, 0)
+	in.firstAnswers("after it is lifted", path, 200)
+}
+
+// slowReaders begin a film that no socket's buffers can hold, and stop reading.
+func slowReaders(in *installation) {
+	const size = 32 << 20
+	path := in.publish(in.web.site("films.test", routes{"/": func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", fmt.Sprint(size))
+		io.CopyN(w, rand.NewChaCha8([32]byte{}), size)
+	}}))
+	origin := "http://" + in.publicAddress("c1")
+	begin := func() (film *http.Response) {
+		eventually(in.T, "a film begins", func() bool { film = must(http.Get(origin + path)); return film.StatusCode == 200 })
+		in.Cleanup(func() { film.Body.Close() })
+		return film
+	}
+	var films []*http.Response
+	for range 64 + 1 { // An address has 64 places, so the last begins only if another is cut.
+		films = append(films, begin())
+	}
+	for _, film := range films {
+		film.Body.Close()
+	}
+
+	film := begin()
+	output, code := in.cli("block", "create", "http://films.test/")
+	same(in.T, output, code, 0)
+	time.Sleep(2 * time.Second) // as long as the manual allows
+	// The rest is read at a pace, so that a coordinator on a busy machine has time to run.
+	for read := 0; ; read += 64 << 10 {
+		if _, err := io.CopyN(io.Discard, film.Body, 64<<10); err != nil {
+			same(in.T, "a download that was under way is cut", read < size/2, true)
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// app works only if its style, picture, script, data, redirect and POST are all replayed.
+const app = `<title>App</title><link rel="stylesheet" href="/style.css"><img src="http://pictures.test/moved"><a href="/next">next</a>
+<script>onload = async () => {
+	const text = async (url, options) => (await fetch(url, options)).text();
+	const query = (id) => text("/graphql", {method: "POST", headers: {"Content-Type": "application/json"}, body: JSON.stringify({query: "query { story(id: " + id + ") }"})});
+	const parts = await Promise.all([text("/data?_=" + Date.now()), query(1), query(2)]);
+	document.body.append([getComputedStyle(document.body).color, document.images[0].naturalWidth, ...parts].join("|"));
+}</script>`
+
+func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
+	t.Parallel()
+	binary, dir := program(t), t.TempDir()
+	if os.Getenv("FAIRSHARE_REQUIRE_TOOLS") == "" {
+		t.Skip("needs FAIRSHARE_REQUIRE_TOOLS=1, with Chromium, and npm to fetch ReplayWeb.page")
+	}
+	unpack := exec.Command("sh", "-ec", "npm pack --prefer-offline --silent replaywebpage@2.5.3; tar -xzf *.tgz")
+	unpack.Dir = dir
+	noError(t, unpack.Run())
+	viewer := httptest.NewServer(http.FileServer(http.Dir(filepath.Join(dir, "package"))))
+	defer viewer.Close()
+	t.Run("as up serves it", func(t *testing.T) { replayInABrowser(t, binary, "localhost", "--replay-url", viewer.URL) })
+	t.Run("behind a proxy", func(t *testing.T) {
+		replayInABrowser(t, binary, "archive.localhost", "--replay-url", viewer.URL, "--public-url", "http://archive.localhost")
+	})
+}
+
+func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
+	web := newInternet(t)
+	web.site("pictures.test", routes{"/moved": redirect("/a.svg"), "/a.svg": respond(200, `<svg xmlns="http://www.w3.org/2000/svg" width="7" height="7"/>`, "Content-Type", "image/svg+xml")})
+	seed := web.site("app.test", routes{
+		"/": html(app), "/style.css": respond(200, "body { color: teal }", "Content-Type", "text/css"), "/next": html("<title>Next</title>the next page"),
+		"/graphql": func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) }, "*": respond(200, "fresh data"),
+	})
+	u := deploy(t, binary, t.TempDir(), web, append(flags, "--workers", "1", "--browser", "auto")...).operator(t).tenant("City Library", "")
+	p := u.call(201, "POST", "/v1/collections", `{"name": "apps", "access": "public"}`).text("public_url")
+	other := u.call(201, "POST", "/v1/collections", `{"name": "other", "access": "public"}`).text("public_url")
+	u.submit(seed, hasty, `"collection": "apps"`).until("finished")
+	u.submit(seed+"next", hasty, `"collection": "other"`).until("finished")
+	asked := len(web.requests("app.test", "")) + len(web.requests("pictures.test", ""))
+
+	reader := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
+	reader.open(p + "/" + seed)
+	reader.sees(`rgb(0, 128, 128)|7|fresh data|{"query":"query { story(id: 1) }"}|{"query":"query { story(id: 2) }"}`)
+	own := reader.inPage(`origin`)
+	same(t, "the page runs at the origin that all collections share", strings.HasPrefix(p, own), false)
+	reader.inPage(`document.cookie = "planted=1; path=/"; document.cookie = "planted=2; path=/; domain=` + domain + `"; localStorage.planted = 1; document.links[0].click()`)
+	reader.sees("the next page")
+	eventually(t, "the address follows the reader", func() bool {
+		address, _ := chromedp.Run(reader.ctx, chromedp.Evaluate[string](`location.pathname + document.title`))
+		return strings.HasPrefix(address, "/City%20Library/apps/2") && strings.HasSuffix(address, "/http://app.test/nextNext")
+	})
+
+	reader.open(other + "/" + seed + "next")
+	reader.sees("the next page")
+	same(t, "what another collection shares", reader.inPage(`[origin === "`+own+`", document.cookie, localStorage.length].join()`), "false,,0")
+	request := must(http.NewRequest("GET", u.Public[0]+"/City%20Library/other/", nil))
+	request.Host = strings.TrimPrefix(own, "http://")
+	same(t, "another collection at this one's origin", must(http.DefaultClient.Do(request)).StatusCode, 404)
+	same(t, "requests to the live sites", len(web.requests("app.test", ""))+len(web.requests("pictures.test", "")), asked)
+
+	u.call(201, "POST", "/v1/blocks", `{"url": "http://app.test/graphql"}`)
+	reader.open(p + "/" + seed)
+	reader.sees("fresh data|")
+	same(t, "a blocked POST is shown", strings.Contains(reader.inPage(`document.body.innerText`), "story"), false)
+}
+
+// A reader is a browser, in which all frames of a page lie in one process, so that it can look into them.
+type reader struct {
+	*testing.T
+	ctx context.Context
+}
+
+// newReader stands in for a proxy at archive.localhost, which leads to an address.
+func newReader(t *testing.T, address string) reader {
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox,
+		chromedp.Flag("disable-site-isolation-trials", true), chromedp.Flag("host-resolver-rules", "MAP *.localhost "+address+", MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(func() { closeTab(); stop() })
+	return reader{t, ctx}
+}
+
+func (r reader) open(url string) { noError(r.T, chromedp.Do(r.ctx, chromedp.Navigate(url))) }
+
+// inPage runs a script in the innermost frame, out of the viewer's reach. It returns the error's text while that is loading.
+func (r reader) inPage(script string) string {
+	tree, err := chromedp.Call(r.ctx, page.GetFrameTree, cdp.Empty{})
+	if err != nil {
+		return err.Error()
+	}
+	frame := tree.FrameTree
+	for len(frame.ChildFrames) > 0 {
+		frame = frame.ChildFrames[0]
+	}
+	world, err := chromedp.Call(r.ctx, page.CreateIsolatedWorld, page.CreateIsolatedWorldParams{FrameID: frame.Frame.ID})
+	if err != nil {
+		return err.Error()
+	}
+	value, err := chromedp.Call(r.ctx, runtime.Evaluate, runtime.EvaluateParams{Expression: script, ContextID: world.ExecutionContextID})
+	if err != nil {
+		return err.Error()
+	}
+	var text string
+	json.Unmarshal(value.Result.Value, &text) // Other values are not needed.
+	return text
+}
+
+func (r reader) sees(text string) {
+	r.Helper()
+	var shown string
+	defer func() {
+		if !strings.Contains(shown, text) {
+			r.Logf("%s shows: %s", r.inPage(`location.href`), shown)
+		}
+	}()
+	eventually(r.T, "the page shows "+text, func() bool { shown = r.inPage(`document.body.innerText`); return strings.Contains(shown, text) })
+}
