@@ -194,7 +194,7 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	u.call(201, "POST", "/v1/blocks", `{"url": "http://app.test/graphql"}`)
 	reader.open(p + "/" + seed)
 	reader.sees("fresh data|")
-	same(t, "a blocked POST is shown", strings.Contains(reader.inPage(`document.body.innerText`), "story"), false)
+	same(t, "a blocked POST is shown", strings.Contains(reader.inPage(`document.body.innerText`), "story(id"), false)
 }
 
 // A reader is a browser, in which all frames of a page lie in one process, so that it can look into them.

@@ -26,12 +26,12 @@ const (
 // inLink escapes what would end a URL in a Link header.
 func inLink(url string) string { return index.Printable(url, `<>"`) }
 
-func (r *request) mementoURL(c *collection.Capture, modifier string) string {
-	return r.home() + "/" + stampOf(c.Time) + modifier + "/" + inLink(c.URL)
+func (r *request) mementoURL(c *collection.Capture) string {
+	return r.home() + "/" + stampOf(c.Time) + "/" + inLink(c.URL)
 }
 
 func (r *request) mementoLink(c *collection.Capture, relation string) string {
-	return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, r.mementoURL(c, ""), relation, c.Time.Format(http.TimeFormat))
+	return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, r.mementoURL(c), relation, c.Time.Format(http.TimeFormat))
 }
 
 // linksOf gives a URL's TimeMap some relation, which is "self" within that.
@@ -61,9 +61,9 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 			return badRequest("Accept-Datetime must be like Sun, 31 Jan 2027 12:00:00 GMT.")
 		}
 	}
-	c, err := r.choose(ctx, l.url, at, r.isListed)
+	c, err := r.choose(ctx, index.Named(l.url), at, r.isListed)
 	if err == errNotArchived {
-		if _, err = r.choose(ctx, l.url, at, r.exists); err == nil {
+		if _, err = r.choose(ctx, index.Named(l.url), at, r.exists); err == nil {
 			err = errBlocked
 		}
 	}
@@ -79,29 +79,32 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 		switch other, found, err := r.captures.Nearest(ctx, l.url, end.at, r.isListed); {
 		case err != nil:
 			return err
-		case !found || r.mementoURL(&other, "") == r.mementoURL(c, ""):
+		case !found || r.mementoURL(&other) == r.mementoURL(c):
 			relation = end.relation + relation
 		default:
 			ends = append(ends, r.mementoLink(&other, end.relation+"memento"))
 		}
 	}
 	r.setLinks(l.url, append(ends, r.mementoLink(c, relation))...)
-	r.redirect(http.StatusFound, r.mementoURL(c, ""))
+	r.redirect(http.StatusFound, r.mementoURL(c))
 	return nil
 }
 
 // choose returns the capture that a link means. The index takes variants of a URL for the same, such as those with www. or in
 // upper case, but one may redirect to another or be another page. So they only stand in where the URL itself is missing.
-func (r *request) choose(ctx context.Context, url string, at time.Time, filter collection.Filter) (*collection.Capture, error) {
+func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time, filter collection.Filter) (*collection.Capture, error) {
+	url, name := wanted.ReplayURL(), wanted.Name()
 	nearest, found, err := r.captures.Nearest(ctx, url, at, filter)
 	if err != nil {
 		return nil, err
 	} else if !found {
 		return nil, errNotArchived
 	}
-	isNear := func(c *collection.Capture) bool { return c.Time.Sub(nearest.Time).Abs() <= sameVisit }
+	isNear := func(c *collection.Capture) bool {
+		return secondsApart(c.Time, at) <= secondsApart(nearest.Time, at)+int64(sameVisit.Seconds())
+	}
 	for _, fits := range []func(*collection.Capture) bool{
-		func(c *collection.Capture) bool { return c.URL == index.Printable(url, "") },
+		func(c *collection.Capture) bool { return c.Name() == name },
 		func(c *collection.Capture) bool { return c.Status/100 != 3 },
 	} {
 		if fits(&nearest) {
@@ -109,7 +112,7 @@ func (r *request) choose(ctx context.Context, url string, at time.Time, filter c
 		}
 		c, found, err := r.captures.Nearest(ctx, url, at, func(c *collection.Capture) (bool, error) {
 			keep, err := filter(c)
-			return keep && (fits(c) || !isNear(c) && c.Time.Before(at) == nearest.Time.Before(at)), err // One that is too far ends the search.
+			return keep && (fits(c) || !isNear(c)), err // One that is too far ends the search.
 		})
 		if err != nil || found && isNear(&c) {
 			return &c, err
@@ -117,6 +120,9 @@ func (r *request) choose(ctx context.Context, url string, at time.Time, filter c
 	}
 	return &nearest, nil
 }
+
+// secondsApart works for times whose distance no time.Duration can hold.
+func secondsApart(a, b time.Time) int64 { return max(a.Unix()-b.Unix(), b.Unix()-a.Unix()) }
 
 // eachCapture calls see with those of a URL that are listed, oldest first, within a period that is the start of a timestamp. It fails if there is none.
 func (r *request) eachCapture(ctx context.Context, url, period string, see func(*collection.Capture) error) error {
@@ -177,7 +183,7 @@ func (r *request) wantsPage() bool { return strings.Contains(r.Header.Get("Accep
 
 // serveMemento answers 451 where the capture that the link means is blocked, and never shows another in its place.
 func (r *request) serveMemento(ctx context.Context, l link) error {
-	at, url := time.Now(), l.url
+	at, wanted := time.Now(), index.Named(l.url)
 	if l.stamp != "" {
 		at = cdx.StartOf(l.stamp)
 	}
@@ -187,11 +193,11 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 			return errNotArchived
 		}
 		r.account.owed.Add(int64(len(body)) * 20 * int64(byteCost))
-
+		wanted.SetPost(r.Header.Get("Content-Type"), string(body))
 	}
-	c, err := r.choose(ctx, url, at, r.exists)
+	c, err := r.choose(ctx, wanted, at, r.exists)
 	if r.forViewer && !r.wantsPage() {
-		c, err = r.standIn(ctx, url, at, c, err)
+		c, err = r.standIn(ctx, wanted, at, c, err)
 	}
 	if err == nil && r.blocks.coversEntry(&c.Entry) || err == errNotArchived && r.blocks.covers(l.url, at) {
 		return errBlocked
@@ -199,19 +205,20 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 		return err
 	}
 	r.setLinks(c.URL, r.mementoLink(c, "memento"))
-	if l.view == replayed && (l.stamp != stampOf(c.Time) || inLink(l.url) != inLink(c.URL)) {
-		r.redirect(http.StatusFound, r.mementoURL(c, ""))
+	framed := l.view == replayed && c.Status/100 != 3
+	if framed && (l.stamp != stampOf(c.Time) || inLink(l.url) != inLink(c.URL)) {
+		r.redirect(http.StatusFound, r.mementoURL(c))
 		return nil
 	}
-	if own, _ := r.cfg.Origin.replaying(r.tenant, r.name); l.view == replayed && r.needsOwnSite() {
-		r.redirect(http.StatusFound, own.String()+strings.TrimPrefix(r.mementoURL(c, ""), r.cfg.Origin.String()))
+	if own, _ := r.cfg.Origin.replaying(r.tenant, r.name); framed && r.needsOwnSite() {
+		r.redirect(http.StatusFound, own.String()+strings.TrimPrefix(r.mementoURL(c), r.cfg.Origin.String()))
 		return nil
 	}
 	r.sending.Store(c)
 	r.reply.Header().Set("Memento-Datetime", c.Time.Format(http.TimeFormat))
 	r.reply.Header().Set("Vary", "accept")
-	if l.view == replayed && r.wantsPage() && c.Status/100 != 3 {
+	if framed && r.wantsPage() {
 		return r.showFrame(c)
 	}
-	return r.send(c, l.view)
+	return r.send(c, l)
 }

@@ -204,6 +204,9 @@ func TestACaptureIsServedAsItWasButCanActOnNothing(t *testing.T) {
 	again := l.save("news", seeds, func(r *api.CrawlRequest) { r.DedupAgainst = base.ID })
 	must(0, l.DeleteCrawl(t.Context(), base.ID))
 
+	l.save("news", "http://other.test/folder", func(r *api.CrawlRequest) { r.Scope.Exclude = []string{"folder/"} })
+	get(t, 404, at+"http://other.test/folder/") // and no endless redirect
+
 	page := get(t, 200, at+frontPage).has("Set-Cookie", "", "Clear-Site-Data", "", "X-Archive-Orig-Set-Cookie", "reader=1", "X-Robots-Tag", "noindex",
 		"Content-Security-Policy", "sandbox; default-src 'self' 'unsafe-inline' data:", "Cache-Control", "private, no-cache")
 	get(t, 304, at+frontPage, "If-None-Match", page.Header.Get("ETag"))

@@ -29,7 +29,7 @@ const (
 )
 
 // send answers with a capture: its status, and its body in the coding that the site gave it.
-func (r *request) send(c *collection.Capture, v view) error {
+func (r *request) send(c *collection.Capture, l link) error {
 	header, tag := r.reply.Header(), fmt.Sprintf(`"%x-%x-%s"`, c.Time.UnixMilli(), c.Offset, c.Digest)
 	header.Set("Content-Security-Policy", sandbox)
 	if header.Set("ETag", tag); c.Status == http.StatusOK && r.Header.Get("If-None-Match") == tag {
@@ -42,16 +42,17 @@ func (r *request) send(c *collection.Capture, v view) error {
 		return err
 	}
 	copyFields(header, saved.Header, c.Secret)
-	status := saved.Status
-	if target, err := weburl.Resolve(c.URL, saved.Header.Get("Location")); err == nil && status/100 == 3 && saved.Header.Get("Location") != "" {
-		if r.forViewer { // Its fetch would follow a redirect unseen.
-			header.Set("X-Redirect-Status", strconv.Itoa(status))
-			header.Set("X-Orig-Location", target)
-			status = http.StatusOK
-		} else {
-			modifier := map[view]string{asServed: "id_"}[v]
-			header.Set("Location", r.mementoURL(&collection.Capture{Entry: index.Entry{URL: target, Time: c.Time}}, modifier))
-		}
+	status, location := saved.Status, saved.Header.Get("Location")
+	switch target, err := weburl.Resolve(c.URL, location); {
+	case err != nil, status/100 != 3, location == "":
+	case target == l.url && target != c.URL: // A variant stood in for the page that it leads to.
+		return errNotArchived
+	case r.forViewer: // Its fetch would follow a redirect unseen.
+		header.Set("X-Redirect-Status", strconv.Itoa(status))
+		header.Set("X-Orig-Location", target)
+		status = http.StatusOK
+	default:
+		header.Set("Location", r.home()+"/"+stampOf(c.Time)+map[view]string{asServed: "id_"}[l.view]+"/"+inLink(target))
 	}
 	if r.forViewer && !c.Secret {
 		header["X-Proxy-Set-Cookie"] = header["X-Archive-Orig-Set-Cookie"] // It gives them to the page's scripts.

@@ -18,14 +18,14 @@ const maxSimilar = 2000
 
 // standIn improves on what was chosen for an embed: an error gives way to what a retry has saved, and
 // a URL that a script made from the time or by chance is answered with the one that it made in the crawl.
-func (r *request) standIn(ctx context.Context, url string, at time.Time, chosen *collection.Capture, err error) (*collection.Capture, error) {
+func (r *request) standIn(ctx context.Context, wanted *index.Entry, at time.Time, chosen *collection.Capture, err error) (*collection.Capture, error) {
 	if err == errNotArchived {
-		return r.similar(ctx, url, at)
+		return r.similar(ctx, wanted.ReplayURL(), at)
 	}
 	if err != nil || !chosen.NeedsRetry() {
 		return chosen, err
 	}
-	sound, err := r.choose(ctx, url, at, func(c *collection.Capture) (bool, error) {
+	sound, err := r.choose(ctx, wanted, at, func(c *collection.Capture) (bool, error) {
 		exists, err := r.exists(c)
 		return exists && !c.NeedsRetry(), err
 	})
@@ -49,7 +49,7 @@ func (r *request) similar(ctx context.Context, url string, at time.Time) (best *
 			break
 		}
 		exists, _ := r.exists(&c)
-		if exists && (best == nil || c.Time.Sub(at).Abs() < best.Time.Sub(at).Abs()) && withoutChance(c.Key[:len(c.Key)-len(index.TimeLayout)], c.Time) == wanted {
+		if exists && (best == nil || secondsApart(c.Time, at) < secondsApart(best.Time, at)) && withoutChance(c.Key[:len(c.Key)-len(index.TimeLayout)], c.Time) == wanted {
 			best = &c
 		}
 	}

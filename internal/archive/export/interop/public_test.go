@@ -35,7 +35,11 @@ func TestPywbAndAMementoClientNeedOnlyACollectionsPublicURL(t *testing.T) {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/":
-			fmt.Fprintf(w, `<html>Edition %d <a href="/moved">more</a> <a href="/court">court</a>`, edition.Load())
+			fmt.Fprintf(w, `<html><a href="/moved">Edition %d</a> <a href="/court">court</a><script>
+				for (const query of ["{ sports }", "{ weather }"]) fetch("/graphql", {method: "POST", headers: {"Content-Type": "application/json"}, body: JSON.stringify({query})})
+			</script>`, edition.Load())
+		case "/graphql":
+			io.Copy(w, r.Body)
 		case "/moved":
 			http.Redirect(w, r, "/Story?b=1&a=%2F", http.StatusFound)
 		default:
@@ -43,7 +47,7 @@ func TestPywbAndAMementoClientNeedOnlyACollectionsPublicURL(t *testing.T) {
 		}
 	}))
 	defer site.Close()
-	cluster, dir := localtest.StartWith(t, "*="+site.Listener.Addr().String()), t.TempDir()
+	cluster, dir := localtest.StartRendering(t, "*="+site.Listener.Addr().String()), t.TempDir()
 	open := api.CollectionRequest{Name: "news", CollectionPatch: api.CollectionPatch{Access: new(api.AccessPublic)}}
 	p := *must(cluster.Operator.CreateCollection(t.Context(), open)).PublicURL
 	request := localtest.Hasty("http://news.test/")
@@ -61,12 +65,18 @@ func TestPywbAndAMementoClientNeedOnlyACollectionsPublicURL(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(dir, "config.yaml"), fmt.Appendf(nil, `collections: {news: "cdx+%s/cdx"}`, p), 0o644))
 	pywb := startPywb(t, dir) + "/news/"
 	for link, want := range map[string]string{
-		stamps[0] + "mp_/http://news.test/":      `Edition 1 <a href="/news/` + stamps[0] + `mp_/http://news.test/moved">`,
+		stamps[0] + "mp_/http://news.test/":      `/news/` + stamps[0] + `mp_/http://news.test/moved">Edition 1`,
 		stamps[1] + "mp_/http://news.test/":      "Edition 2",
 		stamps[1] + "mp_/http://news.test/moved": "All about /Story",
 	} {
 		if status, body := get(pywb + link); status != http.StatusOK || !bytes.Contains(body, []byte(want)) {
 			t.Errorf("%s: status %d, %s", link, status, body)
+		}
+	}
+	for _, query := range []string{`{"query":"{ sports }"}`, `{"query":"{ weather }"}`} {
+		response := must(http.Post(pywb+"mp_/http://news.test/graphql", "application/json", strings.NewReader(query)))
+		if body := must(io.ReadAll(response.Body)); string(body) != query {
+			t.Errorf("a POST of %s: %s, %s", query, response.Status, body)
 		}
 	}
 	if status, _ := get(pywb + "mp_/http://news.test/court"); status != http.StatusNotFound {
