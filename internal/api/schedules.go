@@ -33,6 +33,7 @@ type Schedule struct {
 	Cron      string     `json:"cron"`
 	Timezone  string     `json:"timezone"`
 	Crawl     crawl.Spec `json:"crawl" doc:"What the next run will be."`
+	SeedCount int        `json:"seed_count" doc:"Of a list of seeds, crawl shows only the first."`
 	Dedup     bool       `json:"dedup"`
 	Paused    bool       `json:"paused"`
 	KeepDays  *float64   `json:"keep_days"`

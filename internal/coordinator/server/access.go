@@ -1,12 +1,16 @@
 package server
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 // access is who may do something. Each includes those that follow it. The zero value is
@@ -53,4 +57,29 @@ func (c Caller) mustBe(least access, deed string) error {
 		return nil
 	}
 	return fmt.Errorf("%w: only %s may %s", errForbidden, least.holders(), deed)
+}
+
+// checkPublishing lets only an admin decide what a collection holds, unless that is private. A curator
+// who could not move a crawl into it would otherwise just make the same crawl there.
+func (s *Server) checkPublishing(ctx context.Context, caller Caller, tenant, collection string) error {
+	if collection == "" || caller.is(admin) {
+		return nil
+	}
+	found, err := s.cfg.Ledger.Collection(ctx, tenant, collection)
+	if errors.Is(err, ledger.ErrNoCollection) || err == nil && found.Record.Access == api.AccessPrivate {
+		return nil
+	}
+	return cmp.Or(err, caller.mustBe(admin, "change what a collection holds that is not private"))
+}
+
+// checkPruning lets only an admin move a run that keep_days will delete, since its collection decides which of its pages stay.
+func (s *Server) checkPruning(ctx context.Context, caller Caller, run ledger.Crawl) error {
+	if run.Record.Schedule == "" || caller.is(admin) {
+		return nil
+	}
+	schedule, err := s.cfg.Ledger.Schedule(ctx, run.Record.Schedule)
+	if errors.Is(err, ledger.ErrNoSchedule) || err == nil && schedule.Record.KeepDays == 0 {
+		return nil
+	}
+	return cmp.Or(err, caller.mustBe(admin, "move a run of a schedule that has keep_days"))
 }

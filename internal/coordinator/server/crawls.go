@@ -131,7 +131,7 @@ func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) 
 // this tenant has used before yields the crawl that it made then.
 func (s *Server) CreateCrawl(ctx context.Context, caller Caller, spec crawl.Spec, idempotencyKey string) (api.Crawl, error) {
 	var c ledger.Crawl
-	err := s.prepare(ctx, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
+	err := s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
 		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Tenant, caller.Name, spec, list, idempotencyKey)
 		return err
 	})
@@ -143,9 +143,12 @@ func (s *Server) CreateCrawl(ctx context.Context, caller Caller, spec crawl.Spec
 	return s.answer(c, err)
 }
 
-// prepare checks a spec's base, and stores its seeds as a list if they are too many for the ledger.
+// prepare checks a spec's collection and base, and stores its seeds as a list if they are too many for the ledger.
 // It then calls submit with the spec, and the list that has its seeds, if any.
-func (s *Server) prepare(ctx context.Context, tenant string, spec crawl.Spec, submit func(spec crawl.Spec, list string) error) error {
+func (s *Server) prepare(ctx context.Context, caller Caller, tenant string, spec crawl.Spec, submit func(spec crawl.Spec, list string) error) error {
+	if err := s.checkPublishing(ctx, caller, tenant, spec.Collection); err != nil {
+		return err
+	}
 	if err := s.cfg.Catalog.CheckBase(ctx, tenant, spec.Base()); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,12 @@ func (s *Server) PatchCrawl(ctx context.Context, caller Caller, id string, patch
 	var from string
 	if patch.Collection.Sent {
 		if from, err = s.checkMove(ctx, caller, id, patch); err != nil {
+			return c, err
+		}
+	}
+	if !patch.HasOnlyLabels() && !caller.is(admin) {
+		old, err := s.owned(ctx, caller, id)
+		if err = cmp.Or(err, s.checkPublishing(ctx, caller, caller.Tenant, old.Spec.Collection)); err != nil {
 			return c, err
 		}
 	}
@@ -103,14 +110,6 @@ func (s *Server) checkMove(ctx context.Context, caller Caller, id string, patch 
 	} else if parent.ID != "" && parent.Spec.Collection != c.Spec.Collection {
 		return "", errRetryMoved(parent.ID)
 	}
-	for _, name := range []string{from, c.Spec.Collection} {
-		found, err := s.cfg.Ledger.Collection(ctx, c.Record.Tenant, name)
-		if err == nil && found.Record.Access != api.AccessPrivate {
-			err = caller.mustBe(admin, "move a crawl into or out of a collection that is not private")
-		}
-		if err != nil && !errors.Is(err, ledger.ErrNoCollection) {
-			return "", err
-		}
-	}
-	return from, nil
+	tenant := c.Record.Tenant
+	return from, cmp.Or(s.checkPublishing(ctx, caller, tenant, from), s.checkPublishing(ctx, caller, tenant, c.Spec.Collection), s.checkPruning(ctx, caller, c))
 }

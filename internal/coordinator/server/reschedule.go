@@ -24,6 +24,9 @@ type updateScheduleInput struct {
 
 func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateScheduleInput) (*reply[api.Schedule], error) {
 	shown, err := s.Schedule(ctx, caller, in.ID)
+	if err == nil && in.Body.Crawl != nil {
+		err = s.checkPublishing(ctx, caller, shown.Tenant, shown.Crawl.Collection)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +47,7 @@ func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateSc
 	if r := change.Crawl; r == nil {
 		err = write(crawl.Spec{}, "")
 	} else if err = s.runCheck(ctx, caller, func() error { return change.check(shown.Crawl) }); err == nil {
-		err = s.prepare(ctx, shown.Tenant, r.Spec(), write)
+		err = s.prepare(ctx, caller, shown.Tenant, r.Spec(), write)
 	}
 	if err != nil {
 		return nil, blameCrawl(err)

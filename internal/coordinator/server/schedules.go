@@ -59,7 +59,7 @@ func (s *Server) CreateSchedule(ctx context.Context, caller Caller, r api.Schedu
 	var schedule ledger.Schedule
 	spec, err := s.specOf(ctx, caller, r.Crawl)
 	if err == nil {
-		err = s.prepare(ctx, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
+		err = s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
 			schedule, err = s.cfg.Ledger.CreateSchedule(ctx, caller.Tenant, spec, list, idempotencyKey, record, first)
 			return err
 		})
@@ -96,6 +96,7 @@ func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 	spec, err := s.Spec()
 	shown := api.Schedule{
 		ID: s.ID, Tenant: s.Record.Tenant, Cron: s.Record.Cron, Timezone: s.Record.Timezone, Crawl: shownSpec(spec), Dedup: s.Record.Dedup,
+		SeedCount: max(int(s.Listed), len(spec.Seeds)),
 		CreatedBy: cmp.Or(s.Record.CreatedBy, s.Record.Tenant), CreatedAt: timeOf(s.Record.Created), Paused: s.Record.Paused, LastCrawl: optional(s.Runs.Crawl),
 	}
 	if !s.Record.Paused {

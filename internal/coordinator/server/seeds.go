@@ -254,6 +254,9 @@ func (s *Server) addSeeds(ctx context.Context, caller Caller, in *addSeedsInput)
 // AddSeeds adds a list to a crawl that has not ended: the one named, or else a new one of the seeds in text.
 func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io.Reader, list string) (api.Crawl, error) {
 	c, err := s.owned(ctx, caller, id)
+	if err == nil {
+		err = s.checkPublishing(ctx, caller, c.Record.Tenant, c.Spec.Collection)
+	}
 	if err != nil {
 		return api.Crawl{}, err
 	}

@@ -150,3 +150,42 @@ func TestALinkGivesAPersonANamedFileOrAPage(t *testing.T) {
 		}
 	}
 }
+
+func TestACuratorCanNeitherPublishNorDeleteByAnotherWay(t *testing.T) {
+	cluster, operator := start(t)
+	admin := operator.as(cluster.Tenant(t, "library"))
+	curator, _ := admin.named("Ada", "curator")
+	admin.want(201, "POST /v1/collections", `{"name": "open", "access": "unlisted"}`)
+	curator.want(201, "POST /v1/collections", `{"name": "closed"}`)
+	private, published := curator.finished(`, "collection": "closed"`), admin.finished(`, "collection": "open", "limits": {"max_body_bytes": 100}`)
+	const into = `{"seeds": ["http://a.test/100000/1"], "collection": "open"}`
+	running := admin.submit(into)
+	publishing := admin.want(201, "POST /v1/schedules", `{"cron": "@yearly", "crawl": `+into+`}`).Header.Get("Location")
+	pruning := admin.want(201, "POST /v1/schedules", `{"cron": "@yearly", "keep_days": 30, "crawl": {"seeds": ["http://a.test/"], "collection": "closed"}}`).Header.Get("Location")
+	own := curator.want(201, "POST /v1/schedules", `{"cron": "@yearly", "crawl": {"seeds": ["http://a.test/"], "collection": "closed"}}`).Header.Get("Location")
+
+	for _, way := range [][2]string{
+		{"POST /v1/collections", `{"name": "other", "access": "public"}`},
+		{"PATCH /v1/collections/closed", `{"access": "unlisted"}`},
+		{"PATCH /v1/collections/open", `{"access": "private"}`},
+		{"POST /v1/crawls", into},
+		{"PATCH " + private, `{"collection": "open"}`},
+		{"PATCH " + published, `{"collection": null}`},
+		{"POST " + published + "/retry", `{}`},
+		{"POST " + running + "/seeds", `{"seeds": ["http://b.test/"]}`},
+		{"PATCH " + running, `{"politeness": {"robots": "ignore"}}`},
+		{"POST /v1/schedules", `{"cron": "@yearly", "crawl": ` + into + `}`},
+		{"POST /v1/schedules", `{"cron": "@yearly", "keep_days": 1, "crawl": {"seeds": ["http://a.test/"]}}`},
+		{"PATCH " + own, `{"crawl": {"collection": "open"}}`},
+		{"PATCH " + own, `{"keep_days": 1}`},
+		{"PATCH " + publishing, `{"crawl": {"seeds": ["http://b.test/"]}}`},
+		{"PATCH " + pruning, `{"keep_days": 1}`},
+		{"PATCH " + pruning, `{"crawl": {"collection": ""}}`},
+	} {
+		curator.want(403, way[0], way[1])
+	}
+	curator.want(200, "PATCH "+published, `{"name": "Gazette"}`)
+	curator.want(200, "PATCH "+private, `{"collection": null}`)
+	curator.want(200, "PATCH "+publishing, `{"paused": true}`)
+	curator.want(200, "POST "+running+"/suspend", "")
+}

@@ -33,6 +33,7 @@ type Schedule struct {
 	ID     string
 	Record *wire.ScheduleRecord
 	Runs   *wire.ScheduleRuns
+	Listed int64 // seeds in its list; only State.Schedule and State.Schedules set it
 }
 
 // Spec returns the spec of its runs.
@@ -91,6 +92,7 @@ func (s *scheduleState) index(schedule Schedule, edit func(*sortedSet, string), 
 // Schedule describes a schedule of any tenant.
 func (s *State) Schedule(id string) (Schedule, error) {
 	if schedule, ok := s.schedules.byID[id]; ok {
+		schedule.Listed = s.seedLists[schedule.Record.GetSeedList()].GetSeeds()
 		return schedule, nil
 	}
 	return Schedule{}, ErrNoSchedule
@@ -100,7 +102,8 @@ func (s *State) Schedule(id string) (Schedule, error) {
 func (s *State) Schedules(query Query) (page []Schedule) {
 	ids := s.schedules.ids[query.Tenant].last(query.Limit+1, query.Before)
 	for i := range ids {
-		page = append(page, s.schedules.byID[ids[len(ids)-1-i]])
+		schedule, _ := s.Schedule(ids[len(ids)-1-i])
+		page = append(page, schedule)
 	}
 	return page
 }
