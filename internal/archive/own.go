@@ -149,12 +149,12 @@ func (o *Own) stillLiesIn(ctx context.Context, span *wire.Span) bool {
 	return err == nil && slices.ContainsFunc(log.Unsealed(m.Head), func(s *wire.Span) bool { return s.Ref.Object == span.Ref.Object })
 }
 
-// Find returns the latest entry of exactly this URL, which is empty if there is none. It may lack what only a log needs.
+// Find returns the latest entry of exactly this URL or name, which is empty if there is none. It may lack what only a log needs.
 func (o *Own) Find(ctx context.Context, url string) (index.Entry, error) {
-	printable := index.Printable(url, "")
-	if i, ok := slices.BinarySearchFunc(o.places, xxh3.HashString(printable), func(p urlPlace, hash uint64) int { return cmp.Compare(p.hash, hash) }); ok {
+	wanted := index.Named(url)
+	if i, ok := slices.BinarySearchFunc(o.places, xxh3.HashString(wanted.Name()), func(p urlPlace, hash uint64) int { return cmp.Compare(p.hash, hash) }); ok {
 		found := index.Decode(o.places[i].entry)
-		found.URL = printable
+		found.URL = wanted.URL
 		return found, nil
 	}
 	found, _, err := o.sealed.latest(ctx, url)

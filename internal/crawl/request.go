@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
 )
 
 // A Request is the unit of a frontier. Nearly all are a GET of a URL, and have no details.
@@ -37,6 +38,7 @@ const (
 	SchemeGuessed Detail = 7  // set in a seed that was a bare name
 	WasCheck      Detail = 8  // the URL has left the frontier unsaved, as a check of cookies. It needs another key to return as a page
 	Forbidden     Detail = 9  // robots.txt forbids the link, and it has another key. Only format 7 set this
+	SavedBody     Detail = 10 // in place of the Body of a POST that is only read again: its digest, a space, and what an index keeps of it
 	PutOff        Detail = 20 // how often the request has left the frontier unsaved, to come back later. Each time it has another key
 	Spared        Detail = 21 // an embed whose URL was first queued as a link, and dropped. It has another key
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
@@ -91,6 +93,9 @@ func (d Details) isPlain() bool {
 
 // appendIdentity turns a URL into the key of a request that is not plain.
 func (d Details) appendIdentity(url []byte) []byte {
+	if digest, _, saved := strings.Cut(d.Get(SavedBody), " "); saved {
+		return append(url, " "+d.Get(Method)+" "+digest...)
+	}
 	digest := sha256.Sum256([]byte(d.Get(Body) + d.Get(PutOff) + d.Get(Spared)))
 	return hex.AppendEncode(append(url, " "+d.Get(Method)+" "...), digest[:])
 }

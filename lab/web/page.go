@@ -2,7 +2,6 @@ package web
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -67,9 +66,7 @@ func (p *prose) appendPage(b []byte, g *Graph, r Ref, links []Ref) []byte {
 	}
 	b = append(b, "</li></ul></div></body></html>\n"...)
 	if every(g.Built, r.Number()) {
-		markup, _ := json.Marshal(string(b[start:])) // which escapes every <
-		b = fmt.Appendf(b[:start], `<!DOCTYPE html><body><script>fetch("%s").then(() => document.body.innerHTML = %s)</script>`,
-			appendPath(nil, NewRef(Image, r.Host(), r.Number())), markup)
+		b = appendBuilt(b[:start], g, r, string(b[start:]))
 	}
 	return b
 }

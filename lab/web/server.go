@@ -153,7 +153,7 @@ func (s *Server) serve(socket *net.TCPConn) {
 			continue
 		}
 		x := exchange{server: s, conn: c, site: site, head: head}
-		x.Request = Request{Start: s.now(), Ref: locatePath(number, head.path), Serial: s.serial.Add(1), Head: head.withoutBody}
+		x.Request = Request{Start: s.now(), Ref: site.locate(number, &head), Serial: s.serial.Add(1), Head: head.withoutBody}
 		if !x.answer() {
 			return
 		}
@@ -209,11 +209,12 @@ type connection struct {
 // head is what matters of a request.
 type head struct {
 	path, host, crawl, encodings string
+	apiKey, body                 string
 	withoutBody                  bool // it is a HEAD
 }
 
 func (c *connection) readRequest() (h head, err error) {
-	for {
+	for length := 0; ; {
 		line, err := c.reader.ReadSlice('\n')
 		if err != nil {
 			return h, err
@@ -222,7 +223,10 @@ func (c *connection) readRequest() (h head, err error) {
 		name, value, _ := bytes.Cut(line, []byte(" "))
 		switch {
 		case len(line) == 0:
-			return h, nil
+			body, err := c.reader.Peek(length) // No page of ours sends more than fits.
+			h.body = string(body)
+			c.reader.Discard(len(body))
+			return h, err
 		case h.path == "":
 			target, _, _ := bytes.Cut(value, []byte(" "))
 			h.path, h.withoutBody = string(target), string(name) == "HEAD"
@@ -231,6 +235,10 @@ func (c *connection) readRequest() (h head, err error) {
 			h.host = string(withoutPort)
 		case bytes.EqualFold(name, []byte("Accept-Encoding:")):
 			h.encodings = string(value)
+		case bytes.EqualFold(name, []byte("Content-Length:")):
+			length, _ = strconv.Atoi(string(value))
+		case bytes.EqualFold(name, []byte("X-Api-Key:")):
+			h.apiKey = string(value)
 		case bytes.EqualFold(name, []byte("User-Agent:")):
 			if i := bytes.LastIndex(value, []byte("crawl/")); i >= 0 {
 				h.crawl = string(value[i+len("crawl/"):])

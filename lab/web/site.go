@@ -60,6 +60,8 @@ type Site struct {
 	Failing   int // it links to a page that always fails
 	Changing  int // it is different for each crawl
 	Built     int // it is blank until its script has fetched its image, and only then has links
+	Posted    int // if it is built, it asks for that image by a POST with a header, and also tries one that changes something
+	Clicked   int // if it is built, it asks only once a button is pressed, and has another that changes something
 
 	Scripts       int // if 1, every page has a script that asks for nothing, as most real pages do
 	DeadHosts     int // each page of the first host links to so many new hosts that reset every connection
@@ -99,6 +101,7 @@ func (s *Site) parameters() []parameter {
 		{"x", (*int)(&s.Trouble)}, {"xa", &s.TroubleAfterS}, {"xf", &s.TroubleForS},
 		{"z", &s.Encoding}, {"q", &s.NameMS}, {"s", &s.Server}, {"c", &s.Cores}, {"w", &s.ThirdParties},
 		{"ry", (*int)(&s.Registry)}, {"eh", &s.EndlessHosts}, {"j", &s.Scripts}, {"jb", &s.Built}, {"g", &s.Changing},
+		{"jp", &s.Posted}, {"jc", &s.Clicked},
 	}
 }
 

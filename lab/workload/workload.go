@@ -208,6 +208,8 @@ type Site struct {
 	ThirdParties     Range    `yaml:"third_parties"`
 	Scripts          Range    `yaml:"scripts"`
 	Built            Range    `yaml:"built"`
+	Posted           Range    `yaml:"posted"`
+	Clicked          Range    `yaml:"clicked"`
 	Changing         Range    `yaml:"changing"`
 }
 

@@ -89,8 +89,12 @@ func (e *Entry) IsHTML() bool {
 // Way returns the way by which the URL was fetched, as far as the entry tells. It shares no memory with that.
 func (e *Entry) Way() crawl.Entry {
 	routes, _ := url.PathUnescape(e.Routes)
+	details := crawl.Details("").With(crawl.Routes, routes)
+	if e.Method != "" {
+		details = details.With(crawl.Method, e.Method).With(crawl.SavedBody, e.BodyDigest+" "+e.Query)
+	}
 	return crawl.Entry{
-		URL: strings.Clone(e.URL), Details: crawl.Details("").With(crawl.Routes, routes),
+		URL: strings.Clone(e.URL), Details: details,
 		Path: strings.Clone(e.Hops), Depth: uint32(strings.Count(e.Hops, string(crawl.HopLink))), Seed: uint32(e.Seed),
 	}
 }

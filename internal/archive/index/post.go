@@ -13,7 +13,7 @@ import (
 // SetPost makes the entry that of a POST.
 func (e *Entry) SetPost(contentType, body string) {
 	digest := sha256.Sum256([]byte(body))
-	e.Method, e.BodyDigest, e.Query = http.MethodPost, hex.EncodeToString(digest[:12]), Printable(post.Query(contentType, body), "")
+	e.Method, e.BodyDigest, e.Query = http.MethodPost, hex.EncodeToString(digest[:]), Printable(post.Query(contentType, body), "")
 	if viewers := Printable(post.ViewerQuery(contentType, body), ""); viewers != e.Query {
 		e.OddQuery = "&" + viewers
 	}
@@ -21,7 +21,9 @@ func (e *Entry) SetPost(contentType, body string) {
 
 // SetRequest gives the entry the method and the body of a request.
 func (e *Entry) SetRequest(d crawl.Details) {
-	if d.Get(crawl.Method) != "" {
+	if saved := d.Get(crawl.SavedBody); saved != "" {
+		e.parsePost(d.Get(crawl.Method) + " " + saved)
+	} else if d.Get(crawl.Method) != "" {
 		e.SetPost(d.Header("Content-Type"), d.Get(crawl.Body))
 	}
 }

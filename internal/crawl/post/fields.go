@@ -3,6 +3,7 @@
 package post
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"math"
@@ -27,7 +28,7 @@ const (
 // A field is a value of a form, or a scalar in JSON under the nearest key above it. Names may repeat.
 type field struct {
 	name, value string
-	nested      bool // within a second object
+	within      string // the outermost key above it, if it lies in a second object
 }
 
 func mediaType(contentType string) string {
@@ -88,16 +89,16 @@ func jsonFields(text string) (fields []field, ok bool) {
 		token, _ := d.Token() // The text is valid.
 		return token
 	}
-	var walk func(name string, objects int)
-	walk = func(name string, objects int) {
+	var walk func(name, within string)
+	walk = func(name, within string) {
 		value := "null"
 		switch token := next().(type) {
 		case json.Delim:
 			for d.More() {
 				if token == '{' {
-					walk(next().(string), objects+1)
+					walk(next().(string), cmp.Or(within, name))
 				} else {
-					walk(name, objects)
+					walk(name, within)
 				}
 			}
 			next()
@@ -112,8 +113,8 @@ func jsonFields(text string) (fields []field, ok bool) {
 				value = strconv.FormatInt(int64(n), 10)
 			}
 		}
-		fields = append(fields, field{name, value, objects > 1})
+		fields = append(fields, field{name, value, within})
 	}
-	walk("", 0)
+	walk("", "")
 	return fields, true
 }

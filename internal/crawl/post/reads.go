@@ -4,6 +4,7 @@ package post
 // in it may say otherwise. GraphQL says so in its grammar. All others do in their names: see words.go.
 
 import (
+	"encoding/json"
 	"net/http"
 	"regexp"
 	"slices"
@@ -21,10 +22,10 @@ type Call struct {
 }
 
 var (
-	// graphQLDocument matches the beginning of one, and has the keyword of its first operation.
-	graphQLDocument = regexp.MustCompile(`^(?:[\s,\x{FEFF}]|#[^\r\n]*[\r\n])*(?:\{[\s,]*[\w.#]|(query|fragment|mutation|subscription)\b[^{]*\{)`)
+	// graphQLQuery matches the beginning of one.
+	graphQLQuery = regexp.MustCompile(`^(?:[\s,\x{FEFF}]|#[^\r\n]*[\r\n])*(?:\{[\s,]*[\w.#]|(?:query|fragment)\b[^{]*\{)`)
 	// A mutation cannot do without its keyword, so no parser is needed, and none can read a text otherwise than the site's.
-	mutation = regexp.MustCompile(`\bmutation\b`)
+	mutation = regexp.MustCompile(`\bmutation\b[^{]*\{`)
 )
 
 // evidence is what the parts of a call say of it.
@@ -36,6 +37,20 @@ func (e *evidence) add(other evidence) {
 
 // Reads reports whether the call, as a POST, plainly only reads.
 func (c Call) Reads() bool {
+	var batch []json.RawMessage
+	if json.Unmarshal([]byte(c.Body), &batch) != nil || len(batch) == 0 {
+		return c.reads()
+	}
+	return len(batch) <= maxBatch && c.reads() && !slices.ContainsFunc(batch, func(one json.RawMessage) bool {
+		c.Body = string(one)
+		return !c.reads()
+	})
+}
+
+// maxBatch bounds the calls in one body, each of which must read.
+const maxBatch = 100
+
+func (c Call) reads() bool {
 	fields, ok := c.fields()
 	if !ok || c.IsDisguised() {
 		return false
@@ -45,9 +60,13 @@ func (c Call) Reads() bool {
 	all, text := judgePath(path), judgeGraphQL(fields)
 	// What a page posts to itself goes to any of its functions, whatever the page is called.
 	if pagePath, _, _ := strings.Cut(weburl.RequestURI(c.Page), "?"); path == pagePath || c.Header.Get("Next-Action") != "" {
-		all.reads = all.reads && slices.ContainsFunc(fields, func(f field) bool { return senseOf(f.name).has(searchField) })
+		all.reads = false
+	}
+	has := func(s sense) bool {
+		return slices.ContainsFunc(fields, func(f field) bool { return isNumber(f.value) && senseOf(short(f.name)).has(s) })
 	}
 	all.add(text)
+	all.add(evidence{reads: has(startField) && has(sizeField)})
 	for _, f := range fields {
 		if !text.reads || !strings.EqualFold(f.name, "operationName") { // The text says more than its name.
 			all.add(judgeField(f))
@@ -103,47 +122,53 @@ func withJSON(fields []field) []field {
 	for _, f := range fields {
 		if strings.HasPrefix(f.value, "{") {
 			inner, _ := jsonFields(f.value)
-			fields = append(fields, inner...)
+			for _, member := range inner {
+				fields = append(fields, field{member.name, member.value, f.name})
+			}
 		}
 	}
 	return fields
 }
 
-// judgeGraphQL finds that a call reads if it has the text of each of its operations, and all are queries.
+// judgeGraphQL finds that a call reads if it has the text of a query. A persisted one may have only its name to show.
 func judgeGraphQL(fields []field) (e evidence) {
-	var texts, names, hashes int
+	var isNamed, isPersisted bool
 	for _, f := range fields {
-		switch strings.ToLower(f.name) {
+		switch strings.ToLower(short(f.name)) {
 		case "query", "document", "doc":
-			if start := graphQLDocument.FindStringSubmatch(f.value); start != nil {
-				texts++
-				e.changes = e.changes || start[1] == "subscription" || mutation.MatchString(f.value)
-			}
+			e.add(evidence{graphQLQuery.MatchString(f.value), mutation.MatchString(f.value)})
 		case "operationname":
-			names++
-		case "sha256hash":
-			hashes++
+			isNamed = true
+		case "sha256hash", "doc_id":
+			isPersisted = true
 		}
 	}
-	e.reads = texts > 0 && texts >= max(names, hashes)
-	e.changes = e.changes || texts+names > 0 && hashes > max(texts, names) // One of a batch says nothing of itself.
+	e.changes = e.changes || isPersisted && !isNamed && !e.reads
 	return e
 }
 
-// judgePath takes the last segment that is no number for the command. Those before it can only object, or name a search.
+// judgePath takes the last segment for the command. Those before it can only object, or name a search.
 func judgePath(path string) (e evidence) {
-	isLast := true
-	for _, segment := range slices.Backward(strings.Split(path, "/")) {
-		if segment = unescape(segment); strings.Trim(segment, "v0123456789") == "" {
+	isLast, afterID := true, false
+	path = strings.TrimSuffix(path, "/views/ajax") // Drupal's lists are no count of views.
+	for _, segment := range slices.Backward(strings.Split(strings.Trim(path, "/"), "/")) {
+		if segment = unescape(segment); isNumber(segment) {
+			afterID = true
 			continue
 		}
-		said := judgeCommands(segment)
-		said.reads = said.reads && (isLast || senseOf(segment).has(searches))
+		// A POST to /stories/12 edits that.
+		said, s := judgeCommands(segment), senseOf(segment)
+		said.reads = said.reads && (isLast && !(afterID && s.has(content)) || s.has(searches))
 		e.add(said)
 		isLast = false
 	}
 	return e
 }
+
+func isNumber(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+
+// short bounds the work on a name, which each value of a long list has.
+func short(name string) string { return name[:min(len(name), 64)] }
 
 // judgeCommands takes one name, or a batch of them with commas between.
 func judgeCommands(names string) evidence {
@@ -155,35 +180,36 @@ func judgeCommands(names string) evidence {
 	return all
 }
 
-// judgeCommand reads a name such as getVoteCount, mark_as_read or stories.
+// judgeCommand reads a name such as getVoteCount, mark_as_read or articles.list.
 func judgeCommand(name string) (e evidence) {
-	var verb bool // that reads has come, so what follows is its object
+	var senses sense
+	onlyContent := true // so far. An unknown word beside that may be a verb, as in applaudStory.
 	for i, word := range wordsOf(name) {
 		s := vocabulary[word]
-		e.changes = e.changes || s.has(changes) || s.has(acts) && !verb
-		verb = verb || s.has(reads|searches) || s.has(readsIfFirst) && i == 0
-		if !s.has(filler) { // In storyViews or articleBookmarks, the content is not what is asked for.
-			e.reads = verb || s.has(content)
-		}
+		e.changes = e.changes || s.has(changes) || s.has(acts) && !e.reads
+		e.reads = e.reads || s.has(reads|searches) || s.has(readsIfFirst) && i == 0
+		senses, onlyContent = senses|s, onlyContent && s.has(content|filler)
 	}
-	e.reads = e.reads || verb
+	e.reads = e.reads || onlyContent && senses.has(content)
 	return e
 }
 
 func judgeField(f field) (e evidence) {
-	name := strings.TrimSuffix(f.name[strings.LastIndexByte(f.name, '[')+1:], "]") // of comment[text]
-	s := senseOf(name)
-	isNumber := f.value != "" && strings.Trim(f.value, "0123456789") == ""
-	e.reads = s.has(cursorField) || s.has(pageField) && isNumber
+	name, within := short(f.name), short(f.within)
+	if outer, inner, ok := strings.Cut(name, "["); ok && inner != "]" { // as in comment[text]
+		name, within = inner, outer
+	}
+	s, isSet := senseOf(name), !slices.Contains([]string{"", "false", "null", "0"}, f.value)
+	e.reads = s.has(cursorField) || s.has(pageField) && isNumber(f.value) || s.has(searchField) && within == ""
 	switch words := wordsOf(name); {
 	case s.has(commandField):
 		said := judgeCommands(f.value)
-		// Whatever else it has, a call does what its command says, and an unknown one may be anything.
-		said.changes = said.changes || !said.reads && strings.EqualFold(name, "operationName")
-		said.reads = said.reads && !f.nested
-		e.add(said)
-	case !f.nested: // Further down, such names are those of what is searched.
-		e.changes = s.has(writtenField) || overridesMethod(f) || len(words) > 0 && vocabulary[words[0]].has(changes) && f.value != "false"
+		// Whatever else it has, an operation does what its name says, and an unknown one may be anything.
+		e.add(evidence{said.reads && within == "", said.changes || !said.reads && strings.EqualFold(name, "operationName")})
+	case within == "":
+		e.changes = overridesMethod(f) || s.has(writtenField) || isSet && len(words) > 0 && vocabulary[words[0]].has(changes)
+	default: // Further down, such names are those of what is searched.
+		e.changes = senseOf(within).has(writtenField)
 	}
 	return e
 }

@@ -23,6 +23,8 @@ const (
 const (
 	commandField sense = acts << (1 + iota)
 	pageField          // if its value is a number
+	startField         // likewise, beside a sizeField
+	sizeField
 	cursorField
 	searchField
 	writtenField // by a reader, or by a script that reports on one
@@ -39,11 +41,11 @@ var vocabulary = func() map[string]sense {
 		readsIfFirst: "list liste lista listado elenco show render",
 		searches: `search msearch multisearch query queries suche suchen recherche rechercher chercher buscar busca busqueda búsqueda buscador pesquisa pesquisar
 			cerca ricerca zoek zoeken sok sök søk søg haku szukaj hledat kereses arama poisk поиск 検索 搜索 검색`,
-		content: `story stories article articles posts news headlines teasers feed timeline listing listings results archive related recommendations latest popular trending
+		content: `story stories article articles posts news headlines teasers feed timeline listing listings results related items recommendations latest popular trending
 			front frontpage home homepage section sections category categories gallery slides videos episodes products catalog liveblog entries updates
 			scores standings fixtures weather forecast menu navigation artikel nachrichten meldungen ergebnisse actualites resultats noticias articulos
 			resultados notizie articoli risultati nieuws artikelen nyheter wiadomosci wyniki`,
-		filler: "list page data detail details by id ids slug json php aspx ashx asmx jsp all",
+		filler: "list page data detail details by id ids slug json php aspx ashx asmx jsp all ajax api top live new next author authors comments content tag tags topic topics",
 		changes: `mutation mutate create add insert set put save saved write update upsert edit modify change patch delete del remove destroy drop purge clear reset
 			submit send upload publish import toggle mark increment increase decrement register signup signin login logout signout subscribe unsubscribe
 			unlike unfollow upvote downvote cast cancel confirm approve reject accept dismiss buy purchase checkout pay donate enable disable revoke
@@ -51,12 +53,14 @@ var vocabulary = func() map[string]sense {
 			creer voter guardar enviar eliminar borrar crear agregar votar actualizar salvar apagar excluir adicionar salva invia elimina aggiungi vota
 			opslaan verwijderen toevoegen stemmen spara radera zapisz usun dodaj`,
 		acts: `vote like dislike follow favorite favourite bookmark react rate share flag report reply join track tracking log record count counter hit ping beacon
-			collect analytics telemetry metrics impression click clicks seen consent cart basket sign alert alerts history`,
+			collect analytics telemetry metrics impression click clicks seen consent cart basket sign view views viewed pageview progress alert alerts history`,
 		commandField: "action act method op operation operationname cmd command task do func function fn procedure intent eventtarget aktion accion",
-		pageField:    "page paged pageno pagenum pagenumber pageindex currentpage nextpage pagesize perpage postsperpage hitsperpage offset skip limit seite pagina strona sida",
+		pageField:    "page paged pageno pagenum pagenumber pageindex currentpage nextpage pagesize perpage postsperpage hitsperpage offset skip seite pagina strona sida",
+		startField:   "from start first after",
+		sizeField:    "size limit count rows length take",
 		cursorField:  "cursor nextcursor endcursor pagetoken nextpagetoken continuation searchafter",
-		searchField:  "q query search term keyword keywords",
-		writtenField: `email mail password passwd pwd phone message comment body title vote choice answer rating like liked reaction amount quantity qty card
+		searchField:  "q search searchterm searchtext keyword keywords",
+		writtenField: `email mail password passwd pwd phone message comment body text title vote choice option optionid answer rating like liked reaction amount quantity qty card
 			event eventname events refreshtoken granttype kommentar commentaire comentario nachricht mensaje`,
 	} {
 		for word := range strings.FieldsSeq(list) {

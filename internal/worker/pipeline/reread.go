@@ -110,7 +110,7 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 	task.Robots = r.job.Terms.IsRobotsFile(way.URL)
 	task.Sitemaps = task.Robots && !way.IsEmbed()
 	for redirects := 0; ; redirects++ {
-		e, err := r.index.Find(ctx, task.Url)
+		e, err := r.index.Find(ctx, index.NameOf(crawl.Request{URL: task.Url, Details: way.Details}))
 		if err != nil || e.URL == "" {
 			return err
 		}
