@@ -224,6 +224,7 @@ type Identity struct {
 	Limits   TenantLimits `json:"limits"`
 	Use      *TenantUse   `json:"use,omitzero" doc:"Absent for the operator."`
 
+	PublicURL string `json:"public_url,omitzero" doc:"Where published collections are served."`
 	ReplayURL string `json:"replay_url,omitzero" doc:"The copy of ReplayWeb.page that the operator has chosen. Give it a replay link as ?source=."`
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
@@ -27,6 +28,9 @@ func (s *Server) health(ctx context.Context, _ Caller, _ *struct{}) (*reply[api.
 
 func (s *Server) whoAmI(ctx context.Context, caller Caller, _ *struct{}) (*reply[api.Identity], error) {
 	me := api.Identity{Tenant: caller.Tenant, Operator: caller.Operator, Name: caller.Name, Role: caller.Role, Limits: unbounded(), ReplayURL: s.cfg.ReplayURL}
+	if s.cfg.Public != (public.Origin{}) {
+		me.PublicURL = s.cfg.Public.String()
+	}
 	if caller.Tenant == api.OperatorTenant {
 		return replyWith(me, nil)
 	}
