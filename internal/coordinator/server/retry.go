@@ -153,8 +153,18 @@ func (s *Server) eachRetrySeed(ctx context.Context, old ledger.Crawl, known []st
 		return err
 	}
 	routes, knownRoutes := old.Spec.SeedRoutes(), (&crawl.Spec{Retry: crawl.Retry{Seeds: known}}).SeedRoutes()
+	pages := map[string]bool{}
 	return s.cfg.Exports.EachToRetry(ctx, c, func(e *index.Entry) error {
 		way := e.Way()
+		if e.Scripted != "" { // Only its page can make that request again.
+			way = crawl.Entry{URL: strings.Clone(e.Via), Path: way.Path[:max(0, len(way.Path)-1)], Seed: way.Seed}
+			if pages[way.URL] {
+				return nil
+			}
+			if len(pages) < crawl.MaxInlineSeeds { // Beyond that, the frontier drops the repeats.
+				pages[way.URL] = true
+			}
+		}
 		switch retry := &old.Spec.Retry; {
 		case retry.WasSeed(way):
 			err, own := see(way, givenSeed), knownRoutes.Of(crawl.Entry{URL: way.URL})
