@@ -80,6 +80,9 @@ func rendererCommand() *cobra.Command {
 				return err
 			}
 			cfg.Browsers, cfg.Log = browsers.count, logs.logger().With("node", cfg.Name)
+			if cfg.Cgroup, err = browser.DivideCgroup(); err != nil {
+				cfg.Log.Info("browsers get no cgroups, so their bounds are only checked every 50 ms", "reason", err)
+			}
 			debug.SetMemoryLimit(cfg.HeapLimit())
 			return stopped(cmd.Context(), renderer.Run(cmd.Context(), cfg))
 		},

@@ -40,7 +40,7 @@ func TestAControlFailsIfTheStoreOrTheBrowserDoes(t *testing.T) {
 				t.Fatal(err)
 			}
 			saved := &crawlArchive{
-				Renderer: &Renderer{idle: make(chan Browser, 1)}, manifest: archive.Manifest{Crawl: "c", Head: head}, located: time.Now().Add(time.Hour),
+				Renderer: &Renderer{}, manifest: archive.Manifest{Crawl: "c", Head: head}, located: time.Now().Add(time.Hour),
 			}
 			if saved.reader, err = archive.Open(ctx, s, saved.locate); err != nil {
 				t.Fatal(err)
@@ -53,7 +53,7 @@ func TestAControlFailsIfTheStoreOrTheBrowserDoes(t *testing.T) {
 			case "browser":
 				b.err = errors.New("it has crashed")
 			}
-			saved.idle <- b
+			saved.idle.put(b, "")
 			if err := saved.tryOut(ctx); (err == nil) != (broken == "nothing") {
 				t.Errorf("with %s broken: %v", broken, err)
 			}

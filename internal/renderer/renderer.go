@@ -10,6 +10,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -36,6 +38,7 @@ type Config struct {
 	Join              []string // the coordinators' API addresses
 	StoreURL, Secret  string
 	Program           string // from browser.Find
+	Cgroup            string // from browser.DivideCgroup
 	Browsers          int
 	Log               *slog.Logger
 
@@ -70,7 +73,7 @@ type Renderer struct {
 	patterns     *crawl.PatternCache
 
 	turns *turns
-	idle  chan Browser // further ones are started when they are needed
+	idle  idleBrowsers
 
 	renders, cpu atomic.Int64
 }
@@ -78,7 +81,7 @@ type Renderer struct {
 // Run is a renderer process. It fails at once unless the browser can be contained.
 func Run(ctx context.Context, cfg Config) error {
 	parts := Parts{StartBrowser: func(ctx context.Context) (Browser, error) {
-		return browser.Start(ctx, browser.Config{Program: cfg.Program})
+		return browser.Start(ctx, browser.Config{Program: cfg.Program, Cgroup: cfg.Cgroup})
 	}}
 	security, err := rpc.NewSecurity(cfg.Secret)
 	if err != nil {
@@ -126,9 +129,9 @@ func New(ctx context.Context, cfg Config, parts Parts) (*Renderer, error) {
 	r := &Renderer{
 		cfg: cfg, parts: parts, coordinators: coordinators,
 		index: archive.NewIndex(parts.Store, cacheBytes), records: lru.New(cacheBytes), patterns: crawl.NewPatternCache(cacheBytes),
-		turns: newTurns(cfg.Browsers), idle: make(chan Browser, cfg.Browsers),
+		turns: newTurns(cfg.Browsers),
 	}
-	r.idle <- first
+	r.idle.put(first, "")
 	rpc.RegisterRendererServer(parts.Server, r)
 	return r, nil
 }
@@ -159,8 +162,8 @@ func (r *Renderer) Close() {
 	for busy, _ := r.turns.load(); busy > 0; busy, _ = r.turns.load() {
 		wait.Sleep(context.Background(), timing.ClockMargin)
 	}
-	for len(r.idle) > 0 {
-		(<-r.idle).Close()
+	for b := r.idle.take(""); b != nil; b = r.idle.take("") {
+		b.Close()
 	}
 }
 
@@ -179,17 +182,45 @@ func (r *Renderer) Render(ctx context.Context, job *wire.RenderJob) (reply *wire
 
 // load runs a page in an idle browser. The caller has a turn.
 func (r *Renderer) load(ctx context.Context, page browser.Page, saved browser.Archive) (result browser.Result, err error) {
-	var b Browser
-	select {
-	case b = <-r.idle:
-	default:
+	b := r.idle.take(page.Crawl)
+	if b == nil {
 		if b, err = r.parts.StartBrowser(ctx); err != nil {
 			return result, err
 		}
 	}
-	defer func() { r.idle <- b }()
+	defer r.idle.put(b, page.Crawl)
 	result, err = b.Render(ctx, page, saved)
 	r.renders.Add(1)
 	r.cpu.Add(int64(result.CPU))
 	return result, err
+}
+
+// idleBrowsers are in the order in which they fell idle. Further ones are started when they are needed.
+type idleBrowsers struct {
+	mu  sync.Mutex
+	all []idleBrowser
+}
+
+type idleBrowser struct {
+	Browser
+	crawl string // for which it is warm
+}
+
+func (idle *idleBrowsers) put(b Browser, crawl string) {
+	idle.mu.Lock()
+	defer idle.mu.Unlock()
+	idle.all = append(idle.all, idleBrowser{b, crawl})
+}
+
+// take returns one that is warm for the crawl, or else the one that has been idle longest, or nil.
+func (idle *idleBrowsers) take(crawl string) Browser {
+	idle.mu.Lock()
+	defer idle.mu.Unlock()
+	if len(idle.all) == 0 {
+		return nil
+	}
+	i := max(0, slices.IndexFunc(idle.all, func(b idleBrowser) bool { return b.crawl == crawl }))
+	b := idle.all[i].Browser
+	idle.all = slices.Delete(idle.all, i, i+1)
+	return b
 }

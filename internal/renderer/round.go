@@ -90,14 +90,14 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 		return err
 	}
 	if j.Page.Rounds == 0 && len(j.Page.Missed) == 0 {
-		embeds = slices.DeleteFunc(embeds, func(url string) bool { return !j.inScope(url, crawl.HopEmbed) })
+		embeds = slices.DeleteFunc(embeds, func(url string) bool { return browser.IsPicture(url) || !j.inScope(url, crawl.HopEmbed) })
 		if missing, _, err := j.archive.check(ctx, embeds); err != nil || len(missing) > 0 {
 			j.await(missing)
 			return err
 		}
 	}
 	result, err := j.archive.load(ctx, browser.Page{
-		URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
+		Crawl: j.archive.job.Crawl, URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
 		Posts: spec.Posts, AtSeeds: atSeeds(terms), Session: terms.Session,
 	}, j.archive)
 	for _, retried := range spec.Retry.Of {

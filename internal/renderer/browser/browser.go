@@ -4,10 +4,10 @@
 // Chromium runs in a jail (jail_linux.go), and its only way out is the DevTools pipe, over which we
 // answer every request from the archive (requests.go). One browser does one render at a time, so every
 // request and all the CPU and memory of the jail belong to that render, whichever frame or worker used them.
-// Each render has a browser context of its own, and after anything unusual the whole jail is replaced.
+// No two crawls share a browser context (window.go), and after anything unusual the whole jail is replaced.
 //
 // A page is rendered again once its misses are saved. That ends because a render is nearly repeatable: the
-// page's clock is virtual and starts at the time of capture (tab.go), which also seeds its random numbers (page.js).
+// page's clock is virtual and starts at the time of capture (clock.go), which also seeds its random numbers (page.js).
 // What still differs from round to round is dealt with in rounds.go.
 package browser
 
@@ -19,6 +19,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"time"
 
 	"github.com/chromedp/cdproto/cdp"
@@ -66,6 +67,7 @@ func Find(setting string) (program string, err error) {
 // Config names the program, and bounds each render. Zero means the default.
 type Config struct {
 	Program     string
+	Cgroup      string        // from DivideCgroup. Without one, a page can pass its bounds for a moment.
 	CPU         time.Duration // 10 s. A page that has used half is not scrolled any further.
 	Time        time.Duration // 60 s, apart from the time that the Archive takes
 	MemoryBytes int64         // 1 GiB
@@ -73,6 +75,7 @@ type Config struct {
 
 // A Page is what to render.
 type Page struct {
+	Crawl        string    // Pages of one may share a process. If it is empty, the page shares none.
 	URL          string    // normalised, but it may end in a route such as #/a
 	Captured     time.Time // the same in every round
 	UserAgent    string
@@ -127,6 +130,8 @@ type Browser struct {
 	config Config
 	jail   *jail // nil after a render that left it in doubt
 	tools  *devTools
+	warm   *window       // of the last render, if it was kept
+	paints atomic.Bool   // It draws frames by itself.
 	ended  []cdp.FrameID // of the latest renders, whose requests may still arrive
 }
 
@@ -151,7 +156,9 @@ var flags = []string{
 	"--headless", "--remote-debugging-pipe", "--user-data-dir=/tmp/profile", "--no-first-run", "--no-startup-window", "--mute-audio",
 	"--disable-gpu", "--disable-software-rasterizer", "--disable-dev-shm-usage", "--disable-crash-reporter", "--disable-extensions",
 	"--disable-background-networking", "--disable-component-update", "--block-new-web-contents", "--disable-site-isolation-trials",
-	"--disable-features=SpareRendererForSitePerProcess,BackForwardCache,IsolateSandboxedIframes,HttpsUpgrades",
+	"--disable-features=SpareRendererForSitePerProcess,BackForwardCache,IsolateSandboxedIframes,HttpsUpgrades," +
+		"RenderDocument,ProactivelySwapBrowsingInstance,ThirdPartyStoragePartitioning", // These are for window.go.
+	"--enable-begin-frame-control", "--run-all-compositor-stages-before-draw",
 	"--blink-settings=primaryHoverType=2,availableHoverTypes=2,primaryPointerType=4,availablePointerTypes=4", // It has a mouse.
 }
 
@@ -175,7 +182,7 @@ func (b *Browser) launch(ctx context.Context) (err error) {
 }
 
 func (b *Browser) launchOnce(ctx context.Context) error {
-	j, err := startJail(allNamespaces, b.config.Program, flags, b.config.MemoryBytes)
+	j, err := startJail(allNamespaces, b.config, flags)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBroken, err)
 	}
@@ -216,7 +223,7 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	err := t.close()
 	result := t.requests.result()
 	result.CPU = time.Duration(t.cpu.Load())
-	if _, memory := b.jail.usage(); err != nil || memory > b.config.MemoryBytes/2 {
+	if err != nil || b.jail.usage().memoryBytes > b.config.MemoryBytes/2 {
 		b.Close()
 	}
 	return result, err
@@ -226,6 +233,6 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 func (b *Browser) Close() {
 	if b.jail != nil {
 		b.jail.close()
-		b.jail = nil
+		b.jail, b.warm = nil, nil
 	}
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/chromedp/cdproto/target"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/web/links"
 )
@@ -102,7 +101,7 @@ func (s *site) crawl(t testing.TB, b *Browser) (result Result, rounds int) {
 		var err error
 		s.round++
 		began := time.Now()
-		if result, err = b.Render(t.Context(), Page{URL: home, Captured: captured, UserAgent: "tester", Earlier: result.Earlier}, s); err != nil {
+		if result, err = b.Render(t.Context(), Page{Crawl: "a", URL: home, Captured: captured, UserAgent: "tester", Earlier: result.Earlier}, s); err != nil {
 			t.Fatal(err)
 		}
 		t.Logf("%v, %v of CPU: missed %.300s", time.Since(began), result.CPU, fmt.Sprint(result.Missed))
@@ -308,19 +307,40 @@ func TestTroubleOutsideThePageIsNotBlamedOnIt(t *testing.T) {
 func TestNothingIsCarriedToTheNextPage(t *testing.T) {
 	t.Parallel()
 	b := start(t, Config{})
-	first := scripted(`document.cookie = 'a=b; max-age=1000000000'; localStorage.a = sessionStorage.a = name = 1; indexedDB.open('a'); caches.open('a')
-		navigator.serviceWorker.register('/sw.js'); new SharedWorker('/sw.js'); get('/api').then(goal); onpagehide = () => fetch('/leak', {keepalive: true})`)
-	first.whole = true
-	first.live[home+"api"] = "HTTP/1.1 200 OK\r\nCache-Control: max-age=1000000\r\n\r\n1"
-	first.live[home+"sw.js"] = ok("text/javascript", `onfetch = e => e.respondWith(new Response('1')); setInterval(() => fetch('/leak?' + Math.random()), 5)`)
-	if first.crawl(t, b); !first.saved[home+"goal"] || !first.saved[home+"sw.js"] {
-		t.Fatalf("the first page asked for %v", first.saved)
+	const workers = `navigator.serviceWorker.register('/sw.js'); new SharedWorker('/sw.js');`
+	for _, c := range []struct{ nextCrawl, script string }{{"a", ""}, {"a", workers}, {"b", ""}, {"b", workers}} {
+		first := scripted(c.script + `document.cookie = 'a=b; max-age=1000000000'; localStorage.a = sessionStorage.a = name = 1; indexedDB.open('a'); caches.open('a')
+			get('/api').then(goal); onpagehide = () => fetch('/leak', {keepalive: true})`)
+		first.whole = true
+		first.live[home+"api"] = "HTTP/1.1 200 OK\r\nCache-Control: max-age=1000000\r\n\r\n1"
+		first.live[home+"sw.js"] = ok("text/javascript", `onfetch = e => e.respondWith(new Response('1')); setInterval(() => fetch('/leak?' + Math.random()), 5)`)
+		if first.crawl(t, b); !first.saved[home+"goal"] || first.saved[home+"sw.js"] != (c.script != "") {
+			t.Fatalf("%v: the first page asked for %v", c, first.saved)
+		}
+		second := scripted(`Promise.all([indexedDB.databases(), caches.keys(), navigator.serviceWorker.getRegistrations(), get('/api').catch(() => '')])
+			.then(found => new Image().src = '/found' + [...found, document.cookie, localStorage.a, sessionStorage.a, name].join(''))`)
+		got, err := b.Render(t.Context(), Page{Crawl: c.nextCrawl, URL: home, Captured: captured}, second)
+		if want := []Miss{{URL: home + "api", Again: true, Used: true}, {URL: home + "found", Used: true}}; err != nil || !slices.Equal(got.Missed, want) {
+			t.Errorf("%v: the second page missed %v, want %v: %v", c, got.Missed, want, err)
+		}
 	}
-	second := scripted(`Promise.all([indexedDB.databases(), caches.keys(), navigator.serviceWorker.getRegistrations(), get('/api').catch(() => '')])
-		.then(found => new Image().src = '/found' + [...found, document.cookie, localStorage.a, sessionStorage.a, name].join(''))`)
-	got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, second)
-	if want := []Miss{{home + "api", true, true, ""}, {home + "found", false, true, ""}}; err != nil || !slices.Equal(got.Missed, want) {
-		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
+}
+
+func TestAWindowStaysWarmForItsCrawlAlone(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	var last *window
+	for i, crawl := range []string{"a", "a", "b", "a"} {
+		s, when := scripted(`</script><script src=/app.js>`), captured.Add(-time.Duration(i)*time.Hour)
+		s.live[home+"app.js"], s.saved[home+"app.js"] = ok("text/javascript", `new Image().src = '/`+crawl+`/' + +new Date`), true
+		got, err := b.Render(t.Context(), Page{Crawl: crawl, URL: home, Captured: when}, s)
+		if want := fmt.Sprint(home, crawl, "/", when.UnixMilli()); err != nil || len(got.Missed) != 1 || got.Missed[0].URL != want || !slices.Equal(got.Needed, []string{home + "app.js"}) {
+			t.Errorf("page %d missed %v and needed %v, want %s and its script: %v", i, got.Missed, got.Needed, want, err)
+		}
+		if b.warm == nil || (b.warm == last) != (i == 1) {
+			t.Errorf("page %d leaves the window %p, after %p", i, b.warm, last)
+		}
+		last = b.warm
 	}
 }
 
@@ -342,7 +362,7 @@ func TestAHostilePageIsStoppedAndTheNextRenders(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			b := start(t, Config{})
 			usual := b.config
-			b.config = Config{usual.Program, cmp.Or(c.config.CPU, usual.CPU), cmp.Or(c.config.Time, usual.Time), cmp.Or(c.config.MemoryBytes, usual.MemoryBytes)}
+			b.config = Config{usual.Program, "", cmp.Or(c.config.CPU, usual.CPU), cmp.Or(c.config.Time, usual.Time), cmp.Or(c.config.MemoryBytes, usual.MemoryBytes)}
 			got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted(c.script))
 			t.Logf("after %v of CPU: %v", got.CPU, err)
 			if !errors.Is(err, ErrPage) || !strings.Contains(err.Error(), c.want) {
@@ -418,11 +438,10 @@ func TestAPageCannotRunManyThreads(t *testing.T) {
 		for (let i = left; i > 0; i--) new Worker(code).onmessage = () => { if (--left == 0) goal() };
 		const wait = () => { if (left > 0) get('/wait').then(wait) }; wait()`)
 	page.whole = true
-	_, breach := start(t, Config{}).Render(t.Context(), Page{URL: home, Captured: captured, UserAgent: "tester"}, page)
-	if page.saved[home+"goal"] {
-		breach = errors.New("it started 32")
+	_, err := start(t, Config{}).Render(t.Context(), Page{URL: home, Captured: captured, UserAgent: "tester"}, page)
+	if !errors.Is(err, ErrPage) || !strings.Contains(err.Error(), "threads") {
+		t.Errorf("with 32 workers: %v", err)
 	}
-	knownbug.MayShow(t, "S5 (a page's threads)", breach)
 }
 
 func TestALateRequestOfOnePageIsNotTheNextPagesMiss(t *testing.T) {

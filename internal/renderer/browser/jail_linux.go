@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,10 +24,12 @@ type jail struct {
 	first                  *exec.Cmd
 	fromBrowser, toBrowser *os.File
 	output                 tail
+	group                  cgroup
+	census
 }
 
-func startJail(namespaces uintptr, program string, args []string, scratchBytes int64) (*jail, error) {
-	program, err := filepath.Abs(program)
+func startJail(namespaces uintptr, config Config, args []string) (*jail, error) {
+	program, err := filepath.Abs(config.Program)
 	if err == nil {
 		program, err = filepath.EvalSymlinks(program)
 	}
@@ -40,9 +41,12 @@ func startJail(namespaces uintptr, program string, args []string, scratchBytes i
 		uid, gid = nobody, nobody
 	}
 	j := &jail{}
+	if j.group, err = newCgroup(cgroup(config.Cgroup), config.MemoryBytes); err != nil {
+		return nil, err
+	}
 	j.first = &exec.Cmd{
 		Path:   "/proc/self/exe",
-		Args:   append([]string{initName, strconv.FormatInt(scratchBytes, 10), program}, args...),
+		Args:   append([]string{initName, strconv.FormatInt(config.MemoryBytes, 10), program}, args...),
 		Env:    []string{"HOME=/tmp", "PATH=/usr/bin:/bin", "LANG=C.UTF-8"},
 		Stderr: &j.output,
 		SysProcAttr: &syscall.SysProcAttr{
@@ -55,6 +59,7 @@ func startJail(namespaces uintptr, program string, args []string, scratchBytes i
 			AmbientCaps:                []uintptr{unix.CAP_SYS_ADMIN}, // within the jail, for its mounts
 		},
 	}
+	defer j.group.bear(j.first.SysProcAttr)()
 	commands, toBrowser, err1 := os.Pipe()
 	fromBrowser, replies, err2 := os.Pipe()
 	defer commands.Close()
@@ -69,6 +74,7 @@ func startJail(namespaces uintptr, program string, args []string, scratchBytes i
 	if err != nil {
 		toBrowser.Close()
 		fromBrowser.Close()
+		j.group.remove()
 		return nil, fmt.Errorf("user %d must be allowed to make user namespaces, which containers often forbid, and to run this program: %w", uid, err)
 	}
 	return j, nil
@@ -101,66 +107,6 @@ func (j *jail) verify() error {
 	return nil
 }
 
-// processes returns the folders of the jail's own /proc. There are none until its first process has
-// replaced its root, before which that path leads to our /proc, with every process of the machine.
-func (j *jail) processes() []string {
-	proc := fmt.Sprintf("/proc/%d/root/proc", j.first.Process.Pid)
-	ours, err1 := os.Stat("/proc")
-	theirs, err2 := os.Stat(proc)
-	if err1 != nil || err2 != nil || os.SameFile(ours, theirs) {
-		return nil
-	}
-	folders, _ := filepath.Glob(proc + "/[0-9]*")
-	return folders
-}
-
-// usage returns the CPU time of the jail's processes, living and dead, and the memory that is their own.
-func (j *jail) usage() (cpu time.Duration, memoryBytes int64) {
-	for _, process := range j.processes() {
-		var user, system, deadUser, deadSystem time.Duration
-		var anonymous, shared int64
-		if stat := stat(process); len(stat) > 14 {
-			fmt.Sscan(strings.Join(stat[11:], " "), &user, &system, &deadUser, &deadSystem)
-		}
-		status := read(process, "status")
-		fmt.Sscanf(field(status, "RssAnon")+field(status, "RssShmem"), "%d kB%d", &anonymous, &shared)
-		cpu += (user + system + deadUser + deadSystem) * time.Second / 100
-		memoryBytes += (anonymous + shared) << 10
-	}
-	return cpu, memoryBytes
-}
-
-// busy reports whether any thread is running, waits for a core or a disk, or is held by a signal or a debugger.
-func (j *jail) busy() bool {
-	for _, process := range j.processes() {
-		threads, _ := filepath.Glob(process + "/task/*")
-		for _, thread := range threads {
-			if stat := stat(thread); len(stat) > 0 && strings.Contains("RDTt", stat[0]) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// read returns a file of a process, or nothing if that has ended.
-func read(process, name string) string {
-	text, _ := os.ReadFile(process + "/" + name)
-	return string(text)
-}
-
-// stat returns the fields of proc_pid_stat(5) from the state on.
-func stat(process string) []string {
-	text := read(process, "stat")
-	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
-}
-
-func field(status, name string) string {
-	_, rest, _ := strings.Cut(status, "\n"+name+":")
-	value, _, _ := strings.Cut(rest, "\n")
-	return strings.TrimSpace(value)
-}
-
 func (j *jail) kill() { j.first.Process.Kill() }
 
 // close returns when no process of the jail is left.
@@ -169,6 +115,8 @@ func (j *jail) close() {
 	j.first.Wait()
 	j.toBrowser.Close()
 	j.fromBrowser.Close()
+	j.census.close()
+	j.group.remove()
 }
 
 // lastWords returns the end of what a closed jail printed, to be put after an error.

@@ -101,7 +101,7 @@ func TestHostilePagesReachNothing(t *testing.T) {
 		b := &Browser{config: start(t, Config{Program: program}).config}
 		b.config.CPU, b.config.Time = time.Hour, time.Hour
 		var err error
-		if b.jail, err = startJail(namespaces, program, flags, b.config.MemoryBytes); err != nil {
+		if b.jail, err = startJail(namespaces, b.config, flags); err != nil {
 			t.Fatal(err)
 		}
 		defer b.Close()
@@ -192,8 +192,8 @@ func TestAJailThatIsSlowToStartIsNotChargedForTheWholeMachine(t *testing.T) {
 	}
 	defer j.first.Wait()
 	defer input.Close()
-	if cpu, memory := j.usage(); cpu != 0 || memory != 0 {
-		t.Errorf("it is charged %v of CPU and %d MiB", cpu, memory>>20)
+	if used := j.usage(); used != (usage{}) {
+		t.Errorf("it is charged %v of CPU and %d MiB", used.cpu, used.memoryBytes>>20)
 	}
 }
 
@@ -309,7 +309,7 @@ func TestTheBrowserDiesWithItsParent(t *testing.T) {
 func TestAJailWhoseProcessIsStoppedIsBusy(t *testing.T) {
 	t.Parallel()
 	start(t, Config{}).Close()
-	j, err := startJail(allNamespaces, "/bin/sh", []string{"-c", "echo >&4; kill -STOP $$"}, 1<<20)
+	j, err := startJail(allNamespaces, Config{Program: "/bin/sh", MemoryBytes: 1 << 20}, []string{"-c", "echo >&4; kill -STOP $$"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -345,14 +345,14 @@ func TestAJailCannotHideItsProcessesFromAnOrdinaryUser(t *testing.T) {
 	}
 	const held = 8 << 20
 	j := shellInJail(t, fmt.Sprintf(`held=$(printf %%%ds x); : >/tmp/scratch || exit; mv /proc /elsewhere; chmod 0 /tmp /`, held), 1<<20)
-	if _, memory := j.usage(); memory < held {
+	if memory := j.usage().memoryBytes; memory < held {
 		t.Errorf("it holds %d bytes, and is charged %d", held, memory)
 	}
 }
 
 // shellInJail returns once the commands have run. The shell then waits.
 func shellInJail(t *testing.T, commands string, scratchBytes int64) *jail {
-	j, err := startJail(allNamespaces, "/bin/sh", []string{"-c", commands + "; echo >&4; read -r _ <&3"}, scratchBytes)
+	j, err := startJail(allNamespaces, Config{Program: "/bin/sh", MemoryBytes: scratchBytes}, []string{"-c", commands + "; echo >&4; read -r _ <&3"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -375,7 +375,7 @@ func TestAJailIsChargedForMemoryThatItHasNotMapped(t *testing.T) {
 	script := fmt.Sprintf(`open F, ">&=", syscall(%d, $name = "hidden", 0) or die $!; for (1..%d) { syswrite F, "x" x 2**20 or die $! }`, unix.SYS_MEMFD_CREATE, mebibytes)
 	j := shellInJail(t, fmt.Sprintf(`exec perl -e '%s; open TOLD, ">&=4"; syswrite TOLD, "\n"; sleep'`, script), 1<<20)
 	var breach error
-	if _, memory := j.usage(); memory < mebibytes<<20 {
+	if memory := j.usage().memoryBytes; memory < mebibytes<<20 {
 		breach = fmt.Errorf("it holds %d MiB, and is charged %d", mebibytes, memory>>20)
 	}
 	knownbug.MayShow(t, "S5 (a jail's unmapped memory)", breach) // The jail's first process is this test, whose size varies.

@@ -1,5 +1,7 @@
 // This runs in every frame before the page's own scripts. It is called with the second of capture.
 (seed) => {
+  const captured = seed * 1000;
+
   // Chance is the same in every round. It is also what pywb gives the page in replay, so URLs that contain it are found there.
   const random = () => (seed = (seed * 9301 + 49297) % 233280) / 233280;
   Math.random = random;
@@ -12,10 +14,20 @@
     Crypto.prototype.randomUUID = () => "xxxxxxxx-xxxx-4xxx-8xxx-xxxxxxxxxxxx".replace(/x/g, () => Math.floor(random() * 16).toString(16));
   }
 
-  // Chromium blurs this clock at random, and sees that it has no network. Some applications then ask for nothing.
-  const { now } = Date;
-  const began = now();
-  Performance.prototype.now = () => now() - began;
+  // A window's clock cannot be set back for its next page. So a page has its own, which starts when it is first read.
+  const clock = Date.now;
+  let began;
+  const age = () => clock() - (began ??= clock());
+  const now = () => captured + age();
+  Date.now = new Proxy(clock, { apply: now });
+  Date.prototype.constructor = window.Date = new Proxy(Date, {
+    construct: (Date, args, kind) => Reflect.construct(Date, args.length ? args : [now()], kind),
+    apply: (Date) => String(new Date(now())),
+  });
+  Performance.prototype.now = age; // Chromium's is blurred at random.
+  Object.defineProperty(Performance.prototype, "timeOrigin", { get: () => captured });
+
+  // Chromium sees that it has no network. Some applications then ask for nothing.
   Object.defineProperty(Navigator.prototype, "onLine", { get: () => true });
 
   // What scripts look for tells which other pages are worth rendering. Proxies still pass for native code.
@@ -60,6 +72,8 @@
     }
   };
 
+  performance.setResourceTimingBufferSize(2000);
+
   // What tab.go calls.
   Object.defineProperty(window, "__fairshare", {
     value: {
@@ -68,6 +82,7 @@
       draw,
       drawn: () => framesLeft <= 0,
       documents: () => describe(document),
+      scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
       sought: () => [...sought].join(" "),
     },
   });

@@ -40,6 +40,13 @@ var beacons = regexp.MustCompile(`^https?://(([^/]*\.)?(` +
 	`(google-analytics\.com|analytics\.google\.com|clarity\.ms)/(\w/)?(collect|__utm\.gif)|stats\.g\.doubleclick\.net/|facebook\.com/tr[/?]|bat\.bing\.com/action|` +
 	`pixel\.wp\.com/|px\.ads\.linkedin\.com/|scorecardresearch\.com/[bp]\b|nr-data\.net/|mc\.yandex\.(ru|com)/watch|hm\.baidu\.com/hm\.gif)|[^?]*/(matomo|piwik)\.php\?)`)
 
+var picture = regexp.MustCompile(`(?i)^[^?]*\.(jpe?g|png|webp|avif)($|\?)`)
+
+// IsPicture reports whether a render need not wait for a URL. If the archive lacks it, the page gets a blank picture.
+func IsPicture(url string) bool { return picture.MatchString(url) }
+
+const blankPicture = `<svg xmlns="http://www.w3.org/2000/svg" width="640" height="360"/>`
+
 // A resource is what the page has asked for, once or more.
 type resource struct {
 	Miss
@@ -196,7 +203,9 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		res.missed = true
+		if res.missed = true; !res.Again && IsPicture(res.URL) {
+			answer = response{status: http.StatusOK, header: http.Header{"Content-Type": {"image/svg+xml"}}, body: []byte(blankPicture)}
+		}
 	case err != nil && !errors.Is(err, ErrRefused):
 		r.stop(fmt.Errorf("reading %s: %w", res.URL, err))
 	}
@@ -220,8 +229,13 @@ func (r *requests) decode(saved io.Reader) (answer response, err error) {
 func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	header := http.Header{}
 	maps.Copy(header, answer.header)
-	for _, name := range []string{"Content-Encoding", "Content-Length", "Transfer-Encoding"} {
+	for _, name := range []string{"Content-Encoding", "Content-Length", "Transfer-Encoding", "Strict-Transport-Security"} {
 		header.Del(name)
+	}
+	// A window keeps scripts and styles for the crawl's next page, since the archive will never have others. It must ask for all else.
+	header.Set("Cache-Control", "no-store")
+	if (q.ResourceType == "Script" || q.ResourceType == "Stylesheet") && answer.status == http.StatusOK && header["Set-Cookie"] == nil {
+		header.Set("Cache-Control", "max-age=999999999")
 	}
 	url, _ := weburl.Normalize(q.Request.URL) // It has an answer, so it is one.
 	// The crawl may have named no origin when it asked, or another, so the site may have left out the permission that a visitor gets.
@@ -298,6 +312,17 @@ func (r *requests) search(documents []document, selectors string) {
 			for _, route := range doc.Routes[:] {
 				r.route(route)
 			}
+		}
+	}
+}
+
+// need notes scripts that the page has loaded, perhaps from its window's cache.
+func (r *requests) need(scripts []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, script := range scripts {
+		if url, err := weburl.Normalize(script); err == nil && len(url) <= crawl.MaxURLBytes && r.resources[r.page.key(url)] == nil {
+			r.found.Needed = append(r.found.Needed, url)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func advanceUntil(t *testing.T, runsOut, told int) {
 		}
 	}()
 	empty := &jail{first: &exec.Cmd{Process: &os.Process{Pid: os.Getpid()}}} // so it is never busy
-	tab := &tab{Browser: &Browser{jail: empty, tools: newDevTools(from, to)}, ctx: t.Context(), requests: &requests{}, expired: make(chan struct{}, 1)}
+	tab := &tab{Browser: &Browser{jail: empty, tools: newDevTools(from, to)}, window: &window{}, ctx: t.Context(), requests: &requests{}, expired: make(chan struct{}, 1)}
 	tab.stop = func(err error) { t.Fatal(err) }
 	tab.tools.listen(tab.onEvent)
 	if tab.advance(stepTime); policy != "pause" {

@@ -1,0 +1,135 @@
+package browser
+
+// Most of a render's CPU would go into a new process, and into compiling the site's scripts once more. So a
+// crawl's next page gets the window of its last, with nothing left in it but those scripts. No other crawl's does.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/storage"
+	"github.com/chromedp/cdproto/target"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+const width, height = 1280, 800
+
+// A window has a browser context, which shares no cookies, storage, cache or process with any other.
+type window struct {
+	crawl   string
+	context cdp.BrowserContextID
+	session target.SessionID
+	frame   cdp.FrameID
+
+	began   time.Time
+	given   time.Duration // to its clock
+	framing atomic.Bool   // It has yet to finish a frame.
+
+	scripts []page.ScriptIdentifier // that are for the present page alone
+}
+
+// open gives the render a blank window.
+func (t *tab) open() {
+	if warm := t.warm; warm != nil {
+		if t.warm, t.window = nil, warm; warm.crawl == t.page.Crawl {
+			t.tools.listen(t.onEvent)
+			return
+		}
+		t.dispose()
+	}
+	t.window = &window{crawl: t.page.Crawl}
+	t.context = do(t, "", target.CreateBrowserContext, target.CreateBrowserContextParams{}).BrowserContextID
+	do(t, "", browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "deny", BrowserContextID: t.context})
+	blank := target.CreateTargetParams{URL: "about:blank", BrowserContextID: t.context, EnableBeginFrameControl: new(true)}
+	id := do(t, "", target.CreateTarget, blank).TargetID
+	t.frame, t.session = cdp.FrameID(id), do(t, "", target.AttachToTarget, target.AttachToTargetParams{TargetID: id, Flatten: new(true)}).SessionID
+	t.tools.listen(t.onEvent)
+}
+
+// prepare makes a blank window ready for the page.
+func (t *tab) prepare() {
+	second := t.page.Captured.Unix()
+	if t.began.IsZero() {
+		t.began = time.Now()
+		do(t, t.session, page.Enable, page.EnableParams{})
+		do(t, t.session, log.Enable, cdp.Empty{})
+		do(t, t.session, emulation.SetDeviceMetricsOverride, emulation.SetDeviceMetricsOverrideParams{Width: width, Height: height, DeviceScaleFactor: 1})
+		do(t, t.session, emulation.SetHardwareConcurrencyOverride, emulation.SetHardwareConcurrencyOverrideParams{HardwareConcurrency: 4})
+		do(t, t.session, emulation.SetVirtualTimePolicy, emulation.SetVirtualTimePolicyParams{Policy: "pause", InitialVirtualTime: cdp.TimeSinceEpoch(second)})
+	} else if behind := time.Since(t.began) - t.given; behind > 0 { // See draw.
+		t.advance(behind.Truncate(time.Second) + time.Second)
+	}
+	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
+	t.runFirst(forgetLastPage + fmt.Sprintf("(%s)(%d)", pageScript, second))
+}
+
+// forgetLastPage clears what belongs to a window, and not to its context.
+const forgetLastPage = `try { if (window === top && navigation.activation?.navigationType !== "reload") name = "", sessionStorage.clear() } catch {};`
+
+// runFirst has a script run in each of the page's frames, before their own.
+func (t *tab) runFirst(script string) {
+	added := do(t, t.session, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script})
+	t.scripts = append(t.scripts, added.Identifier)
+}
+
+// noteDocument remembers an origin that may store something.
+func (t *tab) noteDocument(q request) {
+	if url, err := weburl.Normalize(q.Request.URL); q.ResourceType == "Document" && err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.origins == nil {
+			t.origins = map[string]bool{}
+		}
+		t.origins[weburl.Origin(url)] = true
+	}
+}
+
+// clear makes the window blank again, and reports whether nothing of the page is left.
+func (t *tab) clear() bool {
+	for _, script := range t.scripts {
+		do(t, t.session, page.RemoveScriptToEvaluateOnNewDocument, page.RemoveScriptToEvaluateOnNewDocumentParams{Identifier: script})
+	}
+	t.scripts = nil
+	t.leaving.Store(true)
+	defer t.leaving.Store(false)
+	do(t, t.session, page.Navigate, page.NavigateParams{URL: "about:blank"})
+	blank := false
+	t.await(func() bool {
+		t.advance(time.Millisecond)
+		t.evaluate(`location.href === "about:blank" && !window.__fairshare`, &blank)
+		return blank
+	})
+	t.mu.Lock()
+	origins := slices.Collect(maps.Keys(t.origins))
+	t.mu.Unlock()
+	for _, origin := range origins {
+		do(t, t.session, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: origin, StorageTypes: "local_storage,indexeddb,cache_storage,service_workers,file_systems"})
+	}
+	do(t, "", storage.ClearCookies, storage.ClearCookiesParams{BrowserContextID: t.context})
+	return blank && !slices.ContainsFunc(do(t, "", target.GetTargets, target.GetTargetsParams{}).TargetInfos, func(other *target.Info) bool {
+		return other.BrowserContextID == t.context && strings.Contains(other.Type, "worker") // Some workers outlive their page.
+	})
+}
+
+// putAway keeps the window for the crawl's next page, if that is safe.
+func (t *tab) putAway() {
+	if t.crawl != "" && !t.framing.Load() && t.mayGoOn() && t.clear() {
+		t.warm = t.window
+	} else {
+		t.dispose()
+	}
+}
+
+func (t *tab) dispose() {
+	do(t, "", target.DisposeBrowserContext, target.DisposeBrowserContextParams{BrowserContextID: t.context})
+}
