@@ -317,11 +317,7 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 		return root, nil
 	}
 	replaces := err == nil
-	spans, batch := fileSpans(file), index.NewBatch(base+file.Start)
-	entries, err := x.scan(ctx, spans)
-	if err == nil {
-		err = addRun(batch, base, spans, entries)
-	}
+	batch, err := x.scanFile(ctx, file, base)
 	if err == nil {
 		root, err = index.NewWriter(ctx, x.store, file.Object+".index-"+rand.Text(), func(work func()) { work() }).Write(batch.AllRows()...)
 	}
@@ -335,4 +331,13 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 		return nil, err
 	}
 	return root, store.Write(ctx, x.store, name, data)
+}
+
+func (x *Index) scanFile(ctx context.Context, file *wire.SealedFile, base int64) (*index.Batch, error) {
+	spans, batch := fileSpans(file), index.NewBatch(base+file.Start)
+	entries, err := x.scan(ctx, spans)
+	if err == nil {
+		err = addRun(batch, base, spans, entries)
+	}
+	return batch, err
 }

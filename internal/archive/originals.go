@@ -12,7 +12,6 @@ import (
 	"io"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
@@ -39,14 +38,14 @@ type Runs struct{ runs []run }
 // Add notes a record.
 func (r *Runs) Add(record index.Place) {
 	if r.runs = append(r.runs, run{record.Offset, record.Offset + record.Length}); len(r.runs) > 4*maxRuns {
-		r.join()
+		r.join(0, maxRuns)
 	}
 }
 
-// join sorts the runs, and leaves at most maxRuns.
-func (r *Runs) join() {
+// join sorts the runs, and closes the holes of up to some length. It closes longer ones until at most so many runs are left.
+func (r *Runs) join(hole int64, most int) {
 	slices.SortFunc(r.runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
-	for hole := int64(0); ; hole = max(2*hole, 256) {
+	for ; ; hole = max(2*hole, 256) {
 		joined := r.runs[:0]
 		for _, next := range r.runs {
 			if n := len(joined); n > 0 && next.start <= joined[n-1].end+hole {
@@ -55,7 +54,7 @@ func (r *Runs) join() {
 				joined = append(joined, next)
 			}
 		}
-		if r.runs = joined; len(joined) <= maxRuns {
+		if r.runs = joined; len(joined) <= most {
 			return
 		}
 	}
@@ -63,7 +62,7 @@ func (r *Runs) join() {
 
 // Bytes is how much is needed.
 func (r *Runs) Bytes() (n int64) {
-	r.join()
+	r.join(0, maxRuns)
 	for _, run := range r.runs {
 		n += run.end - run.start
 	}
@@ -78,28 +77,12 @@ func (r *Runs) within(outer run) (parts []run) {
 	return parts
 }
 
-// EachOriginal calls see with the original of each revisit in a complete archive.
-func (x *Index) EachOriginal(ctx context.Context, m Manifest, see func(index.Place)) error {
-	if !pack.AllSealed(m.Head) {
-		return errors.New("the archive is not complete")
-	} else if m.Head.GetSealedBytes() == 0 {
-		return nil
+// Test returns a function that reports whether an entry's record is among those noted so far.
+func (r *Runs) Test() func(*index.Entry) bool {
+	r.join(0, maxRuns)
+	return func(e *index.Entry) bool {
+		return slices.Contains(r.within(run{e.Offset, e.End()}), run{e.Offset, e.End()})
 	}
-	v, err := x.View(ctx, m.source, m.Size(), nil, nil)
-	if err != nil {
-		return err
-	}
-	for row, err := range index.Each(v.Rows(ctx, index.ByURL)) {
-		if err != nil {
-			return err
-		}
-		if e := index.Decode(row.Value); e.IsRevisit() {
-			original := e.Payload(m.Crawl)
-			original.Crawl = strings.Clone(original.Crawl)
-			see(original)
-		}
-	}
-	return nil
 }
 
 func (m Manifest) source(context.Context) (Manifest, error) { return m, nil }
@@ -108,14 +91,14 @@ func (m Manifest) source(context.Context) (Manifest, error) { return m, nil }
 func IsWorthThinning(needed, size int64) bool { return needed <= size-max(size/4, 1) }
 
 // Thin stores the needed records of a complete archive anew, and returns the files that its manifest can have from then on.
-// It leaves as they are those that are not worth it, and returns nil if that is all. It deletes nothing.
-func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files []*wire.SealedFile, _ error) {
+// It leaves as they are those that are not worth it, and reports whether there were others. It deletes nothing.
+func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files []*wire.SealedFile, changed bool, _ error) {
 	all, err := Files(ctx, s, m.Files, func(*wire.SealedFile) bool { return true })
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	needed.join()
-	base, prefix, changed := int64(len(m.info())), keptPrefix(m.Crawl, sizeOf(all)), false
+	needed.join(0, maxRuns)
+	base, prefix := int64(len(m.info())), keptPrefix(m.Crawl, sizeOf(all))
 	for len(all) > 0 {
 		var parts []run
 		var n int
@@ -127,9 +110,9 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 			need += part.end - part.start
 		}
 		kept := all[:n]
-		if all = all[n:]; IsWorthThinning(need, size) && need <= maxThinnedBytes {
+		if all = all[n:]; len(needed.runs) > 0 && IsWorthThinning(need, size) && need <= maxThinnedBytes {
 			if kept, err = copyRuns(ctx, s, m, prefix, parts); err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			changed = true
 		}
@@ -137,10 +120,7 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 			files = append(files, &wire.SealedFile{Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs})
 		}
 	}
-	if !changed {
-		return nil, nil
-	}
-	return files, nil
+	return files, changed, nil
 }
 
 // keptPrefix begins the names of the copies that are made while a crawl's files have so many bytes. Each thinning leaves

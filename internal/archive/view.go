@@ -117,6 +117,9 @@ func (v *View) addUnsealed(ctx context.Context, m Manifest, runs []*wire.Gap) er
 
 // addFiles uses the largest volumes that it can.
 func (v *View) addFiles(ctx context.Context, files []*wire.SealedFile) error {
+	if hasListing(files) {
+		return v.addListing(ctx, files)
+	}
 	for _, file := range files {
 		var err error
 		switch p := (part{start: v.base + file.Start, end: v.base + fileEnd(file), file: file}); {

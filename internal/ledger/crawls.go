@@ -97,6 +97,15 @@ func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
 // A crawl whose finish is not shown yet counts as running, unless the store is full. That
 // cannot take the finish until it has room, and deleting crawls is how it gets room.
 func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) error {
+	return l.delete(ctx, c, checkStore, (*rules.Tx).Delete)
+}
+
+// Prune is Delete for a run that is older than its schedule keeps them.
+func (l *Ledger) Prune(ctx context.Context, c Crawl, checkStore func() error) error {
+	return l.delete(ctx, c, checkStore, (*rules.Tx).Prune)
+}
+
+func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, decide func(*rules.Tx, Crawl, int64) error) error {
 	if err := l.awaitShown(ctx, func(s *rules.State) bool { return s.StopIsShown(c.ID) }); err != nil {
 		return err
 	}
@@ -118,7 +127,7 @@ func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) e
 		if !full && !t.StopIsShown(c.ID) {
 			return fmt.Errorf("%w: the crawl has not ended", ErrConflict)
 		}
-		return t.Delete(c, asked)
+		return decide(t, c, asked)
 	})
 }
 

@@ -22,8 +22,13 @@ func (l *Ledger) IsKept(id string) bool {
 }
 
 // Kept is rules.State.Kept.
-func (l *Ledger) Kept(overdue time.Time, passOver func(id, tenant string) bool) Kept {
-	return view(l, func(s *rules.State) Kept { return s.Kept(overdue, passOver) })
+func (l *Ledger) Kept(patience time.Duration, passOver func(id, tenant string) bool) Kept {
+	return view(l, func(s *rules.State) Kept { return s.Kept(time.Now(), patience, passOver) })
+}
+
+// Unexamined counts a tenant's kept crawls that are in doubt.
+func (l *Ledger) Unexamined(tenant string) int {
+	return view(l, func(s *rules.State) int { return s.Unexamined(tenant) })
 }
 
 // Examined records what has been found of some kept crawls.

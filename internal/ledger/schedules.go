@@ -61,6 +61,9 @@ func (l *Ledger) Schedules(ctx context.Context, query Query) ([]Schedule, error)
 	return read(ctx, l, func(s *rules.State) ([]Schedule, error) { return s.Schedules(query), nil })
 }
 
+// PruningSchedules returns those whose runs are deleted at some age.
+func (l *Ledger) PruningSchedules() []Schedule { return view(l, (*rules.State).PruningSchedules) }
+
 // DeleteSchedule makes no further runs of a schedule.
 func (l *Ledger) DeleteSchedule(ctx context.Context, id string) error {
 	return l.update(ctx, l.control, func(t *rules.Tx) error {

@@ -109,6 +109,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Warnings:      cloneEach(p.counts.Warnings),
 		Outside:       cloneEach(p.counts.Outside),
 		CountsLate:    p.frontier.Stats().Spilled,
+		Needs:         p.counts.Needs,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
 		LastRequest:   p.lastRequest(now),

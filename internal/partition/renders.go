@@ -22,6 +22,10 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.closed {
+		p.noteNeeds(reply.GetNeeds())
+		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // Each round reports them all.
+			p.counts.Skips[string(crawl.SkipInCollection)] += n
+		}
 		p.renders.Rendered(now, job, reply)
 		p.cfg.Wake()
 	}

@@ -101,6 +101,7 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 		p.frontier.AddAgain(e, p.vetLinks(e, result.Links))
 		return
 	}
+	p.takeFromCollection(result)
 	p.frontier.AddAgain(e.InCharset(result.Charset), p.vetLinks(e, result.Links))
 	p.noteUnfollowed(e, result)
 	if why&frontier.NowASeed != 0 {

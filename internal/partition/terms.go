@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/signin"
@@ -17,6 +18,7 @@ type Terms struct {
 	Lease   string     // PARTITION/TOKEN, for the records
 	Spec    crawl.Spec // the targets of redirected seeds are among its seeds
 	Scope   *crawl.Scope
+	Needs   archive.Needs   // nil until they are full
 	Session *signin.Session // nil in a crawl without secrets
 
 	given int // so many of the Spec's GivenSeeds, the first, are a user's
@@ -58,7 +60,11 @@ func DecodeTerms(t *wire.Terms) (*Terms, error) {
 	if err := json.Unmarshal(t.Spec, &spec); err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
-	return newTerms(t.Version, t.Lease, spec, int(t.Given), t.Listed)
+	terms, err := newTerms(t.Version, t.Lease, spec, int(t.Given), t.Listed)
+	if err == nil {
+		terms.Needs = t.Needs
+	}
+	return terms, err
 }
 
 // SeedHosts returns the hosts of the seeds that the user gave.
@@ -74,7 +80,7 @@ func (t *Terms) SeedHosts() map[string]bool {
 
 func (t *Terms) encode() *wire.Terms {
 	spec, _ := json.Marshal(t.Spec) // it holds only strings and integers
-	return &wire.Terms{Version: t.Version, Lease: t.Lease, Spec: spec, Given: int32(t.given), Listed: t.Scope.Listed()}
+	return &wire.Terms{Version: t.Version, Lease: t.Lease, Spec: spec, Given: int32(t.given), Listed: t.Scope.Listed(), Needs: t.Needs}
 }
 
 func (t *Terms) version() int64 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
@@ -26,7 +27,8 @@ const maxRecordBytes = cacheBytes / 4
 // A crawlArchive is what one crawl had committed when a round began. It is browser.Archive.
 type crawlArchive struct {
 	*Renderer
-	job *wire.RenderJob
+	job        *wire.RenderJob
+	collection *borrowed // nil unless the crawl has OnlyNew
 
 	reading   sync.Mutex
 	reader    *archive.Reader
@@ -64,16 +66,16 @@ func (a *crawlArchive) locate(ctx context.Context) (archive.Manifest, error) {
 }
 
 // find returns the entry of a response, or else browser.ErrMissing or browser.ErrRefused.
-func (a *crawlArchive) find(ctx context.Context, url string) (index.Entry, error) {
-	e, found, err := a.index.Find(ctx, a.locate, url)
-	switch {
-	case err != nil:
-	case !found || e.End() > a.reader.Size():
-		err = browser.ErrMissing
-	case e.Failure != "" || e.Payload(a.job.Crawl).Length > maxRecordBytes:
+func (a *crawlArchive) find(ctx context.Context, name string) (c collection.Capture, err error) {
+	var found bool
+	c.Crawl = a.job.Crawl
+	if c.Entry, found, err = a.index.Find(ctx, a.locate, name); err == nil && (!found || c.End() > a.reader.Size()) {
+		c, err = a.collection.find(ctx, name)
+	}
+	if err == nil && (c.Failure != "" || c.Payload(c.Crawl).Length > maxRecordBytes) {
 		err = browser.ErrRefused
 	}
-	return e, err
+	return c, err
 }
 
 // check returns those of the URLs that are neither saved nor given up, and whether any of the others has gone wrong.
@@ -116,6 +118,12 @@ func (a *crawlArchive) record(ctx context.Context, url string) (record, error) {
 	if err != nil {
 		return record{}, err
 	}
+	if e.Crawl != a.job.Crawl { // Whether the collection's will do differs between pages, and each must note what it needs.
+		key = recordKey{e.Crawl, url}
+		if r, ok := a.records.Get(key).(record); ok {
+			return r, nil
+		}
+	}
 	a.reading.Lock()
 	defer a.reading.Unlock()
 	// A page may name thousands of large files, and the browser takes no more than this of them anyway.
@@ -124,7 +132,9 @@ func (a *crawlArchive) record(ctx context.Context, url string) (record, error) {
 	}
 	a.readBytes += e.Payload(a.job.Crawl).Length
 	r := record{data: make([]byte, e.Length), captured: e.Time}
-	if _, err = a.reader.Seek(e.Offset, io.SeekStart); err == nil {
+	if e.Crawl != a.job.Crawl {
+		err = a.originals.Read(r.data, index.Place{Crawl: e.Crawl, Offset: e.Offset, Length: e.Length}, 0)
+	} else if _, err = a.reader.Seek(e.Offset, io.SeekStart); err == nil {
 		_, err = io.ReadFull(a.reader, r.data)
 	}
 	if original := e.Payload(a.job.Crawl); err == nil && e.IsRevisit() {

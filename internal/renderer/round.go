@@ -56,6 +56,12 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 	defer saved.reader.Close()
 	j := &round{archive: saved, from: rendering.Document(job.Page), known: map[browser.Link]bool{}}
 	j.Page, j.scope = job.Page, terms.Scope.MatchingWith(crawl.Matcher{Cache: r.patterns}).At(j.from)
+	if terms.Spec.OnlyNew != nil {
+		if err := saved.openCollection(ctx, &terms.Spec, j.from); err != nil {
+			return nil, err
+		}
+		defer saved.collection.reportTo(&j.RenderReply)
+	}
 	if missing, _, err := saved.check(ctx, job.Awaited); err != nil || len(missing) > 0 {
 		j.Missing = int32(len(missing))
 		return &j.RenderReply, err
@@ -105,7 +111,13 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 			return err
 		}
 	}
-	j.report(result)
+	known, unread := j.dropKnown(ctx, &result)
+	if unread != nil {
+		return unread
+	}
+	if j.report(result); known > 0 {
+		j.Skips[string(crawl.SkipInCollection)] = known
+	}
 	_, spoiled, unread := j.archive.check(ctx, result.Needed)
 	j.Incomplete = j.Incomplete || spoiled
 	return cmp.Or(unread, err)

@@ -432,6 +432,7 @@ type CatalogEntry struct {
 	Schedule      string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	StartedUnix   int64                  `protobuf:"varint,11,opt,name=started_unix,json=startedUnix,proto3" json:"started_unix,omitempty"`
 	Files         []*CatalogFile         `protobuf:"bytes,12,rep,name=files,proto3" json:"files,omitempty"`
+	Needs         []*Need                `protobuf:"bytes,30,rep,name=needs,proto3" json:"needs,omitempty"`           // as in its head
 	Unlisted      bool                   `protobuf:"varint,13,opt,name=unlisted,proto3" json:"unlisted,omitempty"`    // its files are not here, since their list could not be read
 	Collection    string                 `protobuf:"bytes,20,opt,name=collection,proto3" json:"collection,omitempty"` // as in CrawlRecord
 	unknownFields protoimpl.UnknownFields
@@ -552,6 +553,13 @@ func (x *CatalogEntry) GetFiles() []*CatalogFile {
 	return nil
 }
 
+func (x *CatalogEntry) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
 func (x *CatalogEntry) GetUnlisted() bool {
 	if x != nil {
 		return x.Unlisted
@@ -647,7 +655,8 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\tfairshare\"\xc2\x01\n" +
+	"\rcatalog.proto\x12\tfairshare\x1a\n" +
+	"head.proto\"\xc2\x01\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12%\n" +
 	"\x05index\x18\x02 \x03(\v2\x0f.fairshare.TreeR\x05index\x12-\n" +
@@ -675,7 +684,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\tR\x04last\x12\x14\n" +
 	"\x05child\x18\a \x01(\tR\x05child\x12\x14\n" +
 	"\x05count\x18\b \x01(\x03R\x05count\x12\x14\n" +
-	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\x96\x03\n" +
+	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\xbd\x03\n" +
 	"\fCatalogEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\tR\asegment\x12!\n" +
@@ -689,7 +698,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\bschedule\x18\n" +
 	" \x01(\tR\bschedule\x12!\n" +
 	"\fstarted_unix\x18\v \x01(\x03R\vstartedUnix\x12,\n" +
-	"\x05files\x18\f \x03(\v2\x16.fairshare.CatalogFileR\x05files\x12\x1a\n" +
+	"\x05files\x18\f \x03(\v2\x16.fairshare.CatalogFileR\x05files\x12%\n" +
+	"\x05needs\x18\x1e \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x1a\n" +
 	"\bunlisted\x18\r \x01(\bR\bunlisted\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x14 \x01(\tR\n" +
@@ -731,6 +741,7 @@ var file_catalog_proto_goTypes = []any{
 	(*TreeRow)(nil),      // 5: fairshare.TreeRow
 	(*CatalogEntry)(nil), // 6: fairshare.CatalogEntry
 	(*CatalogFile)(nil),  // 7: fairshare.CatalogFile
+	(*Need)(nil),         // 8: fairshare.Need
 }
 var file_catalog_proto_depIdxs = []int32{
 	3, // 0: fairshare.Catalog.index:type_name -> fairshare.Tree
@@ -739,11 +750,12 @@ var file_catalog_proto_depIdxs = []int32{
 	5, // 3: fairshare.Tree.root:type_name -> fairshare.TreeRow
 	5, // 4: fairshare.TreeNode.rows:type_name -> fairshare.TreeRow
 	7, // 5: fairshare.CatalogEntry.files:type_name -> fairshare.CatalogFile
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 6: fairshare.CatalogEntry.needs:type_name -> fairshare.Need
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -751,6 +763,7 @@ func file_catalog_proto_init() {
 	if File_catalog_proto != nil {
 		return
 	}
+	file_head_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -132,6 +132,7 @@ type Member struct {
 	Finished      bool                   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"` // and not cancelled
 	Secret        bool                   `protobuf:"varint,7,opt,name=secret,proto3" json:"secret,omitempty"`     // it had a session, or secret headers
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`   // users no longer have the crawl, but the collection keeps some of its captures
+	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`    // keep_days has deleted it, so those are not only embeds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +219,13 @@ func (x *Member) GetSecret() bool {
 func (x *Member) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Member) GetPruned() bool {
+	if x != nil {
+		return x.Pruned
 	}
 	return false
 }
@@ -657,7 +665,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x06access\x18\x05 \x01(\tR\x06access\x12\x1a\n" +
 	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12#\n" +
-	"\rreindex_below\x18\b \x01(\tR\freindexBelow\"\xc6\x01\n" +
+	"\rreindex_below\x18\b \x01(\tR\freindexBelow\"\xde\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -666,7 +674,8 @@ const file_collection_proto_rawDesc = "" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x1a\n" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x16\n" +
 	"\x06secret\x18\a \x01(\bR\x06secret\x12\x18\n" +
-	"\adeleted\x18\b \x01(\bR\adeleted\"v\n" +
+	"\adeleted\x18\b \x01(\bR\adeleted\x12\x16\n" +
+	"\x06pruned\x18\x14 \x01(\bR\x06pruned\"v\n" +
 	"\n" +
 	"Membership\x12#\n" +
 	"\x03now\x18\x01 \x01(\v2\x11.fairshare.MemberR\x03now\x12+\n" +

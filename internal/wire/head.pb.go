@@ -475,6 +475,7 @@ type Position struct {
 	EntryBytes    int64          `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
 	Outside       []*OutsideHost `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
 	CountsLate    bool           `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"` // it commits links before it has counted them in discovered
+	Needs         []*Need        `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                             // archive.Needs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +664,74 @@ func (x *Position) GetCountsLate() bool {
 	return false
 }
 
+func (x *Position) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+// Need is the records of one crawl that another relies on. Each run of them is its distance from the last run's end in the WARC, and its length.
+type Need struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Embeds        []int64                `protobuf:"varint,2,rep,packed,name=embeds,proto3" json:"embeds,omitempty"`       // that it has not fetched, since its collection has them there
+	Originals     []int64                `protobuf:"varint,3,rep,packed,name=originals,proto3" json:"originals,omitempty"` // of revisits
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Need) Reset() {
+	*x = Need{}
+	mi := &file_head_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Need) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Need) ProtoMessage() {}
+
+func (x *Need) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Need.ProtoReflect.Descriptor instead.
+func (*Need) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Need) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *Need) GetEmbeds() []int64 {
+	if x != nil {
+		return x.Embeds
+	}
+	return nil
+}
+
+func (x *Need) GetOriginals() []int64 {
+	if x != nil {
+		return x.Originals
+	}
+	return nil
+}
+
 // LastRequest says that a crawl has made no request since, and that no holder will for its delay.
 type LastRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -674,7 +743,7 @@ type LastRequest struct {
 
 func (x *LastRequest) Reset() {
 	*x = LastRequest{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +755,7 @@ func (x *LastRequest) String() string {
 func (*LastRequest) ProtoMessage() {}
 
 func (x *LastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +768,7 @@ func (x *LastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
 func (*LastRequest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LastRequest) GetEndedUnixMs() int64 {
@@ -726,7 +795,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +807,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +820,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Added) GetObjects() []string {
@@ -773,7 +842,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +854,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +867,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -834,7 +903,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +915,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +928,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -896,7 +965,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +977,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +990,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Warning) GetCode() string {
@@ -963,7 +1032,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1044,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1057,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -1026,7 +1095,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1107,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1120,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -1194,7 +1263,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1275,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1288,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -1302,7 +1371,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1383,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1396,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -1351,7 +1420,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1432,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1445,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -1437,7 +1506,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1518,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1531,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -1525,7 +1594,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1606,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1619,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -1591,7 +1660,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1672,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1685,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -1736,7 +1805,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1817,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1830,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -1797,7 +1866,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1878,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1891,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1862,7 +1931,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1943,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1956,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cookie) GetName() string {
@@ -1952,7 +2021,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2033,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2046,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -2019,7 +2088,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2100,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2113,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Control) GetUrl() string {
@@ -2080,7 +2149,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2161,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2174,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -2202,7 +2271,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2283,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2296,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -2337,7 +2406,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2418,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2431,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2406,7 +2475,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2487,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2500,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -2473,9 +2542,10 @@ type SealedFile struct {
 	Md5         []byte                 `protobuf:"bytes,5,opt,name=md5,proto3" json:"md5,omitempty"`                                     // of the whole file, like the digests below
 	Sha1        []byte                 `protobuf:"bytes,6,opt,name=sha1,proto3" json:"sha1,omitempty"`
 	SealedUnix  int64                  `protobuf:"varint,7,opt,name=sealed_unix,json=sealedUnix,proto3" json:"sealed_unix,omitempty"`
-	Crcs        []uint32               `protobuf:"fixed32,8,rep,packed,name=crcs,proto3" json:"crcs,omitempty"` // CRC-32C of each pack.SpanBytes of the run
-	Index       *Ref                   `protobuf:"bytes,9,opt,name=index,proto3" json:"index,omitempty"`        // the root of its table; absent in files from before this field, or if entries were damaged
-	Digests     *Digests               `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`   // absent if those of the file before it were not known
+	Crcs        []uint32               `protobuf:"fixed32,8,rep,packed,name=crcs,proto3" json:"crcs,omitempty"`                        // CRC-32C of each pack.SpanBytes of the run
+	Index       *Ref                   `protobuf:"bytes,9,opt,name=index,proto3" json:"index,omitempty"`                               // the root of its table; absent in files from before this field, or if entries were damaged
+	Digests     *Digests               `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`                          // absent if those of the file before it were not known
+	HasListing  bool                   `protobuf:"varint,40,opt,name=has_listing,json=hasListing,proto3" json:"has_listing,omitempty"` // it is the first of a deleted crawl, and its index stands for all: see archive.Index.List
 	// A volume has these too, and of the above only start, length, index, digests, and the latest sealed_unix.
 	Parts         *Ref  `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`  // a Volume
 	Level         int32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"` // one more than that of its highest part
@@ -2485,7 +2555,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2567,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2580,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2583,6 +2653,13 @@ func (x *SealedFile) GetDigests() *Digests {
 	return nil
 }
 
+func (x *SealedFile) GetHasListing() bool {
+	if x != nil {
+		return x.HasListing
+	}
+	return false
+}
+
 func (x *SealedFile) GetParts() *Ref {
 	if x != nil {
 		return x.Parts
@@ -2607,7 +2684,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2696,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2709,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2653,7 +2730,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2742,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2755,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2709,7 +2786,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2798,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2811,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2783,7 +2860,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2872,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2885,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2840,7 +2917,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2929,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2942,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -2941,7 +3018,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xb7\a\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xde\a\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -2970,7 +3047,8 @@ const file_head_proto_rawDesc = "" +
 	"entryBytes\x120\n" +
 	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x12\x1f\n" +
 	"\vcounts_late\x18G \x01(\bR\n" +
-	"countsLate\x1a8\n" +
+	"countsLate\x12%\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2978,7 +3056,11 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"R\n" +
+	"\x04Need\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
+	"\x06embeds\x18\x02 \x03(\x03R\x06embeds\x12\x1c\n" +
+	"\toriginals\x18\x03 \x03(\x03R\toriginals\"P\n" +
 	"\vLastRequest\x12\"\n" +
 	"\rended_unix_ms\x18\x01 \x01(\x03R\vendedUnixMs\x12\x1d\n" +
 	"\n" +
@@ -3147,7 +3229,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
 	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\x12\x1d\n" +
 	"\n" +
-	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\xe0\x02\n" +
+	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\x81\x03\n" +
 	"\n" +
 	"SealedFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
@@ -3161,7 +3243,9 @@ const file_head_proto_rawDesc = "" +
 	"\x04crcs\x18\b \x03(\aR\x04crcs\x12$\n" +
 	"\x05index\x18\t \x01(\v2\x0e.fairshare.RefR\x05index\x12,\n" +
 	"\adigests\x18\n" +
-	" \x01(\v2\x12.fairshare.DigestsR\adigests\x12$\n" +
+	" \x01(\v2\x12.fairshare.DigestsR\adigests\x12\x1f\n" +
+	"\vhas_listing\x18( \x01(\bR\n" +
+	"hasListing\x12$\n" +
 	"\x05parts\x18\v \x01(\v2\x0e.fairshare.RefR\x05parts\x12\x14\n" +
 	"\x05level\x18\f \x01(\x05R\x05level\"5\n" +
 	"\x06Volume\x12+\n" +
@@ -3203,7 +3287,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -3211,89 +3295,91 @@ var file_head_proto_goTypes = []any{
 	(*Gap)(nil),          // 3: fairshare.Gap
 	(*Losses)(nil),       // 4: fairshare.Losses
 	(*Position)(nil),     // 5: fairshare.Position
-	(*LastRequest)(nil),  // 6: fairshare.LastRequest
-	(*Added)(nil),        // 7: fairshare.Added
-	(*OutsideHost)(nil),  // 8: fairshare.OutsideHost
-	(*SeedListRef)(nil),  // 9: fairshare.SeedListRef
-	(*Warning)(nil),      // 10: fairshare.Warning
-	(*Log)(nil),          // 11: fairshare.Log
-	(*LogEntry)(nil),     // 12: fairshare.LogEntry
-	(*Sweep)(nil),        // 13: fairshare.Sweep
-	(*HeldLinks)(nil),    // 14: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 15: fairshare.HeldPage
-	(*Renders)(nil),      // 16: fairshare.Renders
-	(*SpilledPages)(nil), // 17: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 18: fairshare.RenderPage
-	(*Redirects)(nil),    // 19: fairshare.Redirects
-	(*SiteCookies)(nil),  // 20: fairshare.SiteCookies
-	(*Cookie)(nil),       // 21: fairshare.Cookie
-	(*HostHistory)(nil),  // 22: fairshare.HostHistory
-	(*Control)(nil),      // 23: fairshare.Control
-	(*Tries)(nil),        // 24: fairshare.Tries
-	(*Trouble)(nil),      // 25: fairshare.Trouble
-	(*Span)(nil),         // 26: fairshare.Span
-	(*RobotsRules)(nil),  // 27: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 28: fairshare.SealedFile
-	(*Volume)(nil),       // 29: fairshare.Volume
-	(*Digests)(nil),      // 30: fairshare.Digests
-	(*Manifest)(nil),     // 31: fairshare.Manifest
-	(*Owner)(nil),        // 32: fairshare.Owner
-	(*Shelf)(nil),        // 33: fairshare.Shelf
-	nil,                  // 34: fairshare.Position.SkipsEntry
-	nil,                  // 35: fairshare.Position.TriesEntry
-	nil,                  // 36: fairshare.HostHistory.TroublesEntry
-	nil,                  // 37: fairshare.HostHistory.TriesEntry
+	(*Need)(nil),         // 6: fairshare.Need
+	(*LastRequest)(nil),  // 7: fairshare.LastRequest
+	(*Added)(nil),        // 8: fairshare.Added
+	(*OutsideHost)(nil),  // 9: fairshare.OutsideHost
+	(*SeedListRef)(nil),  // 10: fairshare.SeedListRef
+	(*Warning)(nil),      // 11: fairshare.Warning
+	(*Log)(nil),          // 12: fairshare.Log
+	(*LogEntry)(nil),     // 13: fairshare.LogEntry
+	(*Sweep)(nil),        // 14: fairshare.Sweep
+	(*HeldLinks)(nil),    // 15: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 16: fairshare.HeldPage
+	(*Renders)(nil),      // 17: fairshare.Renders
+	(*SpilledPages)(nil), // 18: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 19: fairshare.RenderPage
+	(*Redirects)(nil),    // 20: fairshare.Redirects
+	(*SiteCookies)(nil),  // 21: fairshare.SiteCookies
+	(*Cookie)(nil),       // 22: fairshare.Cookie
+	(*HostHistory)(nil),  // 23: fairshare.HostHistory
+	(*Control)(nil),      // 24: fairshare.Control
+	(*Tries)(nil),        // 25: fairshare.Tries
+	(*Trouble)(nil),      // 26: fairshare.Trouble
+	(*Span)(nil),         // 27: fairshare.Span
+	(*RobotsRules)(nil),  // 28: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 29: fairshare.SealedFile
+	(*Volume)(nil),       // 30: fairshare.Volume
+	(*Digests)(nil),      // 31: fairshare.Digests
+	(*Manifest)(nil),     // 32: fairshare.Manifest
+	(*Owner)(nil),        // 33: fairshare.Owner
+	(*Shelf)(nil),        // 34: fairshare.Shelf
+	nil,                  // 35: fairshare.Position.SkipsEntry
+	nil,                  // 36: fairshare.Position.TriesEntry
+	nil,                  // 37: fairshare.HostHistory.TroublesEntry
+	nil,                  // 38: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	34, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	35, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	7,  // 6: fairshare.Position.added:type_name -> fairshare.Added
-	35, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	10, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
-	6,  // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	8,  // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	12, // 11: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	33, // 12: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	26, // 13: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	27, // 14: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	26, // 15: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	26, // 16: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	33, // 17: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	22, // 18: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	20, // 19: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	19, // 20: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	16, // 21: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	14, // 22: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	13, // 23: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	15, // 24: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	18, // 25: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	17, // 26: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 27: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	21, // 28: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	36, // 29: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	37, // 30: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	23, // 31: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 32: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 33: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 34: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 35: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	30, // 36: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 37: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	28, // 38: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 39: fairshare.Manifest.head:type_name -> fairshare.Head
-	28, // 40: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 41: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	25, // 42: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	24, // 43: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	8,  // 6: fairshare.Position.added:type_name -> fairshare.Added
+	36, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	11, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
+	7,  // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	9,  // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	6,  // 11: fairshare.Position.needs:type_name -> fairshare.Need
+	13, // 12: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	34, // 13: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	27, // 14: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	28, // 15: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	27, // 16: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	27, // 17: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	34, // 18: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	23, // 19: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	21, // 20: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	20, // 21: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	17, // 22: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	15, // 23: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	14, // 24: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	16, // 25: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	19, // 26: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	18, // 27: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 28: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	22, // 29: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	37, // 30: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	38, // 31: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	24, // 32: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 33: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 34: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 35: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 36: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	31, // 37: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 38: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	29, // 39: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 40: fairshare.Manifest.head:type_name -> fairshare.Head
+	29, // 41: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 42: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	26, // 43: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	25, // 44: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -3307,7 +3393,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1551,10 +1551,14 @@ func (x *RetiredRetry) GetOf() []string {
 type KeptCrawl struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`     // that its tenant is charged for it, once it has retired
-	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`   // the catalog has it in no list
-	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"`   // by a later crawl of its chain that users have
-	Thinned       bool                   `protobuf:"varint,5,opt,name=thinned,proto3" json:"thinned,omitempty"` // its files have only the records that were needed
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`           // that its tenant is charged for it, once it has retired
+	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`         // the catalog has it in no list
+	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"`         // by a later crawl of its chain that users have
+	Thinned       bool                   `protobuf:"varint,5,opt,name=thinned,proto3" json:"thinned,omitempty"`       // its files have only the records that were needed
+	At            int64                  `protobuf:"varint,20,opt,name=at,proto3" json:"at,omitempty"`                // when it was deleted
+	Collection    string                 `protobuf:"bytes,21,opt,name=collection,proto3" json:"collection,omitempty"` // that it was in then
+	Member        *Member                `protobuf:"bytes,22,opt,name=member,proto3" json:"member,omitempty"`         // what that still has of it, if anything
+	Settled       bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`      // it has pages that stay for as long as the collection, and is in no chain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1624,34 @@ func (x *KeptCrawl) GetNeeded() bool {
 func (x *KeptCrawl) GetThinned() bool {
 	if x != nil {
 		return x.Thinned
+	}
+	return false
+}
+
+func (x *KeptCrawl) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *KeptCrawl) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *KeptCrawl) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *KeptCrawl) GetSettled() bool {
+	if x != nil {
+		return x.Settled
 	}
 	return false
 }
@@ -2297,7 +2329,7 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\tfairshare\x1a\n" +
+	"\rrecords.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
 	"head.proto\x1a\fledger.proto\"\xb4\x04\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
@@ -2446,13 +2478,19 @@ const file_records_proto_rawDesc = "" +
 	"\breviewed\x18\x03 \x01(\bR\breviewedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02of\x18\x02 \x03(\tR\x02of\"\x83\x01\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"\xf8\x01\n" +
 	"\tKeptCrawl\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06hidden\x18\x03 \x01(\bR\x06hidden\x12\x16\n" +
 	"\x06needed\x18\x04 \x01(\bR\x06needed\x12\x18\n" +
-	"\athinned\x18\x05 \x01(\bR\athinned\"$\n" +
+	"\athinned\x18\x05 \x01(\bR\athinned\x12\x0e\n" +
+	"\x02at\x18\x14 \x01(\x03R\x02at\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x15 \x01(\tR\n" +
+	"collection\x12)\n" +
+	"\x06member\x18\x16 \x01(\v2\x11.fairshare.MemberR\x06member\x12\x18\n" +
+	"\asettled\x18\x17 \x01(\bR\asettled\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"L\n" +
 	"\bDeletion\x12\x16\n" +
@@ -2556,8 +2594,9 @@ var file_records_proto_goTypes = []any{
 	(*SeedListRef)(nil),    // 32: fairshare.SeedListRef
 	(*Lease)(nil),          // 33: fairshare.Lease
 	(*RobotsRules)(nil),    // 34: fairshare.RobotsRules
-	(*Head)(nil),           // 35: fairshare.Head
-	(*SealedFile)(nil),     // 36: fairshare.SealedFile
+	(*Member)(nil),         // 35: fairshare.Member
+	(*Head)(nil),           // 36: fairshare.Head
+	(*SealedFile)(nil),     // 37: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
@@ -2570,15 +2609,16 @@ var file_records_proto_depIdxs = []int32{
 	31, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
 	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
 	34, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	35, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	36, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	27, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	35, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	36, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	37, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	27, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2586,6 +2626,7 @@ func file_records_proto_init() {
 	if File_records_proto != nil {
 		return
 	}
+	file_collection_proto_init()
 	file_head_proto_init()
 	file_ledger_proto_init()
 	file_records_proto_msgTypes[7].OneofWrappers = []any{}

@@ -298,7 +298,8 @@ type RenderReply struct {
 	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                  // its scripts could not be run to their end
 	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
 	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
-	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"`                                                                             // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
+	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
+	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"` // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +397,13 @@ func (x *RenderReply) GetSketch() []byte {
 	return nil
 }
 
+func (x *RenderReply) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
 func (x *RenderReply) GetAgain() []*RenderPage {
 	if x != nil {
 		return x.Again
@@ -427,7 +435,7 @@ const file_render_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12)\n" +
 	"\x04page\x18\x04 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\x12#\n" +
-	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\x8b\x03\n" +
+	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xb2\x03\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x14\n" +
@@ -440,7 +448,8 @@ const file_render_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
-	"\x06sketch\x18d \x01(\fR\x06sketch\x12+\n" +
+	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12+\n" +
 	"\x05again\x18\a \x03(\v2\x15.fairshare.RenderPageR\x05again\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
@@ -470,6 +479,7 @@ var file_render_proto_goTypes = []any{
 	(*Ref)(nil),             // 6: fairshare.Ref
 	(*Terms)(nil),           // 7: fairshare.Terms
 	(*RenderPage)(nil),      // 8: fairshare.RenderPage
+	(*Need)(nil),            // 9: fairshare.Need
 }
 var file_render_proto_depIdxs = []int32{
 	6, // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
@@ -477,12 +487,13 @@ var file_render_proto_depIdxs = []int32{
 	8, // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
 	8, // 3: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
 	5, // 4: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
-	8, // 5: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 5: fairshare.RenderReply.needs:type_name -> fairshare.Need
+	8, // 6: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }

@@ -781,7 +781,9 @@ type Result struct {
 	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                // that its style sheets inherit, unless that is UTF-8 or unknown
 	Warnings       []string               `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`                              // codes, of what the response leaves missing
 	Redirect       *Redirect              `protobuf:"bytes,91,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                  // novelty.Sketch
+	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"` // novelty.Sketch
+	Needs          []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
+	Leftovers      []*Leftover            `protobuf:"bytes,121,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	Details        []byte                 `protobuf:"bytes,110,opt,name=details,proto3" json:"details,omitempty"`                                // crawl.Details, with which to ask again
 	WantsCookies   bool                   `protobuf:"varint,111,opt,name=wants_cookies,json=wantsCookies,proto3" json:"wants_cookies,omitempty"` // the site turns the request away, perhaps for want of a cookie
 	unknownFields  protoimpl.UnknownFields
@@ -965,6 +967,20 @@ func (x *Result) GetSketch() []byte {
 	return nil
 }
 
+func (x *Result) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *Result) GetLeftovers() []*Leftover {
+	if x != nil {
+		return x.Leftovers
+	}
+	return nil
+}
+
 func (x *Result) GetDetails() []byte {
 	if x != nil {
 		return x.Details
@@ -979,6 +995,59 @@ func (x *Result) GetWantsCookies() bool {
 	return false
 }
 
+// Leftover is a page or an embed that a crawl does not fetch, since its collection has it, but which leads to URLs that that lacks.
+type Leftover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *Task                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Found         *Result                `protobuf:"bytes,2,opt,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leftover) Reset() {
+	*x = Leftover{}
+	mi := &file_visit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leftover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leftover) ProtoMessage() {}
+
+func (x *Leftover) ProtoReflect() protoreflect.Message {
+	mi := &file_visit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
+func (*Leftover) Descriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Leftover) GetPage() *Task {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *Leftover) GetFound() *Result {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 // Redirect is a response that the holder may have to keep back, so it brings its own records.
 type Redirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -991,7 +1060,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1072,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1085,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{6}
+	return file_visit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Redirect) GetTarget() string {
@@ -1052,7 +1121,7 @@ type Chain struct {
 
 func (x *Chain) Reset() {
 	*x = Chain{}
-	mi := &file_visit_proto_msgTypes[7]
+	mi := &file_visit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1133,7 @@ func (x *Chain) String() string {
 func (*Chain) ProtoMessage() {}
 
 func (x *Chain) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[7]
+	mi := &file_visit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1146,7 @@ func (x *Chain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chain.ProtoReflect.Descriptor instead.
 func (*Chain) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{7}
+	return file_visit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chain) GetCookies() []*Cookie {
@@ -1109,13 +1178,14 @@ type Terms struct {
 	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`       // crawl.Spec as JSON, with the targets of redirected seeds among its seeds
 	Given         int32                  `protobuf:"varint,41,opt,name=given,proto3" json:"given,omitempty"`   // so many of those seeds, the first, are a user's
 	Listed        bool                   `protobuf:"varint,40,opt,name=listed,proto3" json:"listed,omitempty"` // the crawl has further seeds, in lists
+	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`   // only once they are full
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_visit_proto_msgTypes[8]
+	mi := &file_visit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1197,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[8]
+	mi := &file_visit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1210,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{8}
+	return file_visit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Terms) GetVersion() int64 {
@@ -1178,6 +1248,13 @@ func (x *Terms) GetListed() bool {
 	return false
 }
 
+func (x *Terms) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
 // ExchangeRequest is a borrower's regular call to a holder. A loan has one open
 // at a time, and repeats it unchanged until it is answered.
 type ExchangeRequest struct {
@@ -1199,7 +1276,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_visit_proto_msgTypes[9]
+	mi := &file_visit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1288,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[9]
+	mi := &file_visit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1301,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{9}
+	return file_visit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExchangeRequest) GetCrawl() string {
@@ -1324,7 +1401,7 @@ type ExchangeReply struct {
 
 func (x *ExchangeReply) Reset() {
 	*x = ExchangeReply{}
-	mi := &file_visit_proto_msgTypes[10]
+	mi := &file_visit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1413,7 @@ func (x *ExchangeReply) String() string {
 func (*ExchangeReply) ProtoMessage() {}
 
 func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[10]
+	mi := &file_visit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1426,7 @@ func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeReply.ProtoReflect.Descriptor instead.
 func (*ExchangeReply) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{10}
+	return file_visit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExchangeReply) GetGone() bool {
@@ -1496,7 +1573,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\x9f\x06\n" +
+	"\aDROPPED\x10\x05\"\xf9\x06\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1519,13 +1596,18 @@ const file_visit_proto_rawDesc = "" +
 	"\acharset\x18G \x01(\tR\acharset\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
 	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x12\x16\n" +
-	"\x06sketch\x18d \x01(\fR\x06sketch\x12\x18\n" +
+	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x121\n" +
+	"\tleftovers\x18y \x03(\v2\x13.fairshare.LeftoverR\tleftovers\x12\x18\n" +
 	"\adetails\x18n \x01(\fR\adetails\x12#\n" +
 	"\rwants_cookies\x18o \x01(\bR\fwantsCookies\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"V\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"X\n" +
+	"\bLeftover\x12#\n" +
+	"\x04page\x18\x01 \x01(\v2\x0f.fairshare.TaskR\x04page\x12'\n" +
+	"\x05found\x18\x02 \x01(\v2\x11.fairshare.ResultR\x05found\"V\n" +
 	"\bRedirect\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x18\n" +
@@ -1533,13 +1615,14 @@ const file_visit_proto_rawDesc = "" +
 	"\x05Chain\x12+\n" +
 	"\acookies\x18\x01 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
 	"\aearlier\x18\x02 \x03(\x06R\aearlier\x12\x18\n" +
-	"\areturns\x18\x03 \x01(\x05R\areturns\"y\n" +
+	"\areturns\x18\x03 \x01(\x05R\areturns\"\xa0\x01\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x12\n" +
 	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x14\n" +
 	"\x05given\x18) \x01(\x05R\x05given\x12\x16\n" +
-	"\x06listed\x18( \x01(\bR\x06listed\"\xd7\x02\n" +
+	"\x06listed\x18( \x01(\bR\x06listed\x12%\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\"\xd7\x02\n" +
 	"\x0fExchangeRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04loan\x18\x02 \x01(\tR\x04loan\x12\x1a\n" +
@@ -1597,7 +1680,7 @@ func file_visit_proto_rawDescGZIP() []byte {
 }
 
 var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_visit_proto_goTypes = []any{
 	(Answer)(0),             // 0: fairshare.Answer
 	(Outcome)(0),            // 1: fairshare.Outcome
@@ -1608,38 +1691,45 @@ var file_visit_proto_goTypes = []any{
 	(*Break)(nil),           // 6: fairshare.Break
 	(*Failure)(nil),         // 7: fairshare.Failure
 	(*Result)(nil),          // 8: fairshare.Result
-	(*Redirect)(nil),        // 9: fairshare.Redirect
-	(*Chain)(nil),           // 10: fairshare.Chain
-	(*Terms)(nil),           // 11: fairshare.Terms
-	(*ExchangeRequest)(nil), // 12: fairshare.ExchangeRequest
-	(*ExchangeReply)(nil),   // 13: fairshare.ExchangeReply
-	nil,                     // 14: fairshare.Result.SkipsEntry
-	(*Cookie)(nil),          // 15: fairshare.Cookie
-	(*Span)(nil),            // 16: fairshare.Span
+	(*Leftover)(nil),        // 9: fairshare.Leftover
+	(*Redirect)(nil),        // 10: fairshare.Redirect
+	(*Chain)(nil),           // 11: fairshare.Chain
+	(*Terms)(nil),           // 12: fairshare.Terms
+	(*ExchangeRequest)(nil), // 13: fairshare.ExchangeRequest
+	(*ExchangeReply)(nil),   // 14: fairshare.ExchangeReply
+	nil,                     // 15: fairshare.Result.SkipsEntry
+	(*Cookie)(nil),          // 16: fairshare.Cookie
+	(*Need)(nil),            // 17: fairshare.Need
+	(*Span)(nil),            // 18: fairshare.Span
 }
 var file_visit_proto_depIdxs = []int32{
 	4,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
-	15, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
+	16, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
 	6,  // 2: fairshare.Task.broke:type_name -> fairshare.Break
 	7,  // 3: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
 	0,  // 4: fairshare.VisitEnd.answers:type_name -> fairshare.Answer
 	2,  // 5: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
 	6,  // 6: fairshare.Failure.broke:type_name -> fairshare.Break
 	1,  // 7: fairshare.Result.outcome:type_name -> fairshare.Outcome
-	14, // 8: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
-	15, // 9: fairshare.Result.cookies:type_name -> fairshare.Cookie
-	9,  // 10: fairshare.Result.redirect:type_name -> fairshare.Redirect
-	15, // 11: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	5,  // 12: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	8,  // 13: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	16, // 14: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	11, // 15: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	3,  // 16: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 8: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
+	16, // 9: fairshare.Result.cookies:type_name -> fairshare.Cookie
+	10, // 10: fairshare.Result.redirect:type_name -> fairshare.Redirect
+	17, // 11: fairshare.Result.needs:type_name -> fairshare.Need
+	9,  // 12: fairshare.Result.leftovers:type_name -> fairshare.Leftover
+	4,  // 13: fairshare.Leftover.page:type_name -> fairshare.Task
+	8,  // 14: fairshare.Leftover.found:type_name -> fairshare.Result
+	16, // 15: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	17, // 16: fairshare.Terms.needs:type_name -> fairshare.Need
+	5,  // 17: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	8,  // 18: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	18, // 19: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	12, // 20: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	3,  // 21: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }
@@ -1655,7 +1745,7 @@ func file_visit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_visit_proto_rawDesc), len(file_visit_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,7 +154,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		Fetcher: parts.Fetcher, Poller: parts.Poller, Contact: cfg.Contact, SpoolDir: spoolDir(cfg.Dir), Slots: cfg.Slots,
 		WorkerBytes: cfg.MemoryBytes, Memory: tree, Spill: bytes < cfg.MemoryBytes,
 		Patterns: crawl.NewPatternCache(mostCacheBytes(tree)),
-		Index:    w.index, Archives: coordinators.Archive,
+		Index:    w.index, Archives: coordinators.Archive, Collections: coordinators.Collection,
 		Observe: w.health.Web.Observe, RetryAfter: coordinators.RetryAfter, DiskFailed: w.health.DiskFailed,
 	})
 	rpc.RegisterLenderServer(parts.Server, w.lender)

@@ -45,7 +45,9 @@ func (f Filter) keeps(c *Capture) (bool, error) {
 }
 
 // holds reports whether an entry of a member's archive is one of the collection's captures.
-func holds(_ *wire.Member, e *index.Entry) bool { return e.Failure == "" }
+func holds(m *wire.Member, e *index.Entry) bool {
+	return e.Failure == "" && (!m.Deleted || m.Pruned || e.IsEmbed())
+}
 
 // The value of a capture's row is its member's number in four bytes, a byte of flags, the length of the crawl's id, that id, and the entry.
 const (

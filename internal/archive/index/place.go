@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // A Place says where in which crawl's WARC a response record lies, and when that was captured.
@@ -16,6 +18,9 @@ type Place struct {
 func (p Place) String() string {
 	return fmt.Sprintf("%s/%d/%d/%d", p.Crawl, p.Offset, p.Length, p.Time.UnixMilli())
 }
+
+// IsEmbed reports whether the URL was fetched as an embed.
+func (e *Entry) IsEmbed() bool { return crawl.Entry{Path: e.Hops}.IsEmbed() }
 
 // IsRevisit reports whether the entry's record leaves out its payload, because another crawl has that.
 func (e *Entry) IsRevisit() bool { return e.Original != "" }

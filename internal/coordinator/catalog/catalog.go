@@ -18,12 +18,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -48,6 +50,11 @@ func IsID(id string) bool { return len(id) == idLength && strings.Trim(id, idAlp
 
 // errRecordDamaged tells the damage of one crawl's record from that of the index, which the leader mends.
 var errRecordDamaged = fmt.Errorf("%w", pack.ErrDamaged)
+
+// FirstID returns the lowest id that a crawl can have which is made at a time.
+func FirstID(at time.Time) string {
+	return (rules.CrawlIDPrefix(time.UnixMilli(max(0, at.UnixMilli()))) + strings.Repeat("0", idLength))[:idLength]
+}
 
 func errDamaged(id string) error {
 	return fmt.Errorf("the record of crawl %s: %w", id, errRecordDamaged)

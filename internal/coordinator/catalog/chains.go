@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
@@ -39,10 +40,15 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 
 // Delete forgets a crawl that has ended.
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
-	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error { return c.delete(ctx, doomed) })
+	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error { return c.delete(ctx, doomed, c.Ledger.Delete) })
 }
 
-func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl) error {
+// Prune is Delete for a run that is older than its schedule keeps them.
+func (c Catalog) Prune(ctx context.Context, run ledger.Crawl) error {
+	return c.withCurrent(ctx, run, func(run ledger.Crawl) error { return c.delete(ctx, run, c.Ledger.Prune) })
+}
+
+func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(context.Context, ledger.Crawl, func() error) error) error {
 	if doomed.Record.Schedule != "" && doomed.Spec.Base() != "" && !c.Ledger.HasCrawl(doomed.ID) { // Its schedule may go back to that.
 		entries, _, err := c.stored(ctx, []string{doomed.ID}, nil)
 		if err != nil {
@@ -51,7 +57,7 @@ func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl) error {
 			doomed.Spec.DedupAgainst = e.Parent
 		}
 	}
-	return c.Ledger.Delete(ctx, doomed, func() error { return c.checkLast(ctx, doomed.ID) })
+	return forget(ctx, doomed, func() error { return c.checkLast(ctx, doomed.ID) })
 }
 
 // DeleteDamaged is Delete for a crawl of which CrawlOf says that it is damaged. It belongs to one of the tenants.
@@ -67,15 +73,18 @@ func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string)
 	}
 	doomed := ledger.Crawl{ID: id, Record: &wire.CrawlRecord{Tenant: e.Tenant, Schedule: e.Schedule}, Head: &wire.Head{Position: &wire.Position{ArchiveBytes: e.Charged}}}
 	doomed.Record.Collection, doomed.Relabelled = e.Collection, relabelled
-	return c.delete(ctx, doomed)
+	return c.delete(ctx, doomed, c.Ledger.Delete)
 }
 
-// checkLast returns nil only if no retired crawl follows one in its chain.
+// checkLast returns nil only if no retired crawl follows one in its chain, or needs it.
 func (c Catalog) checkLast(ctx context.Context, id string) error {
 	if err := c.checkNoOldChild(ctx, id); err != nil {
 		return err
 	}
 	return c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+		for _, err := range x.Scan(ctx, tree.Prefixed(needersPrefix(id)), nil) {
+			return cmp.Or(err, errFollowed)
+		}
 		for ids := []string{id}; len(ids) > 0; ids = ids[1:] {
 			children, err := x.idsUnder(ctx, childrenPrefix(ids[0]))
 			if err != nil {
@@ -90,31 +99,34 @@ func (c Catalog) checkLast(ctx context.Context, id string) error {
 }
 
 // Examine decides on a kept crawl that is in doubt, and on all that are kept next to it in its chain. It returns
-// what crawls that count need of each. That is nil for those that can go.
-func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, indexes *archive.Index) (map[string]*archive.Runs, error) {
-	needs := map[string]*archive.Runs{id: nil}
+// what stays of each. That is nil for those that can go.
+func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, indexes *archive.Index) (map[string]*Remains, error) {
+	x := &exam{c, kept, indexes, map[string]*Remains{id: nil}}
 	if kept.InLedger[id] { // Whatever follows it would be in the ledger too, and use it.
-		return needs, nil
+		return x.remains, nil
 	}
-	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) {
-		return needs, err
+	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() {
+		return x.remains, err
 	}
 	idle, counting, err := c.surroundings(ctx, kept, id)
 	for _, id := range idle {
-		needs[id] = nil
+		x.remains[id] = nil
 	}
 	for i := 0; err == nil && i < len(counting); i++ {
 		var user ledger.Crawl
 		if user, err = c.Needed(ctx, "", counting[i]); err == nil {
-			err = indexes.EachOriginal(ctx, Manifest(user), func(original archiveindex.Place) {
-				if runs, idle := needs[original.Crawl]; idle {
-					needs[original.Crawl] = cmp.Or(runs, new(archive.Runs))
-					needs[original.Crawl].Add(original)
-				}
+			err = indexes.EachEntry(ctx, Manifest(user), func(e *archiveindex.Entry) error {
+				x.keep(e.Payload(user.ID))
+				return nil
 			})
 		}
 	}
-	return needs, err
+	for i := len(idle) - 1; err == nil && i >= 0; i-- { // Each may need those before it.
+		if !c.Ledger.IsDeleted(idle[i]) {
+			err = x.keepForCollection(ctx, idle[i], len(counting) > 0 || i < len(idle)-1)
+		}
+	}
+	return x.remains, err
 }
 
 // Manifest returns that of a crawl's archive.
@@ -126,13 +138,17 @@ func Manifest(c ledger.Crawl) archive.Manifest {
 type Thinning struct {
 	Crawl ledger.Crawl
 	Files []*wire.SealedFile
+	*Remains
 }
 
 // Thin makes those replacements. All else in the crawls' folders becomes garbage, apart from a mark of damage.
 func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 	return e.edit(ctx, func(c *change) error {
-		c.applied.Thinned = map[string]int64{}
+		c.applied.Thinned = map[string]rules.Thinned{}
 		for _, t := range all {
+			if len(c.applied.Doubted) > doubtedAtOnce {
+				break
+			}
 			id, same := t.Crawl.ID, func(a, b *wire.SealedFile) bool { return proto.Equal(a, b) }
 			now, err := e.Needed(ctx, "", id)
 			if errors.Is(err, ledger.ErrNoCrawl) || err == nil && (e.Ledger.HasCrawl(id) || !slices.EqualFunc(now.Files, t.Crawl.Files, same)) {
@@ -140,7 +156,16 @@ func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 			} else if err = errors.Join(err, c.load(ctx, id)); err != nil {
 				return err
 			}
-			now.Files = t.Files
+			if !t.settled {
+				c.doubtNeeded(c.after[id])
+			}
+			now.Files, now.Head = t.Files, proto.CloneOf(now.Head)
+			now.Head.Position.Needs = t.needs
+			left := rules.Thinned{Listed: t.listed, Settled: t.settled}
+			for _, file := range t.Files {
+				left.Bytes += file.Length
+			}
+			c.applied.Thinned[id] = left
 			c.hide(id)
 			if err := errors.Join(c.putRecord(now), c.dropOthers(ctx, now)); err != nil {
 				return err
@@ -154,12 +179,11 @@ func (c *change) dropOthers(ctx context.Context, thinned ledger.Crawl) error {
 	needed := map[string]bool{}
 	for _, file := range thinned.Files {
 		needed[file.Object] = true
-		c.applied.Thinned[thinned.ID] += file.Length
 	}
 	for object, err := range c.Store.List(ctx, archive.Folder(thinned.ID), "") {
 		if err != nil {
 			return err
-		} else if !needed[object.Name] && object.Name != archive.DamageMark(thinned.ID) {
+		} else if !needed[object.Name] && object.Name != archive.DamageMark(thinned.ID) && !archive.IsListing(thinned.Files, object.Name) {
 			c.garbage = append(c.garbage, object.Name)
 		}
 		delete(needed, object.Name)
@@ -173,7 +197,7 @@ func (c *change) dropOthers(ctx context.Context, thinned ledger.Crawl) error {
 // surroundings returns the deleted crawls that hang together with one in a chain, and the crawls that follow them and count.
 func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) (idle, counting []string, _ error) {
 	x, top := c.indexOf(kept.Catalog), ""
-	for above := id; kept.IsIdle(above); {
+	for above := id; kept.Idle[above] != nil; {
 		entries, err := x.entries(ctx, above)
 		if err != nil {
 			return nil, nil, err
@@ -186,7 +210,9 @@ func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) 
 		return nil, nil, errFollowed
 	}
 	for ids := []string{top}; len(ids) > 0; ids = ids[1:] {
-		if !kept.IsIdle(ids[0]) {
+		if kept.Reused[ids[0]] { // It no longer says what those after it need.
+			return nil, nil, errors.New("a later crawl of its chain is in use")
+		} else if kept.Idle[ids[0]] == nil {
 			counting = append(counting, ids[0])
 			continue
 		}

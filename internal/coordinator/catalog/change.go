@@ -89,7 +89,7 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 // hide takes a crawl that has been deleted out of all lists.
 func (c *change) hide(id string) {
 	e := c.after[id]
-	c.after[id] = &wire.CatalogEntry{Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Collection: e.Collection, Hidden: true}
+	c.after[id] = &wire.CatalogEntry{Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Needs: e.Needs, Collection: e.Collection, Hidden: true}
 }
 
 // putRecord stores a crawl's record with its secrets under the present key. A hidden one loses those, its name and its metadata.
@@ -100,6 +100,7 @@ func (c *change) putRecord(found ledger.Crawl) error {
 		spec.Name, spec.Headers, spec.Session, spec.Encrypted = "", nil, nil, ""
 	}
 	record := found.Record
+	e.Needs = found.Head.GetPosition().GetNeeds()
 	e.Name, e.Collection = spec.Name, record.Collection
 	if e.Hidden || spec.Encrypted != found.Spec.Encrypted {
 		record = rules.WithSpec(record, spec)
@@ -141,7 +142,14 @@ func (c *change) remove(ctx context.Context, id string) error {
 		}
 	}
 	c.applied.Doubted = append(c.applied.Doubted, e.Parent)
+	c.doubtNeeded(e)
 	return err
+}
+
+func (c *change) doubtNeeded(by *wire.CatalogEntry) {
+	for _, need := range by.GetNeeds() {
+		c.applied.Doubted = append(c.applied.Doubted, need.Crawl)
+	}
 }
 
 // flush stores the change, and completes c.next.

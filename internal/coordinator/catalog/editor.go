@@ -21,6 +21,8 @@ const (
 	Batch = 1024
 	// deletedAtOnce is the most that one takes out. Each may cost a segment and a leaf for each of its rows.
 	deletedAtOnce = 256
+	// A change ends once it has put doubtedAtOnce crawls in doubt, since its transaction depends on each.
+	doubtedAtOnce = 1024
 	// leastGrace lets a reader finish with a version that has just been replaced.
 	leastGrace = 3 * time.Second
 )
@@ -96,7 +98,7 @@ func (e *Editor) ApplyDeletions(ctx context.Context) error {
 	return e.edit(ctx, func(c *change) error {
 		var hidden []string
 		err := errors.Join(e.AwaitWitness(ctx), c.load(ctx, ids...))
-		for i := 0; err == nil && i < len(ids); i++ {
+		for i := 0; err == nil && i < len(ids) && len(c.applied.Doubted) <= doubtedAtOnce; i++ {
 			id := ids[i]
 			if erased[id] != nil {
 				c.applied.Removed, err = append(c.applied.Removed, id), c.remove(ctx, id)

@@ -4,6 +4,7 @@ package catalog
 //
 //	i/ID                 its wire.CatalogEntry
 //	d/PARENT/ID          its place in a chain
+//	n/NEEDED/ID          a wire.Need of it
 //	c/GROUP/INVERTED-ID  its name in lower case, tagged with its state and warnings
 //	f/GROUP/SEALED/NAME  one of its files, numbered with the crawl's start
 //	u/GROUP/ID           in place of those, if its files could not be listed
@@ -39,6 +40,7 @@ func group(kind, tenant string, by ...string) string {
 	return kind + base64.RawURLEncoding.EncodeToString(digest[:12]) + "/"
 }
 
+func needersPrefix(needed string) string          { return "n/" + needed + "/" }
 func childrenPrefix(parent string) string         { return "d/" + parent + "/" }
 func crawlsPrefix(tenant, schedule string) string { return group("c/", tenant, schedule) }
 func membersPrefix(collection string) string      { return group("c/", "", "collection", collection) }
@@ -96,6 +98,10 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 	name, inverted := []byte(strings.ToLower(e.Name)), invert(id)
 	if e.Collection != "" { // which may keep some captures of a hidden crawl. That has no tags
 		rows = append(rows, &tree.Row{Key: membersPrefix(e.Collection) + inverted, Value: name, Tags: e.Tags})
+	}
+	for _, need := range e.Needs {
+		value, _ := proto.Marshal(&wire.Need{Embeds: need.Embeds, Originals: need.Originals}) // They are only numbers.
+		rows = append(rows, &tree.Row{Key: needersPrefix(need.Crawl) + id, Value: value})
 	}
 	if e.Hidden {
 		return rows, err

@@ -63,6 +63,9 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	if err := s.cfg.Catalog.CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {
 		spec.DedupAgainst = "" // It has been deleted.
 	}
+	if spec.Collection == "" { // It may have had one.
+		spec.OnlyNew, spec.DedupAgainst = nil, spec.Base()
+	}
 	if idempotencyKey != "" {
 		idempotencyKey += "\x00" + id
 	}

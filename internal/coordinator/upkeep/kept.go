@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/wait"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -60,7 +59,7 @@ func (e *examiner) start(ctx context.Context) error {
 	defer e.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(e.resting, func(_ string, until time.Time) bool { return now.After(until) })
-	kept := e.cfg.Ledger.Kept(now.Add(-catalogPatience), func(id, tenant string) bool {
+	kept := e.cfg.Ledger.Kept(catalogPatience, func(id, tenant string) bool {
 		return e.busy[tenant] || now.Before(e.failed[id].again) || now.Before(e.resting[id])
 	})
 	byTenant := map[string][]string{}
@@ -114,7 +113,7 @@ func (e *examiner) note(ctx context.Context, id string, err error) {
 	e.cfg.Log.Info("a deleted crawl's files stay, since it is not known yet whether others need them", "crawl", id, "error", err)
 }
 
-func (e *examiner) examine(ctx context.Context, kept ledger.Kept, id string) (needs map[string]*archive.Runs, err error) {
+func (e *examiner) examine(ctx context.Context, kept ledger.Kept, id string) (needs map[string]*catalog.Remains, err error) {
 	if err = e.cfg.CheckStore(ctx); err == nil {
 		needs, err = e.catalog.Examine(ctx, kept, id, e.index)
 	}
@@ -122,11 +121,14 @@ func (e *examiner) examine(ctx context.Context, kept ledger.Kept, id string) (ne
 		return needs, err
 	}
 	var unneeded, needed, thick []string
-	for id, runs := range needs {
-		if runs == nil {
+	for id, left := range needs {
+		switch {
+		case left == nil:
 			unneeded = append(unneeded, id)
-		} else if needed = append(needed, id); archive.IsWorthThinning(runs.Bytes(), kept.Bytes[id]) {
+		case left.Changed || archive.IsWorthThinning(left.Records.Bytes(), kept.Idle[id].Bytes):
 			thick = append(thick, id)
+		default:
+			needed = append(needed, id)
 		}
 	}
 	// Erasing needs no room in the store, and thinning does. A crawl that has been thinned stays in doubt, and is found thin the next time.
@@ -134,7 +136,8 @@ func (e *examiner) examine(ctx context.Context, kept ledger.Kept, id string) (ne
 		return needs, err
 	}
 	for some := range slices.Chunk(thick, thinnedAtOnce) {
-		err = errors.Join(err, e.thin(ctx, some, needs))
+		same, failure := e.thin(ctx, some, needs)
+		needed, err = append(needed, same...), errors.Join(err, failure)
 	}
 	if err != nil {
 		return needs, err
@@ -142,21 +145,27 @@ func (e *examiner) examine(ctx context.Context, kept ledger.Kept, id string) (ne
 	return needs, e.cfg.Term.Examined(ctx, kept, nil, needed)
 }
 
-// thin lets no crawl that fails hold up another.
-func (e *examiner) thin(ctx context.Context, ids []string, needs map[string]*archive.Runs) (failure error) {
+// thin lets no crawl that fails hold up another. It returns those that are best left as they are.
+func (e *examiner) thin(ctx context.Context, ids []string, needs map[string]*catalog.Remains) (same []string, failure error) {
 	var all []catalog.Thinning
 	for _, id := range ids {
 		c, err := e.catalog.Needed(ctx, "", id)
-		var files []*wire.SealedFile
+		t, changed := catalog.Thinning{Crawl: c, Remains: needs[id]}, false
 		if err == nil {
-			files, err = archive.Thin(ctx, e.cfg.Store, catalog.Manifest(c), needs[id])
+			t.Files, changed, err = archive.Thin(ctx, e.cfg.Store, catalog.Manifest(c), &t.Records)
 		}
-		if failure = cmp.Or(failure, err); len(files) > 0 {
-			all = append(all, catalog.Thinning{Crawl: c, Files: files})
+		if err == nil && !changed && !t.Changed {
+			same = append(same, id)
+			continue
+		} else if err == nil && t.Listed != nil {
+			err = e.index.List(ctx, catalog.Manifest(c), t.Files, t.Listed)
+		}
+		if failure = cmp.Or(failure, err); err == nil {
+			all = append(all, t)
 		}
 	}
 	if len(all) == 0 {
-		return failure
+		return same, failure
 	}
-	return errors.Join(failure, e.retirer.inTurn(ctx, func() error { return e.retirer.editor.Thin(ctx, all) }))
+	return same, errors.Join(failure, e.retirer.inTurn(ctx, func() error { return e.retirer.editor.Thin(ctx, all) }))
 }

@@ -111,7 +111,8 @@ func TestADeposedLeaderLeavesNoCopyOfAThinnedCrawl(t *testing.T) {
 		uploads, needed := []map[string][]byte{{}, {}}, new(archive.Runs)
 		for i, upload := range uploads {
 			needed.Add(records[i])
-			for _, file := range must(archive.Thin(w.ctx, w.store, must(w.manifests(first.id)(w.ctx)), needed)) {
+			files, _, err := archive.Thin(w.ctx, w.store, must(w.manifests(first.id)(w.ctx)), needed)
+			for _, file := range must(files, err) {
 				upload[file.Object] = must(store.Read(w.ctx, w.store, file.Object))
 				check(w.store.Delete(w.ctx, file.Object))
 			}

@@ -134,6 +134,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 	defer indexer.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "merge the indexes of collections", indexInterval, indexer.start) })
 	loops.Go(func() error { return k.repeat(ctx, "delete merged tables", retireInterval, indexer.tables.collect) })
+	pruner := &pruner{catalog: retirer.editor.Catalog}
+	loops.Go(func() error { return k.repeat(ctx, "delete old runs", pruneInterval, pruner.prune) })
 	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)
 	loops.Go(func() error { return k.repeat(ctx, "delete stray files", strayInterval, strays.sweep) })
 	loops.Go(func() error { return k.repeat(ctx, "check the catalog", checkInterval, strays.checkCatalog) })

@@ -82,7 +82,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if err := a.checkRetried(s); err != nil {
 		return "", err
 	}
-	if s.Spec.Base() != "" {
+	if s.Spec.Base() != "" || s.Spec.ReadsCollection() {
 		a.account(s.Tenant).hasBase = true
 	}
 	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), CreatedBy: s.CreatedBy, Request: s.Request, Schedule: s.schedule, Due: s.due}

@@ -17,6 +17,11 @@ func (s *State) LastRetirement() int64 { return s.stamps[keyRetired].revision }
 // checkBase cannot know whose a retired crawl is. Whoever submits must have seen that in the catalog.
 // A run may have a base that has been deleted, since that is kept for its schedule.
 func (t *Tx) checkBase(s Submission) error {
+	if s.Spec.Collection == "" && s.Spec.OnlyNew != nil {
+		return &BoundError{"only_new", "the crawl must be in a collection"}
+	} else if s.Spec.Collection == "" && s.Spec.ReadsCollection() {
+		return &BoundError{"dedup_against", "the crawl must be in a collection"}
+	}
 	base := s.Spec.Base()
 	if base == "" || s.schedule != "" {
 		return nil
@@ -27,11 +32,16 @@ func (t *Tx) checkBase(s Submission) error {
 	return nil
 }
 
-// mayHaveDependents takes the LastRetirement from before the catalog was found to have none, or else -1.
-func (t *Tx) mayHaveDependents(doomed Crawl, asked int64) bool {
-	t.depend(keyDependents + doomed.Record.Tenant)
-	another := func(schedule string) bool { return schedule != doomed.Record.Schedule } // for its own, see noteRunDeleted
-	if len(t.dependents[doomed.ID]) > 0 || slices.ContainsFunc(t.schedules.bases[doomed.ID], another) {
+// isBase reports whether a crawl in the ledger, or another schedule than its own, has a crawl as its base. For its own, see noteRunDeleted.
+func (t *Tx) isBase(doomed Crawl) bool {
+	another := func(schedule string) bool { return schedule != doomed.Record.Schedule }
+	return len(t.dependents[doomed.ID]) > 0 || slices.ContainsFunc(t.schedules.bases[doomed.ID], another)
+}
+
+// mayBeNeeded is false if no crawl in the catalog follows or needs one, and none in the ledger can need it.
+// It takes the LastRetirement from before the catalog was found to have none, or else -1.
+func (t *Tx) mayBeNeeded(doomed Crawl, asked int64) bool {
+	if len(t.catalog.needers[doomed.ID]) > 0 || len(t.catalog.readers[doomed.Record.Tenant]) > 0 {
 		return true
 	}
 	if t.crawls[doomed.ID] != nil {

@@ -1,8 +1,8 @@
 package rules
 
 // A crawl that is deleted while another may need its pages is only kept out of sight. It is in use while it has a retry, or is the base
-// of a schedule or of a crawl in the ledger. Nothing new can begin to use it. Once it is idle, the leader examines
-// whether retired crawls have revisits that name it (package catalog). If so it is needed, until a deletion in its chain puts that in doubt.
+// of a schedule or of a crawl in the ledger, or one of those needs it (needs.go). Once it is idle, the leader examines what retired
+// crawls and its collection need of it (package catalog). If anything, it is needed, until another deletion puts that in doubt.
 
 import (
 	"maps"
@@ -17,23 +17,24 @@ import (
 type catalogState struct {
 	root      *wire.Catalog
 	kept      map[string]*wire.KeptCrawl
-	keptOf    sortedSets[string]         // by tenant
+	keptOf    sortedSets[string]         // by tenant, apart from those that are settled
+	keptIn    sortedSets[string]         // by the collection that has some of their captures
+	needers   sortedSets[string]         // by crawl: those in the ledger that need it
+	readers   sortedSets[string]         // by tenant: the crawls that read their collections, and have not ended
 	doubted   map[string]*wire.KeptCrawl // those that are not known to be needed
 	unapplied map[string]bool            // deleted crawls that the catalog may still list
 }
 
 func newCatalogState() catalogState {
-	return catalogState{keptOf: sortedSets[string]{}, kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{}}
+	return catalogState{
+		keptOf: sortedSets[string]{}, keptIn: sortedSets[string]{}, needers: sortedSets[string]{}, readers: sortedSets[string]{},
+		kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{},
+	}
 }
 
 func (s *State) setKept(id string, kept *wire.KeptCrawl) {
-	if old := s.catalog.kept[id]; old != nil && kept == nil {
-		s.catalog.keptOf.edit(old.Tenant, id, (*sortedSet).remove)
-		s.footprints[old.Tenant] -= bytesPerRequest
-	} else if old == nil && kept != nil {
-		s.catalog.keptOf.edit(kept.Tenant, id, (*sortedSet).add)
-		s.footprints[kept.Tenant] += bytesPerRequest
-	}
+	s.indexKept(id, s.catalog.kept[id], (*sortedSet).remove, -1)
+	s.indexKept(id, kept, (*sortedSet).add, +1)
 	if kept.GetThinned() {
 		s.config.Retirements.Changed(id)
 	}
@@ -42,6 +43,18 @@ func (s *State) setKept(id string, kept *wire.KeptCrawl) {
 		s.catalog.doubted[id] = kept
 	}
 	s.indexUnapplied(id)
+}
+
+func (s *State) indexKept(id string, kept *wire.KeptCrawl, edit func(*sortedSet, string), sign int) {
+	if kept == nil {
+		return
+	}
+	if s.footprints[kept.Tenant] += sign * bytesPerRequest; !kept.Settled {
+		s.catalog.keptOf.edit(kept.Tenant, id, edit)
+	}
+	if kept.Member != nil {
+		s.catalog.keptIn.edit(kept.Collection, id, edit)
+	}
 }
 
 func (s *State) indexUnapplied(id string) {
@@ -64,50 +77,80 @@ func (t *Tx) isGone(id string) bool {
 func (t *Tx) editKept(id string, edit func(*wire.KeptCrawl)) {
 	if t.depend(keyKept + id); t.IsKept(id) {
 		kept := proto.CloneOf(t.catalog.kept[id])
-		edit(kept)
-		t.put(keyKept+id, kept)
+		if edit(kept); !kept.Settled || !proto.Equal(kept, t.catalog.kept[id]) { // Writing any other ends an exam that is under way.
+			t.put(keyKept+id, kept)
+		}
 	}
 }
 
 func (s *State) isInUse(id string) bool {
-	return s.mayHaveRetries(id) || len(s.dependents[id]) > 0 || len(s.schedules.bases[id]) > 0
+	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id)
+}
+
+// awaitsRetirement reports whether a kept crawl cannot be examined until some have left the ledger.
+func (s *State) awaitsRetirement(id string) bool {
+	return len(s.dependents[id]) > 0 || len(s.catalog.needers[id]) > 0 || s.catalog.kept[id].GetMember().GetPruned() && s.crawls[id] != nil
+}
+
+// Unexamined counts a tenant's kept crawls that are in doubt.
+func (s *State) Unexamined(tenant string) (n int) {
+	for _, kept := range s.catalog.doubted {
+		if kept.Tenant == tenant {
+			n++
+		}
+	}
+	return n
 }
 
 // tenantsInDoubt returns those whose chains should retire at once, so that a kept crawl can be examined.
 func (s *State) tenantsInDoubt() map[string]bool {
 	tenants := map[string]bool{}
 	for id, kept := range s.catalog.doubted {
-		tenants[kept.Tenant] = tenants[kept.Tenant] || len(s.dependents[id]) > 0
+		tenants[kept.Tenant] = tenants[kept.Tenant] || s.awaitsRetirement(id)
 	}
 	return tenants
 }
 
 // Kept is the deleted crawls and the catalog, at one revision.
 type Kept struct {
-	Catalog  *wire.Catalog
-	Doubted  map[string]*wire.KeptCrawl // that are idle
-	InLedger map[string]bool            // of those
-	Bytes    map[string]int64           // of all that are idle
-}
-
-// IsIdle reports whether a crawl has been deleted, and is not in use.
-func (k Kept) IsIdle(id string) bool {
-	_, idle := k.Bytes[id]
-	return idle
+	Catalog     *wire.Catalog
+	Doubted     map[string]*wire.KeptCrawl        // that are idle
+	InLedger    map[string]bool                   // of those
+	Idle        map[string]*wire.KeptCrawl        // all that have been deleted, and are not in use or settled
+	Reused      map[string]bool                   // those that have been thinned, and are in use again
+	Collections map[string]*wire.CollectionRecord // by idle crawl: the one that has some of its captures
 }
 
 // Kept returns what the leader needs to examine the kept crawls, apart from those that it passes over.
-// A deletion that the catalog has lacked since before overdue puts all of its tenant's in doubt, since a full store takes no change.
-func (s *State) Kept(overdue time.Time, passOver func(id, tenant string) bool) Kept {
-	k := Kept{s.catalog.root, map[string]*wire.KeptCrawl{}, map[string]bool{}, map[string]int64{}}
-	tenants, behind := map[string]bool{}, map[string]bool{}
+// A deletion that the catalog has lacked for longer than patience puts all of its tenant's in doubt, since a full store takes no change.
+func (s *State) Kept(now time.Time, patience time.Duration, passOver func(id, tenant string) bool) Kept {
+	k := Kept{s.catalog.root, map[string]*wire.KeptCrawl{}, map[string]bool{}, map[string]*wire.KeptCrawl{}, map[string]bool{}, map[string]*wire.CollectionRecord{}}
+	tenants, behind, overdue := map[string]bool{}, map[string]bool{}, now.Add(-patience)
+	addIfIdle := func(id string) bool {
+		kept := s.catalog.kept[id]
+		if s.isInUse(id) || !kept.Thinned && s.mayComeToBeNeeded(kept, now) {
+			k.Reused[id] = kept.Thinned
+			return false
+		}
+		if k.Idle[id] = kept; kept.Member != nil {
+			k.Collections[id] = s.collections.byID[kept.Collection]
+		}
+		return true
+	}
 	doubt := func(id string) {
-		if kept := s.catalog.kept[id]; !s.isInUse(id) && !passOver(id, kept.Tenant) {
+		if kept := s.catalog.kept[id]; !passOver(id, kept.Tenant) && addIfIdle(id) {
 			k.Doubted[id], k.InLedger[id], tenants[kept.Tenant] = kept, s.crawls[id] != nil, true
 		}
 	}
 	for id := range s.catalog.doubted {
 		doubt(id)
+	}
+	for collection, ids := range s.catalog.keptIn {
+		if s.collections.byID[collection] == nil {
+			for _, id := range ids.last(KeysPerTxn, "") {
+				doubt(id)
+			}
+		}
 	}
 	for id := range s.catalog.unapplied {
 		if d := s.deleted[id]; d != nil && d.At < overdue.UnixNano() && !behind[d.Tenant] {
@@ -119,15 +162,13 @@ func (s *State) Kept(overdue time.Time, passOver func(id, tenant string) bool) K
 	}
 	for tenant := range tenants {
 		for _, id := range s.catalog.keptOf[tenant] {
-			if !s.isInUse(id) {
-				k.Bytes[id] = s.catalog.kept[id].Bytes
-			}
+			addIfIdle(id)
 		}
 	}
 	if len(tenants) > 0 {
 		for id := range s.catalog.unapplied {
 			if s.IsDeleted(id) {
-				k.Bytes[id] = 0
+				k.Idle[id] = new(wire.KeptCrawl)
 			}
 		}
 	}
@@ -141,7 +182,9 @@ func (t *Tx) EraseKept(ids []string) {
 		if t.depend(keyKept + id); t.IsKept(id) && !t.isInUse(id) {
 			kept := t.catalog.kept[id]
 			bytes[kept.Tenant] -= t.erase(id, kept)
-			t.delete(keyKept + id)
+			if t.delete(keyKept + id); kept.Member != nil {
+				t.setMember(kept.Collection, id, kept.Member, nil)
+			}
 		}
 	}
 	for tenant, n := range bytes {
@@ -168,8 +211,14 @@ func (s *State) UnappliedDeletions() (*wire.Catalog, []string) {
 type Applied struct {
 	Labels          map[string]*wire.Label
 	Removed, Hidden []string
-	Doubted         []string         // the parents of those that it has removed
-	Thinned         map[string]int64 // the bytes that are left of each
+	Doubted         []string // the parents of those that it has removed, and the crawls that are needed less
+	Thinned         map[string]Thinned
+}
+
+// Thinned is what is left of a kept crawl.
+type Thinned struct {
+	Bytes, Listed int64
+	Settled       bool
 }
 
 // ChangeCatalog reports false if another change has taken that version.
@@ -188,11 +237,17 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Concat(applied.Hidden, applied.Doubted), maps.Keys(applied.Thinned))))) {
 		t.editKept(id, func(kept *wire.KeptCrawl) {
 			if left, thinned := applied.Thinned[id]; thinned {
-				freed[kept.Tenant] += kept.Bytes - left
-				kept.Bytes, kept.Thinned = left, true
+				freed[kept.Tenant] += kept.Bytes - left.Bytes
+				kept.Bytes, kept.Thinned, kept.Settled, kept.Needed = left.Bytes, true, left.Settled, left.Settled
+				if was := proto.CloneOf(kept.Member); was != nil {
+					if kept.Member.Urls, kept.Member.Bytes = left.Listed, left.Bytes; left.Listed == 0 {
+						kept.Member = nil
+					}
+					t.setMember(kept.Collection, id, was, kept.Member)
+				}
 			}
 			kept.Hidden = kept.Hidden || slices.Contains(applied.Hidden, id)
-			kept.Needed = kept.Needed && !slices.Contains(applied.Doubted, id)
+			kept.Needed = kept.Needed && (kept.Settled || !slices.Contains(applied.Doubted, id))
 		})
 	}
 	for tenant, n := range freed {

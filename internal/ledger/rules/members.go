@@ -59,7 +59,7 @@ func (s *State) endIsShown(id string) bool { return s.crawls[id] == nil || !s.hi
 // memberOf returns what its collection has of an ended crawl, or nil.
 func (s *State) memberOf(c Crawl) *wire.Member {
 	if s.IsKept(c.ID) || s.IsDeleted(c.ID) {
-		return nil
+		return s.catalog.kept[c.ID].GetMember()
 	}
 	return &wire.Member{
 		Crawl: c.ID, Urls: c.Head.GetPosition().GetSaved(), Bytes: c.Head.GetPosition().GetArchiveBytes(),

@@ -82,9 +82,8 @@ func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.Re
 	}
 	taken, hurried, bytes := map[string]bool{}, s.tenantsInDoubt(), 0
 	for i, c := range ended {
-		base := c.spec.Base()
-		inChain := base != "" || len(s.dependents[c.id]) > 0 || s.IsKept(c.id)
-		if s.crawls[base] != nil && !taken[base] || !isDue(i, r) && !(inChain && hurried[c.record.Tenant]) {
+		inChain := c.spec.Base() != "" || len(c.head.Position.GetNeeds())+len(s.dependents[c.id])+len(s.catalog.needers[c.id]) > 0 || s.IsKept(c.id)
+		if s.waitsToRetire(c, taken) || !isDue(i, r) && !(inChain && hurried[c.record.Tenant]) {
 			continue
 		}
 		if len(due) == 0 {
@@ -106,7 +105,7 @@ func (t *Tx) Retire(ids []string) {
 	bytes, left := map[string]int64{}, map[string]bool{}
 	for _, id := range ids {
 		c := t.crawl(id)
-		if c == nil || t.crawls[c.spec.Base()] != nil && !left[c.spec.Base()] { // see bases.go
+		if c == nil || t.waitsToRetire(c, left) {
 			continue
 		}
 		bytes[c.record.Tenant] += ChargedBytes(c.head)
@@ -185,8 +184,18 @@ func (s *State) LeftoverRequests(before time.Time) (keys []Leftover) {
 func ageOf(id string) string { return id[:min(len(id), 6)] }
 
 // Delete forgets a crawl that has ended, in the ledger or retired, and notes that its objects are to be removed.
-// One that another crawl may need is only hidden: see kept.go. It needs no room in the store. For asked, see mayHaveDependents.
-func (t *Tx) Delete(doomed Crawl, asked int64) error {
+// One that another crawl may need is only hidden: see kept.go. It needs no room in the store. For asked, see mayBeNeeded.
+func (t *Tx) Delete(doomed Crawl, asked int64) error { return t.deleteCrawl(doomed, asked, false) }
+
+// Prune is Delete for a run, if its schedule still says that it is too old. Its collection loses nothing until it has been examined.
+func (t *Tx) Prune(run Crawl, asked int64) error {
+	if keep := t.schedule(run.Record.Schedule).Keep(); keep == 0 || t.env.Now.Add(-keep).UnixNano() < run.Record.Finished {
+		return nil
+	}
+	return t.deleteCrawl(run, asked, true)
+}
+
+func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	id, record, c := doomed.ID, doomed.Record, t.crawl(doomed.ID)
 	if c != nil && !c.state().Ended() {
 		return fmt.Errorf("%w: the crawl is %s; cancel it first", ErrConflict, c.state())
@@ -198,10 +207,15 @@ func (t *Tx) Delete(doomed Crawl, asked int64) error {
 	if err != nil {
 		return err
 	}
-	t.setMember(current.Record.Collection, id, t.memberOf(current), nil)
+	t.depend(keyDependents + record.Tenant)
 	t.noteRunDeleted(doomed)
-	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head)}
-	if t.mayHaveDependents(doomed, asked) || t.mayHaveRetries(id) {
+	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
+	needed := t.mayBeNeeded(doomed, asked)
+	if t.collections.byID[kept.Collection] != nil && (pruned || needed) {
+		kept.Member = keptMember(t.memberOf(current), pruned)
+	}
+	t.setMember(kept.Collection, id, t.memberOf(current), kept.Member)
+	if needed || kept.Member != nil || t.isBase(doomed) || t.mayHaveRetries(id) {
 		t.put(keyKept+id, kept)
 	} else {
 		t.addRetiredBytes(kept.Tenant, -t.erase(id, kept))

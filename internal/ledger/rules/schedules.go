@@ -6,6 +6,7 @@ package rules
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -39,7 +40,9 @@ type Schedule struct {
 // Spec returns the spec of its runs.
 func (s Schedule) Spec() (spec crawl.Spec, err error) {
 	err = json.Unmarshal(s.Record.Spec, &spec)
-	if spec.DedupAgainst != crawl.DedupCollection {
+	if s.Record.Dedup && spec.Collection != "" {
+		spec.DedupAgainst = crawl.DedupCollection
+	} else if spec.DedupAgainst != crawl.DedupCollection {
 		spec.DedupAgainst = s.Runs.Base
 	}
 	return spec, err
@@ -47,6 +50,24 @@ func (s Schedule) Spec() (spec crawl.Spec, err error) {
 
 // Next is when its next run is tried.
 func (s Schedule) Next() int64 { return max(s.Runs.Due, s.Runs.Retry) }
+
+// Keep is the age at which its runs are deleted. It is zero if they are not, for now.
+func (s Schedule) Keep() time.Duration {
+	if s.Record.GetPaused() {
+		return 0
+	}
+	return time.Duration(math.Ceil(s.Record.GetKeepDays() * float64(24*time.Hour)))
+}
+
+// PruningSchedules returns those whose runs are deleted at some age, in no certain order.
+func (s *State) PruningSchedules() (all []Schedule) {
+	for _, schedule := range s.schedules.byID {
+		if schedule.Keep() > 0 && !isRevoked(s.tenants[schedule.Record.Tenant]) {
+			all = append(all, schedule)
+		}
+	}
+	return all
+}
 
 type scheduleState struct {
 	byID  map[string]Schedule
@@ -141,7 +162,10 @@ func (t *Tx) setCrawl(record *wire.ScheduleRecord, runs *wire.ScheduleRuns, s Su
 	if err := checkBounds(s.Spec, tenant.GetLimits()); err != nil {
 		return err
 	}
-	if s.Spec.Base() != runs.Base { // The one that it has is kept for it, even if it has been deleted.
+	if _, err := t.collectionID(s.Tenant, s.Spec.Collection); err != nil {
+		return err
+	}
+	if runs.Base == "" || s.Spec.Base() != runs.Base { // The one that it has is kept for it, even if it has been deleted.
 		if err := t.checkBase(s); err != nil {
 			return err
 		}

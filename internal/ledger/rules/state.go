@@ -419,6 +419,9 @@ func (s *State) editLists(c *crawlState, edit func(*sortedSet, string)) {
 	if c.record.Collection != "" && !c.state().Ended() {
 		s.collections.unended.edit(c.record.Collection, c.id, edit)
 	}
+	if c.spec.ReadsCollection() && !c.state().Ended() {
+		s.catalog.readers.edit(c.record.Tenant, c.id, edit)
+	}
 	for _, retried := range c.spec.Retry.Of {
 		s.retries.inLedger.edit(retried, c.id, edit)
 	}
@@ -436,6 +439,7 @@ func (s *State) setHead(c *crawlState, head *wire.Head) {
 	s.countArchive(c, -1)
 	c.head = head
 	s.countArchive(c, +1)
+	s.indexNeeds(c.id, old, head)
 	s.unsealed += unsealedBytes(head) - unsealedBytes(old)
 	if len(head.GetPosition().GetLog()) > 0 {
 		s.logged[c.id] = c

@@ -6,6 +6,7 @@ import (
 	"io"
 	"runtime/pprof"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
@@ -26,6 +27,7 @@ type response struct {
 	task    *wire.Task
 	terms   *partition.Terms
 	cookies cookies.List // that it set
+	base    string       // the crawl that has earlier
 	earlier index.Entry  // of its URL in the crawl's base; empty if there is none
 	slow    bool         // it has a goroutine of its own, and must take turns at the CPU itself
 
@@ -44,7 +46,7 @@ func (r *response) charge() int64 { return max(r.Memory(), min(r.Size(), fetch.M
 func (r *response) provenance() capture.Provenance {
 	entry := partition.EntryOf(r.task)
 	from := capture.Provenance{
-		Entry: entry, Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
+		Entry: entry, Lease: r.terms.Lease, Base: r.base, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
 	}
 	if s := r.terms.Session; s != nil {
 		from.Redact, from.Storage = signin.Redact, s.Storage(r.URL)
@@ -55,6 +57,7 @@ func (r *response) provenance() capture.Provenance {
 func (r *response) leaveWorkspace() {
 	if r.workspace != nil {
 		r.workspace.Leave()
+		r.workspace = nil
 	}
 }
 
@@ -73,7 +76,11 @@ func (p *Pipeline) capture(r *response) {
 		return
 	}
 	lookUp := p.asBacklog(units, func() {
-		r.earlier = p.findInBase(base, index.NameOf(crawl.Request{URL: r.URL, Details: crawl.Details(r.task.Details)}), r.Size())
+		if base == crawl.DedupCollection {
+			r.base, r.earlier = p.findInCollection(r)
+		} else {
+			r.base, r.earlier = base, p.findInBase(base, index.NameOf(crawl.Request{URL: r.URL, Details: crawl.Details(r.task.Details)}), r.Size())
+		}
 		p.queue(r, units)
 	})
 	go lookUp()
@@ -135,6 +142,10 @@ func (p *Pipeline) process(r *response) {
 		page.Depth = r.task.Depth
 	}
 	r.Close()
+	if r.terms.Spec.OnlyNew != nil && !r.task.Robots && p.ctx.Err() == nil && page.Result.Outcome == wire.Outcome_CAPTURED {
+		r.leaveWorkspace()
+		p.keepOnlyNew(r.terms, partition.EntryOf(r.task), page.Result)
+	}
 	r.memory.Release()
 	if p.ctx.Err() != nil || !r.task.Unsaved && p.attachRecords(&page, records) != nil {
 		return
@@ -189,6 +200,9 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	}
 	if r.signedOut {
 		found.Warnings = append(found.Warnings, crawl.WarnSessionEnded)
+	}
+	if found.Entry.IsRevisit() && r.terms.Spec.DedupAgainst == crawl.DedupCollection {
+		result.Needs = archive.Needs{archive.NeedOfOriginal(found.Entry.Payload(""))}
 	}
 	addFound(result, found)
 	return result

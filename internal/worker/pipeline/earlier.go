@@ -35,9 +35,13 @@ func (p *Pipeline) logUnread(crawl string, err error) {
 
 // findInBase returns the entry that a response of some size may be a revisit of. It is empty if there is none, or its payload cannot be read.
 func (p *Pipeline) findInBase(base, url string, size int64) index.Entry {
-	entry, found, err := p.earlierCrawl(base).FindSound(p.ctx, base, url)
+	entry, _, err := p.earlierCrawl(base).FindSound(p.ctx, base, url)
 	p.logUnread(base, err)
-	if !found || entry.Failure != "" || entry.Bytes > 2*size+4096 { // a small page must not have a large one read
+	return p.ifSound(base, entry, size)
+}
+
+func (p *Pipeline) ifSound(base string, entry index.Entry, size int64) index.Entry {
+	if entry.URL == "" || entry.Failure != "" || entry.Bytes > 2*size+4096 { // a small page must not have a large one read
 		return index.Entry{}
 	}
 	original := entry.Payload(base)

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share"
@@ -63,8 +64,11 @@ type Page struct {
 }
 
 // LinkBytes is the size of what was found in the response: links, or the rules of a robots.txt.
-func (p Page) LinkBytes() int64 {
-	return int64(len(p.Result.Links) + len(p.Result.TooDeep) + len(p.Result.Names) + len(p.Result.Sketch) + len(p.Result.RobotsRules) + len(p.Result.Redirect.GetRecords()) + cookies.List(p.Result.Cookies).Size())
+func (p Page) LinkBytes() (bytes int64) {
+	for _, left := range p.Result.Leftovers {
+		bytes += int64(len(left.Page.Url)) + Page{Result: left.Found}.LinkBytes()
+	}
+	return bytes + int64(len(p.Result.Links)+len(p.Result.TooDeep)+len(p.Result.Names)+len(p.Result.Sketch)+len(p.Result.RobotsRules)+len(p.Result.Redirect.GetRecords())+cookies.List(p.Result.Cookies).Size())
 }
 
 // Options describe the crawl of one pipeline. None of the functions may block, except FailureCounts.
@@ -106,6 +110,8 @@ type Pipeline struct {
 	backlog      backlog
 	searching    chan struct{} // holds a token while a slow page is searched for links
 	firstRequest sync.Once
+	known        atomic.Pointer[collection.Known]
+	unreadAt     atomic.Int64   // when that last failed to find an original, in Unix nanoseconds
 	earlier      sync.Map       // of *archive.Earlier, by crawl
 	work         atomic.Int32   // visits, and pages on their way to the sink
 	idle         wait.Signal    // work has fallen to zero

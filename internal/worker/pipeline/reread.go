@@ -31,12 +31,18 @@ const (
 	wholeRecordBytes = 256 << 10
 )
 
+// savedPages searches records for links, under one crawl's terms.
+type savedPages struct {
+	*Pipeline
+	terms   *partition.Terms
+	records *archive.Records
+}
+
 // A rereader carries out one partition.Rereading.
 type rereader struct {
-	*Pipeline
-	job     *partition.Rereading
-	index   *archive.Own
-	records *archive.Records
+	savedPages
+	job   *partition.Rereading
+	index *archive.Own
 }
 
 // Reread carries out a job in the background.
@@ -62,7 +68,7 @@ func (p *Pipeline) reread(job *partition.Rereading) error {
 	if err != nil {
 		return err
 	}
-	r := &rereader{Pipeline: p, job: job, index: own, records: cfg.Index.Records(ctx, cfg.Archives)}
+	r := &rereader{savedPages{p, job.Terms, cfg.Index.Records(ctx, cfg.Archives)}, job, own}
 	if len(job.Pages) == 0 {
 		return r.list(ctx)
 	}
@@ -118,11 +124,16 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 			r.job.Failed(page, crawl.Skip(e.Failure), e.Detail)
 			return nil
 		}
-		result, err := r.searchRecord(ctx, task, &e)
+		result, err := r.search(ctx, r.opts.Crawl, task, &e)
 		if err != nil {
 			return err
 		}
 		if result.RobotsRedirect == "" || redirects == partition.RobotsRedirects {
+			if r.terms.Spec.OnlyNew != nil && !task.Robots {
+				if r.keepOnlyNew(r.terms, way, result); r.ctx.Err() != nil {
+					return r.ctx.Err()
+				}
+			}
 			defer r.memory.Charge(memory.Links, int64(len(result.Links))).Release()
 			cpu := r.cpuSeat() // Taking in its links is work too.
 			cpu.Take()
@@ -134,13 +145,14 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 	}
 }
 
-// searchRecord returns the result that fetching a saved response would have now. One that is damaged, or breaks the parser, has no links.
-func (r *rereader) searchRecord(ctx context.Context, task *wire.Task, e *index.Entry) (result *wire.Result, _ error) {
+// search returns the result that fetching some crawl's saved response would have now. One that is damaged, or breaks the parser, has no links.
+func (r savedPages) search(ctx context.Context, id string, task *wire.Task, e *index.Entry) (result *wire.Result, _ error) {
 	result = &wire.Result{Status: int32(e.Status)}
 	if !task.Robots && !mayHaveLinks(e) {
 		return result, nil
 	}
 	unreadable := func(err error) {
+		result.Outcome = wire.Outcome_UNREADABLE
 		r.opts.Log.Error("a saved page could not be read again", "url", task.Url, "error", err)
 	}
 	defer crash.Recover(unreadable)
@@ -148,8 +160,8 @@ func (r *rereader) searchRecord(ctx context.Context, task *wire.Task, e *index.E
 	disk := r.shared.disk.Allocate(r.opts.Tenant, r.opts.Crawl)
 	defer disk.Release()
 
-	saved := &response{task: task, terms: r.job.Terms, slow: true}
-	stream, err := r.open(e)
+	saved := &response{task: task, terms: r.terms, slow: true}
+	stream, err := r.open(id, e)
 	if err == nil {
 		saved.Exchange, err = r.shared.cfg.Fetcher.Load(task.Url, stream, func(size int64) error { return disk.Grow(ctx, size) })
 	}
@@ -175,10 +187,10 @@ func (r *rereader) searchRecord(ctx context.Context, task *wire.Task, e *index.E
 }
 
 // open returns the HTTP response in a record.
-func (r *rereader) open(e *index.Entry) (io.Reader, error) {
-	record := r.records.Reader(index.Place{Crawl: r.opts.Crawl, Offset: e.Offset, Length: e.Length}, wholeRecordBytes)
+func (r savedPages) open(id string, e *index.Entry) (io.Reader, error) {
+	record := r.records.Reader(index.Place{Crawl: id, Offset: e.Offset, Length: e.Length}, wholeRecordBytes)
 	if !e.IsRevisit() {
 		return warc.Block(record)
 	}
-	return warc.Revisited(record, r.records.Reader(e.Payload(r.opts.Crawl), wholeRecordBytes))
+	return warc.Revisited(record, r.records.Reader(e.Payload(id), wholeRecordBytes))
 }

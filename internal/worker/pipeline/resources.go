@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 )
 
@@ -36,8 +38,9 @@ type Config struct {
 	Spill bool
 
 	// These are for looking up URLs in earlier crawls.
-	Index    *archive.Index
-	Archives func(crawl string) archive.Source
+	Index       *archive.Index
+	Archives    func(crawl string) archive.Source
+	Collections func(tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error)
 
 	// Observe is told the outcome of each request that was not cut short here.
 	Observe func(tenant, crawl, url string, x *fetch.Exchange, err error)

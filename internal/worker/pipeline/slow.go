@@ -1,7 +1,7 @@
 package pipeline
 
 // A slow page is one that might take long to read, or much memory: it is large, or its
-// crawl has patterns or is a retry. It gets a goroutine of its own, which takes short turns at the CPU.
+// crawl has patterns or looks its links up. It gets a goroutine of its own, which takes short turns at the CPU.
 // For each step that needs much memory it first takes a workspace, of which the worker
 // has a few for each size of page.
 
@@ -31,7 +31,7 @@ const (
 )
 
 func (p *Pipeline) isSlow(r *response) bool {
-	if r.terms.Scope.HasPatterns() || r.terms.Spec.IsRetry() || p.memory.Used(memory.Links) > maxLinkBytes || r.Size() > quickBytes {
+	if r.terms.Scope.HasPatterns() || r.terms.Spec.IsRetry() || r.terms.Spec.OnlyNew != nil || p.memory.Used(memory.Links) > maxLinkBytes || r.Size() > quickBytes {
 		return true
 	}
 	if !r.task.Robots && !capture.Searchable(r.Exchange) {

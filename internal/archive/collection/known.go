@@ -1,0 +1,166 @@
+package collection
+
+import (
+	"context"
+	"math/bits"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// knownLife is how far a crawl's idea of its collection may be out of date. Deletion waits far longer: see rules.readersGrace.
+	knownLife = 15 * time.Second
+	// maxLookedAt bounds the captures of one URL that a crawl looks at, and maxOriginals those that it may choose an original from.
+	maxLookedAt, maxOriginals = 1000, 64
+	// What a crawl has left undone is tried by the next eagerRuns with the same seed, and then ever more rarely until the lastRun.
+	eagerRuns, lastRun = 8, 128
+)
+
+// Known is what one running crawl knows of its collection. It is safe for concurrent use.
+type Known struct {
+	reader *Reader
+	spec   *crawl.Spec
+	made   time.Time
+	id     uint64 // in the cache
+}
+
+// NewKnown has read nothing yet. A collection that has been deleted is empty to it.
+func NewKnown(x *archive.Index, source Source, archives func(crawl string) archive.Source, id string, spec *crawl.Spec) *Known {
+	orEmpty := func(ctx context.Context, damaged string) (m *wire.CollectionManifest, err error) {
+		if spec.Collection != "" {
+			m, err = source(ctx, damaged)
+		}
+		if m == nil && err == nil || status.Code(err) == codes.NotFound {
+			return new(wire.CollectionManifest), nil
+		}
+		return m, err
+	}
+	// Ages count from the time in the crawl's id, so that its workers and renderers agree on them.
+	made, _ := strconv.ParseInt(id[:min(len(id), 9)], 32, 64)
+	return &Known{NewReader(x, orEmpty, archives, knownLife), spec, time.UnixMilli(made), rand.Uint64()}
+}
+
+// Serves is false once the crawl has been moved to another collection.
+func (k *Known) Serves(spec *crawl.Spec) bool {
+	return k != nil && k.spec.Collection == spec.Collection
+}
+
+// At returns a Known for which ages count from an earlier time, as they do for what an earlier crawl has left undone.
+func (k Known) At(made time.Time) *Known {
+	k.made = made
+	return &k
+}
+
+// back calls see with the captures of a request, newest first, until it reports false.
+func (k *Known) back(ctx context.Context, name string, since time.Time, see func(*Capture) bool) error {
+	wanted := index.Named(name)
+	s, exact, seen := spanOf(wanted.ReplayURL()), wanted.Name(), 0
+	for c, err := range k.reader.Scan(ctx, s.from+since.UTC().Format(index.TimeLayout), s.until, true) {
+		if seen++; err != nil || seen > maxLookedAt || c.Name() == exact && !c.Time.Before(since) && !see(&c) {
+			return err
+		}
+	}
+	return nil
+}
+
+type knownKey struct {
+	known uint64
+	since int64
+	name  string
+	embed bool
+}
+
+// Has returns the capture because of which a crawl with OnlyNew need not make a request that a page leads to. Its Crawl is empty if there is none.
+// An embed of a deleted crawl may be on its way out, so it counts only if that crawl is needed already.
+func (k *Known) Has(ctx context.Context, from crawl.Entry, name string, embed bool, needs archive.Needs) (Capture, error) {
+	since := k.spec.OnlyNew.Since(k.made, embed)
+	cache, cached := k.reader.index.Cache(), knownKey{k.id, since.UnixMilli(), name, embed}
+	found, ok := cache.Get(cached).(Capture)
+	if !ok {
+		err := k.back(ctx, name, since, func(c *Capture) bool {
+			// Someone who is signed in is shown other pages, and the public may not see theirs.
+			if c.IsGood() && c.IsEmbed() == embed && c.Secret == k.spec.HasSecrets() && (!embed || !c.Deleted || needs.Names(c.Crawl)) {
+				found = *c
+			}
+			return found.Crawl == ""
+		})
+		if err != nil {
+			return Capture{}, err
+		}
+		cache.Put(cached, found, int64(512+3*len(name)))
+	}
+	if embed && from.IsSeed() && isContent(found.MIME) {
+		return Capture{}, nil
+	}
+	return found, nil
+}
+
+// isContent reports whether an embed of this type may be a seed's own list of what is new: a frame, or data for a script.
+func isContent(mime string) bool {
+	kind, format, _ := strings.Cut(strings.ToLower(mime), "/")
+	return kind != "image" && format != "manifest+json" &&
+		(format == "html" || format == "plain" || strings.HasSuffix(format, "json") || strings.HasSuffix(format, "xml"))
+}
+
+// IsGood reports whether a finished crawl has the whole response, and that is a success or a redirect that will not change.
+func (c *Capture) IsGood() bool {
+	return c.Finished && c.Truncated == "" && !c.IsRobots() &&
+		(c.Status/100 == 2 || c.Status == http.StatusMovedPermanently || c.Status == http.StatusPermanentRedirect)
+}
+
+// Original returns the capture that a response is most likely a repeat of: the latest of its size, or else of its status.
+func (k *Known) Original(ctx context.Context, name string, status int, size int64) (found Capture, err error) {
+	seen := 0
+	err = k.back(ctx, name, time.Time{}, func(c *Capture) bool {
+		usable := !c.Deleted && c.Status == int64(status) && c.Truncated == "" && (!c.Secret || k.spec.HasSecrets())
+		if usable && (found.Crawl == "" || c.Bytes == size) {
+			found = *c
+		}
+		seen++
+		return seen < maxOriginals && (found.Crawl == "" || found.Bytes != size)
+	})
+	return found, err
+}
+
+// EarlierRuns returns a seed's captures in the crawls whose leftovers this one should take up.
+func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, err error) {
+	var n uint
+	err = k.back(ctx, seed, time.Time{}, func(c *Capture) bool {
+		if c.Hops == "" && c.Status < http.StatusBadRequest && !c.Deleted && c.Secret == k.spec.HasSecrets() {
+			if n++; n <= eagerRuns || bits.OnesCount(n) == 1 {
+				runs = append(runs, *c)
+			}
+		}
+		return n < lastRun
+	})
+	return runs, err
+}
+
+// IsLastPage reports whether an entry of a member is a page, or a redirect to one, that no later capture can stand for.
+func (r *Reader) IsLastPage(ctx context.Context, m *wire.Member, e *index.Entry) (bool, error) {
+	if e.IsEmbed() || e.IsRobots() || e.IsError() {
+		return false, nil
+	}
+	seen := 0
+	for c, err := range r.Scan(ctx, e.URLKey(), spanOf(e.ReplayURL()).until, false) {
+		if seen++; err != nil || seen > maxLookedAt {
+			return true, err
+		}
+		later := c.Name() == e.Name() && c.Time.After(e.Time) && !c.IsEmbed() && c.Secret == m.Secret
+		if later && (c.IsGood() && c.Status/100 == 2 || c.Status/100 == 3 && e.Status/100 == 3) {
+			return false, nil
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// A crawl that needs maxNeeded others comes to need no more, but fetches and stores their URLs itself. Every commit rewrites the list.
+	maxNeeded = 256
+	// A crawl that is one of n has at most neededRuns / n of each kind. The shortest holes count as needed.
+	neededRuns = 256
+	// requestBytes is about the request record that lies between two responses.
+	requestBytes = 768
+)
+
+// Needs are the records of its collection that a crawl relies on, by the crawls that have them, in order. They are never changed.
+type Needs []*wire.Need
+
+// NeedOfOriginal is that of a revisit.
+func NeedOfOriginal(record index.Place) *wire.Need {
+	return &wire.Need{Crawl: strings.Clone(record.Crawl), Originals: []int64{record.Offset, record.Length}}
+}
+
+// NeedsOfEmbed are those of a page whose embed is left to an entry of another crawl.
+func NeedsOfEmbed(crawl string, e *index.Entry) Needs {
+	needs := Needs{{Crawl: strings.Clone(crawl), Embeds: []int64{e.Offset, e.Length}}}
+	if e.IsRevisit() {
+		return needs.With(NeedOfOriginal(e.Payload(crawl)))
+	}
+	return needs
+}
+
+func (n Needs) search(crawl string) (int, bool) {
+	return slices.BinarySearchFunc(n, crawl, func(need *wire.Need, crawl string) int { return strings.Compare(need.Crawl, crawl) })
+}
+
+// Names reports whether something of a crawl is needed.
+func (n Needs) Names(crawl string) bool {
+	_, found := n.search(crawl)
+	return found
+}
+
+// IsFull reports whether no further crawl should be added.
+func (n Needs) IsFull() bool { return len(n) >= maxNeeded }
+
+// Admits reports whether some needs may be added.
+func (n Needs) Admits(more ...*wire.Need) bool {
+	return !n.IsFull() || !slices.ContainsFunc(more, func(need *wire.Need) bool { return !n.Names(need.Crawl) })
+}
+
+// With returns needs that cover these and more.
+func (n Needs) With(more ...*wire.Need) Needs {
+	if len(more) > 0 {
+		n = slices.Clone(n)
+	}
+	for _, need := range more {
+		i, found := n.search(need.Crawl)
+		if !found {
+			n = slices.Insert(n, i, nil)
+		}
+		most := max(2, neededRuns/len(n))
+		n[i] = &wire.Need{Crawl: need.Crawl, Embeds: united(n[i].GetEmbeds(), need.Embeds, most), Originals: united(n[i].GetOriginals(), need.Originals, most)}
+	}
+	return n
+}
+
+func united(a, b []int64, most int) (encoded []int64) {
+	var r Runs
+	r.AddAll(a)
+	r.AddAll(b)
+	r.join(requestBytes, most)
+	var at int64
+	for _, run := range r.runs {
+		encoded, at = append(encoded, run.start-at, run.end-run.start), run.end
+	}
+	return encoded
+}
+
+// AddAll notes the runs in a field of a wire.Need.
+func (r *Runs) AddAll(encoded []int64) {
+	for at := int64(0); len(encoded) >= 2; at, encoded = at+encoded[0]+encoded[1], encoded[2:] {
+		r.Add(index.Place{Offset: at + encoded[0], Length: encoded[1]})
+	}
+}

@@ -1,0 +1,156 @@
+package catalog
+
+// A deleted crawl of a collection also keeps what the later crawls of that have relied on: the originals of their revisits, and the
+// embeds that they have not fetched. Each has a row that says which. One that keep_days has deleted also keeps its pages that
+// have no later capture. An archive knows only the first page that embeds a file, so all its embeds stay with those.
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Remains are what stays of a deleted crawl.
+type Remains struct {
+	Records archive.Runs
+	// Listed is true of those that stay in its collection. It is nil if none does.
+	Listed func(*archiveindex.Entry) bool
+	// Changed says that the crawl's record is to be replaced, even if its files are not worth thinning.
+	Changed bool
+
+	listed  int64
+	needs   archive.Needs
+	settled bool
+}
+
+// An exam decides on some deleted crawls that hang together.
+type exam struct {
+	Catalog
+	kept    ledger.Kept
+	indexes *archive.Index
+	remains map[string]*Remains // of each; nil while nothing is known to stay
+}
+
+func (x *exam) of(id string) *Remains {
+	if x.remains[id] == nil {
+		x.remains[id] = new(Remains)
+	}
+	return x.remains[id]
+}
+
+func (x *exam) keep(record archiveindex.Place) {
+	if _, examined := x.remains[record.Crawl]; examined {
+		x.of(strings.Clone(record.Crawl)).Records.Add(record)
+	}
+}
+
+// keepForCollection adds what a crawl keeps for other reasons than its chain. Its followers there may name any original that it names.
+func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) error {
+	var embeds archive.Runs
+	catalog := x.indexOf(x.kept.Catalog)
+	for row, err := range catalog.Scan(ctx, tree.Prefixed(needersPrefix(id)), nil) {
+		var need wire.Need
+		if err == nil {
+			err = proto.Unmarshal(row.Value, &need)
+		}
+		if err != nil {
+			return err
+		}
+		x.of(id).Records.AddAll(need.Originals)
+		embeds.AddAll(need.Embeds)
+	}
+	entries, err := catalog.entries(ctx, id)
+	if err != nil {
+		return err
+	}
+	entry, member := entries[id], x.kept.Idle[id].GetMember()
+	var l choice
+	if x.kept.Collections[id] != nil && (member.Pruned || embeds.Bytes() > 0) {
+		if l, err = x.list(ctx, id, &embeds); err != nil {
+			return err
+		}
+	}
+	if l.hasPages {
+		l.needs = entry.GetNeeds()
+	} else if followed {
+		for _, need := range entry.GetNeeds() {
+			if len(need.Originals) > 0 {
+				l.needs = l.needs.With(&wire.Need{Crawl: need.Crawl, Originals: need.Originals})
+			}
+		}
+	}
+	if r := x.remains[id]; len(l.needs) == 0 && (r == nil || r.Records.Bytes() == 0) {
+		x.remains[id] = nil
+		return nil
+	}
+	r := x.of(id)
+	r.listed, r.needs, r.settled = l.count, l.needs, l.hasPages && !followed && entry.GetParent() == ""
+	r.Changed = member != nil && (!x.kept.Idle[id].Thinned || l.count != member.Urls) || len(l.needs) < len(entry.GetNeeds())
+	if l.count > 0 {
+		r.Listed = l.has
+	}
+	return nil
+}
+
+// A choice is the captures of a deleted crawl that stay in its collection.
+type choice struct {
+	has      func(*archiveindex.Entry) bool
+	count    int64
+	hasPages bool
+	needs    archive.Needs // of its revisits
+}
+
+func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l choice, _ error) {
+	c, err := x.Needed(ctx, "", id)
+	var pages archive.Runs
+	if member := x.kept.Idle[id].Member; err == nil && member.Pruned {
+		captures := x.captures(x.kept.Collections[id])
+		err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
+			last, err := captures.IsLastPage(ctx, member, e)
+			if last {
+				l.hasPages = true
+				pages.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return l, err
+	}
+	isPage, isEmbed := pages.Test(), embeds.Test()
+	l.has = func(e *archiveindex.Entry) bool {
+		return e.Failure == "" && (isPage(e) || e.IsEmbed() && (l.hasPages || isEmbed(e)))
+	}
+	err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
+		if original := e.Payload(id); l.has(e) {
+			l.count++
+			x.keep(archiveindex.Place{Crawl: id, Offset: e.Offset, Length: e.Length})
+			if x.keep(original); original.Crawl != id && c.Spec.Base() == "" {
+				l.needs = l.needs.With(archive.NeedOfOriginal(original))
+			}
+		}
+		return nil
+	})
+	return l, err
+}
+
+func (x *exam) captures(c *wire.CollectionRecord) *collection.Reader {
+	locate := func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
+		return x.Ledger.LocateCollection(ctx, c, damaged)
+	}
+	return collection.NewReader(x.indexes, locate, func(id string) archive.Source {
+		return func(ctx context.Context) (archive.Manifest, error) {
+			found, err := x.Needed(ctx, "", id)
+			return Manifest(found), err
+		}
+	}, time.Second)
+}

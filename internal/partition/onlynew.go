@@ -1,0 +1,26 @@
+package partition
+
+import (
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// noteNeeds has what a page relies on committed no later than the page.
+func (p *Partition) noteNeeds(more []*wire.Need) {
+	needs := archive.Needs(p.counts.Needs).With(more...)
+	if p.counts.Needs = needs; needs.IsFull() && p.terms.Needs == nil {
+		full := *p.terms
+		full.Version, full.Needs = full.Version+1, needs
+		p.terms = &full
+	}
+}
+
+// takeFromCollection takes the part of a result that comes from the crawl's collection.
+func (p *Partition) takeFromCollection(result *wire.Result) {
+	p.noteNeeds(result.Needs)
+	for _, left := range result.Leftovers {
+		page := EntryOf(left.Page).InCharset(left.Found.Charset)
+		p.addLinks(page, left.Found.Links)
+		p.renders.OfferAgain(page, left.Found, nil, true)
+	}
+}

@@ -1,0 +1,276 @@
+package pipeline
+
+// A crawl with OnlyNew drops the links that its collection has, once a page has been searched. It has no slot then, and
+// waits out an outage of the index, since it would otherwise fetch everything again.
+//
+// An embed that is dropped may have embeds of its own, as a style sheet has fonts. So it is read from the archive, and those
+// are judged in turn. That way the crawl's needs name all that its pages are replayed from, whichever crawls are deleted later.
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// A page looks up lookupBatch links at once, and pays lookupCost of CPU for each.
+	lookupBatch, lookupCost = 16, 50 * time.Microsecond
+	// firstPatience is how long a read of the collection may take. Each further try has that much more.
+	firstPatience = 10 * time.Second
+)
+
+func (p *Pipeline) collection(spec *crawl.Spec) *collection.Known {
+	known := p.known.Load()
+	if cfg := &p.shared.cfg; !known.Serves(spec) {
+		p.known.CompareAndSwap(known, collection.NewKnown(cfg.Index, cfg.Collections(p.opts.Tenant, spec.Collection), cfg.Archives, p.opts.Crawl, spec))
+	}
+	return p.known.Load()
+}
+
+// A sifter takes out of one result what the collection has.
+type sifter struct {
+	*Pipeline
+	terms  *partition.Terms
+	has    *collection.Known
+	result *wire.Result
+	opened map[string]bool // embeds that have been read
+}
+
+// keepOnlyNew leaves the result incomplete if the pipeline's context ends.
+func (p *Pipeline) keepOnlyNew(terms *partition.Terms, page crawl.Entry, result *wire.Result) {
+	defer p.memory.Charge(memory.Records, int64(len(result.Links))).Release() // A charge for links would stop the searches below.
+	s := &sifter{p, terms, p.collection(&terms.Spec), result, map[string]bool{}}
+	var dropped int64
+	if result.Links, dropped = s.sift(page.InCharset(result.Charset), result.Links); dropped > 0 {
+		if result.Skips == nil {
+			result.Skips = map[string]int64{}
+		}
+		result.Skips[string(crawl.SkipInCollection)] = dropped
+	}
+	if page.Path == "" && result.Status < http.StatusBadRequest {
+		s.takeUpLeftovers(page)
+	}
+}
+
+// persist tries until it succeeds, or finds that what it reads is lost.
+func (s *sifter) persist(try func(context.Context) error) {
+	for n := 0; ; n++ {
+		ctx, cancel := context.WithTimeout(s.ctx, time.Duration(n+1)*firstPatience)
+		err := try(ctx)
+		cancel()
+		if err == nil || isGone(err) || partition.Damaged(err) || !wait.Sleep(s.ctx, wait.Backoff(n, 200*time.Millisecond, 5*time.Second)) {
+			return
+		}
+		if n == 3 {
+			s.opts.Log.Info("the crawl waits, since its collection cannot be read just now", "error", err)
+		}
+	}
+}
+
+func (s *sifter) sift(from crawl.Entry, all crawl.Links) (_ crawl.Links, dropped int64) {
+	var kept crawl.LinksBuilder
+	var batch []crawl.Link
+	flush := func() {
+		for i, found := range s.lookUp(from, batch) {
+			if found.Crawl != "" && s.leaveTo(&found, from.Follow(batch[i])) {
+				dropped++
+			} else {
+				kept.AddLink(batch[i])
+			}
+		}
+		batch = batch[:0]
+	}
+	for link := range all.Each() {
+		link.URL = slices.Clone(link.URL)
+		if batch = append(batch, link); len(batch) == lookupBatch {
+			flush()
+		}
+	}
+	flush()
+	return kept.Links(), dropped
+}
+
+func (s *sifter) lookUp(from crawl.Entry, batch []crawl.Link) []collection.Capture {
+	found := make([]collection.Capture, len(batch))
+	if len(batch) == 0 || s.ctx.Err() != nil {
+		return found
+	}
+	s.cpuSeat().Pay(time.Duration(len(batch)) * lookupCost)
+	s.persist(func(ctx context.Context) error {
+		var lookups errgroup.Group
+		for i, link := range batch {
+			if way := from.Follow(link); !way.IsSeed() {
+				lookups.Go(func() (err error) {
+					found[i], err = s.has.Has(ctx, from, nameOf(way), way.IsEmbed(), nil)
+					return err
+				})
+			}
+		}
+		return lookups.Wait()
+	})
+	return found
+}
+
+// leaveTo reports whether a capture can stand for a URL, and notes what follows from that.
+func (s *sifter) leaveTo(c *collection.Capture, way crawl.Entry) bool {
+	if !way.IsEmbed() {
+		return !s.isList(c, way)
+	}
+	needs := archive.NeedsOfEmbed(c.Crawl, &c.Entry)
+	if !s.terms.Needs.Admits(needs...) || !archive.Needs(s.result.Needs).Admits(needs...) {
+		return false
+	}
+	if mayHaveLinks(&c.Entry) && !s.opened[way.URL] {
+		found := s.search(c.Crawl, &c.Entry, way)
+		if found == nil {
+			return false
+		}
+		s.opened[way.URL] = true
+		s.addLeftover(way, &wire.Result{Links: embedsAmong(found.Links), Charset: found.Charset})
+	}
+	s.result.Needs = archive.Needs(s.result.Needs).With(needs...)
+	return true
+}
+
+func nameOf(way crawl.Entry) string {
+	return index.NameOf(crawl.Request{URL: way.URL, Details: way.Details})
+}
+
+func embedsAmong(all crawl.Links) crawl.Links {
+	return all.Without(func(link crawl.Link) bool { return link.Hop == crawl.HopLink })
+}
+
+// isList reports whether a capture is that of a feed or a sitemap, or of a redirect that leads to one or to nothing that the collection has.
+func (s *sifter) isList(c *collection.Capture, way crawl.Entry) bool {
+	redirects := c.Status/100 == 3
+	if strings.HasSuffix(way.Path, "RRRR") { // It may be a circle.
+		return true
+	} else if sure, maybe := links.IsList(way.URL, c.MIME); !redirects && (sure || !maybe || !mayHaveLinks(&c.Entry)) {
+		return sure
+	}
+	found := s.search(c.Crawl, &c.Entry, way)
+	if found == nil || !redirects {
+		return found == nil || len(found.Links)+len(found.Skips) > 0
+	}
+	target, _ := s.sift(way, found.Links)
+	return len(target) > 0
+}
+
+type searchedKey struct {
+	lease     string
+	version   int64
+	url, path string
+}
+
+// search returns the result that a crawl's record would have if it were fetched by some way, or nil if it cannot be read. Nobody may change it.
+func (s *sifter) search(id string, e *index.Entry, way crawl.Entry) (found *wire.Result) {
+	cfg := &s.shared.cfg
+	key := searchedKey{s.terms.Lease, s.terms.Version, way.URL, way.Path}
+	if found, ok := cfg.Index.Cache().Get(key).(*wire.Result); ok {
+		return found
+	}
+	s.persist(func(ctx context.Context) (err error) {
+		found, err = savedPages{s.Pipeline, s.terms, cfg.Index.Records(ctx, cfg.Archives)}.search(ctx, id, partition.TaskOf(way), e)
+		return err
+	})
+	if found == nil || found.Outcome != wire.Outcome_CAPTURED || s.ctx.Err() != nil {
+		return nil
+	}
+	cfg.Index.Cache().Put(key, found, Page{Result: found}.LinkBytes()+int64(len(way.URL))+512)
+	return found
+}
+
+// addLeftover has the crawl follow the links of a page that it does not fetch, as far as the collection lacks them.
+func (s *sifter) addLeftover(page crawl.Entry, found *wire.Result) {
+	if found.Links, _ = s.sift(page.InCharset(found.Charset), found.Links); len(found.Links) > 0 || found.Scripts != 0 {
+		s.result.Leftovers = append(s.result.Leftovers, &wire.Leftover{Page: partition.TaskOf(page), Found: found})
+	}
+}
+
+// takeUpLeftovers adds what earlier crawls with this seed have left undone. No link may lead there any more, or only through a page that is dropped.
+func (s *sifter) takeUpLeftovers(seed crawl.Entry) {
+	var runs []collection.Capture
+	s.persist(func(ctx context.Context) (err error) {
+		runs, err = s.has.EarlierRuns(ctx, seed.URL)
+		return err
+	})
+	left := make([][]index.Entry, len(runs))
+	var reads errgroup.Group
+	reads.SetLimit(parallelRereads)
+	for i, run := range runs {
+		reads.Go(func() error {
+			s.persist(func(ctx context.Context) (err error) {
+				left[i], err = s.shared.cfg.Index.Leftovers(ctx, run.Crawl, s.shared.cfg.Archives(run.Crawl), &run.Entry, func() { s.cpuSeat().Pay(2 * lookupCost) })
+				return err
+			})
+			return nil
+		})
+	}
+	_ = reads.Wait() // None fails.
+	for i, run := range runs {
+		s.has = s.has.At(run.Time)
+		for _, e := range left[i] {
+			way := e.Way()
+			way.Via, way.Seed = e.Via, seed.Seed
+			switch {
+			case e.NeedsRetry(), e.IsError() && i == 0: // A 404 gets one more try.
+				s.tryAgain(way, e.Charset)
+			case e.IsPage():
+				if found := s.search(run.Crawl, &e, way); found != nil {
+					s.addLeftover(way, &wire.Result{
+						Links: embedsAmong(found.Links), Charset: found.Charset,
+						Status: found.Status, Scripts: found.Scripts, NeedsBrowser: found.NeedsBrowser, Names: found.Names,
+					})
+				}
+			}
+		}
+	}
+}
+
+// tryAgain adds a URL by the way that it had, without that way's last redirects, if it is in this crawl's scope.
+func (s *sifter) tryAgain(way crawl.Entry, charset string) {
+	path := strings.TrimRight(way.Path, string(crawl.HopRedirect))
+	link := crawl.Link{URL: []byte(way.URL), Hop: crawl.Hop(path[len(path)-1])}
+	page := crawl.Entry{URL: way.Via, Path: path[:len(path)-1], Seed: way.Seed}
+	page.Depth = uint32(strings.Count(page.Path, string(crawl.HopLink)))
+	var skip crawl.Skip
+	s.match(func(m crawl.Matcher, _ func() bool) {
+		link, skip = s.terms.Scope.MatchingWith(m).At(page).Admit(page, link)
+	})
+	if skip == "" {
+		var one crawl.LinksBuilder
+		one.AddLink(link)
+		s.addLeftover(page, &wire.Result{Links: one.Links(), Charset: charset})
+	}
+}
+
+// findInCollection is findInBase for a crawl that is deduplicated against its collection. After a failure it does not try for a while.
+func (p *Pipeline) findInCollection(r *response) (base string, _ index.Entry) {
+	if time.Since(time.Unix(0, p.unreadAt.Load())) < firstPatience {
+		return "", index.Entry{}
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, firstPatience)
+	defer cancel()
+	c, err := p.collection(&r.terms.Spec).Original(ctx, nameOf(partition.EntryOf(r.task)), r.Status, r.BodySize())
+	if p.logUnread(r.terms.Spec.Collection, err); err != nil {
+		p.unreadAt.Store(time.Now().UnixNano())
+	}
+	if c.Crawl == "" || !r.terms.Needs.Admits(archive.NeedOfOriginal(c.Payload(c.Crawl))) {
+		return "", index.Entry{}
+	}
+	return c.Crawl, p.ifSound(c.Crawl, c.Entry, r.Size())
+}
