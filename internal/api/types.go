@@ -79,7 +79,7 @@ type SeedLists struct {
 
 // Warning tells of one kind of hole in a crawl's archive.
 type Warning struct {
-	Code    crawl.WarningCode `json:"code" doc:"Such as seed_failed, seed_blocked, url_failed, url_blocked, address_refused, truncated, needs_browser, not_rendered, render_incomplete, not_captured, trap_suspected, bot_filter, same_answer, action_not_followed, seed_moved_to_folder, host_given_up, embeds_given_up, host_limit_reached, domain_limit_reached, crawl_limit_reached, depth_limit_reached or damaged. More may be added."`
+	Code    crawl.WarningCode `json:"code" doc:"Such as seed_failed, seed_blocked, url_failed, url_blocked, address_refused, truncated, needs_browser, not_rendered, render_incomplete, not_captured, click_not_followed, trap_suspected, bot_filter, same_answer, action_not_followed, seed_moved_to_folder, host_given_up, embeds_given_up, host_limit_reached, domain_limit_reached, crawl_limit_reached, depth_limit_reached or damaged. More may be added."`
 	Count   int64             `json:"count" doc:"How many URLs or links it concerns."`
 	Example string            `json:"example" doc:"The first of them, cut to 512 bytes."`
 	Advice  string            `json:"advice" doc:"What it means and what to do, for people."`

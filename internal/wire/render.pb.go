@@ -296,6 +296,7 @@ type RenderReply struct {
 	TooDeep       []byte                 `protobuf:"bytes,11,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`                                                         // as in Result
 	Routes        []string               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`                                                                           // of the page's own document, such as #/a
 	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                  // its scripts could not be run to their end
+	Withheld      bool                   `protobuf:"varint,12,opt,name=withheld,proto3" json:"withheld,omitempty"`                                                                     // its controls asked for something that is not to be fetched
 	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
 	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
 	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
@@ -383,6 +384,13 @@ func (x *RenderReply) GetIncomplete() bool {
 	return false
 }
 
+func (x *RenderReply) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
+}
+
 func (x *RenderReply) GetSought() []byte {
 	if x != nil {
 		return x.Sought
@@ -435,7 +443,7 @@ const file_render_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12)\n" +
 	"\x04page\x18\x04 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\x12#\n" +
-	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xb2\x03\n" +
+	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xce\x03\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x14\n" +
@@ -446,7 +454,8 @@ const file_render_proto_rawDesc = "" +
 	"\x06routes\x18\x04 \x03(\tR\x06routes\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\x12\x16\n" +
+	"incomplete\x12\x1a\n" +
+	"\bwithheld\x18\f \x01(\bR\bwithheld\x12\x16\n" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
 	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12+\n" +

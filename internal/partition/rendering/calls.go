@@ -188,6 +188,9 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 	if reply.Incomplete {
 		q.crawl.Warn(crawl.WarnRenderIncomplete, 1, page.Url)
 	}
+	if reply.Withheld {
+		q.crawl.Warn(crawl.WarnClickWithheld, 1, page.Url)
+	}
 	if page.Uncaptured {
 		q.crawl.Warn(crawl.WarnNotCaptured, 1, page.Url)
 	}

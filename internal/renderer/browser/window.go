@@ -70,7 +70,7 @@ func (t *tab) prepare() {
 		t.advance(behind.Truncate(time.Second) + time.Second)
 	}
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
-	t.runFirst(forgetLastPage + fmt.Sprintf("(%s)(%d)", pageScript, second))
+	t.runFirst(forgetLastPage + t.page.sessionScript() + fmt.Sprintf("(%s)(%d)", pageScript, second))
 }
 
 // forgetLastPage clears what belongs to a window, and not to its context.
