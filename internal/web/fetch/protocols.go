@@ -53,18 +53,18 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 	to.offersHTTP2 = was == getsHTTP2 || req.HTTP2 && was != lacksHTTP2
 	err := c.exchange(ctx, req, to, x)
 	x.Duration = time.Since(x.Began)
-	now := was
+	now, suspect := was, was == unknownHabit || req.NewConnection // That is set when a URL is tried again.
 	switch {
 	case was == lacksHTTP2, ctx.Err() != nil:
 	case err != nil && (CauseOf(err) != BadAnswer || errors.Is(err, ErrWithheld) || errors.As(err, new(Located))):
 	case err != nil && to.offersHTTP2:
 		now = unknownHabit
-	case err != nil && was == unknownHabit, x.byHTTP2:
+	case err != nil && suspect, x.byHTTP2:
 		now = getsHTTP2
 	case err != nil:
 	case to.offersHTTP2:
 		now = lacksHTTP2
-	case x.mayRefuseHTTP1(was), crawl.IsTrouble(x.Status) && was == unknownHabit: // Trouble is tried again anyway.
+	case x.mayRefuseHTTP1(was), crawl.IsTrouble(x.Status) && suspect: // Trouble is tried again anyway.
 		now = c.offerHTTP2(ctx, l)
 		x.PrefersHTTP2 = now == getsHTTP2 && x.mayRefuseHTTP1(was)
 	case x.Status/100 != 3:
