@@ -55,6 +55,7 @@ func (r *room) enter(ctx context.Context, places int64) error {
 type address struct {
 	room
 	paying *semaphore.Weighted
+	owed   atomic.Int64 // by requests that have ended, so that hanging up saves nothing
 }
 
 type bounds struct {
@@ -101,7 +102,7 @@ func (a *account) enter(ctx context.Context, places int64) error {
 	if a.own.enter(ctx, places) != nil {
 		return errBusy
 	}
-	if a.await(ctx, requestCost) != nil || a.all.enter(ctx, places) != nil {
+	if a.pay(ctx, requestCost+time.Duration(a.own.owed.Swap(0))) != nil || a.all.enter(ctx, places) != nil {
 		a.own.Release(places)
 		return errBusy
 	}
@@ -109,9 +110,8 @@ func (a *account) enter(ctx context.Context, places int64) error {
 	return nil
 }
 
-// leave has the requests that follow wait for what is still owed.
 func (a *account) leave() {
-	a.all.work.ReserveN(time.Now(), int(time.Duration(a.owed.Swap(0)).Microseconds()))
+	a.own.owed.Add(a.owed.Swap(0))
 	a.all.Release(a.places)
 	a.own.Release(a.places)
 }
@@ -125,6 +125,7 @@ func (a *account) pay(ctx context.Context, cost time.Duration) error {
 	}
 	for owed := time.Duration(a.owed.Swap(0)); owed > 0; owed -= 2 * turn {
 		if err := a.await(ctx, min(owed, 2*turn)); err != nil {
+			a.owed.Add(int64(owed))
 			return err
 		}
 	}

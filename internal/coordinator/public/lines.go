@@ -7,17 +7,22 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/export"
 )
 
-// placesFor allows for URLs of the greatest length, since a site chooses that.
+// placesFor allows for URLs of the greatest length, unless the request names one.
 func placesFor(l link, target *url.URL) int64 {
 	switch l.view {
 	case lines:
-		return int64(min(1+max(limitOf(target.Query()), 0)/64, 3*cdx.MaxBytes>>20))
+		asked, lineBytes := target.Query(), 16<<10
+		if url := asked.Get("url"); cmp.Or(asked.Get("matchType"), "exact") == "exact" && !strings.Contains(url, "*") {
+			lineBytes = 800 + 4*len(url)
+		}
+		return int64(1 + min(min(max(limitOf(asked), 0), 1<<20)*lineBytes, 3*cdx.MaxBytes)>>20)
 	case front, dates:
 		return 4
 	}

@@ -164,7 +164,7 @@ func (r *request) showDates(ctx context.Context, l link) error {
 		return err
 	}
 	r.setLinks(l.url)
-	if len(captures) > capturesListed {
+	if len(captures) > capturesListed && len(within) < length {
 		return r.showOfCollection(http.StatusOK, "dates", fields{"URL": l.url, "Periods": periods})
 	}
 	return r.showOfCollection(http.StatusOK, "dates", fields{"URL": l.url, "Captures": captures})

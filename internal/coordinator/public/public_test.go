@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
@@ -58,6 +60,8 @@ func newspaper() http.Handler {
 			zipped := gzip.NewWriter(w)
 			io.WriteString(zipped, "in chunks, and compressed")
 			zipped.Close()
+		case "/long":
+			io.WriteString(w, strings.Repeat(" ", 1500)+"the end")
 		case "/film":
 			w.Header().Set("Content-Type", "video/mp4")
 			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(film()))
@@ -304,4 +308,34 @@ func TestNoWayLeadsRoundABlock(t *testing.T) {
 	if _, err := other.CreateBlock(t.Context(), api.BlockRequest{URL: trial, Tenant: "City Library"}); client.StatusOf(err) != 403 {
 		t.Errorf("a block for another tenant: %v", err)
 	}
+}
+
+func TestManyCapturesOfAURLAreListedByPeriods(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	var variants []string
+	for i := range 300 {
+		variants = append(variants, fmt.Sprintf("http://www%d.news.test/court", i))
+	}
+	year := l.stamp(l.save("news", strings.Join(variants, " ")), variants[0])[:4]
+	get(t, 200, p+"/timemap/link/news.test/court").says("datetime=", 300)
+	get(t, 200, p+"/*/news.test/court").says("/"+year+"*/http://news.test/court", 1).says("www", 0)
+	get(t, 404, p+"/1999*/news.test/court")
+}
+
+func TestTheViewerGetsAnEmbedAsARetrySavedIt(t *testing.T) {
+	l := open(t)
+	p := must(url.Parse(l.publish("news", api.AccessPublic)))
+	const picture = frontPage + "long"
+	failed := l.stamp(l.save("news", picture, func(r *api.CrawlRequest) { r.Limits.MaxBodyBytes = new(int64(1024)) }), picture)
+	l.save("news", picture)
+	get(t, 200, p.String()+"/"+failed+"id_/"+picture).says("the end", 0)
+
+	host, path := public.ViewersPlace("City Library", "news")
+	link := "http://" + p.Host + path + failed + "id_/" + picture
+	get(t, 200, link, "Host", host).says("the end", 1)
+	get(t, 200, link, "Host", host, "Accept", "text/html").says("the end", 0)
+	elsewhere, _ := public.ViewersPlace("other", "news")
+	get(t, 404, link, "Host", elsewhere)
+	get(t, 404, link)
 }

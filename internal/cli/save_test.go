@@ -1,0 +1,56 @@
+package cli_test
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+)
+
+func TestSavePrintsALinkOrSaysWhyItCannot(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	for name, access := range map[string]string{"open": api.AccessUnlisted, "closed": api.AccessPrivate} {
+		if _, err := cluster.Operator.CreateCollection(t.Context(), api.CollectionRequest{Name: name, CollectionPatch: api.CollectionPatch{Access: &access}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	answers := func(link string, want int) {
+		t.Helper()
+		localtest.Eventually(t, "the link is answered", func() bool {
+			response, err := http.Head(strings.TrimSpace(link))
+			if err != nil || response.StatusCode != want && response.StatusCode != http.StatusServiceUnavailable {
+				t.Fatalf("%s: want %d, got %+v, %v", link, want, response, err)
+			}
+			return response.StatusCode == want
+		})
+	}
+
+	link, _ := sh.run(0, "save", localtest.Seed("a.test", 9), "--collection", "open")
+	if !regexp.MustCompile(`^http://\S+/open/\d{14}/http://a.test/9/1\n$`).MatchString(link) {
+		t.Fatalf("it printed %q", link)
+	}
+	answers(link, 200)
+	answers(strings.Replace(link, "/9/1\n", "/9/2", 1), 404)
+	sh.run(0, "block", "create", "a.test", "--match", "host", "--reason", "by order")
+	answers(link, 451)
+	if list, _ := sh.run(0, "block", "list"); !strings.Contains(list, "by order") {
+		t.Errorf("the blocks are\n%s", list)
+	}
+
+	link, advice := sh.run(1, "save", localtest.Seed("b.test", 1), "--collection", "open", "-H", "Cookie: a=b")
+	answers(link, 404)
+	sh.run(0, strings.Fields(advice[strings.LastIndex(advice, "release "):])...)
+	answers(link, 200)
+
+	if links, _ := sh.run(6, "save", localtest.Seed("c.test", 1), "http://c.test/gone", "--collection", "open"); strings.Count(links, "\n") != 1 {
+		t.Errorf("for one page and one error it printed %q", links)
+	}
+	if link, advice := sh.run(1, "save", localtest.Seed("d.test", 1), "--collection", "closed"); link != "" || !strings.Contains(advice, "private") {
+		t.Errorf("for a private collection it printed %q and %q", link, advice)
+	}
+}
