@@ -131,6 +131,20 @@ func slowReaders(in *installation) {
 	}
 }
 
+func TestALinkOutlastsARunOfUpAndItsTenantsToken(t *testing.T) {
+	t.Parallel()
+	binary, dir, web := program(t), t.TempDir(), newInternet(t)
+	operator := deploy(t, binary, dir, web, "--workers", "1").operator(t)
+	u := operator.tenant("library", "")
+	p := u.call(201, "POST", "/v1/collections", `{"name": "news", "access": "unlisted"}`).text("public_url")
+	u.submit(web.site("news.test", routes{"/": html("the news")}), `"collection": "news"`).until("finished")
+	operator.call(204, "DELETE", "/v1/tenants/library/token", "")
+	u.stop(syscall.SIGKILL) // Its nodes keep the port from other tests until the next run has reserved it.
+	noError(t, os.Remove(filepath.Join(dir, "cluster.json")))
+	deploy(t, binary, dir, web, "--workers", "1")
+	eventually(t, "the link works", func() bool { return string(ask(p, "", "GET", "/http://news.test/", "").body) == "the news" })
+}
+
 // app works only if its style, picture, script, data, redirect and POST are all replayed.
 const app = `<title>App</title><link rel="stylesheet" href="/style.css"><img src="http://pictures.test/moved"><a href="/next">next</a>
 <script>onload = async () => {
