@@ -33,6 +33,6 @@ this crawl's archive. It lasts until your own token changes.`,
 		address.User = url.UserPassword("pywb", token.Token)
 		return pywbSetUp{token, address.String()}, err
 	}, func(w io.Writer, s pywbSetUp) {
-		fmt.Fprintf(w, "collections:\n  mine:\n    index: cdx+%s/cdx\n    archive_paths: %s/warc?name=\n", s.URL, s.URL)
+		fmt.Fprintf(w, "collections:\n  mine:\n    index: cdx+%s/cdx?request={alt_url}\n    archive_paths: %s/warc?name=\n", s.URL, s.URL)
 	})
 }

@@ -5,6 +5,7 @@ package cdx
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,22 @@ type Params struct {
 	Fields  string   `query:"fl" maxLength:"200" doc:"Only these fields, separated by commas."`
 	Output  string   `query:"output" enum:"cdxj,json" doc:"With json, each line is one object."`
 	Limit   int      `query:"limit" minimum:"1" default:"1000" doc:"At most 10,000 lines are given, and about 4 MiB."`
+}
+
+// WithRequest mends a raw query of the form request=REQUEST?url=URL&..., in which a POST's REQUEST takes the place of its URL.
+// pywb tells a remote index only the URL of a POST. An address that ends in ?request={alt_url} has it add the body, without escapes.
+func WithRequest(query string) string {
+	end := strings.LastIndex(query, "?url=")
+	request, ok := strings.CutPrefix(query[:max(end, 0)], "request=")
+	if !ok {
+		return query
+	}
+	params, err := url.ParseQuery(query[end+1:])
+	if err != nil || !strings.Contains(request, "__wb_method=POST") {
+		return query[end+1:]
+	}
+	params.Set("url", request)
+	return params.Encode()
 }
 
 // A ParamError blames one of the parameters.

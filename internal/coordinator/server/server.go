@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -24,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/dashboard"
@@ -150,6 +152,9 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.Method == http.MethodGet { // the ledger serves these more cheaply, by letting them share a barrier
 		r = r.WithContext(kv.Polling(r.Context()))
+	}
+	if strings.HasSuffix(r.URL.Path, "/cdx") {
+		r.URL.RawQuery = cdx.WithRequest(r.URL.RawQuery)
 	}
 	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r, server: s}, r)
 }

@@ -145,8 +145,10 @@ func isCompressed(x *fetch.Exchange) bool {
 
 // repeats reports whether a response can be replayed from its own head and an earlier one's body. Replay
 // tools take that body as it lies, so if only one of the two came in chunks, they would show the chunks' lengths.
+//
+// The answer to a POST is never a revisit. WARC names an original by its URL and time, which many POSTs share, and viewers then show another's.
 func repeats(e, earlier *index.Entry, payloadBytes int64) bool {
-	return e.Digest == earlier.Digest && e.Status == earlier.Status && e.Truncated == "" && earlier.Truncated == "" &&
+	return e.Method == "" && earlier.Method == "" && e.Digest == earlier.Digest && e.Status == earlier.Status && e.Truncated == "" && earlier.Truncated == "" &&
 		(e.Bytes == payloadBytes) == (earlier.Bytes == payloadBytes)
 }
 
