@@ -164,3 +164,20 @@ func (r *Reader) IsLastPage(ctx context.Context, m *wire.Member, e *index.Entry)
 	}
 	return true, nil
 }
+
+// Mended returns the capture by which a later run has made up for an embed that was saved with an error. Its page should be replayed with that.
+func (r *Reader) Mended(ctx context.Context, bad *Capture, filter Filter) (_ Capture, found bool, _ error) {
+	if !bad.IsEmbed() || !bad.IsError() && bad.Truncated == "" {
+		return Capture{}, false, nil
+	}
+	seen := 0
+	for c, err := range r.Scan(ctx, bad.Key, spanOf(bad.ReplayURL()).until, false) {
+		if err == nil && c.Name() == bad.Name() && !c.IsError() && c.Truncated == "" {
+			found, err = filter.keeps(&c)
+		}
+		if seen++; err != nil || found || seen > lastRun {
+			return c, found, err
+		}
+	}
+	return Capture{}, false, nil
+}

@@ -100,6 +100,9 @@ func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time,
 	} else if !found {
 		return nil, errNotArchived
 	}
+	if mended, found, err := r.captures.Mended(ctx, &nearest, filter); err != nil || found && mended.Name() == name {
+		return &mended, err
+	}
 	isNear := func(c *collection.Capture) bool {
 		return secondsApart(c.Time, at) <= secondsApart(nearest.Time, at)+int64(sameVisit.Seconds())
 	}

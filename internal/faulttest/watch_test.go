@@ -1,0 +1,276 @@
+package faulttest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
+)
+
+const onlyNew = `"only_new": {}`
+
+func smallOutlet() outlet { return outlet{listed: 2, images: 2, shared: 1, articles: 3} }
+
+func TestARunFetchesOnlyWhatIsNew(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		n.crawl(o, onlyNew)
+		if quiet := n.crawl(o, onlyNew); quiet.Skips[crawl.SkipInCollection] != 9 {
+			n.Errorf("a quiet run has the skips %v", quiet.Skips)
+		}
+		n.wantAsked(o, "")
+
+		n.edit(func() { o.articles++ })
+		n.crawl(o, onlyNew)
+		n.wantAsked(o, "/story/4 /img/4-1.jpg /img/4-2.jpg")
+		n.wantWhole(o, 1, 4)
+
+		n.crawl(o, `"only_new": {"embeds_s": 0}`)
+		n.wantAsked(o, "/site.css /font-0.woff /shared-1.jpg /img/3-1.jpg /img/4-1.jpg")
+		n.crawl(o, `"only_new": {"pages_s": 0}`)
+		n.wantAsked(o, "/story/2 /story/3 /story/4")
+	})
+}
+
+func TestWhatFailedIsTriedByLaterRunsAlthoughNoLinkLeadsThereAnyMore(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		n.edit(func() {
+			o.broken = map[string]int{"/img/1-2.jpg": 500, "/story/2": 403, "/img/3-2.jpg": 404, "/img/1-1.jpg": 404}
+		})
+		n.crawl(o, onlyNew)
+		n.edit(func() { o.articles, o.broken = 6, map[string]int{"/story/2": 403, "/img/1-1.jpg": 404} })
+		n.crawl(o, onlyNew)
+		n.edit(func() { delete(o.broken, "/story/2") })
+		n.crawl(o, onlyNew)
+		n.wantAsked(o, "/story/2 /img/2-2.jpg")
+		n.wantWhole(o, 2, 6)
+		n.replay(o, "2000", "/img/1-2.jpg")
+		n.crawl(o, onlyNew)
+		n.wantAsked(o, "")
+	})
+}
+
+func TestArticlesThatALimitOrACancelCutShortAreCompleted(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{listed: 1, images: 30, articles: 1})
+		for range 2 {
+			if c := n.crawl(o, onlyNew+`, "limits": {"max_pages": 12}`); c.Progress.Discovered <= 12 {
+				n.Fatalf("the limit has cut nothing short: %+v", c.Progress)
+			}
+		}
+		n.crawl(o, onlyNew)
+		n.wantWhole(o, 1, 1)
+
+		n.edit(func() { o.articles++ })
+		c := n.submit(o, onlyNew+`, "politeness": {"delay_ms": 1000}`)
+		n.await("the article is saved", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Discovered > 30 })
+		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
+		n.edit(func() { o.articles = 4 })
+		n.crawl(o, onlyNew)
+		n.wantWhole(o, 1, 4)
+	})
+}
+
+func TestPagesRenderFromScriptsThatTheCollectionHas(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.restart("r0")
+		n.await("the renderer has joined", func() bool {
+			defer func(token string) { n.token = token }(n.token)
+			var cluster api.Cluster
+			n.token = "operator"
+			n.call("GET /v1/cluster", "", &cluster)
+			return len(cluster.Renderers) > 0
+		})
+		const rendered = onlyNew + `, "render": "all"`
+		o := n.open(outlet{listed: 2, images: 1, articles: 2, scripted: true})
+		first := n.crawl(o, rendered)
+		n.edit(func() { o.articles++ })
+		if c := n.crawl(o, rendered); len(c.Warnings) > 0 {
+			n.Errorf("the run has the warnings %v", c.Warnings)
+		}
+		n.wantAsked(o, "/data/ /story/3 /img/3-1.jpg /data/story/3 /more/story/3")
+
+		// The article is saved, but its data fails, so nobody learns what else it needs.
+		n.edit(func() { o.articles, o.broken["/data/story/4"] = 4, 403 })
+		n.crawl(o, rendered)
+		n.edit(func() { clear(o.broken) })
+		n.crawl(o, rendered)
+		n.wantAsked(o, "/data/ /data/story/4 /more/story/4")
+		n.call("DELETE /v1/crawls/"+first.ID, "", nil)
+		n.awaitThinned(first)
+		n.wantWhole(o, 3, 4)
+	})
+}
+
+func (n *newsroom) awaitThinned(c api.Crawl) {
+	n.Helper()
+	n.await("the deleted run's own files are gone", func() bool {
+		return n.storedBytes("warc/"+c.ID+"/kept-") > 0 && n.storedBytes("warc/"+c.ID+"/"+c.ID) == 0
+	})
+}
+
+func TestAMaintenancePageCostsNoDeduplicationAgainstTheCollection(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const dedup = `"dedup_against": "collection"`
+		o := n.open(smallOutlet())
+		first := n.crawl(o, dedup)
+		n.edit(func() { o.closed = true })
+		n.crawl(o, dedup)
+		n.edit(func() { o.closed = false })
+		last := n.crawl(o, dedup)
+		log := n.ask(&n.api, "GET /v1/crawls/"+last.ID+"/cdxj", "").Body.String()
+		if revisits := strings.Count(log, "warc/revisit"); int64(revisits) != last.Progress.Saved {
+			n.Errorf("%d of %d URLs are revisits:\n%s", revisits, last.Progress.Saved, log)
+		}
+		n.call("PATCH /v1/crawls/"+first.ID, `{"collection": ""}`, nil)
+		n.call("DELETE /v1/crawls/"+first.ID, "", nil)
+		time.Sleep(5 * time.Minute)
+		n.wantWhole(o, 1, 3)
+	})
+}
+
+func TestAnyRunCanBeDeletedAndWhatLaterOnesNeedOfItStays(t *testing.T) {
+	for seed := range uint64(2) {
+		policy := upkeep.DefaultPolicy()
+		policy.KeepEnded, policy.Grace = []time.Duration{second, time.Hour}[seed], 5*second
+		inNewsroom(t, policy, func(n *newsroom) {
+			o := n.open(outlet{listed: 1, images: 4, shared: 1, articles: 1})
+			var runs []api.Crawl
+			for i := range 5 { // The third has revisits of the shared files, and the later ones rely on those.
+				runs = append(runs, n.crawl(o, fmt.Sprintf(`"dedup_against": "collection", "only_new": {"embeds_s": %d}`, 9999*(i-2)*(i-2))))
+				n.edit(func() { o.articles++ })
+			}
+			// This one has yet to commit what it finds, when all the others are deleted.
+			last := n.submit(o, onlyNew+`, "politeness": {"delay_ms": 3000}`)
+			n.await("it has fetched the front page", func() (has bool) { n.edit(func() { has = o.asked["/"] > 0 }); return has })
+			for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(runs)) {
+				n.call("DELETE /v1/crawls/"+runs[i].ID, "", nil)
+				if left := n.captures(o.url(fmt.Sprint("/story/", i+1))); len(left) > 0 {
+					n.Errorf("the article of a deleted run has the captures %v", left)
+				}
+				for j := range runs {
+					if runs[i].State = ""; runs[j].State != "" {
+						n.wantWhole(o, j+1, j+1)
+					}
+				}
+			}
+			n.awaitThinned(runs[0])
+			n.await("the run that nothing needs is gone", func() bool { return n.storedBytes("warc/"+runs[1].ID) == 0 })
+			n.await("the images that nothing needs are gone", func() bool { return len(n.captures(o.url("/img/3-3.jpg"))) == 0 })
+			n.wantWhole(o, 6, 6)
+			n.call("DELETE /v1/crawls/"+last.ID, "", nil)
+			n.awaitEmpty()
+		})
+	}
+}
+
+func (n *newsroom) awaitEmpty() {
+	n.Helper()
+	n.await("nothing is stored or charged", func() bool {
+		var me api.Tenant
+		n.call("GET /v1/me", "", &me)
+		return n.storedBytes("warc/") == 0 && me.Bytes == 0
+	})
+}
+
+// The full size is FAIRSHARE_WATCH="200 168": so many outlets and hours, every 15 minutes, with runs kept for a day. Otherwise a day has 12 minutes, and a run each minute.
+func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *testing.T) {
+	long.Only(t)
+	count, hours, every, day, shape := 4, 0, time.Minute, 12*time.Minute, outlet{listed: 5, images: 6, shared: 8, articles: 2}
+	length, policy := 3*day, upkeep.DefaultPolicy()
+	if _, err := fmt.Sscan(os.Getenv("FAIRSHARE_WATCH"), &count, &hours); err == nil {
+		every, day, length, shape = 15*time.Minute, 24*time.Hour, time.Duration(hours)*time.Hour, outlet{listed: 30, images: 36, shared: 40, articles: 25}
+	}
+	inNewsroom(t, policy, func(n *newsroom) {
+		n.restart("w1")
+		d, outlets, schedules := newDice(1), make([]*outlet, count), make([]api.Schedule, count)
+		for i := range outlets {
+			outlets[i] = n.open(shape)
+			n.call("POST /v1/schedules", fmt.Sprintf(
+				`{"cron": "*/%d * * * *", "keep_days": %g, "crawl": {"seeds": [%q], "collection": "news", "only_new": {"embeds_s": %d}, "dedup_against": "collection"}}`,
+				every/time.Minute, day.Hours()/24, outlets[i].url("/"), day/second), &schedules[i])
+		}
+		began, crashes := time.Now(), 0
+		for time.Since(began) < length {
+			n.edit(func() {
+				for _, o := range outlets {
+					if o.edition = int(time.Since(began) / (2 * day)); d.chance(0.25) {
+						o.articles++
+					}
+				}
+			})
+			time.Sleep(time.Until(time.Now().Truncate(every).Add(every)) + d.between(0, 8*second))
+			if d.chance(0.4) {
+				n.restart(pick(d, "c0", "w0", "w1"))
+				crashes++
+			}
+			n.kv.Compact()
+		}
+		for i, o := range outlets {
+			n.await("the last article is saved", func() bool { return len(n.captures(o.url(fmt.Sprint("/story/", o.articles)))) > 0 })
+			n.call("PATCH /v1/schedules/"+schedules[i].ID, `{"cron": "@yearly"}`, nil)
+		}
+		n.wantCheap(outlets, int(time.Since(began)/every)+1, int(time.Since(began)/day)+1)
+		for _, o := range outlets {
+			var fronts []string
+			n.await("old front pages are thinned out", func() bool { fronts = n.captures(o.url("/")); return len(fronts) <= int(day/every)*5/4 })
+		}
+		for _, s := range schedules {
+			n.call("PATCH /v1/schedules/"+s.ID, `{"paused": true}`, nil)
+		}
+		replayed := 0
+		for _, o := range outlets {
+			n.wantWhole(o, 1, o.articles)
+			for _, timestamp := range n.captures(o.url("/")) {
+				n.replay(o, timestamp, "/")
+				replayed++
+			}
+		}
+		n.Logf("%d crashes; %d front pages are kept, and %d MB in all", crashes, replayed, n.storedBytes("")>>20)
+		if hours > 0 {
+			return
+		}
+		for i, o := range outlets { // Even the last run can go.
+			n.call("PATCH /v1/schedules/"+schedules[i].ID, `{"paused": false, "keep_days": 0.0001}`, nil)
+			n.await("only the last front page is left", func() bool { return len(n.captures(o.url("/"))) == 1 })
+			n.wantWhole(o, 1, o.articles)
+			n.replay(o, "2001", "/")
+		}
+		n.await("no run is listed", func() bool {
+			var page api.CrawlPage
+			n.call("GET /v1/crawls", "", &page)
+			return len(page.Crawls) == 0
+		})
+		for _, s := range schedules {
+			n.call("DELETE /v1/schedules/"+s.ID, "", nil)
+		}
+		n.call("DELETE /v1/collections/news", "", nil)
+		n.awaitEmpty()
+	})
+}
+
+// wantCheap allows five requests for a run, each article's own, and the front page's embeds once a day. Crashes may add a twentieth.
+func (n *newsroom) wantCheap(outlets []*outlet, runs, days int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var asked, allowed, articles, fronts int
+	for _, o := range outlets {
+		for _, times := range o.asked {
+			asked += times
+		}
+		allowed += 5*runs + o.articles*(1+o.images) + days*(2+o.shared+o.listed)
+		articles, fronts = articles+o.articles, fronts+o.asked["/"]
+	}
+	n.Logf("%d articles in %d runs took %d requests: %.1f each, beside five for each run", articles, fronts, asked, float64(asked-5*fronts)/float64(articles))
+	if asked > allowed*21/20 {
+		n.Errorf("%d would do", allowed)
+	}
+}
