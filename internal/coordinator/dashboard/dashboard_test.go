@@ -60,6 +60,8 @@ func browse(t *testing.T, url string) *tab {
 		t.Fatal(err)
 	}
 	b.js(`window.faults = [];
+		window.shownHash = location.hash;
+		addEventListener("hashchange", () => { shownHash = location.hash });
 		addEventListener("error", (e) => faults.push(e.message));
 		addEventListener("unhandledrejection", (e) => faults.push(e.reason.stack));
 		addEventListener("securitypolicyviolation", (e) => faults.push(e.violatedDirective))`)
@@ -102,6 +104,7 @@ func (b *tab) focus(label string) {
 	b.t.Helper()
 	localtest.Eventually(b.t, "there is a control called "+label, func() bool {
 		return b.js(`(() => {
+			if ((window.shownHash ?? location.hash) !== location.hash) return false; // The next page will take the focus.
 			const scope = [...document.querySelectorAll("dialog[open]")].at(-1) ?? document;
 			const control = [...scope.querySelectorAll("a, button, summary, input, textarea, select")]
 				.find((e) => e.checkVisibility() && !e.closest("[aria-busy]") && (e.labels?.[0] ?? e).textContent === %q);
@@ -109,6 +112,29 @@ func (b *tab) focus(label string) {
 			control?.select?.();
 			return control === document.activeElement;
 		})()`, label) == "true"
+	})
+}
+
+// offersNo checks that the page, as it is now, has none of these controls.
+func (b *tab) offersNo(labels ...string) {
+	b.t.Helper()
+	for label := range strings.SplitSeq(b.js(`[...document.querySelectorAll("a, button")].filter((e) => e.checkVisibility()).map((e) => e.textContent).join("\n")`), "\n") {
+		if slices.Contains(labels, label) {
+			b.t.Errorf("it offers %s", label)
+		}
+	}
+}
+
+// choose picks the option of a list whose text begins with this.
+func (b *tab) choose(label, option string) {
+	b.t.Helper()
+	b.focus(label)
+	localtest.Eventually(b.t, "there is an option "+option, func() bool {
+		return b.js(`((list) => {
+			const option = [...list.options].find((each) => !each.disabled && each.text.startsWith(%q));
+			if (option) option.selected = true;
+			return option && ["input", "change"].every((name) => list.dispatchEvent(new Event(name)));
+		})(document.activeElement)`, option) == "true"
 	})
 }
 
@@ -122,6 +148,16 @@ func (b *tab) fill(label, text string) {
 	b.t.Helper()
 	b.focus(label)
 	b.do(chromedp.KeyEvent(text))
+}
+
+func (b *tab) upload(label, text string) {
+	b.t.Helper()
+	b.focus(label)
+	b.js(`((input, chosen) => {
+		chosen.items.add(new File([%q], "file"));
+		input.files = chosen.files;
+		input.dispatchEvent(new Event("change"));
+	})(document.activeElement, new DataTransfer())`, text)
 }
 
 func (b *tab) signIn(token string) {
@@ -185,7 +221,8 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 
 	b.press("New crawl")
 	b.fill("Seeds", "ftp://news.test/")
-	b.press("More settings")
+	b.press("Scope and politeness")
+	b.press("Scripts and signing in")
 	b.press("Start crawl")
 	b.sees("is not an absolute http or https URL")
 	if focused := b.js(`document.activeElement.name`); focused != "seeds" {
@@ -206,11 +243,11 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 	b.do(chromedp.KeyEvent(kb.Enter))
 	b.sees("It was suspended")
 
-	b.fill("Leave out URLs that match", "("+kb.Enter)
+	b.fill("Leave out URLs that contain", "re:("+kb.Enter)
 	b.sees("missing closing )")
-	b.fill("Leave out URLs that match", "/nowhere/")
+	b.fill("Leave out URLs that contain", "/nowhere/")
 	b.sees("It would remove 0 of")
-	b.fill("Leave out URLs that match", "/100000/")
+	b.fill("Leave out URLs that contain", "/100000/")
 	b.sees("and so end the crawl")
 	b.look("preview")
 	b.do(chromedp.KeyEvent(kb.Enter))
@@ -226,21 +263,24 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 	}
 	done := page.Crawls[0]
 	b.press("Download WARC")
-	archive := b.downloaded(done.ID + ".warc.gz")
+	archive := b.downloaded("local-news-*-" + done.ID + ".warc.gz")
 	if pages := localtest.Pages(t, archive); pages == 0 || int64(pages) != done.Progress.Saved {
 		t.Errorf("downloaded %d pages of %d", pages, done.Progress.Saved)
 	}
 
 	b.sees("Latest URLs")
+	counts := fmt.Sprintf("Failed\n0\nExcluded\n%d", done.Progress.Failed)
+	b.sees(counts)
+	b.offersNo("Retry…")
 	b.press("Report")
 	b.sees("text/html")
-	b.sees(fmt.Sprintf("Failed\n%d", done.Progress.Failed))
+	b.sees(counts)
 	b.look("report")
 	b.press("Download…")
 	b.press("WACZ")
 	b.sees("The download starts")
 	b.look("downloads")
-	if !bytes.Contains(b.downloaded(done.ID+".wacz"), archive) {
+	if !bytes.Contains(b.downloaded("local-news-*"+".wacz"), archive) {
 		t.Error("the WACZ lacks the archive")
 	}
 	b.press("Done")
@@ -264,7 +304,7 @@ func TestTypingOnWhileAnswersAreLateExcludesOnlyWhatWasEntered(t *testing.T) {
 	}
 	b.signIn(cluster.Token)
 	b.press("Gazette")
-	b.focus("Leave out URLs that match")
+	b.focus("Leave out URLs that contain")
 	b.js(`const send = fetch, released = new Promise((resolve) => { window.release = resolve });
 		window.fetch = async (url, request) => {
 			const answer = await send(url, request);
@@ -302,9 +342,17 @@ func TestWarningsAreShownInTheListAndOnTheCrawlsPage(t *testing.T) {
 	request.Name, request.Limits.MaxBodyBytes = new("Incomplete"), new(int64(2000))
 	cluster.Finished(t, request)
 
+	cluster.Finished(t, localtest.Hasty("http://gone.test/"))
+
 	b.signIn(cluster.Token)
 	b.sees("2 warnings")
 	b.look("warnings-list")
+	b.js(`location.hash = "/?name=GONE"`)
+	localtest.Eventually(t, "a crawl without a name is found by its seed", func() bool {
+		return b.js(`[...document.querySelectorAll("tbody .badge")].map((e) => e.textContent).join()`) == "saved no seed"
+	})
+	b.js(`location.hash = "/?name=complete"`)
+	localtest.Eventually(t, "the other is found by its name", func() bool { return b.js(`document.querySelector("tbody .badge")?.textContent`) == "finished" })
 	b.press("Incomplete")
 	b.sees("Seeds that failed: 1")
 	b.sees("Responses cut short: 3")
@@ -344,12 +392,17 @@ func TestAHostOutOfScopeCanBeAdded(t *testing.T) {
 	b.press("Cancel the crawl")
 	b.sees("It was cancelled")
 	b.press("Add…")
-	b.sees("Crawl c.test?")
+	b.sees("Crawl again")
+	b.focus("Seeds")
+	if seeds := b.js(`document.activeElement.value`); seeds != "http://a.test/\nhttp://b.test/\nhttp://c.test/" {
+		t.Errorf("the next crawl would start from %q", seeds)
+	}
 	b.press("Start crawl")
 	b.sees("Most pages\n100")
-	b.sees("It finished")
 	finds("c.test/2")
 }
+
+const attack = `"><img src=x onerror=window.hacked=true><script>window.hacked=true</script>`
 
 func (b *tab) staysInert() {
 	b.t.Helper()
@@ -360,7 +413,6 @@ func (b *tab) staysInert() {
 
 func TestHostileTextIsOnlyText(t *testing.T) {
 	cluster, b := open(t)
-	const attack = `"><img src=x onerror=window.hacked=true><script>window.hacked=true</script>`
 	request := localtest.Hasty(localtest.Seed("a.test", 2) + "?" + attack + strings.Repeat("w", 300))
 	request.Name, request.Scope.Exclude = new(attack), []string{"never" + attack}
 	cluster.Finished(t, request)
@@ -387,7 +439,7 @@ func TestHostileTextIsOnlyText(t *testing.T) {
 	b.staysInert()
 	b.press("Slow" + attack)
 	b.sees("Pending\n1")
-	b.fill("Leave out URLs that match", "script")
+	b.fill("Leave out URLs that contain", "script")
 	b.sees("It would remove all 1 queued URL")
 	b.look("hostile-preview")
 	b.staysInert()
@@ -437,6 +489,13 @@ func TestOperatorManagesTheCluster(t *testing.T) {
 	b.sees("0 of 7")
 	b.look("tenants")
 
+	b.press("Act for them")
+	b.sees("No crawls yet")
+	b.js(`shownHash = "#/"`)
+	b.press("Stop acting for them")
+	b.sees("0 of 7")
+	b.js(`shownHash = "#/tenants"`)
+
 	b.press("Hosts")
 	b.press("Add host")
 	b.fill("Host", "Fragile.test"+kb.Enter)
@@ -445,7 +504,7 @@ func TestOperatorManagesTheCluster(t *testing.T) {
 
 	b.press("Sign out")
 	b.signIn(token)
-	if tabs := b.js(`document.getElementById("nav").textContent`); tabs != "CrawlsSchedulesWebhooks" {
+	if tabs := b.js(`document.getElementById("nav").textContent`); tabs != "CrawlsCollectionsSchedulesBlocksWebhooksTokens" {
 		t.Errorf("a tenant is offered %q", tabs)
 	}
 }
@@ -483,7 +542,7 @@ func TestLibrarianRetriesACrawlAndRepeatsIt(t *testing.T) {
 	b.js(`location.hash = "/new"`)
 	b.fill("Seeds", request.Seeds[0])
 	b.fill("Seconds between pages", "0")
-	b.press("More settings")
+	b.press("Only what is new")
 	b.fill("Store only what has changed since", "nothing"+kb.Enter)
 	b.sees("no such crawl")
 	b.fill("Store only what has changed since", whole.ID+kb.Enter)

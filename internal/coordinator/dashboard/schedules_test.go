@@ -4,15 +4,21 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
-func TestCrawlIsScheduledWithItsSettings(t *testing.T) {
+func TestTheOperatorSchedulesATenantsCrawlAndTheTenantChangesThat(t *testing.T) {
 	cluster, b := open(t)
+	token := cluster.Tenant(t, "library")
+	library := *cluster
+	library.Operator = must(client.New(client.Config{URLs: []string{cluster.URL}, Token: token}))
 	request := localtest.Hasty(localtest.Seed("a.test", 3))
-	request.Name = new("Gazette")
-	first := cluster.Finished(t, request)
+	request.Name, request.Cookies, request.Posts, request.Scope.Exclude = new("Gazette"), new("all"), new("none"), []string{`\.pdf$`}
+	request.Politeness.DelayMS, request.Politeness.EmbedDelayMS, request.Limits.MaxBodyBytes = new(int64(7)), new(int64(3)), new(int64(1_000_001))
+	first := library.Finished(t, request)
 
 	b.signIn(cluster.Token)
 	b.press("Gazette")
@@ -24,14 +30,45 @@ func TestCrawlIsScheduledWithItsSettings(t *testing.T) {
 	b.look("schedule-dialog")
 	b.press("Make schedule")
 	b.sees("Every Monday at 03:00")
-	b.look("schedules")
-	all, err := cluster.Operator.ListSchedules(t.Context())
-	if err != nil || len(all) != 1 || all[0].Crawl.DedupAgainst != first.ID || !reflect.DeepEqual(all[0].Crawl.Politeness, first.Politeness) {
-		t.Errorf("the schedules are %+v, %v", all, err)
+	want := first.Spec
+	want.DedupAgainst = first.ID
+	newest := func() api.Schedule { return must(library.Operator.ListSchedules(t.Context()))[0] }
+	if got := newest().Crawl; !reflect.DeepEqual(got, want) {
+		t.Errorf("the schedule's crawl is %+v, want %+v", got, want)
+	}
+
+	b.press("Sign out")
+	b.signIn(token)
+	b.sees(request.Seeds[0])
+	b.press("Pause")
+	b.focus("Resume")
+	b.press("Change")
+	b.choose("When", "Every hour")
+	b.fill("Delete runs after so many days", "30"+kb.Enter)
+	b.sees("for 30 days")
+	b.look("schedule")
+	if got := newest(); got.Cron != "0 * * * *" || !got.Paused || !reflect.DeepEqual(got.Crawl, want) {
+		t.Errorf("the schedule has become %+v", got)
 	}
 	b.press("Delete")
 	b.press("Delete schedule")
 	b.sees("No schedules yet")
+
+	b.press("Watch the news")
+	b.fill("Seeds", "news.test")
+	b.press("Make schedule")
+	b.sees("Choose one")
+	b.choose("Collection", "A new one")
+	b.fill("Title of the new collection", "Élections 2027")
+	b.look("watch")
+	b.press("Make schedule")
+	b.sees("A schedule that fetches only what is new")
+	if got := newest().Crawl; got.Collection != "elections-2027" || got.DedupAgainst != "collection" || *got.Scope.MaxDepth != 1 {
+		t.Errorf("the watch is %+v", got)
+	}
+	b.press("Schedules")
+	b.sees("Last run")
+	b.look("schedules")
 }
 
 func TestWebhookShowsItsSecretOnceAndWhyItFails(t *testing.T) {

@@ -229,7 +229,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	// What next Monday will bring: a crawl in which only the picture is no revisit.
 	b.js(`location.hash = "/new"`)
 	b.fill("Seeds", "http://gazette.test/")
-	b.press("More settings")
+	b.press("Only what is new")
 	b.fill("Store only what has changed since", filepath.Base(first)+kb.Enter)
 	b.sees("It finished, with no warnings")
 	b.fill("A URL, or the start of one", "gazette.test/style.css"+kb.Enter)

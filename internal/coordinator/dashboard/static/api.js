@@ -1,9 +1,15 @@
 // Calls to the public API, and polling.
 
-export const session = {
-  get token() { return sessionStorage.getItem("token"); },
-  set token(value) { value ? sessionStorage.setItem("token", value) : sessionStorage.clear(); },
-};
+import { session } from "./session.js";
+
+const roles = ["reader", "curator", "admin"];
+export const may = (me, role) => me.operator || (role !== "operator" && roles.indexOf(me.role) >= roles.indexOf(role));
+
+// Whatever is crawled into a published collection is published.
+export const mayAddTo = (collection, me) => may(me, collection && collection.access !== "private" ? "admin" : "curator");
+
+// ownerOf is the tenant option of a call about something that the operator may be looking at. What that call makes is the tenant's.
+export const ownerOf = (thing, me) => (me.operator ? thing.tenant : undefined);
 
 export class Problem extends Error {
   constructor(status, document) {
@@ -15,7 +21,8 @@ export class Problem extends Error {
   get passing() { return this.status === 0 || this.status === 429 || this.status >= 500; }
 }
 
-export async function call(method, path, { body, headers, signal, token = session.token, timeoutMs = 15_000 } = {}) {
+export async function call(method, path, { body, headers, signal, token = session.token, tenant = session.actingFor, timeoutMs = 15_000 } = {}) {
+  if (tenant) headers = { ...headers, "Fairshare-Tenant": encodeURIComponent(tenant) };
   const timeout = AbortSignal.timeout(timeoutMs);
   let response, text;
   try {
@@ -53,13 +60,20 @@ export async function order(method, path, options) {
   }
 }
 
+// digest tells requests apart without keeping them, since they may hold secrets.
+function digest(text) {
+  let sum = 0;
+  for (let i = 0; i < text.length; i++) sum = (sum * 131 + text.charCodeAt(i)) % (2 ** 45 - 55);
+  return sum;
+}
+
 // create makes something. The tab remembers a request that may have taken effect without an answer, so that
 // sending it again finds what it has made, even from a dialog that was opened anew or a page that was reloaded.
 export async function create(path, options = {}) {
-  const text = JSON.stringify(options.body ?? {}).slice(0, 2 ** 20); // The API takes no more.
+  const request = digest(JSON.stringify(options));
   const last = JSON.parse(sessionStorage.getItem(path));
-  const key = last?.text === text ? last.key : newKey();
-  sessionStorage.setItem(path, JSON.stringify({ text, key }));
+  const key = last?.request === request ? last.key : newKey();
+  sessionStorage.setItem(path, JSON.stringify({ request, key }));
   try {
     const made = await call("POST", path, { ...options, headers: { "Idempotency-Key": key } });
     sessionStorage.removeItem(path);
@@ -76,14 +90,14 @@ export const path = (parts, ...segments) => String.raw({ raw: parts }, ...segmen
 
 // poll shows what is at a URL, again and again until the signal aborts: one call at
 // a time, and none while the tab is hidden. It returns a function that refreshes now.
-export function poll({ url, everyMs, signal, show, fail }) {
+export function poll({ url, tenant, everyMs, signal, show, fail }) {
   let timer;
   let latest = 0;
   async function refresh() {
     clearTimeout(timer);
     if (signal.aborted) return;
     const turn = ++latest;
-    const [body, problem] = await call("GET", url(), { signal }).then((body) => [body], (problem) => [null, problem]);
+    const [body, problem] = await call("GET", url(), { signal, tenant }).then((body) => [body], (problem) => [null, problem]);
     if (signal.aborted || turn !== latest) return; // a newer answer is on its way
     const lasting = problem?.passing === false;
     reportOutage(lasting ? null : problem);
@@ -94,6 +108,23 @@ export function poll({ url, everyMs, signal, show, fail }) {
   document.addEventListener("visibilitychange", () => document.hidden || refresh(), { signal });
   refresh();
   return refresh;
+}
+
+// lookups returns a function that gives what is at a URL, for drawing a page: undefined until that has arrived, and null if
+// there is nothing. It asks again when an answer is no longer fresh, unless that is final.
+export function lookups({ signal, arrived, isFinal, freshMs = 5000 }) {
+  const known = new Map();
+  return (url, tenant) => {
+    const entry = known.get(url) ?? known.set(url, { staleAt: 0 }).get(url);
+    if (Date.now() >= entry.staleAt) {
+      entry.staleAt = Infinity;
+      call("GET", url, { signal, tenant }).catch((problem) => (problem.passing ? entry.value ?? null : null)).then((value) => {
+        Object.assign(entry, { value, staleAt: value && isFinal?.(value) ? Infinity : Date.now() + freshMs });
+        if (!signal.aborted) arrived();
+      });
+    }
+    return entry.value;
+  };
 }
 
 export function reportOutage(problem) {

@@ -1,32 +1,45 @@
 // Signing in, and choosing the page. A page is a function that fills an element,
 // and stops whatever it started when its signal aborts.
 
-import { call, reportOutage, session } from "./api.js";
-import { h, render } from "./dom.js";
+import { call, may, reportOutage } from "./api.js";
+import { blocksPage } from "./blocks.js";
 import { clusterPage } from "./cluster.js";
+import { collectionPage, collectionsPage } from "./collections.js";
 import { crawlPage } from "./crawl.js";
+import { h, render } from "./dom.js";
+import { field, form } from "./forms.js";
 import { listPage } from "./list.js";
-import { newCrawlPage } from "./settings.js";
-import { hostsPage, tenantsPage } from "./operator.js";
+import { actFor, hostsPage, tenantsPage } from "./operator.js";
 import { reportPage } from "./outputs.js";
-import { schedulesPage } from "./schedules.js";
+import { schedulePage, schedulesPage } from "./schedules.js";
+import { session } from "./session.js";
+import { newCrawlPage } from "./submit.js";
+import { tokensPage } from "./tokens.js";
 import { webhooksPage } from "./webhooks.js";
-import { failure, field, form } from "./widgets.js";
+import { failure } from "./widgets.js";
 
+const tab = (path, page, title, role = "reader") => ({ pattern: new RegExp(`^${path}$`), page, title, role, tab: path });
 const routes = [
-  { pattern: /^\/$/, page: listPage, title: "Crawls", tab: "/" },
-  { pattern: /^\/new$/, page: newCrawlPage, title: "New crawl" },
-  { pattern: /^\/crawls\/([^/]+)$/, page: crawlPage, title: "Crawl" },
-  { pattern: /^\/crawls\/([^/]+)\/report$/, page: reportPage, title: "Report" },
-  { pattern: /^\/schedules$/, page: schedulesPage, title: "Schedules", tab: "/schedules" },
-  { pattern: /^\/webhooks$/, page: webhooksPage, title: "Webhooks", tab: "/webhooks" },
-  { pattern: /^\/cluster$/, page: clusterPage, title: "Cluster", tab: "/cluster", operator: true },
-  { pattern: /^\/tenants$/, page: tenantsPage, title: "Tenants", tab: "/tenants", operator: true },
-  { pattern: /^\/hosts$/, page: hostsPage, title: "Hosts", tab: "/hosts", operator: true },
+  tab("/", listPage, "Crawls"),
+  tab("/collections", collectionsPage, "Collections"),
+  tab("/schedules", schedulesPage, "Schedules"),
+  tab("/blocks", blocksPage, "Blocks"),
+  tab("/webhooks", webhooksPage, "Webhooks", "admin"),
+  tab("/tokens", tokensPage, "Tokens", "admin"),
+  tab("/cluster", clusterPage, "Cluster", "operator"),
+  tab("/tenants", tenantsPage, "Tenants", "operator"),
+  tab("/hosts", hostsPage, "Hosts", "operator"),
+  { pattern: /^\/new$/, page: newCrawlPage, title: "New crawl", role: "curator" },
+  { pattern: /^\/crawls\/(\w+)$/, page: crawlPage, title: "Crawl", role: "reader" },
+  { pattern: /^\/crawls\/(\w+)\/report$/, page: reportPage, title: "Report", role: "reader" },
+  { pattern: /^\/collections\/(\w[\w.-]*)$/, page: collectionPage, title: "Collection", role: "reader" },
+  { pattern: /^\/schedules\/(\w+)$/, page: schedulePage, title: "Schedule", role: "reader" },
 ];
 
 const main = document.getElementById("main");
+const sessionNow = () => `${session.token} ${session.actingFor}`;
 let me = null;
+let signedIn; // the session that me describes
 let leaving = new AbortController();
 
 function navigate(notice) {
@@ -37,12 +50,12 @@ function navigate(notice) {
   main.replaceChildren();
 
   const [path, query] = (location.hash.slice(1) || "/").split("?");
-  const allowed = routes.filter((route) => me && (me.operator || !route.operator));
+  const allowed = routes.filter((route) => me && may(me, route.role));
   const route = allowed.find((route) => route.pattern.test(path));
   showHeader(allowed, route);
   document.title = `${me ? route?.title ?? "Not found" : "Sign in"} · fairshare`;
   if (!me) return signInPage(notice);
-  if (!route) return render(main, failure({ status: 404, message: "The dashboard has no such page." }));
+  if (!route) return render(main, failure({ status: 404, message: "The dashboard has no such page for your role." }));
   main.focus({ preventScroll: true });
   scrollTo(0, 0);
   route.page(main, { me, id: route.pattern.exec(path)[1], query: new URLSearchParams(query), signal: leaving.signal });
@@ -52,8 +65,10 @@ function showHeader(allowed, current) {
   render(document.getElementById("nav"), allowed.filter((route) => route.tab).map((route) =>
     h("a", { href: `#${route.tab}`, "aria-current": route === current && "page" }, route.title)));
   render(document.getElementById("account"), me && [
-    h("span", { class: "who" }, me.tenant),
-    h("button", { class: "quiet", onclick: () => signOut() }, "Sign out"),
+    h("span", { class: "who", title: `${me.name}: ${me.role} of ${me.tenant}` }, me.name === me.tenant ? me.tenant : `${me.name} · ${me.tenant}`),
+    session.actingFor
+      ? h("button", { "data-key": "back", class: "quiet", onclick: () => actFor(null) }, "Stop acting for them")
+      : h("button", { class: "quiet", onclick: () => signOut() }, "Sign out"),
   ]);
 }
 
@@ -64,29 +79,44 @@ function signInPage(notice) {
     notice && h("p", { class: "notice" }, notice),
     form(async (read) => {
       const entered = read.text("token"); // now, since the typing may go on while it is checked
-      me = await call("GET", "/v1/me", { token: entered }).catch((problem) => {
+      me = await identify(entered).catch((problem) => {
         throw problem.status === 401 ? new Error("That token is not valid. Check that you copied all of it.") : problem;
       });
-      session.token = entered;
+      session.begin(entered, read.checked("stay"));
+      signedIn = sessionNow();
       navigate();
     },
-    field("Token", token, "The cluster’s operator gives you one. After “fairshare up”, the operator’s own is in cluster.json."),
+    field("Token", token, "Your admin or the cluster’s operator gives you one. After “fairshare up”, the operator’s own is in cluster.json."),
+    field("Stay signed in on this computer", h("input", { type: "checkbox", name: "stay" })),
     h("button", { class: "primary" }, "Sign in"))));
   token.focus();
 }
 
+// identify refuses a cluster that replays archived pages at the dashboard's own origin, where they could read the token.
+async function identify(token) {
+  const identity = await call("GET", "/v1/me", { token });
+  if ([identity.replay_url, identity.public_url].some((url) => url && new URL(url).origin === location.origin)) {
+    throw new Error("Archived pages could read your token here. Ask the operator to give --replay-url and --public-url a host or a port of their own.");
+  }
+  return identity;
+}
+
 function signOut(notice) {
-  me = session.token = null;
+  me = null;
+  session.end();
+  signedIn = sessionNow();
   navigate(notice);
 }
 
 // start waits out an outage, so that reloading during one does not sign anyone out.
 async function start() {
   try {
-    if (session.token) me = await call("GET", "/v1/me");
+    signedIn = sessionNow();
+    me = session.token && await identify(session.token);
     navigate();
   } catch (problem) {
     if (problem.status === 401) return;
+    if (!problem.passing) return signOut(problem.message);
     reportOutage(problem);
     setTimeout(start, 2000);
   }
@@ -103,5 +133,6 @@ function ignoreRepeat(event) {
 addEventListener("click", ignoreRepeat, true);
 addEventListener("keydown", ignoreRepeat, true);
 addEventListener("hashchange", () => navigate());
+addEventListener("session-changed", () => signedIn === sessionNow() || start());
 addEventListener("token-refused", () => signOut("Your token is no longer valid."));
 start();

@@ -1,18 +1,24 @@
 // One crawl: how it is going, and what its owner can do about it.
 
-import { create, order, path, poll } from "./api.js";
-import { findCard, outsideCard, view } from "./archive.js";
+import { lookups, may, mayAddTo, order, ownerOf, path, poll } from "./api.js";
+import { captureActions, findCard, frontPage, indexOfCrawl, share, view } from "./captures.js";
 import { h, render } from "./dom.js";
 import { exclusionCard } from "./exclusions.js";
 import * as format from "./format.js";
+import { dialog } from "./forms.js";
+import { metadataFacts } from "./metadata.js";
 import { activityCards, chooseDownload, download, skipCard } from "./outputs.js";
-import { scheduleCrawl } from "./schedules.js";
-import { editCrawl } from "./settings.js";
-import { card, chart, dialog, facts, failure, goal, hasEnded, progressBar, shareSeries, speedSeries, stateBadge, stats, titleOf } from "./widgets.js";
+import { outsideCard } from "./outside.js";
+import { scheduleCrawl } from "./repeat.js";
+import { inWords } from "./settings.js";
+import { describeCrawl, editCrawl, retryCrawl } from "./submit.js";
+import { seedCard, settingFacts } from "./summary.js";
+import {
+  card, chart, collectionLink, crawlLink, excluded, facts, failure, goal, hasEnded, progressBar, shareSeries, speedSeries, stateBadge, stats, titleOf,
+} from "./widgets.js";
 
 // Counts move in steps, one for each commit, so a rate needs several of them.
 const rateWindowMs = 20_000;
-const seedsShown = 10;
 
 export function crawlPage(main, { me, id, signal }) {
   const url = path`/v1/crawls/${id}`;
@@ -22,7 +28,9 @@ export function crawlPage(main, { me, id, signal }) {
   const [exclusions, showExclusions] = exclusionCard(url, () => refresh(), signal);
   const showOutside = outsideCard();
   let history = [];
-  let crawl;
+  let crawl, collection;
+  const collectionAt = lookups({ signal, arrived: draw });
+  const reportAt = lookups({ signal, arrived: draw, isFinal: (report) => report.read_bytes === report.version });
 
   // act runs what a button asks for, unless that is still running, and shows its outcome.
   const act = (action, busy = false) => async () => {
@@ -37,17 +45,16 @@ export function crawlPage(main, { me, id, signal }) {
     suspend: act(() => order("POST", `${url}/suspend`)),
     resume: act(() => order("POST", `${url}/resume`)),
     download: act(() => download(id, "warc")),
-    view: act(() => view(me, id, frontPage(crawl))),
+    view: act(() => view(me, id, { url: frontPage(crawl) })),
+    share: act(() => share(me, crawl, collection)),
+    schedule: act(() => scheduleCrawl(crawl, me)),
     edit: () => editCrawl(crawl, me, refresh),
-    retry() {
-      const unchecked = h("input", { type: "checkbox", name: "verify_tls" });
-      const submit = () => create(`${url}/retry`, { body: unchecked.checked ? { verify_tls: false } : {}, timeoutMs: 600_000 })
-        .then((made) => { location.hash = `/crawls/${made.id}`; });
-      dialog({ title: "Retry what went wrong?", verb: "Start the retry", submit },
-        h("p", {}, "A new crawl with the same settings fetches the URLs that failed, were cut short, or met a server that was failing or too busy, and the pages that only they link to."),
-        crawl.warnings.some(({ code }) => code === "certificate_invalid") &&
-          field("Send its secret headers although a certificate is not valid", unchecked, "Whoever intercepts the traffic can then read them."));
-    },
+    describe: () => describeCrawl(crawl, me, mayAddTo(collection, me), refresh),
+    retry: () => retryCrawl(crawl, me),
+    release: () => dialog(
+      { title: "Release this crawl?", verb: "Release it", danger: true, submit: () => order("POST", `${url}/release`).then(refresh) },
+      h("p", {}, "In a published collection, anyone can then read what it saw while signed in. That may include the account’s name, and pages that others pay for. Look at its replay first.")),
+    withhold: act(() => order("DELETE", `${url}/release`)),
     cancel: () => dialog(
       { title: "Cancel this crawl?", verb: "Cancel the crawl", danger: true, submit: () => order("POST", `${url}/cancel`).then(refresh) },
       h("p", {}, "What it has saved stays, but it can never be resumed. To stop it only for a while, suspend it.")),
@@ -56,8 +63,37 @@ export function crawlPage(main, { me, id, signal }) {
       h("p", {}, whatGoes(crawl))),
   };
 
-  const layout = [head, alert, top, charts, activityCards(id, signal),
-    h("div", { class: "columns" }, h("div", { class: "stack" }, findCard(me, id), leftOut, exclusions), details)];
+  const [find] = findCard({
+    index: indexOfCrawl(id), lacks: "This crawl has not saved that URL. The crawl log names the URLs that failed.",
+    actionsOf: (capture) => captureActions(me, hasEnded(crawl) ? collection : null, { ...capture, crawl: id }),
+  });
+  const layout = [head, alert, top, charts, activityCards(id, signal), h("div", { class: "columns" }, h("div", { class: "stack" }, find, leftOut, exclusions), details)];
+
+  // offered has the actions that suit the crawl's state, and that the token's role allows.
+  function offered() {
+    const [ended, curates, admin, adds] = [hasEnded(crawl), may(me, "curator"), may(me, "admin"), mayAddTo(collection, me)];
+    const conditions = {
+      suspend: curates && !ended && !isStopped(crawl), resume: curates && isStopped(crawl), cancel: curates && !ended, remove: admin && ended,
+      download: true, view: me.replay_url && crawl.progress.saved > 0, share: crawl.progress.saved > 0,
+      schedule: curates, describe: curates, edit: adds && !ended, retry: adds && ended && needsRetry(crawl, () => reportAt(`${url}/report?top=100`)),
+      release: admin && crawl.withheld, withhold: admin && !crawl.withheld && (crawl.session || crawl.headers),
+    };
+    return Object.fromEntries(Object.entries(actions).filter(([name]) => conditions[name]));
+  }
+
+  function draw() {
+    collection = crawl.collection ? collectionAt(path`/v1/collections/${crawl.collection}`, ownerOf(crawl, me)) : null;
+    if (collection === undefined) return;
+    if (!head.isConnected) main.replaceChildren(...layout);
+    const can = offered();
+    document.title = `${titleOf(crawl)} · fairshare`;
+    render(head, header(crawl, me, can));
+    render(top, overview(crawl, pace(history), can), retryNotice(crawl), retriedNotice(crawl), warningCard(crawl, can));
+    render(charts, crawl.state === "running" && chartCards(history));
+    showExclusions(crawl, Boolean(can.edit));
+    render(leftOut, showOutside(crawl, mayAddTo(collection, me)), skipCard(crawl));
+    render(details, aboutCard(crawl, collection, me, can), settingsCard(crawl, can), seedCard(crawl));
+  }
 
   const refresh = poll({
     url: () => url,
@@ -65,15 +101,8 @@ export function crawlPage(main, { me, id, signal }) {
     signal,
     fail: (problem) => main.replaceChildren(failure(problem)),
     show(latest) {
-      if (!crawl) main.replaceChildren(...layout);
       crawl = latest;
-      document.title = `${titleOf(crawl)} · fairshare`;
-      render(head, header(crawl, me, actions));
-      render(top, overview(crawl, pace(history), actions), retryNotice(crawl), retriedNotice(crawl), warningCard(crawl, actions));
-      render(charts, crawl.state === "running" && chartCards(history));
-      showExclusions(crawl);
-      render(leftOut, showOutside(crawl), skipCard(crawl));
-      render(details, settingsCard(crawl, actions), seedCard(crawl));
+      draw();
     },
   });
   poll({ url: () => `${url}/history`, everyMs: 2000, signal, fail() {}, show({ points }) { history = points; } });
@@ -85,9 +114,10 @@ function whatGoes({ progress, retry, retries }) {
   return `Its archive of ${pages} is deleted too${retry ? ", with those of earlier crawls that were kept only for this retry" : ""}, once no later crawl needs its pages. Download it first if you need it.`;
 }
 
-// frontPage is where a replay begins, if a crawl has only one such place.
-function frontPage({ retry, seeds, seed_count, seed_saved }) {
-  return retry ? retry.seeds?.length === 1 && retry.seeds[0] : seed_saved && seed_count === 1 && seeds[0];
+// needsRetry reports whether a retry would have a URL to fetch. Only the report has the statuses that may pass.
+function needsRetry(crawl, report) {
+  if (crawl.progress.failed > excluded(crawl) || crawl.warnings.some(({ code }) => code === "truncated")) return true;
+  return crawl.warnings.length > 0 && report()?.statuses.some(({ name, saved }) => saved > 0 && /^(403|408|425|429|5\d\d)$/.test(name));
 }
 
 // pace returns the URLs done and found in a second, lately.
@@ -99,21 +129,28 @@ function pace(history) {
 
 const isStopped = ({ state }) => state === "suspended" || state === "paused";
 
-function header(crawl, me, actions) {
-  const button = (key, label, onclick, attributes) => h("button", { "data-key": key, onclick, ...attributes }, label);
+const button = (label, onclick, attributes) => onclick && h("button", { "data-key": label, onclick, ...attributes }, label);
+const linkButton = (label, to) => h("a", { "data-key": label, class: "button", href: `#${to}` }, label);
+const buttons = (...all) => all.some(Boolean) && h("div", { class: "actions" }, all);
+const crawlAgain = (crawl, can) => hasEnded(crawl) && can.schedule && linkButton("Crawl again…", path`/new?like=${crawl.id}`);
+
+function header(crawl, me, can) {
+  const damaged = crawl.warnings.some(({ code }) => code === "damaged");
   return h("div", { class: "heading" },
     h("div", {},
       h("h1", {}, titleOf(crawl)),
       h("p", { class: "byline" }, stateBadge(crawl), h("code", {}, crawl.id), me.operator && h("span", {}, crawl.tenant),
-        crawl.schedule && h("a", { href: "#/schedules" }, "made by a schedule"))),
-    h("div", { class: "actions" },
-      !hasEnded(crawl) && !isStopped(crawl) && button("suspend", "Suspend", actions.suspend),
-      me.replay_url && crawl.progress.saved > 0 && button("view", "View", actions.view, { class: hasEnded(crawl) && "primary" }),
-      button("download", "Download WARC", actions.download),
-      button("formats", "Other formats…", () => chooseDownload(crawl.id, crawl.dedup_against || crawl.retry)),
-      h("a", { "data-key": "report", class: "button", href: `#${path`/crawls/${crawl.id}/report`}` }, "Report"),
-      !crawl.retry && button("schedule", "Schedule", () => scheduleCrawl(crawl, me)),
-      hasEnded(crawl) ? button("delete", "Delete", actions.remove, { class: "danger" }) : button("cancel", "Cancel", actions.cancel, { class: "danger" })));
+        crawl.schedule && h("a", { href: `#${path`/schedules/${crawl.schedule}`}` }, "made by a schedule"))),
+    buttons(
+      button("Suspend", can.suspend),
+      button("View", can.view, { class: hasEnded(crawl) && "primary" }),
+      button("Share", can.share),
+      button("Download WARC", can.download),
+      button("Other formats…", () => chooseDownload(crawl.id, crawl.dedup_against || crawl.only_new || crawl.retry, damaged)),
+      linkButton("Report", path`/crawls/${crawl.id}/report`),
+      button("Schedule", can.schedule),
+      button("Delete", can.remove, { class: "danger" }),
+      button("Cancel", can.cancel, { class: "danger" })));
 }
 
 // timeLeft is a lower bound, since pending pages will find more. While they find more
@@ -126,14 +163,15 @@ function timeLeft(crawl, { done, found }) {
   return found > done ? "growing" : `≥ ${left}`;
 }
 
-function overview(crawl, rates, actions) {
+function overview(crawl, rates, can) {
   const { saved, failed, bytes } = crawl.progress;
   const running = crawl.state === "running";
   const took = crawl.started_at && crawl.finished_at && (new Date(crawl.finished_at) - new Date(crawl.started_at)) / 1000;
   return h("section", { class: "card", "aria-label": "Progress" },
     stats(
       ["Saved", format.count(saved)],
-      ["Failed", format.count(failed)],
+      ["Failed", format.count(failed - excluded(crawl))],
+      excluded(crawl) > 0 && ["Excluded", format.count(excluded(crawl))],
       [hasEnded(crawl) ? "Not fetched" : "Pending", format.count(crawl.pending)],
       ["Size", format.bytes(bytes)],
       running && ["Pages a second", rates.done == null ? "–" : format.decimal(rates.done)],
@@ -141,9 +179,9 @@ function overview(crawl, rates, actions) {
       took != null && ["Took", format.duration(took)]),
     progressBar(crawl),
     h("p", { class: crawl.state === "paused" || (hasEnded(crawl) && !crawl.seed_saved) ? "notice" : "verdict" },
-      running && h("strong", {}, "What limits it now: "), crawl.limited_by || ending(crawl)),
+      running && h("strong", {}, "What limits it now: "), inWords(crawl.limited_by) || ending(crawl)),
     // It is far from Suspend, so that no second click or key that was meant for one reaches the other.
-    isStopped(crawl) && h("div", { class: "actions" }, h("button", { class: "primary", onclick: actions.resume }, "Resume")));
+    buttons(button("Resume", can.resume, { class: "primary" }), crawl.warnings.length === 0 && button("Retry…", can.retry)));
 }
 
 function ending(crawl) {
@@ -156,61 +194,33 @@ function ending(crawl) {
 }
 
 const retryNotice = ({ retry }) => retry && h("p", { class: "notice" },
-  "This crawl fetches what ", h("a", { href: `#${path`/crawls/${retry.of.at(-1)}`}` }, "an earlier one"), " missed, and counts only that. ",
+  "This crawl fetches what ", crawlLink(retry.of.at(-1), "an earlier one"), " missed, and counts only that. ",
   "View and the downloads have the pages of both, even if the earlier one is deleted.");
 
 const retriedNotice = ({ retries }) => retries && h("p", { class: "notice" },
   "This crawl has been retried. For all the pages, view or download ",
   retries.length > 1 ? "one of its retries: " : "its retry: ", retries.map((id, i) => [i > 0 && ", ", crawlLink(id)]), ".");
 
-const warningCard = (crawl, actions) => crawl.warnings.length > 0 && card("Warnings",
-  h("ul", { class: "warnings" }, crawl.warnings.map(({ code, count, example, advice }) => h("li", { "data-key": code },
+const warningCard = (crawl, can) => crawl.warnings.length > 0 && card("Warnings",
+  h("ul", { class: "warnings" }, crawl.warnings.map(({ code, count, example, advice, exclude }) => h("li", { "data-key": code },
     h("strong", {}, `${format.warning(code)}: ${format.count(count)}`),
     h("code", {}, example),
-    h("p", { class: "hint" }, advice)))),
-  hasEnded(crawl) && h("div", { class: "actions" }, h("button", { onclick: actions.retry }, "Retry…")));
+    h("p", { class: "hint" }, inWords(advice).replace(`: ${exclude}`, () => `: re:${exclude}`))))),
+  buttons(button("Retry…", can.retry), crawlAgain(crawl, can), button("Change settings", can.edit)));
 
 const chartCards = (history) => [
   card("Speed", chart(history, speedSeries, "URLs/s")),
   card("Share of the cluster", chart(history, shareSeries("owed"), "slots")),
 ];
 
-const crawlLink = (id) => h("a", { href: `#${path`/crawls/${id}`}` }, id);
+const aboutCard = (crawl, collection, me, can) => card("About",
+  facts(
+    ["Collection", collection ? [collectionLink(crawl, me, collection.title), ` (${collection.access})`] : "None"],
+    (crawl.session || crawl.headers) && ["It was signed in", crawl.withheld ? "Kept from the public until an admin releases it" : "Released to the public"],
+    ...metadataFacts(crawl.metadata),
+    ["Created", `${format.date(crawl.created_at)} by ${crawl.created_by}`],
+    crawl.finished_at && ["Ended", format.date(crawl.finished_at)]),
+  buttons(button("Describe…", can.describe), button("Release…", can.release), button("Withhold", can.withhold)));
 
-function settingsCard(crawl, actions) {
-  const { scope, limits, politeness } = crawl;
-  return card("Settings",
-    facts(
-      crawl.dedup_against && ["Stores only changes since", crawlLink(crawl.dedup_against)],
-      ["Scope", format.scopes[scope.kind]],
-      scope.include.length > 0 && ["Also follows", scope.include.map((pattern) => h("code", {}, pattern))],
-      ["Depth", `${scope.max_depth == null ? "No limit" : format.plural(scope.max_depth, "link")}, ${scope.embeds ? "with" : "without"} embeds`],
-      ["Politeness", `${format.plural(politeness.connections, "connection")}, ${politeness.delay_ms / 1000} s between pages, rests from ${politeness.embed_delay_ms / 1000} s`],
-      ["robots.txt", { obey: "obeyed", links: "obeyed, except for embeds", ignore: "ignored" }[politeness.robots]],
-      scope.try_sitemap && ["Also tries", "/sitemap.xml"],
-      politeness.nofollow === "ignore" && ["nofollow", "ignored"],
-      ["Cookies", format.cookies[crawl.cookies ?? "all"]],
-      ["Scripts are run", format.renders[crawl.render ?? "off"]],
-      ["Weight", format.count(crawl.weight)],
-      limits.max_pages != null && ["Most pages", format.count(limits.max_pages)],
-      limits.max_bytes != null && ["Largest size", format.bytes(limits.max_bytes)],
-      limits.max_seconds != null && ["Longest time", format.duration(limits.max_seconds)],
-      limits.max_pages_per_host != null && ["Most pages of each host", format.count(limits.max_pages_per_host)],
-      limits.max_bytes_per_host != null && ["Largest size of each host", format.bytes(limits.max_bytes_per_host)],
-      limits.max_pages_per_domain != null && ["Most pages of each domain", format.count(limits.max_pages_per_domain)],
-      limits.max_bytes_per_domain != null && ["Largest size of each domain", format.bytes(limits.max_bytes_per_domain)],
-      limits.max_frontier != null && ["Most URLs pending", format.count(limits.max_frontier)],
-      limits.max_slots != null && ["Most requests at once", format.count(limits.max_slots)],
-      limits.host_patience_s > 0 && ["Patience with a failing host", format.duration(limits.host_patience_s)],
-      limits.embed_wait_s != null && ["Longest wait for embeds", format.duration(limits.embed_wait_s)],
-      limits.fetch_timeout_ms != null && ["Longest fetch", format.duration(limits.fetch_timeout_ms / 1000)],
-      ["Created", format.date(crawl.created_at)],
-      crawl.finished_at && ["Ended", format.date(crawl.finished_at)]),
-    !hasEnded(crawl) && h("div", { class: "actions" }, h("button", { onclick: actions.edit }, "Change settings")));
-}
-
-// Seeds are text, not links: a link would lend a stranger's address our authority.
-const seedCard = ({ seeds, seed_count }) => card(format.plural(seed_count, "seed"),
-  h("ul", { class: "patterns" }, seeds.slice(0, seedsShown).map((seed) => h("li", {}, h("code", {}, seed)))),
-  seed_count > Math.min(seeds.length, seedsShown) &&
-    h("p", { class: "hint" }, `and ${format.count(seed_count - Math.min(seeds.length, seedsShown))} more`));
+const settingsCard = (crawl, can) =>
+  card("Settings", facts(...settingFacts(crawl, "scope.exclude")), buttons(button("Change settings", can.edit), crawlAgain(crawl, can)));

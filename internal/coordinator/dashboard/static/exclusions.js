@@ -3,7 +3,9 @@
 import { call, order } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
-import { card, field, form, hasEnded } from "./widgets.js";
+import { field, form } from "./forms.js";
+import { fromPattern, toPattern } from "./patterns.js";
+import { card } from "./widgets.js";
 
 const typingPauseMs = 400;
 
@@ -35,28 +37,28 @@ export function exclusionCard(url, changed, signal) {
     render(preview, text && h("p", { class: "hint" }, "Looking at the queue…"));
     if (text) setTimeout(async () => {
       if (stale.aborted) return;
-      const outcome = await call("POST", `${url}/exclusion-preview`, { body: { pattern: text }, signal: stale })
+      const outcome = await (async () => call("POST", `${url}/exclusion-preview`, { body: { pattern: toPattern(text) }, signal: stale }))()
         .then(describe, (problem) => h("p", { class: "hint" }, `No preview: ${problem.fields?.[0]?.message ?? problem.message}`));
       if (!stale.aborted) render(preview, outcome);
     }, typingPauseMs);
   }
 
   const excludeForm = form(async (read) => {
-    const entered = read.text("scope.exclude"); // now, since the typing may go on while the list is read
+    const entered = toPattern(read.text("scope.exclude")); // now, since the typing may go on while the list is read
     await edit((all) => [...new Set([...all, entered])]);
     pattern.value = "";
     typed();
   }, h("div", { class: "inline" },
-    field("Leave out URLs that match", pattern, "A regular expression (RE2). Queued URLs that match count as failed, and do not come back."),
+    field("Leave out URLs that contain", pattern, "A word or a URL; * stands for anything. Put re: before a regular expression. Queued URLs that match do not come back."),
     h("button", {}, "Exclude")), preview);
 
-  function show(crawl) {
-    excludeForm.hidden = hasEnded(crawl);
+  function show(crawl, mayChange) {
+    excludeForm.hidden = !mayChange;
     render(list, crawl.scope.exclude.length === 0
       ? h("p", { class: "hint" }, "Nothing is excluded.")
       : h("ul", { class: "patterns" }, crawl.scope.exclude.map((each) => h("li", { "data-key": each },
-        h("code", {}, each),
-        !hasEnded(crawl) && h("button", { class: "quiet", "aria-label": `Stop excluding ${each}`, onclick: remove(each) }, "Remove")))));
+        h("code", {}, fromPattern(each)),
+        mayChange && h("button", { class: "quiet", "aria-label": `Stop excluding ${each}`, onclick: remove(each) }, "Remove")))));
   }
   return [card("Exclusions", list, alert, excludeForm), show];
 }

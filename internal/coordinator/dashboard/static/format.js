@@ -7,8 +7,19 @@ const small = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 2 });
 export const count = (n) => whole.format(n);
 export const decimal = (n) => (n >= 100 ? whole : n >= 1 ? tenths : small).format(n);
 export const roughly = (n) => small.format(n);
-export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const exactly = (n) => n.toLocaleString(undefined, { maximumSignificantDigits: 15 });
+export const plural = (n, noun) => `${exactly(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const capital = (text) => text.replace(/^./, (first) => first.toUpperCase());
 export const date = (time, timeZone) => new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short", timeZone });
+export const day = (time) => new Date(time).toLocaleDateString(undefined, { dateStyle: "medium" });
+
+// A timestamp is a time as indexes and links write it: 14 digits, in UTC.
+export const timestamp = (time) => time.toISOString().replace(/\D/g, "").slice(0, 14);
+export const captured = (digits) =>
+  new Date(digits.replace(/^(....)(..)(..)(..)(..)(..).*/, "$1-$2-$3T$4:$5:$6Z")).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+// seeds says where a crawl starts, as far as its title does not.
+export const seeds = ({ name, seeds, seed_count }) => [name && seeds[0], seed_count > 1 && `and ${plural(seed_count - 1, "more seed")}`].filter(Boolean).join(" ");
 
 export function bytes(n) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
@@ -31,18 +42,6 @@ export function ago(time) {
   return seconds < 60 ? "just now" : `${duration(Math.max(seconds, 90))} ago`;
 }
 
-export const cookies = { seed: "Those of its seed and its redirects", all: "All that any page has set" };
-
-export const renders = { auto: "Where that may find something", all: "On every page", off: "Never" };
-
-export const scopes = {
-  page: "Only these pages",
-  prefix: "Everything under these paths",
-  host: "Everything on these hosts",
-  domain: "These hosts and their subdomains",
-  any: "Any host",
-};
-
 const limits = { recovery: "recovering", host: "waiting for a host", total_weight: "limited by its tenant’s total weight" };
 
 export const limit = (code) => limits[code] ?? (code ? `limited by ${code.replace("_", " ")}` : "not limited");
@@ -63,8 +62,9 @@ const skips = {
   too_many_links_on_page: "Links beyond a page’s allowance",
   cookie_check: "Checks of cookies, which led back to their pages",
   in_retried_crawl: "Links to what the retried crawl has",
+  in_collection: "Links to what the collection has",
   robots: "Failed: forbidden by robots.txt",
-  excluded_while_queued: "Failed: excluded while queued",
+  excluded_while_queued: "URLs that you excluded while queued",
   address_refused: "Failed: private address refused",
   headers_not_sent: "Pages fetched without your headers",
   certificate_invalid: "URLs whose certificate is not valid",
@@ -79,7 +79,7 @@ const skips = {
   embeds_given_up: "Failed: embeds that took too long to wait for",
 };
 
-export const skip = (code) => skips[code] ?? code.replaceAll("_", " ");
+export const skip = (code) => skips[code] ?? capital(code.replaceAll("_", " "));
 
 const warnings = {
   needs_browser: "Pages that need a browser",
@@ -110,7 +110,13 @@ const warnings = {
   crawl_limit_reached: "Links beyond the crawl's limit",
   host_given_up: "URLs of hosts that stayed down",
   embeds_given_up: "Embeds given up",
+  certificate_invalid: "URLs whose certificate is not valid",
+  headers_not_sent: "Pages fetched without your headers",
+  session_ended: "Pages fetched after the session had ended",
+  end_unknown: "Responses that may be cut short",
+  film_protected: "Films that are protected",
+  click_not_followed: "Pages with buttons that might change something",
   damaged: "Damaged parts of the archive",
 };
 
-export const warning = (code) => warnings[code] ?? code.replaceAll("_", " ");
+export const warning = (code) => warnings[code] ?? capital(code.replaceAll("_", " "));

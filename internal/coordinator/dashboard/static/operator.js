@@ -3,7 +3,17 @@
 import { create, order, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
-import { dialog, directory, empty, field, numberInput, outOf, rowAction } from "./widgets.js";
+import { dialog, field, numberInput } from "./forms.js";
+import { session } from "./session.js";
+import { showToken } from "./tokens.js";
+import { directory, empty, outOf, rowAction } from "./widgets.js";
+
+// actFor makes the operator an admin of a tenant, in this tab.
+export function actFor(tenant) {
+  session.actingFor = tenant;
+  history.pushState(null, "", tenant ? "#/" : "#/tenants");
+  dispatchEvent(new Event("session-changed"));
+}
 
 export function tenantsPage(main, { signal }) {
   const refresh = directory(main, {
@@ -24,6 +34,7 @@ export function tenantsPage(main, { signal }) {
       { label: "Stored", class: "number", cell: (t) => outOf(t.bytes, t.max_bytes, format.bytes) },
       { label: "Total weight", class: "number", cell: (t) => (t.total_weight ? format.count(t.total_weight) : "no limit") },
       { label: "Actions", class: "tools", cell: (t) => [
+        rowAction("Act for them", t.name, () => actFor(t.name)),
         rowAction("Limits", t.name, () => editTenant(t, refresh)),
         rowAction("New token", t.name, () => rotateToken(t, refresh)),
         !t.revoked && rowAction("Revoke", t.name, () => revokeToken(t, refresh)),
@@ -37,6 +48,7 @@ const bounds = (tenant) => [
   tenant.min_delay_ms && `rests at least ${format.count(tenant.min_delay_ms)} ms`,
   tenant.max_connections && `at most ${format.plural(tenant.max_connections, "connection")}`,
   !tenant.may_ignore_robots && "must obey robots.txt",
+  tenant.may_send_changes && "may send changes to sites",
 ].filter(Boolean).join(" · ");
 
 const tenantLimits = [
@@ -52,6 +64,7 @@ const tenantLimits = [
 const readLimits = (read) => ({
   ...Object.fromEntries(tenantLimits.map(([name]) => [name, read.number(name)])),
   may_ignore_robots: read.checked("may_ignore_robots"),
+  may_send_changes: read.checked("may_send_changes"),
 });
 
 function editTenant(tenant, changed) {
@@ -65,20 +78,15 @@ function editTenant(tenant, changed) {
     !tenant && field("Name", h("input", { name: "name", required: true, maxlength: 128 })),
     h("div", { class: "row" }, tenantLimits.map(([name, label, range]) =>
       field(label, numberInput(name, tenant?.[name], { placeholder: tenant ? "no limit" : "default", ...range })))),
-    field("May ignore robots.txt", h("input", { type: "checkbox", name: "may_ignore_robots", checked: tenant?.may_ignore_robots ?? true })));
-}
-
-function showToken({ name, token }) {
-  dialog({ title: `The token of ${name}`, verb: "Done" },
-    field("Token", h("input", { name: "token", value: token, readonly: true, onfocus: (event) => event.target.select() }),
-      "Copy it now: it cannot be shown again."));
+    field("May ignore robots.txt", h("input", { type: "checkbox", name: "may_ignore_robots", checked: tenant?.may_ignore_robots ?? true })),
+    field("May send any click or POST", h("input", { type: "checkbox", name: "may_send_changes", checked: tenant?.may_send_changes }), "That could change the sites that it crawls."));
 }
 
 function rotateToken({ name }, changed) {
   // A 409 says that a try took effect, and that its answer, with the token, was lost.
   const rotate = () => order("POST", path`/v1/tenants/${name}/token`).catch((problem) => (problem.status === 409 ? rotate() : Promise.reject(problem)));
   const submit = () => rotate().then(showToken).then(changed);
-  dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working. Crawls carry on."));
+  dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working, and so do all of the tenant’s named tokens. Crawls carry on."));
 }
 
 function revokeToken({ name }, changed) {

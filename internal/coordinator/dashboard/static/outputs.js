@@ -4,7 +4,8 @@
 import { call, path, poll } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
-import { card, dialog, facts, failure, field, heading, stats, table } from "./widgets.js";
+import { dialog, field } from "./forms.js";
+import { card, excluded, facts, failure, heading, stats, table } from "./widgets.js";
 
 const activityRows = 8;
 const reportRows = 25;
@@ -12,37 +13,43 @@ const reportRows = 25;
 const formats = [
   ["warc", "WARC", "Every request and response, for preservation."],
   ["wacz", "WACZ", "The same with its index, to replay in ReplayWeb.page or pywb."],
-  ["cdxj", "CDXJ index", "Where each URL lies in the WARC."],
+  ["cdxj", "CDXJ index", "Where each URL lies in the WARC, which it calls ID.warc.gz."],
+  ["text", "Text", "The title and the text of each page, as lines of JSON, for a search engine."],
   ["log", "Crawl log", "A line for each URL, as Heritrix writes it."],
   ["report", "Whole report", "Totals for every seed, host, status and type, as JSON."],
 ];
 
-export async function download(id, name, originals = true) {
+// A link's signature covers its path, so further parameters can follow it.
+export async function download(id, name, originals = true, further = "") {
   const link = await call("POST", path`/v1/crawls/${id}/download-link?format=${name}&originals=${originals}`);
-  h("a", { href: link.url, download: "" }).click();
+  h("a", { href: link.url + further, download: "" }).click();
 }
 
 async function showPywb(id) {
   const address = new URL(path`/v1/crawls/${id}`, location);
   address.password = (await call("POST", `${address.pathname}/read-token`)).token;
   address.username = "pywb";
-  const config = `collections:\n  mine:\n    index: cdx+${address}/cdx\n    archive_paths: ${address}/warc?name=\n`;
+  const config = `collections:\n  mine:\n    index: cdx+${address}/cdx?request={alt_url}\n    archive_paths: ${address}/warc?name=\n`;
   dialog({ title: "Replay with pywb", verb: "Close" },
     field("config.yaml", h("textarea", { name: "config", rows: 9, readonly: true, onfocus: (event) => event.target.select() }, config),
-      "pywb shows these addresses to its visitors. The token in them can only read this archive, until your own token changes."));
+      "pywb shows these addresses to its visitors. The token in them can only read this archive, and ends with your own."));
 }
 
-export function chooseDownload(id, needsEarlier) {
+export function chooseDownload(id, needsEarlier, damaged) {
+  const text = h("input", { type: "checkbox" });
   const originals = h("input", { type: "checkbox", checked: true });
   const status = h("p", { class: "hint", role: "status" });
-  const choose = (name) => () => download(id, name, originals.checked).then(
+  const start = (name) => (name === "sound" ? download(id, "warc", false, "&skip_damaged=true")
+    : download(id, name, originals.checked, name === "wacz" && text.checked ? "&text=true" : ""));
+  const choose = (name) => () => start(name).then(
     () => { status.textContent = "The download starts when the file is ready. For a large crawl, that can take minutes."; },
     (problem) => { status.textContent = problem.message; });
   dialog({ title: "Download what is saved so far", verb: "Done" },
-    h("ul", { class: "patterns choices" }, formats.map(([name, label, use]) =>
+    h("ul", { class: "patterns choices" }, [...formats, ...(damaged ? [["sound", "Sound records", "A WARC of all that is not damaged."]] : [])].map(([name, label, use]) =>
       h("li", {}, h("span", { class: "hint" }, use), h("button", { type: "button", onclick: choose(name) }, label))),
     h("li", {}, h("span", { class: "hint" }, "Lets pywb replay the crawl straight from here, with no download."),
       h("button", { type: "button", onclick: () => showPywb(id).catch((problem) => { status.textContent = problem.message; }) }, "pywb…"))),
+    field("With the pages’ text in the WACZ, so that the viewer can search it", text),
     needsEarlier && field("With the pages of earlier crawls that replay needs", originals),
     status);
 }
@@ -92,11 +99,12 @@ export function reportPage(main, { id, signal }) {
   });
 }
 
-function totals({ total, version, read_bytes: read, approximate }) {
+function totals({ total, skips, version, read_bytes: read, approximate }) {
   return h("section", { class: "card", "aria-label": "Totals" },
     stats(["Saved", format.count(total.saved)], ["Of those, errors", format.count(total.errors)],
       total.revisits > 0 && ["Unchanged", format.count(total.revisits)],
-      ["Failed", format.count(total.failed)], ["Content", format.bytes(total.bytes)]),
+      ["Failed", format.count(total.failed - excluded({ skips }))], excluded({ skips }) > 0 && ["Excluded", format.count(excluded({ skips }))],
+      ["Content", format.bytes(total.bytes)]),
     h("p", { class: read < version ? "notice" : "hint" },
       read < version && `Still counting: ${format.bytes(read)} of ${format.bytes(version)} read. `,
       `Each table shows up to ${reportRows} rows, busiest first. `,

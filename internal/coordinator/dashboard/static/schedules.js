@@ -1,23 +1,14 @@
-// Schedules: their list, and the dialog that makes one of a crawl.
+// Schedules: their list, and the page of one, with its seeds and its runs.
 
-import { create, order, path } from "./api.js";
-import { h } from "./dom.js";
+import { lookups, may, mayAddTo, order, ownerOf, path, poll } from "./api.js";
+import { h, render } from "./dom.js";
 import * as format from "./format.js";
-import { dialog, directory, empty, field, rowAction, select, titleOf } from "./widgets.js";
-
-const weekdays = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
-
-// The last three fields of a cron line, and what they mean.
-const repeats = {
-  "* * *": "Every day",
-  ...Object.fromEntries(weekdays.map((day) => [`* * ${day.slice(0, 3).toUpperCase()}`, `Every ${day}`])),
-  "1 * *": "On the first of each month",
-};
-
-function inWords(cron) {
-  const [, minute, hour, days] = /^(\d+) (\d+) (.*)$/.exec(cron) ?? [];
-  return repeats[days] ? `${repeats[days]} at ${hour.padStart(2, "0")}:${minute.padStart(2, "0")}` : cron;
-}
+import { dialog } from "./forms.js";
+import { latestCrawls } from "./list.js";
+import { cronInWords, editSchedule, storesChanges, watchNews } from "./repeat.js";
+import { inWords } from "./settings.js";
+import { seedCard, settingFacts } from "./summary.js";
+import { card, collectionLink, crawlLink, directory, empty, facts, failure, hasEnded, outcome, titleOf } from "./widgets.js";
 
 // inZone writes a time as the schedule's own clock shows it, if the browser knows that zone.
 function inZone(time, zone) {
@@ -28,77 +19,83 @@ function inZone(time, zone) {
   }
 }
 
-function lastRun({ last_run: run, last_crawl, timezone }) {
-  if (!run) return "none yet";
-  return [
-    run.outcome !== "made" && h("small", { class: "warned" }, `${inZone(run.due_at, timezone)} was ${run.outcome}: ${run.detail.replace("refused for now: ", "")}`),
-    last_crawl && h("a", { href: `#/crawls/${last_crawl}` }, run.outcome === "made" ? inZone(run.due_at, timezone) : "The run before"),
-  ];
-}
+const pausedBadge = () => h("span", { class: "badge suspended" }, "paused");
+const nextRun = (s) => (s.paused ? pausedBadge() : inZone(s.next_run_at, s.timezone));
+const manner = (s) => (s.crawl.only_new ? "fetches only what is new" : storesChanges(s) ? "stores only what has changed" : "stores everything each time");
+const missedRun = ({ last_run: run, timezone }) =>
+  run && run.outcome !== "made" && `The run of ${inZone(run.due_at, timezone)} was ${run.outcome}: ${inWords(run.detail.replace("refused for now: ", ""))}`;
 
 export function schedulesPage(main, { me, query, signal }) {
-  const older = h("nav", { class: "pages", "aria-label": "Pages" });
+  const crawlAt = lookups({ signal, arrived: () => refresh.show(), isFinal: hasEnded });
+  function lastRun(s) {
+    const crawl = s.last_crawl && crawlAt(path`/v1/crawls/${s.last_crawl}`);
+    return [
+      !s.last_run && "none yet",
+      missedRun(s) && h("small", { class: "warned" }, missedRun(s)),
+      crawl && [crawlLink(crawl.id, inZone(crawl.created_at, s.timezone)), h("div", {}, outcome(crawl))],
+    ];
+  }
   const refresh = directory(main, {
     title: "Schedules",
-    url: `/v1/schedules?${new URLSearchParams({ limit: 1000, cursor: query.get("cursor") ?? "" })}`,
-    rowsOf({ schedules, next }) {
-      older.replaceChildren(next ? h("a", { class: "button", href: `#/schedules?cursor=${next}` }, "Older") : "");
-      return schedules;
-    },
-    nameOf: (s) => `${titleOf(s.crawl)} ${s.id}`,
-    signal,
+    add: may(me, "curator") && { label: "Watch the news", open: () => watchNews({ me }) },
+    url: "/v1/schedules", query, signal,
+    rowsOf: (body) => body.schedules,
+    nameOf: (s) => `${titleOf(s.crawl)} ${s.crawl.seeds[0]} ${s.crawl.collection ?? ""} ${s.id}`,
     whenEmpty: () => empty("No schedules yet",
-      h("p", {}, "To archive a site again and again, crawl it once, and then choose “Schedule” on that crawl’s page.")),
+      h("p", {}, "To archive a site again and again, crawl it once, and then choose “Schedule” on that crawl’s page. To save each new article of an outlet, watch the news.")),
     columns: [
       { label: "Crawl", class: "lead", cell: (s) => [
-        h("a", { href: `#/?schedule=${s.id}` }, titleOf(s.crawl)),
-        h("small", {}, s.dedup ? "stores only what has changed" : "stores everything each time"),
+        h("a", { href: `#${path`/schedules/${s.id}`}` }, titleOf(s.crawl)),
+        h("small", {}, [format.seeds({ ...s.crawl, seed_count: s.seed_count }), manner(s)].filter(Boolean).join(" · ")),
       ] },
       me.operator && { label: "Tenant", class: "tenant", cell: (s) => s.tenant },
-      { label: "Repeats", class: "wraps", cell: (s) => [inWords(s.cron), h("small", {}, s.timezone)] },
-      { label: "Next run", cell: (s) => inZone(s.next_run_at, s.timezone) },
+      { label: "Repeats", class: "wraps", cell: (s) => [cronInWords(s.cron), h("small", {}, s.timezone)] },
+      { label: "Next run", cell: nextRun },
       { label: "Last run", class: "wraps", cell: lastRun },
-      { label: "Actions", class: "tools", cell: (s) => rowAction("Delete", titleOf(s.crawl), () => deleteSchedule(s, refresh)) },
     ],
   });
-  main.append(older);
 }
 
-function deleteSchedule({ id, crawl }, changed) {
-  const submit = () => order("DELETE", path`/v1/schedules/${id}`).then(changed);
-  dialog({ title: `Stop repeating ${titleOf(crawl)}?`, verb: "Delete schedule", danger: true, submit }, h("p", {}, "The crawls that it has made stay."));
-}
+export function schedulePage(main, { me, id, signal }) {
+  const url = path`/v1/schedules/${id}`;
+  const top = h("div", { class: "stack" });
+  const alert = h("p", { class: "error", role: "alert" });
+  const collectionAt = lookups({ signal, arrived: () => refresh() });
+  const pause = (paused) => () => order("PATCH", url, { body: { paused } }).then(() => "", (problem) => problem.message)
+    .then((text) => { alert.textContent = text; }).then(refresh);
+  const remove = () => dialog({ title: "Stop repeating this crawl?", verb: "Delete schedule", danger: true, submit: () => order("DELETE", url).then(() => { location.hash = "/schedules"; }) },
+    h("p", {}, "The crawls that it has made stay."));
+  const button = (label, onclick, attributes) => h("button", { "data-key": label, onclick, ...attributes }, label);
 
-export function scheduleCrawl(crawl, me) {
-  const title = "Repeat this crawl";
-  if (crawl.headers || crawl.seed_count > crawl.seeds.length) {
-    return dialog({ title, verb: "Close" },
-      h("p", {}, "It has secret headers or a list of seeds, which the dashboard cannot read. Give them to “fairshare schedule create”."));
-  }
-  const { name, seeds, weight, scope, limits, politeness, render, user_agent } = crawl;
-  async function submit(read) {
-    const dedup = read.checked("dedup");
-    const dedup_against = dedup && crawl.tenant === me.tenant ? crawl.id : undefined;
-    const body = {
-      cron: read.text("cron"), timezone: read.text("timezone"), dedup,
-      crawl: { name, seeds, weight, scope, limits, politeness, render, user_agent, dedup_against },
-    };
-    await create("/v1/schedules", { body });
-    location.hash = "/schedules";
-  }
-  const every = select("every", repeats, "* * MON");
-  const time = h("input", { type: "time", name: "time", value: "03:00", required: true });
-  const cron = h("input", { name: "cron", required: true, spellcheck: "false" });
-  every.oninput = time.oninput = () => {
-    const [hour, minute = 0] = time.value.split(":").map(Number);
-    cron.value = `${minute} ${hour} ${every.value}`;
-  };
-  every.oninput();
-  dialog({ title, verb: "Make schedule", submit },
-    h("div", { class: "row" }, field("When", every), field("At", time)),
-    h("div", { class: "row" },
-      field("Time zone", h("input", { name: "timezone", required: true, value: Intl.DateTimeFormat().resolvedOptions().timeZone })),
-      field("As a cron line", cron, "Change this for any other rhythm.")),
-    field("Store only what has changed", h("input", { type: "checkbox", name: "dedup", checked: true }),
-      "If you delete a run, the pages that later ones need stay."));
+  const refresh = poll({
+    url: () => url, everyMs: 3000, signal,
+    fail: (problem) => main.replaceChildren(failure(problem)),
+    show(s) {
+      const collection = s.crawl.collection ? collectionAt(path`/v1/collections/${s.crawl.collection}`, ownerOf(s, me)) : null;
+      if (collection === undefined) return;
+      if (!top.isConnected) main.replaceChildren(alert, top, latestCrawls("Runs", { schedule: id }, me, signal));
+      document.title = `${titleOf(s.crawl)} · fairshare`;
+      render(top,
+        h("div", { class: "heading" },
+          h("div", {}, h("h1", {}, titleOf(s.crawl)),
+            h("p", { class: "byline" }, s.paused && pausedBadge(), h("span", {}, `A schedule that ${manner(s)}`), me.operator && h("span", {}, s.tenant))),
+          h("div", { class: "actions" },
+            may(me, "curator") && [
+              s.paused ? button("Resume", pause(false), { class: "primary" }) : button("Pause", pause(true)),
+              button("Change", () => editSchedule(s, me, mayAddTo(collection, me) && (!s.keep_days || may(me, "admin")), refresh)),
+            ],
+            may(me, "admin") && button("Delete", remove, { class: "danger" }))),
+        missedRun(s) && h("p", { class: "notice" }, missedRun(s)),
+        h("div", { class: "columns" },
+          h("div", { class: "stack" },
+            card("Schedule", facts(
+              ["Repeats", `${cronInWords(s.cron)} (${s.timezone})`],
+              ["Next run", nextRun(s)],
+              ["Runs are kept", s.keep_days ? `for ${format.plural(s.keep_days, "day")}` : "for good"],
+              collection && ["Collection", collectionLink({ ...s.crawl, tenant: s.tenant }, me, collection.title)],
+              ["Created", `${format.date(s.created_at)} by ${s.created_by}`])),
+            seedCard({ ...s.crawl, seed_count: s.seed_count }, Infinity)),
+          card("Settings", facts(...settingFacts(s.crawl)))));
+    },
+  });
 }

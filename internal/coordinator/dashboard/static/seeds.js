@@ -1,25 +1,40 @@
 // The seeds of a new crawl, typed or in a file. The coordinator reads them, as it does for every other client.
 
-import { call } from "./api.js";
+import { call, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
-import { field } from "./widgets.js";
+import { field, textarea } from "./forms.js";
 
 // Under one key the same text gives the same list, so a request that is sent again is the same request.
 const headers = { "Idempotency-Key": "dashboard" };
 
 // ask blames a complaint about the text on the form's field.
-const ask = (path, text) => call("POST", path, { body: new Blob([text]), headers, timeoutMs: 3_600_000 }).catch((problem) => {
+const ask = (url, text, tenant) => call("POST", url, { body: new Blob([text]), headers, tenant, timeoutMs: 3_600_000 }).catch((problem) => {
   for (const complaint of problem.fields ?? []) complaint.location = "seeds";
   throw problem;
 });
 
-export function seedFields() {
-  const typed = h("textarea", { name: "seeds", rows: 6, spellcheck: "false", autocapitalize: "off", required: true, placeholder: "https://example.org/" });
+// A form has room for so many seeds. A longer list is best given as the file that it came from.
+const mostRecovered = 50_000;
+
+// seedsOf returns a crawl's seeds, and how many it cannot tell. The crawl shows only those of its request.
+// The others, which were added or lay in a list, are in its report once they have been tried.
+export async function seedsOf(crawl) {
+  if (crawl.retry) return { urls: crawl.retry.seeds ?? [], lacking: 0 };
+  let urls = crawl.seeds;
+  if (crawl.seed_count > urls.length && crawl.seed_count <= mostRecovered) {
+    const report = await call("GET", path`/v1/crawls/${crawl.id}/report` + (crawl.seed_count <= 1000 ? "?top=1000" : ""), { timeoutMs: 120_000 });
+    urls = [...new Set([...urls, ...report.seeds.map(({ name }) => name).filter((name) => /^https?:/.test(name))])];
+  }
+  return { urls, lacking: Math.max(crawl.seed_count - urls.length, 0) };
+}
+
+export function seedFields({ urls = [], lacking = 0 } = {}, { tenant }, added = []) {
+  const typed = textarea("seeds", 4, [...urls, ...added].join("\n"), { required: true, placeholder: "https://example.org/" });
   const file = h("input", { type: "file", name: "seed_file" });
   const notes = h("span", { role: "status" });
   const source = () => file.files[0] ?? typed.value;
-  const preview = (from) => ask("/v1/seed-lists/preview", from);
+  const preview = (from) => ask("/v1/seed-lists/preview", from, tenant);
 
   async function describe() {
     const from = source();
@@ -43,14 +58,16 @@ export function seedFields() {
     const from = source();
     if (last.from !== from) {
       const { seeds, count } = await preview(from);
-      last = { from, part: count === seeds.length ? { seeds } : { seed_list: (await ask("/v1/seed-lists", from)).id } };
+      last = { from, part: count === seeds.length ? { seeds } : { seed_list: (await ask("/v1/seed-lists", from, tenant)).id } };
     }
     return last.part;
   }
 
   const fields = [
+    lacking > 0 && h("p", { class: "notice" },
+      `These are ${format.count(urls.length)} of the ${format.count(urls.length + lacking)} seeds that it was given. The others are repeats, or lie in a list that cannot be shown. What you give here takes the place of all.`),
     field("Seeds", typed, "The addresses to start from, one on each line, or a table pasted from a spreadsheet."),
     field("Or a file of them", file, ["Text or CSV. ", notes]),
   ];
-  return { fields, request, focus: () => typed.focus() };
+  return { fields, request, focus: () => typed.focus(), changed: () => source() !== typed.defaultValue };
 }

@@ -1,152 +1,110 @@
-// The forms that start a crawl and change one.
+// A crawl's settings, in the user's words and units. Forms, summaries, advice and errors all come from
+// this one table, so none of them can name a field that another lacks.
 
-import { create, order, path } from "./api.js";
-import { h, render } from "./dom.js";
 import * as format from "./format.js";
-import { seedFields } from "./seeds.js";
-import { dialog, field, form, heading, numberInput, select } from "./widgets.js";
 
-const row = (...fields) => h("div", { class: "row" }, fields);
-const textarea = (name, rows, attributes) => h("textarea", { name, rows, spellcheck: "false", autocapitalize: "off", ...attributes });
-const optionalLimit = (name, value) => numberInput(name, value, { min: 1, placeholder: "no limit" });
-const depthField = (value) => field("Most links away from a seed", numberInput("scope.max_depth", value, { min: 0, placeholder: "no limit" }));
+const [milliseconds, minutes, hours, mebibytes] = [[1000, "s"], [60, "min"], [3600, "h"], [2 ** 20, "MiB"]].map(([size, name]) => ({ size, name }));
 
-const seconds = (bounds) => ({ min: (bounds.min_delay_ms ?? 0) / 1000, step: 0.001 });
+const number = (more) => ({ kind: "number", min: 1, ...more });
+const limit = (unit, more) => number({ unit, none: "no limit", live: true, ...more });
+const rest = (usual) => number({ unit: milliseconds, usual, min: 0, floor: "min_delay_ms", live: true });
+const check = (usual, more) => ({ kind: "check", on: true, off: false, usual, ...more });
+// The first option is the usual one. Those in bold need the tenant's limit that leave names.
+const choice = (options, more) => ({ kind: "choice", options, usual: Object.keys(options)[0], ...more });
 
-// It is empty until the user chooses, since a delay that is sent alone sets both.
-const embedDelayField = ({ embed_delay_ms }, bounds) => field("Shortest rest, in seconds",
-  numberInput("politeness.embed_delay_ms", null, { ...seconds(bounds), placeholder: embed_delay_ms / 1000 }),
-  "After a quick image or script. If you change only the seconds between pages, those apply here too.");
+// A running crawl can change those that are live. Absent is the value of a crawl from before the field.
+export const settings = Object.fromEntries([
+  ["name", "Name", { kind: "text", none: "optional", live: true }],
+  ["collection", "Collection", { kind: "collection" }],
+  ["scope.kind", "What to archive", choice({
+    page: "Only these pages", prefix: "Everything under these paths", host: "Everything on these hosts", domain: "These hosts and their subdomains", any: "Any host",
+  }, { usual: "host" })],
+  ["scope.max_depth", "Most links away from a seed", limit(null, { min: 0 })],
+  ["scope.exclude", "Leave out URLs that contain", { kind: "patterns" }, "A word or a URL on each line; * stands for anything. Put re: before a regular expression."],
+  ["scope.include", "Also follow URLs that contain", { kind: "patterns" }, "These widen the scope. Leaving out wins."],
+  ["scope.try_sitemap", "Look for /sitemap.xml, even if nothing links to it", check(false)],
+  ["scope.www", "Take names with and without www for one site", check("together", { on: "together", off: "apart" })],
+  ["scope.skip_traps", "Stop at traps, such as empty calendars", check(true, { absent: false })],
+  ["scope.embeds", "Fetch images, styles and scripts from any host", check(true)],
+  ["only_new", "Fetch only what the collection lacks", check(null, { on: {}, off: null }), "Seeds, sitemaps and feeds are always fetched."],
+  ["only_new.pages_s", "Hours until a page is fetched again", number({ unit: hours, min: 0, none: "never" })],
+  ["only_new.embeds_s", "Hours until an image or a script is", number({ unit: hours, min: 0, none: "never", usual: 86_400 })],
+  ["dedup_against", "Store only what has changed since", { kind: "text", none: "the id of an earlier crawl" },
+    "Or the word collection. If you delete an earlier crawl, the pages that this one needs stay."],
 
-function politenessFields({ delay_ms, connections }, bounds) {
-  return [
-    field("Seconds between pages", numberInput("politeness.delay_ms", delay_ms / 1000, { ...seconds(bounds), required: true })),
-    field("Connections to each host",
-      numberInput("politeness.connections", connections, { min: 1, max: bounds.max_connections ?? 64, required: true })),
-  ];
+  ["politeness.delay_ms", "Seconds between pages", rest(1000)],
+  // It is empty until the user chooses, since a delay that is sent alone sets both.
+  ["politeness.embed_delay_ms", "Shortest rest, in seconds", { ...rest(30), unsaid: true },
+    "After a quick image or script. If you change only the seconds between pages, those apply here too."],
+  ["politeness.connections", "Connections to each host", number({ usual: 1, max: 64, ceiling: "max_connections", live: true })],
+  ["politeness.robots", "robots.txt", choice({ obey: "Obey it", links: "Obey it, except for images, styles and scripts", ignore: "Ignore it" },
+    { bold: ["links", "ignore"], leave: "may_ignore_robots", live: true })],
+  ["politeness.nofollow", "When a page says nofollow", choice({ obey: "Obey it", ignore: "Follow its links" }, { bold: ["ignore"], leave: "may_ignore_robots", live: true })],
+
+  ["render", "Run pages’ scripts", choice({ auto: "Where that may find something", all: "On every page", off: "Never" }, { absent: "off" }),
+    "A browser finds what they load, if the cluster has a renderer."],
+  ["clicks", "Click buttons and tabs", choice({ safe: "Those that show content", all: "All, which may change the site", none: "None" },
+    { absent: "none", bold: ["all"], leave: "may_send_changes" })],
+  ["posts", "Send scripts’ POSTs", choice({ reads: "Those that only read", all: "All, which may change the site", none: "None" },
+    { absent: "none", bold: ["all"], leave: "may_send_changes" })],
+  ["session", "Session file", { kind: "session", secret: true },
+    "To crawl signed in. Run “npx playwright open --save-storage=session.json URL”, sign in, and close the window. A cookies.txt will do too."],
+  ["headers", "Secret headers", { kind: "headers", secret: true }, "“Name: value” on each line. They go only to the seeds’ hosts."],
+  ["verify_tls", "Send secrets only to sites with valid certificates", check(true, { live: true }), "Otherwise, whoever intercepts the traffic can read them."],
+  ["cookies", "Cookies that a page gets", choice({ seed: "Those of its seed and its redirects", all: "All that any page has set" }, { absent: "all" })],
+  ["user_agent", "User agent", { kind: "text", none: "fairshare" }],
+
+  ["limits.max_pages", "Most pages", limit()],
+  ["limits.max_bytes", "Most MiB", limit(mebibytes), "Then it follows no more links."],
+  ["limits.max_seconds", "Most hours", limit(hours), "Saved pages still get their images."],
+  ["limits.max_pages_per_host", "Most pages of each host", limit()],
+  ["limits.max_bytes_per_host", "Most MiB of each host", limit(mebibytes)],
+  ["limits.max_pages_per_domain", "Most pages of each domain", limit(), "Such as example.co.uk, with all its subdomains."],
+  ["limits.max_bytes_per_domain", "Most MiB of each domain", limit(mebibytes)],
+  ["limits.max_body_bytes", "Most MiB of one file", number({ unit: mebibytes, usual: 2 ** 30, live: true })],
+  ["limits.fetch_timeout_ms", "Most seconds for one file", limit(milliseconds)],
+  ["limits.host_patience_s", "Minutes to wait for a failing host", number({ unit: minutes, usual: 3600, live: true })],
+  ["limits.embed_wait_s", "Minutes to wait for other sites’ files", limit(minutes, { min: 0, usual: 600 })],
+  ["weight", "Weight", number({ usual: 1, max: 1000, ceiling: "max_weight", live: true }), "Its claim on a busy cluster."],
+  ["limits.max_frontier", "Most URLs pending", limit(), "Beyond this it pauses."],
+  ["limits.max_slots", "Most requests at once", limit()],
+].map(([path, label, rules, hint]) => [path, { path, label, hint, ...rules }]));
+
+// valueOf returns what a crawl has, which is the usual value if it does not say.
+export function valueOf(crawl, { path, absent, usual, min }) {
+  const value = path.split(".").reduce((part, name) => part?.[name], crawl);
+  return value === undefined || value === "" || (value === 0 && min > 0) ? (crawl.weight ? absent : null) ?? usual ?? null : value;
 }
 
-function shareFields({ weight, limits }, bounds) {
-  return row(
-    field("Weight", numberInput("weight", weight, { min: 1, max: bounds.max_weight ?? 1000, required: true }), "Its claim on a busy cluster."),
-    field("Most URLs pending", optionalLimit("limits.max_frontier", limits.max_frontier), "Beyond this it pauses."),
-    field("Most requests at once", optionalLimit("limits.max_slots", limits.max_slots)));
-}
-
-// Sizes are shown in MiB, and times in hours.
-const [mebibyte, hour] = [2 ** 20, 3600];
-const scaledLimit = (name, value, unit) => numberInput(name, value == null ? null : value / unit, { min: 0, step: "any", placeholder: "no limit" });
-const readScaled = (read, name, unit) => (read.number(name) == null ? null : Math.round(read.number(name) * unit));
-
-function linkLimitFields(limits) {
-  return [
-    row(
-      field("Most MiB", scaledLimit("limits.max_bytes", limits.max_bytes, mebibyte), "Then it follows no more links."),
-      field("Most hours", scaledLimit("limits.max_seconds", limits.max_seconds, hour), "Saved pages still get their images.")),
-    row(
-      field("Most pages of each host", optionalLimit("limits.max_pages_per_host", limits.max_pages_per_host)),
-      field("Most MiB of each host", scaledLimit("limits.max_bytes_per_host", limits.max_bytes_per_host, mebibyte))),
-    row(
-      field("Most pages of each domain", optionalLimit("limits.max_pages_per_domain", limits.max_pages_per_domain), "Such as example.co.uk, with all its subdomains."),
-      field("Most MiB of each domain", scaledLimit("limits.max_bytes_per_domain", limits.max_bytes_per_domain, mebibyte))),
-  ];
-}
-
-// readPace reads the settings that a running crawl can change too.
-const readPace = (read) => ({
-  name: read.text("name"),
-  weight: read.number("weight"),
-  scope: { max_depth: read.number("scope.max_depth") },
-  limits: {
-    max_pages: read.number("limits.max_pages"),
-    max_frontier: read.number("limits.max_frontier"),
-    max_slots: read.number("limits.max_slots"),
-    max_bytes: readScaled(read, "limits.max_bytes", mebibyte),
-    max_seconds: readScaled(read, "limits.max_seconds", hour),
-    max_pages_per_host: read.number("limits.max_pages_per_host"),
-    max_bytes_per_host: readScaled(read, "limits.max_bytes_per_host", mebibyte),
-    max_pages_per_domain: read.number("limits.max_pages_per_domain"),
-    max_bytes_per_domain: readScaled(read, "limits.max_bytes_per_domain", mebibyte),
-  },
-  politeness: {
-    delay_ms: Math.round(read.number("politeness.delay_ms") * 1000),
-    embed_delay_ms: readScaled(read, "politeness.embed_delay_ms", 1000),
-    connections: read.number("politeness.connections"),
-  },
-});
-
-// People paste "example.org" and mean a URL.
-export const withScheme = (seed) => (/^[a-z][a-z\d+.-]*:(?!\d)/i.test(seed) ? seed : `https://${seed}`);
-
-export function newCrawlPage(main, { me }) {
-  const seeds = seedFields();
-  async function submit(read) {
-    const body = { ...readPace(read), politeness: read.changes(readPace).politeness };
-    Object.assign(body, await seeds.request());
-    body.politeness.robots = read.text("politeness.robots");
-    body.politeness.nofollow = read.text("politeness.nofollow");
-    body.cookies = read.text("cookies");
-    body.render = read.text("render");
-    body.dedup_against = read.text("dedup_against");
-    body.scope = {
-      ...body.scope,
-      kind: read.text("scope.kind"),
-      include: read.lines("scope.include"),
-      exclude: read.lines("scope.exclude"),
-      embeds: read.checked("scope.embeds"),
-      skip_traps: read.checked("scope.skip_traps"),
-      www: read.checked("scope.www") ? "together" : "apart",
-      try_sitemap: read.checked("scope.try_sitemap"),
-    };
-    const crawl = await create("/v1/crawls", { body });
-    location.hash = `/crawls/${crawl.id}`;
+// scaled gives a number in its setting's unit, with no more digits than it takes to get the same number back.
+export function scaled(value, { unit }) {
+  const size = unit?.size ?? 1;
+  for (let digits = 1; digits < 17; digits++) {
+    const short = Number((value / size).toPrecision(digits));
+    if (Math.round(short * size) === value) return short;
   }
-
-  const robots = { obey: "Obey it", ...(me.limits.may_ignore_robots && { links: "Obey it, except for images, styles and scripts", ignore: "Ignore it" }) };
-  render(main, h("div", { class: "narrow" }, heading("New crawl"), h("div", { class: "card" }, form(submit,
-    seeds.fields,
-    row(
-      field("Name", h("input", { name: "name", maxlength: 1000, placeholder: "optional" })),
-      field("What to archive", select("scope.kind", format.scopes, "host"))),
-    row(
-      politenessFields({ delay_ms: Math.max(1000, me.limits.min_delay_ms), connections: 1 }, me.limits),
-      field("Most pages", optionalLimit("limits.max_pages"))),
-    h("details", {}, h("summary", {}, "More settings"),
-      row(
-        field("Leave out", textarea("scope.exclude", 3, { placeholder: "/calendar/" }), "Regular expressions (RE2), one on each line."),
-        field("Also follow", textarea("scope.include", 3), "These widen the scope. Leaving out wins.")),
-      row(
-        depthField(),
-        field("robots.txt", select("politeness.robots", robots, "obey"))),
-      row(
-        field("When a page says nofollow", select("politeness.nofollow", { obey: "Obey it", ...(me.limits.may_ignore_robots && { ignore: "Follow its links" }) }, "obey")),
-        field("Cookies that a page gets", select("cookies", format.cookies, "seed"))),
-      embedDelayField({ embed_delay_ms: Math.max(30, me.limits.min_delay_ms) }, me.limits),
-      field("Run pages’ scripts", select("render", format.renders, "auto"), "A browser finds what they load, if the cluster has a renderer."),
-      field("Store only what has changed since", h("input", { name: "dedup_against", placeholder: "the id of an earlier crawl", spellcheck: "false" }),
-        "That crawl keeps the unchanged pages. If you delete it, those stay."),
-      linkLimitFields({}),
-      shareFields({ weight: 1, limits: {} }, me.limits),
-      field("Look for /sitemap.xml, even if nothing links to it", h("input", { type: "checkbox", name: "scope.try_sitemap" })),
-      field("Take names with and without www for one site", h("input", { type: "checkbox", name: "scope.www", checked: true })),
-      field("Stop at traps, such as empty calendars", h("input", { type: "checkbox", name: "scope.skip_traps", checked: true })),
-      field("Fetch images, styles and scripts from any host", h("input", { type: "checkbox", name: "scope.embeds", checked: true }))),
-    h("div", { class: "actions" }, h("button", { class: "primary" }, "Start crawl"))))));
-  seeds.focus();
+  return value / size;
 }
 
-export function editCrawl(crawl, me, changed) {
-  dialog({
-    title: "Change settings",
-    verb: "Save",
-    submit: (read) => order("PATCH", path`/v1/crawls/${crawl.id}`, { body: read.changes(readPace) }).then(changed),
-  },
-  row(
-    field("Name", h("input", { name: "name", value: crawl.name, maxlength: 1000 })),
-    field("Most pages", optionalLimit("limits.max_pages", crawl.limits.max_pages))),
-  row(politenessFields(crawl.politeness, me.limits)),
-  embedDelayField(crawl.politeness, me.limits),
-  linkLimitFields(crawl.limits),
-  depthField(crawl.scope.max_depth),
-  shareFields(crawl, me.limits));
+export const optionInWords = ({ options, off }, value) => (options ? options[value] ?? value : String(value) === String(off) ? "No" : "Yes");
+
+const named = (name) => settings[name] ?? Object.values(settings).find(({ path }) => path.endsWith(`.${name}`));
+const otherNames = { "your max_bytes": "your limit of storage", total_weight: "total weight", outside_hosts: "“Hosts out of scope”", skip_damaged: "only the “Sound records”" };
+
+// inWords replaces the API's names in a sentence of the API's by the labels of their fields.
+export const inWords = (text) => text
+  .replace(/\bset ([a-z_.]+) to (\w+)|\b([a-z_.]+) set to (\w+)/g, (all, first, firstValue, second, secondValue) => {
+    const setting = named(first ?? second);
+    if (!setting || !["choice", "check"].includes(setting.kind)) return all;
+    const option = optionInWords(setting, firstValue ?? secondValue);
+    if (setting.kind === "check") return first ? `${option === "No" ? "untick" : "tick"} “${setting.label}”` : `“${setting.label}” ${option === "No" ? "unticked" : "ticked"}`;
+    return first ? `set “${setting.label}” to “${option}”` : `“${setting.label}” set to “${option}”`;
+  })
+  .replace(/your max_bytes|(?<=^|\s)[a-z]+(?:[._][a-z]+)+\b/g, (name) => otherNames[name] ?? (named(name) ? `“${named(name).label}”` : name));
+
+// complaintAbout puts the API's complaint about a field into that field's words, and into its unit.
+export function complaintAbout(path, text) {
+  const { unit, kind } = settings[path] ?? {};
+  if (kind === "number") text = text.replace(/\b(\d[\d.]*(?:e\+\d+)?)\b(?: ms)?/g, (_, n) => `${format.exactly(n / (unit?.size ?? 1))}${unit ? ` ${unit.name}` : ""}`);
+  return inWords(text).replace("expected number <=", "it can be at most").replace("expected number >=", "it must be at least");
 }

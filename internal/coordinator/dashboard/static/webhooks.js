@@ -3,7 +3,8 @@
 import { create, order, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
-import { dialog, directory, empty, field, rowAction } from "./widgets.js";
+import { copyField, dialog, field } from "./forms.js";
+import { directory, empty, rowAction } from "./widgets.js";
 
 const states = ["queued", "running", "suspended", "paused", "finished", "cancelled"];
 
@@ -38,8 +39,7 @@ function addWebhook(changed) {
     const { secret } = await create("/v1/webhooks", { body: { url: read.text("url"), events } });
     changed();
     dialog({ title: "The webhook’s secret", verb: "Done" },
-      field("Secret", h("input", { name: "secret", value: secret, readonly: true, onfocus: (event) => event.target.select() }),
-        "The receiver needs it to check signatures. Copy it now: it cannot be shown again."));
+      copyField("Secret", secret, "The receiver needs it to check signatures. Copy it now: it cannot be shown again."));
   }
   dialog({ title: "Add a webhook", verb: "Save", submit },
     field("URL", h("input", { name: "url", required: true, placeholder: "https://example.org/hook" })),

@@ -1,6 +1,6 @@
 // The parts that pages are made of.
 
-import { poll } from "./api.js";
+import { path, poll } from "./api.js";
 import { h, svg, render } from "./dom.js";
 import * as format from "./format.js";
 
@@ -25,20 +25,30 @@ export const stats = (...items) =>
 export const facts = (...items) =>
   h("dl", { class: "facts" }, items.filter(Boolean).map(([label, value]) => h("div", {}, h("dt", {}, label), h("dd", {}, value))));
 
-export function stateBadge(crawl) {
-  const text = crawl.queue_position ? `queued, no. ${format.count(crawl.queue_position)}` : crawl.state;
-  return h("span", { class: `badge ${crawl.state}` }, text);
+export const crawlLink = (id, text = id) => h("a", { href: `#${path`/crawls/${id}`}` }, text);
+
+export const collectionLink = ({ collection, tenant }, me, title) =>
+  h("a", { href: `#${path`/collections/${collection}`}${me.operator ? path`?tenant=${tenant}` : ""}` }, title || collection);
+
+// A crawl finishes even if its site was down, and must not then look like one that went well.
+export function stateBadge({ state, queue_position, seed_saved, progress }) {
+  if (state === "finished" && !seed_saved) return h("span", { class: "badge paused" }, progress.saved > 0 ? "saved no seed" : "saved nothing");
+  return h("span", { class: `badge ${state}` }, queue_position ? `queued, no. ${format.count(queue_position)}` : state);
 }
+
+export const outcome = (crawl) =>
+  [stateBadge(crawl), crawl.warnings.length > 0 && h("small", { class: "warned" }, format.plural(crawl.warnings.length, "warning"))];
+
+// The API counts the URLs that were excluded while queued as failed. To a user, nothing went wrong with them.
+export const excluded = ({ skips }) => skips.excluded_while_queued ?? 0;
 
 // goal is how many URLs will be dealt with, as far as anyone knows yet.
-export function goal({ progress, limits }) {
-  return Math.min(progress.discovered, (limits.max_pages ?? Infinity) + progress.failed);
-}
+export const goal = ({ progress, limits }) => Math.min(progress.discovered, (limits.max_pages ?? Infinity) + progress.failed);
 
 export function progressBar(crawl) {
-  const { saved, failed } = crawl.progress;
-  const percent = (n) => `${(100 * n) / Math.max(goal(crawl), 1)}%`;
-  const label = `${format.count(saved)} saved and ${format.count(failed)} failed of ${format.count(goal(crawl))}`;
+  const [saved, failed, all] = [crawl.progress.saved, crawl.progress.failed - excluded(crawl), goal(crawl) - excluded(crawl)];
+  const percent = (n) => `${(100 * n) / Math.max(all, 1)}%`;
+  const label = `${format.count(saved)} saved and ${format.count(failed)} failed of ${format.count(all)}`;
   return svg("svg", { class: `bar ${crawl.state}`, role: "img", "aria-label": label },
     svg("rect", { class: "saved", width: percent(saved), height: "100%" }),
     svg("rect", { class: "failed", x: percent(saved), width: percent(failed), height: "100%" }));
@@ -87,117 +97,35 @@ function ceiling(value) {
   return [1, 1.5, 2, 3, 4, 6, 8, 10, 15].map((step) => step * magnitude).find((top) => top >= value * 1.05);
 }
 
-// field labels a control. Its name is the path of its value in a request, which
-// is how the server's complaints find their way back to it.
-export function field(label, control, hint) {
-  const id = `field-${control.name}`;
-  control.id = id;
-  control.setAttribute("aria-describedby", `${id}-hint ${id}-error`);
-  const parts = [h("label", { for: id }, label), control];
-  return h("div", { class: control.type === "checkbox" ? "field check" : "field" },
-    control.type === "checkbox" ? parts.reverse() : parts,
-    h("p", { class: "hint", id: `${id}-hint` }, hint),
-    h("p", { class: "error", id: `${id}-error` }));
-}
-
-export const numberInput = (name, value, attributes) => h("input", { type: "number", name, value, ...attributes });
-
-export const select = (name, options, value) =>
-  h("select", { name }, Object.entries(options).map(([key, label]) => h("option", { value: key, selected: key === value }, label)));
-
-function readersOf(form) {
-  const control = (name) => form.elements.namedItem(name);
-  return {
-    text: (name) => control(name).value.trim(),
-    lines: (name) => control(name).value.split("\n").map((line) => line.trim()).filter(Boolean),
-    number: (name) => (control(name).value === "" ? null : control(name).valueAsNumber),
-    checked: (name) => control(name).checked,
-  };
-}
-
-const isObject = (value) => value?.constructor === Object;
-const changesTo = (shown, wanted) => Object.fromEntries(Object.entries(wanted).flatMap(([name, value]) => {
-  if (isObject(value) && isObject(shown[name])) return [[name, changesTo(shown[name], value)]];
-  return JSON.stringify(value) === JSON.stringify(shown[name]) ? [] : [[name, value]];
-}));
-
-// form calls submit with readers of its controls, and shows what that throws. A form that edits something sends
-// read.changes(bodyOf), which has only what the user has changed: someone else may have set the rest meanwhile.
-export function form(submit, ...children) {
-  const alert = h("p", { class: "error", role: "alert" });
-  const element = h("form", {}, children, alert);
-  const control = (name) => element.elements.namedItem(name);
-  const read = readersOf(element);
-  const shown = readersOf(element.cloneNode(true));
-  read.changes = (bodyOf) => changesTo(bodyOf(shown), bodyOf(read));
-  element.onsubmit = async (event) => {
-    event.preventDefault();
-    if (element.ariaBusy === "true") return;
-    element.ariaBusy = "true";
-    for (const error of element.querySelectorAll(".error")) error.textContent = "";
-    for (const each of element.elements) each.ariaInvalid = null;
-    try {
-      await submit(read);
-    } catch (problem) {
-      if (!blame(control, problem.fields?.[0])) alert.textContent = problem.message;
-    } finally {
-      element.ariaBusy = null;
-    }
-  };
-  return element;
-}
-
-function blame(control, complaint) {
-  const blamed = control(complaint?.location.replace(/^\w+\.|\[\d+\]$/g, "") ?? "");
-  if (!blamed) return false;
-  document.getElementById(`${blamed.id}-error`).textContent = complaint.message;
-  blamed.ariaInvalid = "true";
-  blamed.closest("details")?.setAttribute("open", "");
-  blamed.focus();
-  return true;
-}
-
-// dialog asks for something in a modal form, which closes once submit has succeeded.
-// Without submit it only tells.
-export function dialog({ title, verb, danger, submit }, ...children) {
-  const element = h("dialog", { "aria-label": title, onclose: () => element.remove() });
-  render(element, h("h2", {}, title), form(async (read) => {
-    if (!submit) return; // A second Enter must not dismiss a token that is shown only once.
-    await submit(read);
-    element.close();
-  }, children, h("div", { class: "actions" },
-    submit && h("button", { type: "button", onclick: () => element.close() }, "Go back"),
-    h("button", { class: danger ? "danger solid" : "primary", ...(!submit && { type: "button", onclick: () => element.close() }) }, verb))));
-  document.body.append(element);
-  element.showModal();
-}
-
 export const outOf = (n, most, show = format.count) => [show(n), most != null && h("span", { class: "hint" }, ` of ${show(most)}`)];
 
 const rowsShown = 100;
 
-// directory is a page with a list that can be long, and a box to search it.
-export function directory(main, { title, add, url, rowsOf, nameOf, columns, whenEmpty, signal }) {
-  let rows = [];
+// directory is a page with a list that can be long, and a box to search it. It takes the page's query if the API gives the list in parts.
+// It returns a function that refreshes the list, whose member show only draws it again.
+export function directory(main, { title, add, url, query, rowsOf, nameOf, columns, whenEmpty, signal }) {
+  let [rows, next] = [[], null];
   const results = h("div");
   const search = h("input", { type: "search", placeholder: "Search", "aria-label": `Search ${title.toLowerCase()}`, oninput: show });
   function show() {
     const found = rows.filter((row) => nameOf(row).toLowerCase().includes(search.value.toLowerCase()));
     render(results,
       found.length > 0 ? table(columns, found.slice(0, rowsShown), nameOf) : rows.length > 0 ? empty("Nothing matches") : whenEmpty(),
-      found.length > rowsShown && h("p", { class: "hint" }, `Search to find the other ${format.count(found.length - rowsShown)}.`));
+      found.length > rowsShown && h("p", { class: "hint" }, `Search to find the other ${format.count(found.length - rowsShown)}.`),
+      next && h("nav", { class: "pages", "aria-label": "Pages" }, h("a", { class: "button", href: location.hash.split("?")[0] + path`?cursor=${next}` }, "The next thousand")));
   }
   render(main, heading(title, search, add && h("button", { class: "primary", onclick: add.open }, add.label)), results);
-  return poll({
-    url: () => url,
+  const refresh = poll({
+    url: () => (query ? url + path`?limit=1000&cursor=${query.get("cursor") ?? ""}` : url),
     everyMs: 5000,
     signal,
     fail: (problem) => render(results, failure(problem)),
     show(body) {
-      rows = rowsOf(body);
+      [rows, next] = [rowsOf(body), body.next];
       show();
     },
   });
+  return Object.assign(refresh, { show });
 }
 
 export const rowAction = (label, subject, onclick) => h("button", { class: "quiet", "aria-label": `${label}: ${subject}`, onclick }, label);

@@ -1,0 +1,49 @@
+// Blocks: takedowns from all of a tenant's published collections.
+
+import { create, may, order, ownerOf, path } from "./api.js";
+import { withScheme } from "./captures.js";
+import { h } from "./dom.js";
+import * as format from "./format.js";
+import { dialog, field, row, select } from "./forms.js";
+import { directory, empty, rowAction } from "./widgets.js";
+
+const matches = { exact: "Only this URL", prefix: "URLs that begin with it", host: "Its whole host", domain: "Its host, with all subdomains" };
+const day = (text) => text.replace(/^(\d{4})(\d\d)(\d\d)(000000|235959)?$/, "$1-$2-$3");
+const period = ({ from, to }) => [from && `from ${day(from)}`, to && `up to ${day(to)}`].filter(Boolean).join(" ") || "all";
+
+export function blocksPage(main, { me, signal }) {
+  const refresh = directory(main, {
+    title: "Blocks",
+    add: may(me, "admin") && { label: "Add block", open: () => addBlock({}, refresh) },
+    url: "/v1/blocks", signal,
+    rowsOf: (body) => body.blocks.reverse(),
+    nameOf: (block) => `${block.url} ${block.reason} ${block.id}`,
+    whenEmpty: () => empty("Nothing is blocked", h("p", {}, "A block takes pages out of all your published collections, and leaves them in the archive.")),
+    columns: [
+      { label: "URL", class: "lead", cell: (block) => [h("span", { title: block.url }, block.url), h("small", {}, matches[block.match])] },
+      me.operator && { label: "Tenant", class: "tenant", cell: (block) => block.tenant },
+      { label: "Captures", class: "wraps", cell: period },
+      { label: "Reason", class: "wraps", cell: (block) => [block.reason, h("small", {}, `${block.created_by}, ${format.day(block.created_at)}`)] },
+      may(me, "admin") && { label: "Actions", class: "tools", cell: (block) => rowAction("Lift", block.url, () => liftBlock(block, me, refresh)) },
+    ],
+  });
+}
+
+export function addBlock({ url, tenant }, changed = () => { location.hash = "/blocks"; }) {
+  async function submit(read) {
+    const body = { url: withScheme(read.text("url")), from: read.text("from") || null, to: read.text("to") || null, reason: read.text("reason") };
+    changed(await create("/v1/blocks", { body: { ...body, ...read.changes((each) => ({ match: each.text("match") })) }, tenant }));
+  }
+  dialog({ title: "Keep pages from the public", verb: "Block", submit },
+    field("URL", h("input", { name: "url", value: url, required: true, spellcheck: "false" }), "Its links stop working within two seconds. The archive stays as it is."),
+    row(
+      field("What to block", select("match", matches, "exact")),
+      field("Captured from", h("input", { type: "date", name: "from" }), "In UTC. Leave both empty for all."),
+      field("Up to", h("input", { type: "date", name: "to" }))),
+    field("Reason", h("input", { name: "reason", maxlength: 1000 }), "For your own records. The public is not shown it."));
+}
+
+function liftBlock(block, me, changed) {
+  const submit = () => order("DELETE", path`/v1/blocks/${block.id}`, { tenant: ownerOf(block, me) }).then(changed);
+  dialog({ title: "Lift this block?", verb: "Lift block", danger: true, submit }, h("p", {}, `${block.url} becomes public again.`));
+}

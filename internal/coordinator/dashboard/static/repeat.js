@@ -1,0 +1,114 @@
+// The dialog that makes or changes a schedule.
+
+import { create, may, order, ownerOf, path } from "./api.js";
+import { h } from "./dom.js";
+import { copyOf, settingFields } from "./fields.js";
+import { dialog, field, more, numberInput, row, select, wrong } from "./forms.js";
+import { seedFields } from "./seeds.js";
+import { like } from "./submit.js";
+
+const weekdays = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
+
+// Whole cron lines, or their last three fields, and what they mean.
+const rhythms = {
+  ...Object.fromEntries([5, 15, 30].map((n) => [`*/${n} * * * *`, `Every ${n} minutes`])),
+  "0 * * * *": "Every hour",
+  "0 */6 * * *": "Every 6 hours",
+  "* * *": "Every day",
+  ...Object.fromEntries(weekdays.map((day) => [`* * ${day.slice(0, 3).toUpperCase()}`, `Every ${day}`])),
+  "1 * *": "On the first of each month",
+};
+const isWhole = (rhythm) => rhythm.split(" ").length === 5;
+
+function parse(cron) {
+  const [, minute, hour, days] = /^(\d+) (\d+) (.*)$/.exec(cron) ?? [];
+  return rhythms[days] ? { rhythm: days, time: `${hour.padStart(2, "0")}:${minute.padStart(2, "0")}` } : { rhythm: rhythms[cron] && cron };
+}
+
+export function cronInWords(cron) {
+  const { rhythm, time } = parse(cron);
+  return time ? `${rhythms[rhythm]} at ${time}` : rhythms[rhythm] ?? cron;
+}
+
+function timeFields({ cron: line, timezone = Intl.DateTimeFormat().resolvedOptions().timeZone }) {
+  const { rhythm = "", time: at = "03:00" } = parse(line);
+  const every = select("every", { ...rhythms, "": "As the cron line says" }, rhythm);
+  const time = h("input", { type: "time", name: "time", value: at, required: true });
+  const cron = h("input", { name: "cron", value: line, required: true, spellcheck: "false" });
+  const enable = () => { time.disabled = !every.value || isWhole(every.value); };
+  every.oninput = time.oninput = () => {
+    const [hour, minute = 0] = time.value.split(":").map(Number);
+    if (every.value) cron.value = isWhole(every.value) ? every.value : `${minute} ${hour} ${every.value}`;
+    enable();
+  };
+  cron.oninput = () => {
+    ({ rhythm: every.value = "", time: time.value = at } = parse(cron.value));
+    enable();
+  };
+  enable();
+  return [
+    row(field("When", every), field("At", time)),
+    row(field("Time zone", h("input", { name: "timezone", required: true, value: timezone })), field("As a cron line", cron, "Change this for any other rhythm.")),
+  ];
+}
+
+export const storesChanges = ({ dedup, crawl }) => dedup || crawl.dedup_against === "collection";
+
+// scheduleDialog makes the schedule that it is given, or changes it if it has an id. Layout places its fields.
+function scheduleDialog({ title, schedule, base, seeds: known, context, layout, done = ({ id }) => { location.hash = path`/schedules/${id}`; } }) {
+  const { me, tenant } = context;
+  const seeds = seedFields(known, context);
+  const crawlFields = settingFields(schedule.crawl, context, ({ path }) => path !== "dedup_against");
+  const readOwn = (read) => ({
+    cron: read.text("cron"), timezone: read.text("timezone"), dedup: read.checked("dedup"), ...(may(me, "admin") && { keep_days: read.number("keep_days") }),
+  });
+
+  async function submit(read) {
+    if (read.checked("only_new") && !read.text("collection")) throw wrong("collection", "Choose one, in which each run can see what is new.");
+    const body = schedule.id ? read.changes(readOwn) : readOwn(read);
+    const crawl = { ...((!schedule.id || seeds.changed()) && await seeds.request()), ...(await crawlFields.changes(schedule.id ? {} : structuredClone(schedule.crawl))) };
+    if ("dedup" in body || "collection" in crawl) {
+      const [wanted, collection] = [read.checked("dedup"), read.text("collection")];
+      body.dedup = wanted && !collection;
+      crawl.dedup_against = wanted ? (collection ? "collection" : base ?? "") : "";
+    }
+    if (Object.keys(crawl).length > 0) body.crawl = crawl;
+    done(await (schedule.id ? order("PATCH", path`/v1/schedules/${schedule.id}`, { body, tenant }) : create("/v1/schedules", { body, tenant })));
+  }
+
+  const keeping = row(
+    may(me, "admin") && field("Delete runs after so many days", numberInput("keep_days", schedule.keep_days, { min: 0, step: "any", placeholder: "never" }),
+      "In a collection, the last capture of each page stays. Outside one, nothing does."),
+    field("Store only what has changed", h("input", { type: "checkbox", name: "dedup", checked: storesChanges(schedule) }),
+      "If you delete a run, the pages that later ones need stay."));
+  dialog({ title, verb: schedule.id ? "Save" : "Make schedule", submit }, layout({ ...crawlFields, times: timeFields(schedule), keeping, start: seeds.fields }));
+}
+
+export async function scheduleCrawl(shown, me) {
+  const { crawl, seeds, context, notices } = await like(shown, me);
+  scheduleDialog({
+    title: "Repeat this crawl", schedule: { cron: "0 3 * * MON", dedup: true, crawl: copyOf(crawl) }, base: crawl.id, seeds, context,
+    layout: ({ times, keeping, start, fields, others }) =>
+      [notices, seeds.lacking > 0 && start, times, keeping, more("Seeds and settings", !seeds.lacking && start, fields("name", "collection"), others())],
+  });
+}
+
+export function watchNews(context, collection) {
+  scheduleDialog({
+    title: "Watch the news", schedule: { cron: "*/15 * * * *", dedup: true, crawl: { collection, only_new: {}, scope: { max_depth: 1 } } }, context,
+    layout: ({ times, keeping, start, fields, others }) => [
+      h("p", {}, "Give an outlet’s front page, its sections and its feeds. Each run saves those, and the articles on them that the collection lacks."),
+      start, fields("name", "collection"), times, keeping, more("More settings", others()),
+    ],
+  });
+}
+
+// A curator may change only the times of a schedule that publishes or deletes.
+export function editSchedule(schedule, me, mayChangeCrawl, done) {
+  scheduleDialog({
+    title: "Change this schedule", schedule, seeds: { urls: schedule.crawl.seeds, lacking: schedule.seed_count - schedule.crawl.seeds.length },
+    context: { me, tenant: ownerOf(schedule, me) }, done,
+    layout: ({ times, keeping, start, fields, others }) =>
+      [times, h("div", { class: "stack", hidden: !mayChangeCrawl }, keeping, more("Seeds and settings", start, fields("name", "collection"), others()))],
+  });
+}
