@@ -107,10 +107,7 @@ func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) 
 		if err := checkRequest(r); err != nil {
 			return err
 		}
-		if err := spec.HidePassword(); err != nil {
-			return invalid("body.seeds", "%v", err)
-		}
-		return nil
+		return hidePassword(&spec)
 	}
 	if err := s.runCheck(ctx, caller, check); err != nil {
 		return spec, err

@@ -75,7 +75,17 @@ func (c *scheduleChange) check(old crawl.Spec) (err error) {
 	if r.Seeds == nil && r.SeedList == "" {
 		r.Seeds = old.Seeds[:1]
 	}
-	return checkRequest(r)
+	if err := checkRequest(r); err != nil {
+		return err
+	}
+	return hidePassword(new(c.Crawl.Spec()))
+}
+
+func hidePassword(spec *crawl.Spec) error {
+	if err := spec.HidePassword(); err != nil {
+		return invalid("body.seeds", "%v", err)
+	}
+	return nil
 }
 
 // apply is a rules.ScheduleEdit.
@@ -101,11 +111,12 @@ func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*r
 	}
 	if c.Crawl.ApplyTo(&s.Spec); c.seeds != nil || c.list != "" {
 		s.Spec.Seeds, s.SeedList = c.seeds, c.list
+		err = hidePassword(&s.Spec)
 	}
 	if c.Crawl.Session != nil {
 		s.Spec.Session = c.session
 	}
-	return s, first, c.checkSecrets(spec, s)
+	return s, first, cmp.Or(err, c.checkSecrets(spec, s))
 }
 
 // checkSecrets lets nobody have secrets that they cannot see sent to another site.
@@ -126,7 +137,7 @@ func (c *scheduleChange) checkSecrets(old crawl.Spec, s *rules.Submission) error
 		s.Spec.Encrypted = ""
 	case c.list != "" || len(origins(slices.Concat(old.Seeds, c.seeds))) > len(origins(old.Seeds)) || old.VerifiesTLS() && !s.Spec.VerifiesTLS():
 		return invalid("body.seeds", "to add a site or end verify_tls, send the schedule's headers and session again, or remove them with {} and null")
-	case old.Encrypted != "" && (c.Crawl.Headers != nil || c.Crawl.Session != nil):
+	case old.Encrypted != "" && (c.Crawl.Headers != nil || c.Crawl.Session != nil || c.seeds != nil):
 		return invalid("body.headers", "the cluster's secret has changed, so send both the headers and the session again")
 	}
 	return nil

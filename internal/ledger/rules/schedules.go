@@ -257,7 +257,7 @@ func (a *Admission) Run(due Schedule, id string, next time.Time) {
 	if s.Runs == nil || s.Record.Paused || s.Next() != due.Next() || !a.StopIsShown(s.Runs.Crawl) {
 		return
 	}
-	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, LastDue: s.Runs.Due, Outcome: runSkipped}
+	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, BaseSaved: s.Runs.BaseSaved, LastDue: s.Runs.Due, Outcome: runSkipped}
 	if last := a.crawls[runs.Crawl]; last != nil && !last.state().Ended() { // Its end writes the key of the runs.
 		runs.Detail = "the last run was still " + string(last.state())
 	} else if isRevoked(a.tenant(s.Record.Tenant)) {

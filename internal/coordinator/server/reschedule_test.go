@@ -1,0 +1,62 @@
+package server_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAChangeOfAScheduleLeavesWhatItDoesNotName(t *testing.T) {
+	cluster, operator := start(t)
+	owner := operator.as(cluster.Tenant(t, "owner"))
+	curator := owner.as(owner.want(201, "POST /v1/tokens", `{"name": "c", "role": "curator"}`).json["token"])
+	owner.want(201, "POST /v1/collections", `{"name": "news"}`)
+	patch := "PATCH " + owner.want(201, "POST /v1/schedules",
+		`{"cron": "0 3 29 2 *", "keep_days": null, "crawl": {"seeds": ["http://a.test/"], "name": "A", "headers": {"X-Key": "hush"}}}`).Header.Get("Location")
+	crawlOf := func(a answer) answer { return answer{json: a.json["crawl"].(map[string]any), raw: a.raw} }
+
+	curator.want(200, patch, `{"paused": true}`, "Idempotency-Key", "k").has(t, `{"paused": true, "next_run_at": null, "keep_days": null}`)
+	if next := owner.want(200, patch, `{"paused": false, "cron": "0 4 29 2 *"}`).json["next_run_at"].(string); !strings.HasSuffix(next, "-02-29T04:00:00Z") {
+		t.Errorf("the next run is at %s", next)
+	}
+	curator.want(200, patch, `{"paused": true}`, "Idempotency-Key", "k").has(t, `{"paused": false}`)
+	changed := curator.want(200, patch, `{"dedup": true, "crawl": {"seeds": ["http://a.test/b"], "collection": "news", "only_new": {"pages_s": 5}}}`)
+	crawlOf(changed).has(t, `{"name": "A", "seeds": ["http://a.test/b"], "dedup_against": "collection", "only_new": {"pages_s": 5, "embeds_s": 86400}}`)
+	if text := string(changed.raw); !strings.Contains(text, "X-Key") || strings.Contains(text, "hush") {
+		t.Errorf("the headers are shown as in %s", text)
+	}
+	for body, blames := range map[string]string{
+		`{"cron": "often"}`:                                   "body.cron",
+		`{"keep_days": 0}`:                                    "body.keep_days",
+		`{"crawl": {"collection": "none"}}`:                   "body.crawl.collection",
+		`{"crawl": {"only_new": {"pages_s": -1}}}`:            "body.crawl.only_new.pages_s",
+		`{"crawl": {"only_new": {"pages": 1}}}`:               "body.crawl.only_new.pages",
+		`{"crawl": {"scope": {"exclude": ["("]}}}`:            "body.crawl.scope.exclude",
+		`{"crawl": {"verify_tls": false}}`:                    "again",
+		`{"paused": true, "crawl": {"seeds": ["b.example"]}}`: "again",
+	} {
+		if detail := owner.want(422, patch, body).json["detail"].(string); !strings.Contains(detail, blames) {
+			t.Errorf("%s: %s", body, detail)
+		}
+	}
+	moved := owner.want(200, patch, `{"dedup": false, "crawl": {"seeds": ["http://b.test/"], "headers": {}, "only_new": null}}`)
+	moved.has(t, `{"paused": false}`)
+	for _, gone := range []string{"X-Key", "only_new", "dedup_against"} {
+		if strings.Contains(string(moved.raw), gone) {
+			t.Errorf("%s is still in %s", gone, moved.raw)
+		}
+	}
+	if a := owner.want(200, patch, `{"crawl": {"seeds": ["http://me:hush@b.test/"]}}`); strings.Contains(string(a.raw), "hush") {
+		t.Errorf("a seed's password is shown in %s", a.raw)
+	}
+	owner.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "only_new": {}}`)
+	many := strings.Repeat(`"http://c.test/", `, 1500)
+	owner.want(200, patch, `{"crawl": {"seeds": [`+many+`"http://d.test/"]}}`)
+	crawlOf(owner.want(200, patch, `{"crawl": {"weight": 2}}`)).has(t, `{"seeds": ["http://c.test/"], "weight": 2}`)
+
+	curator.want(403, patch, `{"keep_days": 1}`)
+	curator.want(403, "POST /v1/schedules", `{"cron": "@yearly", "keep_days": 1, "crawl": {"seeds": ["http://a.test/"]}}`)
+	owner.want(200, patch, `{"keep_days": 30}`).has(t, `{"keep_days": 30}`)
+	curator.want(403, patch, `{"crawl": {"name": "B"}}`)
+	owner.want(200, patch, `{"keep_days": null}`).has(t, `{"keep_days": null}`)
+	operator.as(cluster.Tenant(t, "neighbour")).want(404, patch, `{"paused": true}`)
+}
