@@ -50,7 +50,7 @@ func TestAChangeOfAScheduleLeavesWhatItDoesNotName(t *testing.T) {
 	}
 	owner.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "only_new": {}}`)
 	many := strings.Repeat(`"http://c.test/", `, 1500)
-	owner.want(200, patch, `{"crawl": {"seeds": [`+many+`"http://d.test/"]}}`)
+	owner.want(200, patch, `{"crawl": {"headers": {}, "seeds": [`+many+`"http://d.test/"]}}`)
 	crawlOf(owner.want(200, patch, `{"crawl": {"weight": 2}}`)).has(t, `{"seeds": ["http://c.test/"], "weight": 2}`)
 
 	curator.want(403, patch, `{"keep_days": 1}`)
