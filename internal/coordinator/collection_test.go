@@ -60,6 +60,7 @@ type newsroom struct {
 	ledger     rpc.LedgerClient
 	generation atomic.Int64
 	names      atomic.Int64
+	first      func() *wire.Assignment // whose token and version all new crawls have
 }
 
 func (n *newsroom) renew() error {
@@ -85,7 +86,7 @@ func (n *newsroom) seal(leader rpc.LeaderClient, runner int32) {
 	}
 }
 
-func (n *newsroom) run(number int) string {
+func (n *newsroom) run(number int) *wire.Commit {
 	var created api.Crawl
 	must(call(n.address, "POST", "/v1/crawls", `{"seeds": ["https://news.test/"], "collection": "news"}`, &created))
 	run := pack.Run{Records: make([]byte, capturesPerRun)}
@@ -102,12 +103,11 @@ func (n *newsroom) run(number int) string {
 	spans := writer.Records([]pack.Run{run})
 	log := writer.Section(must(proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{{Sequence: 1, Spans: spans}}})))
 	check(writer.Upload(n.ctx, n.store))
-	must(n.ledger.Commit(n.ctx, &wire.CommitRequest{Lease: "l1", Commits: []*wire.Commit{{
-		Crawl: created.ID, Token: 1, Version: 1, Generation: generation, Ending: wire.Ending_FINISH, Position: &wire.Position{
+	return &wire.Commit{
+		Crawl: created.ID, Token: n.first().Head.Token, Version: n.first().Version, Generation: generation, Ending: wire.Ending_FINISH, Position: &wire.Position{
 			Sequence: 1, ArchiveBytes: capturesPerRun, Saved: capturesPerRun, Discovered: capturesPerRun, Spans: 1, Log: []*wire.Ref{log}, OldestGeneration: generation, NewestGeneration: generation,
 		},
-	}}}))
-	return created.ID
+	}
 }
 
 // time makes a call again and again, and checks how often each answer has a text.
@@ -159,6 +159,9 @@ func BenchmarkCollection(b *testing.B) {
 	defer pool.Close()
 	conn := pool.Conn(must(rpc.NodeAddress(address)))
 	n := &newsroom{ctx: b.Context(), address: address, store: must(store.Open(b.Context(), cfg.StoreURL)), ledger: rpc.NewLedgerClient(conn)}
+	n.first = sync.OnceValue(func() *wire.Assignment {
+		return must(n.ledger.Watch(n.ctx, &wire.WatchRequest{Lease: "l1"})).Changed[0]
+	})
 	check(n.renew())
 	go wait.Every(n.ctx, 200*time.Millisecond, n.renew)
 	for runner := range int32(4) {
@@ -168,14 +171,18 @@ func BenchmarkCollection(b *testing.B) {
 
 	ids, began := make([]string, *collectionCrawls), time.Now()
 	var filling sync.WaitGroup
-	for first := range 2 {
-		filling.Go(func() {
-			for i := first; i < len(ids); i += 2 {
-				ids[i] = n.run(i)
+	for first := 0; first < len(ids); first += 32 {
+		commits := make([]*wire.Commit, min(32, len(ids)-first))
+		for i := range commits {
+			filling.Go(func() { commits[i] = n.run(first + i) })
+		}
+		filling.Wait()
+		for i, result := range must(n.ledger.Commit(n.ctx, &wire.CommitRequest{Lease: "l1", Commits: commits})).Results {
+			if ids[first+i] = commits[i].Crawl; result.Rejected {
+				b.Fatal(result)
 			}
-		})
+		}
 	}
-	filling.Wait()
 	fmt.Printf("%d crawls with %d captures took %v. At once:\n", len(ids), len(ids)*capturesPerRun, time.Since(began).Round(time.Second))
 	n.timeAll(b)
 

@@ -62,7 +62,7 @@ func (r *Reader) Each(ctx context.Context, url string) iter.Seq2[Capture, error]
 	return r.Scan(ctx, s.from, s.until, false)
 }
 
-// Latest returns the newest capture of exactly each of some normalised URLs that a filter keeps. Where there is none, its Crawl is empty.
+// Latest returns the newest capture of exactly each of some normalised URLs, or names of entries, that a filter keeps. Where there is none, its Crawl is empty.
 // The filter is called from several goroutines.
 func (r *Reader) Latest(ctx context.Context, urls []string, filter Filter) ([]Capture, error) {
 	found := make([]Capture, len(urls))
@@ -70,11 +70,11 @@ func (r *Reader) Latest(ctx context.Context, urls []string, filter Filter) ([]Ca
 		lookups, ctx := errgroup.WithContext(ctx)
 		lookups.SetLimit(parallelLookups)
 		for i, url := range urls {
-			s, exact := spanOf(url), index.Printable(url, "")
+			s, exact := spanOf(index.Named(url).ReplayURL()), index.Named(url).Name()
 			s.backward = true
 			lookups.Go(func() (err error) {
 				found[i], err = r.first(ctx, parts, s, func(a, b *Capture) bool { return a.Time.After(b.Time) }, func(c *Capture) (bool, error) {
-					if c.URL != exact {
+					if c.Name() != exact {
 						return false, nil
 					}
 					return filter.keeps(c)

@@ -48,12 +48,20 @@ func newBarriers() *barriers {
 type pollKey struct{}
 
 // A poll is one request that changes nothing.
-type poll struct{ synced atomic.Bool }
+type poll struct {
+	synced  atomic.Bool
+	hurried bool
+}
 
 // Polling marks the context of one request that changes nothing. Its calls of Sync may
 // wait a little longer, so that more of them share a barrier.
 func Polling(ctx context.Context) context.Context {
 	return context.WithValue(ctx, pollKey{}, new(poll))
+}
+
+// Hurried is Polling for a request that others of its client wait for, one after another. It does not wait longer.
+func Hurried(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pollKey{}, &poll{hurried: true})
 }
 
 // SkipNextSync spares a poll that has just passed a barrier its next one. The answer is
@@ -97,6 +105,8 @@ func (b *barriers) Sync(ctx context.Context) error {
 		return b.await(ctx, b.urgent)
 	case p.synced.Swap(false):
 		return nil
+	case p.hurried:
+		return b.await(ctx, b.urgent)
 	}
 	return b.await(ctx, b.polled)
 }
