@@ -25,8 +25,8 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/ledger/rules/commit.go", `t.whyRejected(c, commit); why != "" {`, `t.whyRejected(c, commit); why != "" && commit.Position.Sequence > head.Position.GetSequence() {`),
 		},
 		"the commit does not wait for the upload": {
-			plant.Replace("internal/worker/ship/shipper.go", "sh.err = wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })",
-				"go wait.Retry(s.ctx, nil, func() error { return sh.pack.Upload(s.ctx, s.store) })"),
+			plant.Replace("internal/worker/ship/shipper.go", "return wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })",
+				"go wait.Retry(s.ctx, nil, func() error { return sh.pack.Upload(s.ctx, s.store) }); return nil"),
 		},
 		"an upload that can be read counts as acknowledged": {
 			plant.Replace("internal/worker/ship/shipper.go", "return sh.pack.Upload(sh.ctx, s.store) })", `err := sh.pack.Upload(sh.ctx, s.store)

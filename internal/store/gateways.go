@@ -40,12 +40,13 @@ const (
 var errStalled = errors.New("the store did not answer in time")
 
 type gateway struct {
-	client       *minio.Core
-	direct       *minio.Core // only reads, keeps no connection, and needs no proof
-	marks        marks
-	proven       atomic.Bool               // it has served the cluster's claim, and not failed since
-	claimVersion atomic.Value              // a string: see findClaim
-	served       atomic.Pointer[time.Time] // any request, last
+	client        *minio.Core
+	direct        *minio.Core // only reads, keeps no connection, and needs no proof
+	marks         marks
+	proven        atomic.Bool               // it has served the cluster's claim, and not failed since
+	claimVersion  atomic.Value              // a string: see findClaim
+	served        atomic.Pointer[time.Time] // any request, last
+	overdueProofs atomic.Int32              // see awaitProof
 
 	logMu    sync.Mutex
 	reminder wait.Reminder

@@ -93,6 +93,9 @@ func (s *s3) guardDials(gw *gateway, transport http.RoundTripper) (guarded, dire
 		return shared.DialContext(ctx, network, cmp.Or(reached, address))
 	}
 	own.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if gw.overdueProofs.Load() > 0 {
+			return nil, errBacklog
+		}
 		conn, err := shared.DialContext(ctx, network, address)
 		o := s.owner.Load()
 		if err != nil || o == nil {
@@ -102,6 +105,7 @@ func (s *s3) guardDials(gw *gateway, transport http.RoundTripper) (guarded, dire
 		proving, cancel := context.WithTimeout(context.WithValue(context.Background(), addressKey{}, conn.RemoteAddr().String()), stallAfter)
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
+		defer gw.awaitProof()()
 		if err := gw.patiently(proving, func() error { return s.findClaim(proving, gw, gw.direct, o) }); err != nil {
 			conn.Close()
 			return nil, gw.unproved(o, err)
@@ -176,7 +180,7 @@ func (gw *gateway) unproved(o *owner, err error) error {
 
 // doubt takes a gateway's proof away. Calls go on without it, so only the log shows that it leads elsewhere.
 func (gw *gateway) doubt(o *owner, why error) {
-	if isThrottled(why) {
+	if IsThrottled(why) {
 		return
 	}
 	gw.proven.Store(false)

@@ -447,3 +447,35 @@ func TestAnUploadThatAProxyTurnsToAnotherStoreIsNotCountedAndNoFurtherOneFollows
 		}
 	})
 }
+
+func TestAGatewayThatOnlyAcceptsConnectionsIsNotSentEverMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var open, most atomic.Int32
+		transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			ours, theirs := net.Pipe()
+			open.Add(1)
+			go func() { io.Copy(io.Discard, theirs); open.Add(-1) }()
+			return ours, nil
+		}}
+		s, err := store.OpenS3(t.Context(), &url.URL{Host: "bucket", RawQuery: "endpoint=http://gateway.test"}, transport)
+		if err != nil {
+			t.Fatal(err)
+		}
+		store.Bind(s, "ours", slog.New(slog.DiscardHandler))
+		for range 60 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if store.Write(ctx, s, "a", nil) == nil {
+				t.Fatal("an upload succeeded")
+			}
+			<-ctx.Done()
+			cancel()
+			synctest.Wait()
+			most.Store(max(most.Load(), open.Load()))
+		}
+		if most.Load() > 12 {
+			t.Errorf("%d connections were open", most.Load())
+		}
+		transport.CloseIdleConnections()
+		time.Sleep(time.Minute) // for the last dials to end
+	})
+}

@@ -5,6 +5,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -16,9 +17,24 @@ const (
 	throttledPause   = 50 * time.Millisecond // on average; it doubles with each repeat
 	// A gateway that has served nothing for so long is not throttling but refusing, and repeats would only add to its load.
 	servedWithin = 10 * time.Second
+	proofOverdue = 2 * time.Second
 )
 
-func isThrottled(err error) bool { return errorCode(err) == "SlowDown" }
+var errBacklog = errors.New("the gateway has yet to answer on the last new connection")
+
+// IsThrottled reports whether the store has more requests than it can serve.
+func IsThrottled(err error) bool { return errorCode(err) == "SlowDown" || errors.Is(err, errBacklog) }
+
+// awaitProof notes that a new connection waits for its proof. While that is overdue no other is opened, and requests make do with
+// those that there are. Each try would add two connections, and a gateway that does nothing but accept them never catches up.
+func (gw *gateway) awaitProof() (done func()) {
+	overdue := time.AfterFunc(proofOverdue, func() { gw.overdueProofs.Add(1) })
+	return func() {
+		if !overdue.Stop() {
+			gw.overdueProofs.Add(-1)
+		}
+	}
+}
 
 // patiently makes a request, and repeats it while a gateway that serves others throttles it.
 func (gw *gateway) patiently(ctx context.Context, request func() error) error {
@@ -27,7 +43,7 @@ func (gw *gateway) patiently(ctx context.Context, request func() error) error {
 		if err == nil || isFinal(err) {
 			gw.served.Store(new(time.Now()))
 		}
-		if served := gw.served.Load(); !isThrottled(err) || repeats == throttledRepeats || served == nil || time.Since(*served) > servedWithin {
+		if served := gw.served.Load(); !IsThrottled(err) || repeats == throttledRepeats || served == nil || time.Since(*served) > servedWithin {
 			return err
 		}
 		if pause := throttledPause << repeats; !wait.Sleep(ctx, pause/2+rand.N(pause)) {

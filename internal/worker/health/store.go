@@ -38,6 +38,7 @@ type Store struct {
 	dialing        streak       // of probes
 	doubted        atomic.Bool
 	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
+	swampedAt      atomic.Pointer[time.Time] // or was throttled, or stood in a queue
 }
 
 // watch counts a call as failing from its start, since a store that is cut off may never answer.
@@ -60,7 +61,11 @@ func (s *Store) Put(ctx context.Context, name string, data io.ReaderAt, size int
 			s.overdue.Add(-1)
 		}
 	}()
+	began := time.Now()
 	err := watch(&s.uploads, func() error { return s.Store.Put(ctx, name, data, size) })
+	if store.IsThrottled(err) || err == nil && size <= testBytes && time.Since(began) > timing.ProbeAfter/2 {
+		s.swampedAt.Store(new(time.Now()))
+	}
 	if errors.Is(err, store.ErrFull) {
 		s.fullAt.Store(new(time.Now()))
 	}
@@ -146,6 +151,12 @@ func (s *Store) traced(ctx context.Context) context.Context {
 // unconnected reports whether probes have been trying in vain to connect for a while.
 func (s *Store) unconnected() bool { return s.dialing.length() > timing.WellBelow }
 
+// isSwamped reports whether the store answers, but has too much to do. Every worker's probes would keep it so.
+func (s *Store) isSwamped() bool {
+	at := s.swampedAt.Load()
+	return at != nil && time.Since(*at) < timing.BorrowerUploadTimeout
+}
+
 func (s *Store) full() bool {
 	at := s.fullAt.Load()
 	return at != nil && time.Since(*at) < fullMemory
@@ -158,7 +169,7 @@ func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probes.Go(func() { s.watchForTrickle(ctx, newName) })
-	var warnAt time.Time
+	var warnAt, probed time.Time
 	for wait.Sleep(ctx, timing.ProbeAfter) {
 		if s.doubted.Swap(false) || s.garbled.length() > 0 {
 			probes.Go(func() { s.Garbles(ctx, newName()) })
@@ -167,6 +178,10 @@ func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger
 			s.dialing.end()
 			continue
 		}
+		if s.isSwamped() && time.Since(probed) < timing.StoreTooSlow {
+			continue
+		}
+		probed = time.Now()
 		warn := time.Now().After(warnAt)
 		if warn {
 			warnAt = time.Now().Add(timing.BorrowerUploadTimeout)

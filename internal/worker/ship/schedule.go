@@ -2,6 +2,7 @@ package ship
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -11,6 +12,8 @@ const (
 	intervalPerCommit = 10
 	intervalPerUpload = 5
 	maxInterval       = 5 * time.Second
+	// While uploads take longer than this, no crawl's hurry earns it a pack between two others.
+	slowUpload = 300 * time.Millisecond
 )
 
 // A schedule says when a worker's crawls commit. Doing so together is what lets them share a pack.
@@ -24,6 +27,8 @@ type schedule struct {
 	interval time.Duration // as configured; the one in use is a multiple of it
 
 	commits, uploads latency
+	uploading        []time.Time // when each open upload began
+	lastUpload       time.Time
 }
 
 // newSchedule picks a random origin, so that workers which start together do not commit together.
@@ -36,6 +41,29 @@ func (s *schedule) next(now time.Time, advised time.Duration) time.Time {
 	wanted := max(advised, intervalPerCommit*s.commits.lasting(now), intervalPerUpload*s.uploads.lasting(now))
 	interval := max(s.interval, min(wanted, maxInterval).Truncate(s.interval))
 	return s.origin.Add(now.Sub(s.origin).Truncate(interval) + interval)
+}
+
+func (s *schedule) beginUpload(sent time.Time) {
+	s.uploading, s.lastUpload = append(s.uploading, sent), sent
+}
+
+func (s *schedule) endUpload(sent, now time.Time) {
+	i := slices.Index(s.uploading, sent)
+	s.uploading = slices.Delete(s.uploading, i, i+1)
+	s.uploads.answered(sent, now)
+}
+
+// holdBack returns how long a new pack must stay open for the store's sake.
+func (s *schedule) holdBack(now time.Time) time.Duration {
+	took, waited := s.uploads.lasting(now), time.Duration(0)
+	for _, sent := range s.uploading {
+		waited = max(waited, now.Sub(sent))
+	}
+	if max(took, waited) <= slowUpload {
+		return 0
+	}
+	apart := min(max(s.interval, intervalPerUpload*took), maxInterval)
+	return apart - max(now.Sub(s.lastUpload), 0)
 }
 
 // A latency is how long the last two calls of one kind took.

@@ -1,6 +1,8 @@
 package ship
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,4 +62,26 @@ func TestCommitIntervalGrowsOnlyWhileTheStoreStaysSlow(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestHurriedCrawlsDoNotSwampASlowStore(t *testing.T) {
+	for upload, most := range map[time.Duration]int{400 * time.Millisecond: 45, 2 * time.Second: 25} {
+		withShipper(t, func(t *testing.T, s *Shipper, _ *fakeLedger, objects *storetest.Store) {
+			objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: upload} })
+			var crawls sync.WaitGroup
+			for i, began := 0, time.Now(); i < 10; i++ {
+				crawls.Go(func() {
+					for time.Since(began) < time.Minute {
+						time.Sleep(time.Duration(i+1) * 30 * time.Millisecond)
+						if err := ship(t.Context(), s, fmt.Sprint(i), 10); err != nil {
+							t.Error(err)
+						}
+					}
+				})
+			}
+			if crawls.Wait(); objects.Stats().Puts > most {
+				t.Errorf("%d uploads of %v in a minute", objects.Stats().Puts, upload)
+			}
+		})
+	}
 }

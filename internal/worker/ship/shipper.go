@@ -162,7 +162,7 @@ func (s *Shipper) add(crawl string, size int64, write WriteFunc) (*shipment, int
 	defer s.mu.Unlock()
 	if s.open == nil || !s.open.hasRoomFor(crawl) {
 		s.open = s.newShipment()
-		go s.sendShared(s.open)
+		go s.sendShared(s.open, max(linger, s.schedule.holdBack(time.Now())))
 	}
 	return s.open, s.open.add(crawl, write)
 }
@@ -207,8 +207,8 @@ func (s *Shipper) closeLocked(sh *shipment) {
 	}
 }
 
-func (s *Shipper) sendShared(sh *shipment) {
-	wait.Sleep(sh.ctx, linger)
+func (s *Shipper) sendShared(sh *shipment, after time.Duration) {
+	wait.Sleep(sh.ctx, after)
 	if s.shared.Acquire(sh.ctx, 1) == nil {
 		defer s.shared.Release(1)
 	}
@@ -237,12 +237,17 @@ func (s *Shipper) send(sh *shipment) {
 
 // upload notes how long the store took beyond the time of the bytes, which fewer packs would not shorten.
 func (s *Shipper) upload(sh *shipment) error {
+	if sh.pack.Size() == 0 {
+		return nil
+	}
 	sent := time.Now().Add(TransferTime(sh.pack.Size()))
-	err := wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })
-	if err == nil && sh.pack.Size() > 0 {
+	s.mu.Lock()
+	s.schedule.beginUpload(sent)
+	s.mu.Unlock()
+	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.schedule.uploads.answered(sent, time.Now())
-	}
-	return err
+		s.schedule.endUpload(sent, time.Now())
+	}()
+	return wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })
 }
