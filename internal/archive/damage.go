@@ -68,8 +68,6 @@ func (report DamageReporter) Check(ctx context.Context, err error) error {
 
 // IsSound reports whether a place that was reported as damaged can be read now.
 func IsSound(ctx context.Context, s store.Store, place *wire.Ref) bool {
-	if place.Offset == 0 && strings.HasSuffix(place.Object, ".warc.gz") { // A file's warcinfo record has only gzip's checksum.
-		return readMember(ctx, s, place.Object, 0, make([]byte, place.Length), warc.IsInfo) == nil
-	}
-	return pack.IsSound(ctx, s, place)
+	mayBeInfo := place.Offset == 0 && strings.HasSuffix(place.Object, ".warc.gz") // A file's warcinfo record has only gzip's checksum.
+	return pack.IsSound(ctx, s, place) || mayBeInfo && readMember(ctx, s, place.Object, 0, make([]byte, place.Length), warc.IsInfo) == nil
 }

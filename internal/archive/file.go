@@ -20,7 +20,7 @@ func (m Manifest) Size() int64 { return int64(len(m.info())) + m.Head.GetPositio
 
 func (m Manifest) info() []byte { return warc.Info(m.Crawl, m.Crawl+".warc.gz", m.Created, m.Info) }
 
-// OpenFile starts reading one sealed file, exactly as it lies in the store.
+// OpenFile starts reading one sealed file.
 func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile, damaged DamageReporter) (*Reader, error) {
 	// It is read like an archive that holds nothing else, under its own warcinfo record.
 	alone := proto.CloneOf(file)
@@ -34,9 +34,9 @@ func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile, damaged
 	}
 	r.info, r.size = make([]byte, file.HeaderBytes), file.HeaderBytes+file.Length
 	err = retry(r.ctx, func(int) error {
-		err := readMember(ctx, s, file.Object, 0, r.info, warc.IsInfo)
+		err := readMember(ctx, s, OwnObject(file), 0, r.info, warc.IsInfo)
 		if isDamage(err) {
-			return &pack.Damage{Place: &wire.Ref{Object: file.Object, Length: file.HeaderBytes}, Cause: err}
+			return &pack.Damage{Place: &wire.Ref{Object: OwnObject(file), Length: file.HeaderBytes}, Cause: err}
 		}
 		return err
 	})

@@ -26,7 +26,11 @@ type damageError struct {
 
 func (e damageError) Unwrap() error { return e.error }
 
+// isDamaged is false for an extent, which is sealed as it is, and can be restored afterwards.
 func (s Sealer) isDamaged(ctx context.Context, span *wire.Span) bool {
+	if inExtent(span) {
+		return false
+	}
 	_, err := pack.Read(ctx, s.Store, span.Ref)
 	return isDamage(err)
 }

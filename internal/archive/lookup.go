@@ -208,7 +208,8 @@ func addRun(batch *index.Batch, base int64, run []*wire.Span, entries []byte) er
 // readEntries turns to a run's records if it has no entries, or they are damaged.
 func (x *Index) readEntries(ctx context.Context, run []*wire.Span) ([]byte, error) {
 	if ref := pack.Entries(run[len(run)-1]); ref != nil {
-		if entries, err := pack.Read(ctx, x.store, ref); !errors.Is(err, pack.ErrDamaged) {
+		entries, err := pack.Read(ctx, x.store, ref)
+		if lost := errors.Is(err, pack.ErrDamaged) || isDamage(err) && inExtent(run[0]); !lost {
 			return entries, err
 		}
 	}
@@ -334,7 +335,11 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 }
 
 func (x *Index) scanFile(ctx context.Context, file *wire.SealedFile, base int64) (*index.Batch, error) {
-	spans, batch := fileSpans(file), index.NewBatch(base+file.Start)
+	spans, err := Spans(ctx, x.store, file)
+	if err != nil {
+		return nil, err
+	}
+	batch := index.NewBatch(base + file.Start)
 	entries, err := x.scan(ctx, spans)
 	if err == nil {
 		err = addRun(batch, base, spans, entries)

@@ -69,19 +69,25 @@ func (e *Earlier) check(ctx context.Context, age time.Duration, record index.Pla
 		return err
 	}
 	if file != nil && payloadBytes <= aloneBytes {
-		return e.index.checkMember(ctx, file.Object, file.HeaderBytes+at-file.Start, record.Length)
-	} else if file != nil {
-		spans = fileSpans(file)
-	}
-	for end := at + record.Length; at < end; {
-		i := sort.Search(len(spans), func(i int) bool { return spanEnd(spans[i]) > at })
-		if i == len(spans) || spans[i].Start > at {
-			return errMissingSpans(m.Crawl, at)
-		}
-		if err := e.index.checkSpan(ctx, spans[i].Ref); err != nil {
+		object, offset, err := placeIn(ctx, e.index.store, e.index.cache, file, at)
+		if err != nil {
 			return err
 		}
-		at = spanEnd(spans[i])
+		return e.index.checkMember(ctx, object, offset, record.Length)
+	} else if file != nil {
+		if spans, err = cachedSpans(ctx, e.index.store, e.index.cache, file); err != nil {
+			return err
+		}
+	}
+	for end := at + record.Length; at < end; {
+		span := spanAt(spans, at)
+		if span == nil {
+			return errMissingSpans(m.Crawl, at)
+		}
+		if err := e.index.checkSpan(ctx, span.Ref); err != nil {
+			return err
+		}
+		at = spanEnd(span)
 	}
 	return nil
 }

@@ -117,7 +117,7 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 			changed = true
 		}
 		for _, f := range kept {
-			files = append(files, &wire.SealedFile{Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs})
+			files = append(files, &wire.SealedFile{Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs, Layout: f.Layout})
 		}
 	}
 	return files, changed, nil

@@ -5,9 +5,9 @@
 // still lie in packs. Sealing and repacking move bytes without changing their
 // offsets, so a reader whose pack has been collected just looks the offset up again.
 //
-// Sealing passes over records that are damaged, and leaves a gap: see gap.go.
+// Sealing leaves extents where they are (layout.go). It passes over records that are damaged, and leaves a gap: see gap.go.
 //
-// Every span has the index's entries for its records right behind it, and sealing sorts those into
+// Every span has the index's entries for its records, and sealing sorts those into
 // a table beside the file. Files are then merged into volumes (volume.go). An [Index] puts
 // tables and spans together, to find a URL (lookup.go) or to read everything in order (view.go).
 package archive
@@ -134,8 +134,10 @@ func (r *Reader) findSpans(at int64) error {
 		return nil
 	}
 	file, err := FileAt(r.ctx, r.store, r.files, at)
+	if file != nil {
+		r.spans, err = Spans(r.ctx, r.store, file)
+	}
 	if file != nil || err != nil {
-		r.spans = fileSpans(file)
 		return err
 	}
 	if len(r.tail)+len(r.gaps) == 0 && len(r.files) > 0 {
@@ -162,14 +164,6 @@ func (r *Reader) findSpans(at int64) error {
 
 func errMissingSpans(crawl string, at int64) error {
 	return fmt.Errorf("archive of %s has a gap at %d: %w", crawl, at, pack.ErrDamaged)
-}
-
-func fileSpans(file *wire.SealedFile) []*wire.Span {
-	spans := pack.Split(file.GetObject(), file.GetHeaderBytes(), file.GetLength(), file.GetCrcs())
-	for _, span := range spans {
-		span.Start += file.Start
-	}
-	return spans
 }
 
 func retry(ctx context.Context, attempt func(try int) error) error {

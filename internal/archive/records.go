@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -18,6 +19,7 @@ type Records struct {
 	ctx     context.Context
 	store   store.Store
 	sources func(crawl string) Source
+	layouts *lru.Cache
 
 	// busy is held while the store is read. A mutex would stop a simulated clock meanwhile.
 	busy chan struct{}
@@ -42,7 +44,7 @@ type locating struct {
 
 // NewRecords returns Records that are bound to ctx, which must end once they are no longer needed.
 func NewRecords(ctx context.Context, s store.Store, sources func(crawl string) Source) *Records {
-	return &Records{ctx: ctx, store: s, sources: sources, busy: make(chan struct{}, 1)}
+	return &Records{ctx: ctx, store: s, sources: sources, layouts: lru.New(1 << 20), busy: make(chan struct{}, 1)}
 }
 
 // Read fills data with the bytes of a record, from one of them on.
@@ -69,7 +71,9 @@ func (r *Records) Read(data []byte, record index.Place, from int64) error {
 
 // Records is NewRecords for the index's store.
 func (x *Index) Records(ctx context.Context, sources func(crawl string) Source) *Records {
-	return NewRecords(ctx, x.store, sources)
+	r := NewRecords(ctx, x.store, sources)
+	r.layouts = x.cache
+	return r
 }
 
 // Reader returns a record, which it reads from the store in pieces of some size.
@@ -117,15 +121,13 @@ func (r *Records) open(crawl string) (*located, error) {
 // readAlone reads no more than one record, where a Reader would read a whole span for the
 // sake of its checksum. The record's own checksum stands in for that. It reports whether all went well.
 func (r *Records) readAlone(a *located, data []byte, at int64) bool {
-	if i := sort.Search(len(a.unsealed), func(i int) bool { return spanEnd(a.unsealed[i]) >= at+int64(len(data)) }); i < len(a.unsealed) {
-		if span := a.unsealed[i]; span.Start <= at {
-			return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, warc.IsSound) == nil
-		}
+	if span := spanAt(a.unsealed, at); span != nil {
+		return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, warc.IsSound) == nil
 	}
 	i := sort.Search(len(a.files), func(i int) bool { return fileEnd(a.files[i]) > at })
 	if i == len(a.files) || a.files[i].Start > at {
 		return false
 	}
-	file := a.files[i]
-	return readMember(r.ctx, r.store, file.Object, file.HeaderBytes+at-file.Start, data, warc.IsSound) == nil
+	object, offset, err := placeIn(r.ctx, r.store, r.layouts, a.files[i], at)
+	return err == nil && readMember(r.ctx, r.store, object, offset, data, warc.IsSound) == nil
 }

@@ -59,7 +59,8 @@ type salvage struct {
 	index    *Index
 	out      io.Writer
 	base, at int64
-	lost     int64 // the bytes just before at
+	lost     int64  // the bytes just before at
+	missing  string // the object that was last found to be
 }
 
 // step deals with the rest of the sealed file, or the next unsealed records.
@@ -158,16 +159,23 @@ func (s *salvage) salvagePages(file *wire.SealedFile) error {
 
 func (s *salvage) salvagePage(file *wire.SealedFile, end int64) error {
 	data := make([]byte, end-s.at)
-	read := func() error {
-		return readMember(s.ctx, s.store, file.Object, file.HeaderBytes+s.at-file.Start, data, warc.IsSound)
+	object, offset, err := placeIn(s.ctx, s.store, s.index.cache, file, s.at)
+	if err != nil {
+		return err
 	}
-	err := read()
-	if errors.Is(err, pack.ErrDamaged) {
+	read := func() error {
+		if object == s.missing {
+			return store.ErrNotFound
+		}
+		return readMember(s.ctx, s.store, object, offset, data, warc.IsSound)
+	}
+	if err = read(); errors.Is(err, pack.ErrDamaged) {
 		err = read() // it may have been garbled on its way
 	}
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return err
+		s.missing = object
+		fallthrough
 	case errors.Is(err, pack.ErrDamaged):
 		s.skipTo(end)
 		return nil

@@ -3,16 +3,13 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding"
 	"errors"
 	"fmt"
-	"hash"
-	"hash/crc32"
-	"io"
 	"iter"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -148,7 +145,8 @@ func (v *View) addFile(ctx context.Context, p part) error {
 		if root == nil {
 			return cmp.Or[error](err, &Unindexed{p.start})
 		}
-		p.file = &wire.SealedFile{Index: root, Digests: p.file.Digests}
+		p.file = proto.CloneOf(p.file)
+		p.file.Index = root
 	}
 	if p.end > v.Version { // only rows by offset can be cut off there, so the others are made anew
 		p.batch = index.NewBatch(p.start)
@@ -276,73 +274,4 @@ func (v *View) inTurn(ctx context.Context, parts iter.Seq2[int, part], sourcesOf
 			}
 		}
 	}
-}
-
-// A digester carries on the digests of a WARC.
-type digester struct {
-	sha256 hash.Hash
-	crc32  uint32
-}
-
-// newDigester starts from the beginning if from is nil.
-func newDigester(from *wire.Digests) (*digester, error) {
-	d := &digester{sha256.New(), from.GetCrc32()}
-	if from == nil {
-		return d, nil
-	}
-	return d, d.sha256.(encoding.BinaryUnmarshaler).UnmarshalBinary(from.Sha256)
-}
-
-func (d *digester) add(data []byte) {
-	d.sha256.Write(data)
-	d.crc32 = crc32.Update(d.crc32, crc32.IEEETable, data)
-}
-
-func (d *digester) state() *wire.Digests {
-	state, _ := d.sha256.(encoding.BinaryMarshaler).MarshalBinary() // it never fails
-	return &wire.Digests{Sha256: state, Crc32: d.crc32}
-}
-
-// digested is how far this node has lately worked out a crawl's digests.
-type digested struct {
-	end int64
-	*wire.Digests
-}
-
-type digestedKey string
-
-// Digests returns the SHA-256 and the CRC-32 of the WARC. Sealing has carried them along, so it reads only what
-// is unsealed, and was not read for an earlier version. It has compute run each piece of that work.
-func (v *View) Digests(ctx context.Context, compute func(work func()) error) (sha256 []byte, crc32 uint32, err error) {
-	known, _ := v.index.cache.Get(digestedKey(v.crawl)).(digested)
-	if known.end > v.Version {
-		known = digested{}
-	}
-	for _, p := range v.parts {
-		if p.file.GetDigests() != nil && p.end > known.end {
-			known = digested{p.end, p.file.Digests}
-		}
-	}
-	d, err := newDigester(known.Digests)
-	if err == nil && known.end < v.Version {
-		err = v.digest(ctx, d, known.end, compute)
-	}
-	return d.sha256.Sum(nil), d.crc32, err
-}
-
-func (v *View) digest(ctx context.Context, d *digester, at int64, compute func(work func()) error) error {
-	r, err := Open(ctx, v.index.store, v.source)
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	defer func() { v.index.cache.Put(digestedKey(v.crawl), digested{at, d.state()}, 0) }()
-	buffer := make([]byte, min(digestBytes, v.Version-at))
-	for _, err = r.Seek(at, io.SeekStart); err == nil && at < v.Version; {
-		data := buffer[:min(digestBytes, v.Version-at)]
-		if _, err = io.ReadFull(r, data); err == nil {
-			err = compute(func() { d.add(data); at += int64(len(data)) })
-		}
-	}
-	return err
 }

@@ -8,9 +8,7 @@ package archive
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -94,18 +92,9 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 func spareParts(volume *wire.SealedFile) string { return volume.Object + ".parts" }
 
 func readParts(ctx context.Context, s store.Store, volume *wire.SealedFile) ([]*wire.SealedFile, error) {
-	data, err := pack.Read(ctx, s, volume.Parts)
-	if isDamage(err) {
-		data, err = pack.Read(ctx, s, &wire.Ref{Object: spareParts(volume), Length: volume.Parts.Length, Crc: volume.Parts.Crc})
-	}
-	if err != nil {
-		return nil, err
-	}
 	var list wire.Volume
-	if err := proto.Unmarshal(data, &list); err != nil {
-		return nil, fmt.Errorf("%s: %w: %w", volume.Object, pack.ErrDamaged, err)
-	}
-	return list.Parts, nil
+	err := readEither(ctx, s, volume.Parts, spareParts(volume), &list)
+	return list.Parts, err
 }
 
 // Files returns the wanted WARC files among some files and volumes, in order. It looks only into the volumes that are wanted.
@@ -136,32 +125,4 @@ func FileAt(ctx context.Context, s store.Store, among []*wire.SealedFile, at int
 		return nil, err
 	}
 	return files[0], nil
-}
-
-// Orphans returns a test for the objects in the Folder of a crawl that will never change again: whether one
-// belongs to a file or a volume whose place another has taken.
-func Orphans(ctx context.Context, s store.Store, crawl string, among []*wire.SealedFile) (func(object string) bool, error) {
-	volumes, named, byStart := map[string]bool{}, map[string]bool{}, map[int64]string{}
-	all, err := Files(ctx, s, among, func(f *wire.SealedFile) bool {
-		if f.Parts != nil {
-			volumes[f.Object] = true
-		} else {
-			named[f.Object], byStart[f.Start] = true, f.Object
-		}
-		return true
-	})
-	if isDamage(err) {
-		return func(string) bool { return false }, nil // what is needed is not known
-	}
-	size := sizeOf(all)
-	return func(object string) bool {
-		if isLateCopy(crawl, object, size) {
-			return !named[object]
-		}
-		if strings.HasPrefix(object, volumePrefix(crawl)) {
-			return !volumes[index.Name(object)]
-		}
-		start, ok := StartOf(crawl, object)
-		return ok && !strings.HasPrefix(object, byStart[start])
-	}, err
 }

@@ -33,47 +33,49 @@ type curator struct {
 // One site's pages are built by scripts, so its crawls are complete only if the renderer follows revisits.
 func TestNoRevisitLosesItsOriginalAmidDeletionsAndFaults(t *testing.T) {
 	long.AndWithRace(t)
-	forSeeds(t, seeds(t)/4, func(r *run) { r.users = nil }, func(r *run, d *dice) {
-		r.mu.Lock()
-		r.renderers = []string{"r0"}
-		r.mu.Unlock()
-		r.start("r0")
-		r.upkeep.KeepEnded = pick(d, second, second, 20*second, time.Hour)
-		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
-		r.sleep(recovery)
-		r.web.sites[0].pages, r.web.sites[1].scripted = 200, true
-		var work sync.WaitGroup
-		var curators []*curator
-		for i, s := range r.web.sites[:3] {
-			l, own := &curator{run: r, caller: server.Caller{Tenant: fmt.Sprint("library", i)}, site: s}, d.split()
-			curators = append(curators, l)
-			work.Go(func() { l.work(own) })
+	forSeeds(t, seeds(t)/4, func(r *run) { r.users = nil }, (*run).curateAmidFaults)
+}
+
+func (r *run) curateAmidFaults(d *dice) {
+	r.mu.Lock()
+	r.renderers = []string{"r0"}
+	r.mu.Unlock()
+	r.start("r0")
+	r.upkeep.KeepEnded = pick(d, second, second, 20*second, time.Hour)
+	r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
+	r.sleep(recovery)
+	r.web.sites[0].pages, r.web.sites[1].scripted = 200, true
+	var work sync.WaitGroup
+	var curators []*curator
+	for i, s := range r.web.sites[:3] {
+		l, own := &curator{run: r, caller: server.Caller{Tenant: fmt.Sprint("library", i)}, site: s}, d.split()
+		curators = append(curators, l)
+		work.Go(func() { l.work(own) })
+	}
+	// A change that is accepted while the store is away rests on the coordinators' disks, so those fail only in a calm.
+	for range 2 {
+		if r.seed%2 == 0 {
+			r.storm(d, stormFaults())
+		} else {
+			r.during("the coordinators return on other disks", func() { r.swapDisks(d, r.coordinators) })
+			r.sleep(d.between(0, stormTime))
 		}
-		// A change that is accepted while the store is away rests on the coordinators' disks, so those fail only in a calm.
-		for range 2 {
-			if r.seed%2 == 0 {
-				r.storm(d, stormFaults())
-			} else {
-				r.during("the coordinators return on other disks", func() { r.swapDisks(d, r.coordinators) })
-				r.sleep(d.between(0, stormTime))
+	}
+	work.Wait()
+	r.sleep(time.Minute) // for what is deleted to be purged
+	for _, l := range curators {
+		l.judge()
+	}
+	r.sleep(time.Minute)
+	for _, l := range curators {
+		for _, id := range l.made {
+			for object := range r.objects.Store.List(context.Background(), archive.Folder(id), "") {
+				l.breach("%s is left", object.Name)
 			}
 		}
-		work.Wait()
-		r.sleep(time.Minute) // for what is deleted to be purged
-		for _, l := range curators {
-			l.judge()
-		}
-		r.sleep(time.Minute)
-		for _, l := range curators {
-			for _, id := range l.made {
-				for object := range r.objects.Store.List(context.Background(), archive.Folder(id), "") {
-					l.breach("%s is left", object.Name)
-				}
-			}
-		}
-		r.judgeGarbage()
-		r.finished = nil // The usual judges know only users' crawls.
-	})
+	}
+	r.judgeGarbage()
+	r.finished = nil // The usual judges know only users' crawls.
 }
 
 func (l *curator) work(d *dice) {

@@ -37,25 +37,28 @@ func TestUsersLoseNothingWhateverDisksTheCoordinatorsReturnOn(t *testing.T) {
 // the disks, and any other fault may strike a restore. Users only watch: a change that is
 // accepted while the store is away rests on the coordinators' disks alone.
 func TestNothingShownIsLostWhenDisksFailInAStorm(t *testing.T) {
-	onlyWatch := func(r *run) {
-		for _, u := range r.users {
-			u.arrival, u.plan, u.site.latency = 0, nil, max(u.site.latency, second)
-			u.spec.Limits.MaxSlots = nil // a slow giant could not finish in time on one slot
-		}
+	forSeeds(t, seeds(t)/2, onlyWatch, (*run).failDisksInAStorm)
+}
+
+func onlyWatch(r *run) {
+	for _, u := range r.users {
+		u.arrival, u.plan, u.site.latency = 0, nil, max(u.site.latency, second)
+		u.spec.Limits.MaxSlots = nil // a slow giant could not finish in time on one slot
 	}
-	forSeeds(t, seeds(t)/2, onlyWatch, func(r *run, d *dice) {
-		r.sleep(5 * second)
-		own := d.split()
-		r.beside(func() { r.storm(d, stormFaults()) }, func() {
-			for range 3 {
-				r.during("the coordinators return on other disks", func() {
-					if own.chance(0.6) {
-						defer r.impose(failWitness())()
-					}
-					r.swapDisks(own, r.coordinators[own.below(len(r.coordinators)):])
-				})
-			}
-		})
+}
+
+func (r *run) failDisksInAStorm(d *dice) {
+	r.sleep(5 * second)
+	own := d.split()
+	r.beside(func() { r.storm(d, stormFaults()) }, func() {
+		for range 3 {
+			r.during("the coordinators return on other disks", func() {
+				if own.chance(0.6) {
+					defer r.impose(failWitness())()
+				}
+				r.swapDisks(own, r.coordinators[own.below(len(r.coordinators)):])
+			})
+		}
 	})
 }
 

@@ -153,6 +153,15 @@ func (c *PendingCommit) Prepare(ctx context.Context) (err error) {
 // Size is about how much Write adds to a pack.
 func (c *PendingCommit) Size() int64 { return c.changes.bytes + int64(len(c.data)) }
 
+// RecordBytes is how much of that is records and their entries.
+func (c *PendingCommit) RecordBytes() int64 { return c.changes.bytes }
+
+// WriteExtent puts the records into an extent, so that Write adds only their entries to its pack.
+func (c *PendingCommit) WriteExtent(w *pack.Writer) {
+	c.changes.spans = append(c.changes.spans, w.Extent(c.changes.records)...)
+	c.changes.records, c.changes.bytes = nil, c.changes.bytes-w.Size()
+}
+
 // Write adds the sections to a pack, and returns what to send to the ledger once
 // that is stored.
 func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
@@ -165,11 +174,11 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	position.ArchiveBytes, position.EntryBytes = c.log.position.GetArchiveBytes(), c.log.position.GetEntryBytes()
 	var added []*wire.Span
 	own := w.Records(c.changes.records)
-	for _, span := range slices.Concat(c.changes.spans, own) {
+	for _, span := range slices.Concat(w.Place(c.changes.spans), own) {
 		added = append(added, &wire.Span{Start: position.ArchiveBytes, Ref: span.Ref, Entries: span.Entries, Continued: span.Continued})
 		position.ArchiveBytes += span.Ref.Length
 		position.EntryBytes += span.Entries.GetLength()
-		fresh = append(fresh, span.Ref.Object)
+		fresh = pack.AppendObjects(fresh, span)
 	}
 	position.Spans = c.log.position.GetSpans() + int64(len(added))
 	if len(own) == 1 {

@@ -2397,9 +2397,10 @@ type Span struct {
 	Start     int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
 	Ref       *Ref                   `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
 	Continued bool                   `protobuf:"varint,3,opt,name=continued,proto3" json:"continued,omitempty"` // it ends inside a record
-	// The index.Entry of each record that ends in it. They lie in the same object, which this
-	// does not name again. It is absent if there are none, and in spans from before this field.
-	Entries       *Ref `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The index.Entry of each record that ends in it. This names no object if they lie in the
+	// same one. It is absent if there are none, and in spans from before this field.
+	Entries       *Ref   `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	LooseEntries  []byte `protobuf:"bytes,5,opt,name=loose_entries,json=looseEntries,proto3" json:"loose_entries,omitempty"` // of an extent, until they are put into a pack; never stored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2458,6 +2459,13 @@ func (x *Span) GetContinued() bool {
 func (x *Span) GetEntries() *Ref {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Span) GetLooseEntries() []byte {
+	if x != nil {
+		return x.LooseEntries
 	}
 	return nil
 }
@@ -2547,8 +2555,9 @@ type SealedFile struct {
 	Digests     *Digests               `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`                          // absent if those of the file before it were not known
 	HasListing  bool                   `protobuf:"varint,40,opt,name=has_listing,json=hasListing,proto3" json:"has_listing,omitempty"` // it is the first of a deleted crawl, and its index stands for all: see archive.Index.List
 	// A volume has these too, and of the above only start, length, index, digests, and the latest sealed_unix.
-	Parts         *Ref  `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`  // a Volume
-	Level         int32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"` // one more than that of its highest part
+	Parts         *Ref    `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`   // a Volume
+	Level         int32   `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`  // one more than that of its highest part
+	Layout        *Layout `protobuf:"bytes,20,opt,name=layout,proto3" json:"layout,omitempty"` // if some of the run lies in extents. It then has no md5, sha1, crcs or digests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2674,6 +2683,74 @@ func (x *SealedFile) GetLevel() int32 {
 	return 0
 }
 
+func (x *SealedFile) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// Layout says where the records of a sealed file lie.
+type Layout struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Spans            *Ref                   `protobuf:"bytes,1,opt,name=spans,proto3" json:"spans,omitempty"`                                                // a LogEntry
+	OldestGeneration int64                  `protobuf:"varint,2,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"` // of its extents
+	NewestGeneration int64                  `protobuf:"varint,3,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Layout) Reset() {
+	*x = Layout{}
+	mi := &file_head_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layout) ProtoMessage() {}
+
+func (x *Layout) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Layout) GetSpans() *Ref {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Layout) GetOldestGeneration() int64 {
+	if x != nil {
+		return x.OldestGeneration
+	}
+	return 0
+}
+
+func (x *Layout) GetNewestGeneration() int64 {
+	if x != nil {
+		return x.NewestGeneration
+	}
+	return 0
+}
+
 // Volume lists the files, or smaller volumes, that a volume stands for.
 type Volume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2684,7 +2761,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2773,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2786,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2730,7 +2807,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2819,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2832,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2786,7 +2863,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2875,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2888,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2860,7 +2937,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2949,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2962,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2917,7 +2994,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3006,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3019,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -3218,18 +3295,19 @@ const file_head_proto_rawDesc = "" +
 	"\blimiting\x18\x0f \x01(\bR\blimiting\x12\x14\n" +
 	"\x05heads\x18\x10 \x01(\x05R\x05heads\x12!\n" +
 	"\fhead_outcome\x18\x11 \x01(\x05R\vheadOutcome\x12\x16\n" +
-	"\x06status\x18\x12 \x01(\x05R\x06statusJ\x04\b\r\x10\x0e\"\x86\x01\n" +
+	"\x06status\x18\x12 \x01(\x05R\x06statusJ\x04\b\r\x10\x0e\"\xab\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
 	"\tcontinued\x18\x03 \x01(\bR\tcontinued\x12(\n" +
-	"\aentries\x18\x04 \x01(\v2\x0e.fairshare.RefR\aentries\"}\n" +
+	"\aentries\x18\x04 \x01(\v2\x0e.fairshare.RefR\aentries\x12#\n" +
+	"\rloose_entries\x18\x05 \x01(\fR\flooseEntries\"}\n" +
 	"\vRobotsRules\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
 	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\x12\x1d\n" +
 	"\n" +
-	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\x81\x03\n" +
+	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\xac\x03\n" +
 	"\n" +
 	"SealedFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
@@ -3247,7 +3325,12 @@ const file_head_proto_rawDesc = "" +
 	"\vhas_listing\x18( \x01(\bR\n" +
 	"hasListing\x12$\n" +
 	"\x05parts\x18\v \x01(\v2\x0e.fairshare.RefR\x05parts\x12\x14\n" +
-	"\x05level\x18\f \x01(\x05R\x05level\"5\n" +
+	"\x05level\x18\f \x01(\x05R\x05level\x12)\n" +
+	"\x06layout\x18\x14 \x01(\v2\x11.fairshare.LayoutR\x06layout\"\x88\x01\n" +
+	"\x06Layout\x12$\n" +
+	"\x05spans\x18\x01 \x01(\v2\x0e.fairshare.RefR\x05spans\x12+\n" +
+	"\x11oldest_generation\x18\x02 \x01(\x03R\x10oldestGeneration\x12+\n" +
+	"\x11newest_generation\x18\x03 \x01(\x03R\x10newestGeneration\"5\n" +
 	"\x06Volume\x12+\n" +
 	"\x05parts\x18\x01 \x03(\v2\x15.fairshare.SealedFileR\x05parts\"7\n" +
 	"\aDigests\x12\x16\n" +
@@ -3287,7 +3370,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -3319,36 +3402,37 @@ var file_head_proto_goTypes = []any{
 	(*Span)(nil),         // 27: fairshare.Span
 	(*RobotsRules)(nil),  // 28: fairshare.RobotsRules
 	(*SealedFile)(nil),   // 29: fairshare.SealedFile
-	(*Volume)(nil),       // 30: fairshare.Volume
-	(*Digests)(nil),      // 31: fairshare.Digests
-	(*Manifest)(nil),     // 32: fairshare.Manifest
-	(*Owner)(nil),        // 33: fairshare.Owner
-	(*Shelf)(nil),        // 34: fairshare.Shelf
-	nil,                  // 35: fairshare.Position.SkipsEntry
-	nil,                  // 36: fairshare.Position.TriesEntry
-	nil,                  // 37: fairshare.HostHistory.TroublesEntry
-	nil,                  // 38: fairshare.HostHistory.TriesEntry
+	(*Layout)(nil),       // 30: fairshare.Layout
+	(*Volume)(nil),       // 31: fairshare.Volume
+	(*Digests)(nil),      // 32: fairshare.Digests
+	(*Manifest)(nil),     // 33: fairshare.Manifest
+	(*Owner)(nil),        // 34: fairshare.Owner
+	(*Shelf)(nil),        // 35: fairshare.Shelf
+	nil,                  // 36: fairshare.Position.SkipsEntry
+	nil,                  // 37: fairshare.Position.TriesEntry
+	nil,                  // 38: fairshare.HostHistory.TroublesEntry
+	nil,                  // 39: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	35, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	36, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
 	8,  // 6: fairshare.Position.added:type_name -> fairshare.Added
-	36, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	37, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	11, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
 	7,  // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	9,  // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	6,  // 11: fairshare.Position.needs:type_name -> fairshare.Need
 	13, // 12: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	34, // 13: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	35, // 13: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
 	27, // 14: fairshare.LogEntry.spans:type_name -> fairshare.Span
 	28, // 15: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
 	27, // 16: fairshare.LogEntry.moved:type_name -> fairshare.Span
 	27, // 17: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	34, // 18: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	35, // 18: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
 	23, // 19: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
 	21, // 20: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
 	20, // 21: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
@@ -3360,26 +3444,28 @@ var file_head_proto_depIdxs = []int32{
 	18, // 27: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
 	1,  // 28: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
 	22, // 29: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	37, // 30: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	38, // 31: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	38, // 30: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	39, // 31: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
 	24, // 32: fairshare.HostHistory.controls:type_name -> fairshare.Control
 	0,  // 33: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
 	1,  // 34: fairshare.Span.ref:type_name -> fairshare.Ref
 	1,  // 35: fairshare.Span.entries:type_name -> fairshare.Ref
 	1,  // 36: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	31, // 37: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	32, // 37: fairshare.SealedFile.digests:type_name -> fairshare.Digests
 	1,  // 38: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	29, // 39: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 40: fairshare.Manifest.head:type_name -> fairshare.Head
-	29, // 41: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 42: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	26, // 43: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	25, // 44: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 39: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	1,  // 40: fairshare.Layout.spans:type_name -> fairshare.Ref
+	29, // 41: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 42: fairshare.Manifest.head:type_name -> fairshare.Head
+	29, // 43: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 44: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	26, // 45: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	25, // 46: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -3393,7 +3479,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

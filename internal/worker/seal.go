@@ -24,7 +24,7 @@ const (
 )
 
 // A sealer does the leader's jobs, one at a time. A job is for any crawl, held here or not: it
-// copies the next part of its archive into a WARC file, merges files into a volume, or settles its log.
+// makes a WARC file of the next part of its archive, merges files into a volume, or settles its log.
 type sealer struct {
 	id      int32
 	session *session.Session
@@ -87,5 +87,5 @@ func (s *sealer) seal(ctx context.Context, sealer archive.Sealer, job *wire.Job)
 	if err != nil || !reply.Useless {
 		return err
 	}
-	return s.archive.Store.Delete(ctx, request.File.Object)
+	return s.archive.Store.Delete(ctx, archive.OwnObject(request.File))
 }

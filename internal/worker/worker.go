@@ -62,6 +62,7 @@ type Config struct {
 	ConnectTo         []string
 	Resolver, Proxy   string
 	CommitInterval    time.Duration // zero means DefaultCommitInterval
+	ExtentBytes       int64         // zero, but for simulations with small pages; see hold.Config
 	Log               *slog.Logger  `json:"-"`
 
 	// CellCommand starts a process that calls RunCell. It is empty for a worker that
@@ -243,7 +244,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 
 func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {
 	cfg := hold.Config{
-		Session: s, Shipper: shipper, Repacker: repacker,
+		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes,
 		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Copies: &w.lender.copies,
 		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart,
 	}

@@ -82,6 +82,7 @@ type Exporter struct {
 	layouts  *lru.Cache
 	pacer    *pacer
 	building *fairLimit
+	hashing  *fairLimit // of whole files
 	sizes    sizes
 	release  uint32 // a digest of the program, since another may render or compress otherwise
 
@@ -105,8 +106,8 @@ func New(s store.Store) *Exporter {
 	return &Exporter{
 		store: s, index: archive.NewIndex(s, indexCacheBytes), views: newViews(indexCacheBytes), layouts: lru.New(layoutCacheBytes),
 		pacer: newPacer(runtime.GOMAXPROCS(0)), building: newFairLimit(3, 12).withFirsts(), release: crc32.ChecksumIEEE(fmt.Append(nil, program)),
-		sizes:  sizes{chunkBytes: 256 << 10, keptBytes: 4 << 20, mainPages: 10_000, largeURLs: 100_000, largeBytes: 256 << 20},
-		builds: map[layoutKey]*build{}, byTenant: map[string]int{},
+		sizes:   sizes{chunkBytes: 256 << 10, keptBytes: 4 << 20, mainPages: 10_000, largeURLs: 100_000, largeBytes: 256 << 20},
+		hashing: newFairLimit(4, 12).withFirsts(), builds: map[layoutKey]*build{}, byTenant: map[string]int{},
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 )
 
@@ -66,7 +65,7 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 	return func(yield func(chunk, error) bool) {
 		ctx, cancel := context.WithCancel(j.ctx)
 		defer cancel()
-		records := archive.NewRecords(ctx, j.store, j.crawl.Originals)
+		records := j.index.Records(ctx, j.crawl.Originals)
 		var reads errgroup.Group
 		reads.SetLimit(originalsAtOnce)
 		c := chunk{key: key}

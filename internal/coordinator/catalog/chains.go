@@ -178,7 +178,13 @@ func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 func (c *change) dropOthers(ctx context.Context, thinned ledger.Crawl) error {
 	needed := map[string]bool{}
 	for _, file := range thinned.Files {
-		needed[file.Object] = true
+		names, err := archive.Objects(ctx, c.Store, file)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			needed[name] = true
+		}
 	}
 	for object, err := range c.Store.List(ctx, archive.Folder(thinned.ID), "") {
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -15,17 +16,24 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // WASAPI is how preservation systems fetch from Archive-It and its like. Its names are theirs.
 const wasapiPath = "/wasapi/v1/webdata"
 
-const maxPage = 1_000_000 // as in webdataInput
+const (
+	maxPage       = 1_000_000 // as in webdataInput
+	checksumReads = 32        // at once, for one page
+)
 
 func (s *Server) addWASAPIRoutes() {
 	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, access: reader, basic: true, download: true,
@@ -135,14 +143,21 @@ func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInpu
 	if err != nil {
 		return nil, err
 	}
+	unreadable, err := s.addChecksums(ctx, caller, &found)
+	if err != nil {
+		return nil, err
+	}
 	page := api.WebdataPage{Count: in.cursor.passed + found.Count, RequestURL: in.url.String(), Files: []api.WebdataFile{}, Damaged: found.Damaged}
 	next := cursor{passed: in.cursor.passed + skipped + len(found.Files), lacks: cmp.Or(append(slices.Clip(found.Damaged), in.cursor.lacks, found.Unshown)...)}
 	if next.lacks != "" && in.Page > 1 && len(found.Files) == 0 { // its client counts pages, and would never follow the link
 		return nil, errLacksFiles(next.lacks)
 	}
 	for _, f := range found.Files {
+		if next.after = f.CatalogFile; unreadable[f.Name] {
+			continue
+		}
 		location := url.URL{Scheme: in.url.Scheme, Host: in.url.Host, Path: wasapiPath + "/" + f.Crawl + "/" + f.Name}
-		next.after, page.Files = f.CatalogFile, append(page.Files, api.WebdataFile{
+		page.Files = append(page.Files, api.WebdataFile{
 			Filename: f.Name, Filetype: "warc", Size: f.Size, Locations: []string{location.String()},
 			Checksums: map[string]string{"md5": hex.EncodeToString(f.Md5), "sha1": hex.EncodeToString(f.Sha1)},
 			Account:   f.Tenant, Collection: f.CrawlName, Crawl: f.Crawl, CrawlStart: time.Unix(f.StartedUnix, 0).UTC(), CrawlTime: time.Unix(f.SealedUnix, 0).UTC(),
@@ -164,23 +179,63 @@ type webdataFileInput struct {
 }
 
 func (s *Server) downloadWebdata(ctx context.Context, caller Caller, in *webdataFileInput) (*huma.StreamResponse, error) {
-	c, err := s.owned(ctx, caller, in.ID)
-	if err != nil {
-		return nil, err
-	}
-	name := archive.Folder(c.ID) + in.Filename
-	start, _ := archive.StartOf(c.ID, name)
-	file, err := archive.FileAt(ctx, s.cfg.Store, c.Files, start)
-	if err != nil {
-		return nil, s.damageReporter(c.ID).Check(ctx, err)
-	}
-	if file.GetObject() != name {
-		return nil, fmt.Errorf("file %w", ledger.ErrNotFound)
-	}
-	content, err := archive.OpenFile(ctx, s.cfg.Store, file, s.damageReporter(c.ID))
+	file, content, err := s.openFile(ctx, caller, in.ID, in.Filename)
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer content.Close()
 		attach(w, warcType, in.Filename)
-		s.serve(w, r, content, content.Size(), hex.EncodeToString(file.Sha1))
+		s.serve(w, r, content, content.Size(), cmp.Or(hex.EncodeToString(file.Sha1), in.Filename))
 	}), err
+}
+
+func (s *Server) openFile(ctx context.Context, caller Caller, id, filename string) (*wire.SealedFile, *archive.Reader, error) {
+	c, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	name := archive.Folder(c.ID) + filename
+	start, _ := archive.StartOf(c.ID, name)
+	file, err := archive.FileAt(ctx, s.cfg.Store, c.Files, start)
+	if err != nil {
+		return nil, nil, s.damageReporter(c.ID).Check(ctx, err)
+	}
+	if file.GetObject() != name {
+		return nil, nil, fmt.Errorf("file %w", ledger.ErrNotFound)
+	}
+	content, err := archive.OpenFile(ctx, s.cfg.Store, file, s.damageReporter(c.ID))
+	return file, content, err
+}
+
+// addChecksums gives them to a page's files that were sealed without. It returns the names of those that are damaged, or have just been deleted.
+func (s *Server) addChecksums(ctx context.Context, caller Caller, page *catalog.FilePage) (unreadable map[string]bool, _ error) {
+	errs := make([]error, len(page.Files))
+	var reads errgroup.Group
+	reads.SetLimit(checksumReads)
+	for i, f := range page.Files {
+		if f.Sha1 != nil {
+			continue
+		}
+		summed := proto.CloneOf(f.CatalogFile)
+		page.Files[i].CatalogFile = summed
+		reads.Go(func() error {
+			summed.Md5, summed.Sha1, errs[i] = s.cfg.Exports.Checksums(ctx, caller.Tenant, archive.Folder(f.Crawl)+f.Name, func() (*archive.Reader, error) {
+				_, content, err := s.openFile(ctx, caller, f.Crawl, f.Name)
+				return content, err
+			})
+			return nil
+		})
+	}
+	_ = reads.Wait() // see errs
+	unreadable = map[string]bool{}
+	for i, f := range page.Files {
+		if errs[i] == nil {
+			continue
+		}
+		unreadable[f.Name] = true
+		if err := s.unlessDeleted(ctx, caller, &CrawlPath{ID: f.Crawl}, errs[i]); pack.IsDamage(err) {
+			page.Damaged = append(slices.DeleteFunc(page.Damaged, func(id string) bool { return id == f.Crawl }), f.Crawl)
+		} else if !errors.Is(err, ledger.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return unreadable, nil
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -57,6 +58,9 @@ func newHoldings() *holdings {
 
 func (h *holdings) hold(c *holding, names []string) {
 	for _, name := range names {
+		if !strings.HasPrefix(name, pack.Prefix) { // An extent outlasts the log that names it.
+			continue
+		}
 		o := h.objects[name]
 		if o == nil {
 			o = &object{name: name}

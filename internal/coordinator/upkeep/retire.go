@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -16,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -27,6 +29,9 @@ const (
 	// recheckAfter is how long after a crawl's retirement its files are looked at again,
 	// if an upload that nobody waits for may have been on its way.
 	recheckAfter = 30 * time.Second
+
+	// extentsAtRetiring is how many of a crawl's extents are looked at then.
+	extentsAtRetiring = 5000
 
 	// longWork is how long old records and secrets may keep other changes of the catalog waiting.
 	longWork, catalogTimeout = 10 * time.Second, 10 * time.Minute
@@ -160,7 +165,7 @@ func (r *retirer) purge(ctx context.Context) error {
 		}
 	}
 	done, err := forEach(ctx, r.cfg, r.awaitWitnessUnlessFull, due, func(ctx context.Context, id string, d *wire.Deletion) error {
-		err := r.deleteFiles(ctx, id, func(string) bool { return true })
+		err := r.deleteFolder(ctx, id)
 		if err == nil && expired[id] {
 			err = store.Write(ctx, r.cfg.Store, catalog.Tombstone{ID: id, At: time.Unix(0, d.At)}.Name(), nil)
 		}
@@ -177,12 +182,39 @@ func (r *retirer) purge(ctx context.Context) error {
 	return errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget))
 }
 
+// deleteOrphans leaves most of a giant's extents to the search for strays, so that it can retire.
 func (r *retirer) deleteOrphans(ctx context.Context, id string, files []*wire.SealedFile) error {
-	orphaned, err := archive.Orphans(ctx, r.cfg.Store, id, files)
-	if err != nil {
-		return err
+	var names []string
+	for after, extents, more := "", 0, true; more; after = pack.ExtentPrefix(id) + "~" {
+		more = false
+		for object, err := range r.cfg.Store.List(ctx, archive.Folder(id), after) {
+			if err != nil {
+				return err
+			}
+			if names = append(names, object.Name); pack.IsExtent(object.Name) {
+				if extents++; extents == extentsAtRetiring {
+					more = true
+					break
+				}
+			}
+		}
 	}
-	return r.deleteFiles(ctx, id, orphaned)
+	orphans, err := archive.Orphans(ctx, r.cfg.Store, id, files, names)
+	return errors.Join(err, deleteAll(ctx, r.cfg.Store, orphans))
+}
+
+func deleteAll(ctx context.Context, s store.Store, names []string) error {
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(1 + min(len(names)/16, 15)) // Most crawls have few, and many crawls go at once.
+	for _, name := range names {
+		deletes.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return s.Delete(ctx, name)
+		})
+	}
+	return deletes.Wait()
 }
 
 // awaitWitnessUnlessFull is for crawls that users have deleted. A full store can witness
@@ -205,16 +237,17 @@ func (r *retirer) awaitWitnessUnlessFull(ctx context.Context) error {
 	return err
 }
 
-func (r *retirer) deleteFiles(ctx context.Context, id string, doomed func(name string) bool) error {
+func (r *retirer) deleteFolder(ctx context.Context, id string) error {
+	var names []string
 	for object, err := range r.cfg.Store.List(ctx, archive.Folder(id), "") {
-		if err == nil && doomed(object.Name) {
-			err = r.cfg.Store.Delete(ctx, object.Name)
+		if names = append(names, object.Name); err == nil && len(names) == listedPerPass {
+			names, err = nil, deleteAll(ctx, r.cfg.Store, names)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return deleteAll(ctx, r.cfg.Store, names)
 }
 
 // expireKeys forgets old idempotency keys.

@@ -11,7 +11,9 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -77,8 +79,8 @@ func (s *straySweeper) sweep(ctx context.Context) error {
 		}
 		return s.sweepDeleted(ctx, id, folders[id])
 	})
-	maps.DeleteFunc(folders, func(_ string, names []string) bool { return !hasSeveralFiles(names) })
-	var failed error
+	maps.DeleteFunc(folders, func(_ string, names []string) bool { return !mayHaveOrphans(names) })
+	failed := s.sweepRunning(ctx, folders)
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(folders)), 64) {
 		files, unread := s.checker.StoredFiles(ctx, ids)
 		_, err := forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, files, func(ctx context.Context, id string, files []*wire.SealedFile) error {
@@ -98,18 +100,18 @@ func crawlOf(name string) string {
 	return id
 }
 
-// hasSeveralFiles counts volumes too.
-func hasSeveralFiles(names []string) bool {
+// mayHaveOrphans is true of extents, and of several files or volumes.
+func mayHaveOrphans(names []string) bool {
 	files := 0
 	for _, name := range names {
 		if strings.HasSuffix(name, ".warc.gz") || strings.Contains(name, "/volume-") {
 			files++
 		}
 	}
-	return files > 1
+	return files > 1 || slices.ContainsFunc(names, pack.IsExtent)
 }
 
-// nextFolders returns the objects of the next crawls, and where to go on.
+// nextFolders returns the objects of the next crawls, or some of a giant's, and where to go on.
 func (s *straySweeper) nextFolders(ctx context.Context) (folders map[string][]string, last string, _ error) {
 	folders = map[string][]string{}
 	var id string
@@ -119,10 +121,9 @@ func (s *straySweeper) nextFolders(ctx context.Context) (folders map[string][]st
 		if err != nil {
 			return nil, "", err
 		}
-		if next := crawlOf(object.Name); next != id {
-			if listed >= strayObjects {
-				return folders, names[len(names)-1], nil
-			}
+		if next := crawlOf(object.Name); listed >= strayObjects && (next != id || len(names) >= strayObjects) {
+			return folders, names[len(names)-1], nil
+		} else if next != id {
 			id, names = next, nil
 		}
 		names, listed = append(names, object.Name), listed+1
@@ -135,12 +136,26 @@ func (s *straySweeper) nextFolders(ctx context.Context) (folders map[string][]st
 
 // sweepFolder goes only by a stored record, which is final. Without one, the files may be all that is left of a crawl.
 func (s *straySweeper) sweepFolder(ctx context.Context, id string, files []*wire.SealedFile, names []string) error {
-	orphaned, err := archive.Orphans(ctx, s.cfg.Store, id, files)
-	for _, name := range names {
-		if err == nil && orphaned(name) {
-			err = s.cfg.Store.Delete(ctx, name)
+	orphans, err := archive.Orphans(ctx, s.cfg.Store, id, files, names)
+	return errors.Join(err, deleteAll(ctx, s.cfg.Store, orphans))
+}
+
+// sweepRunning deletes the extents that workers stored and never committed, of crawls that may run or rest for months.
+func (s *straySweeper) sweepRunning(ctx context.Context, folders map[string][]string) error {
+	roots, err := s.cfg.Ledger.Roots(ctx)
+	if err != nil {
+		return err
+	}
+	listed := map[string]ledger.Root{}
+	for _, root := range roots {
+		if slices.ContainsFunc(folders[root.Crawl], pack.IsExtent) {
+			listed[root.Crawl] = root
 		}
 	}
+	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, listed, func(ctx context.Context, id string, root ledger.Root) error {
+		orphans, err := archive.Uncommitted(ctx, s.cfg.Store, archive.Manifest{Head: root.Head, Files: root.Files}, root.Floor, folders[id])
+		return errors.Join(err, deleteAll(ctx, s.cfg.Store, orphans))
+	})
 	return err
 }
 

@@ -10,6 +10,7 @@
 // that stays true once the store has witnessed it, even if the ledger is restored:
 //
 //   - a pack lies below the floor, and no crawl holds it;
+//   - an extent lies below the floor, or its crawl has ended, and the archive does not have it;
 //   - another file has taken a sealed file's place in its archive;
 //   - a user has deleted the crawl, and no other needs its pages (kept.go);
 //   - a change of the catalog, or of a collection's index (tables.go), has replaced it;

@@ -24,7 +24,7 @@ func (t *Tx) Seal(request *wire.SealRequest) (useless bool, err error) {
 		t.merge(request)
 		return false, nil
 	}
-	if length := request.File.GetLength(); length <= 0 || int64(len(request.File.Crcs)) != (length+pack.SpanBytes-1)/pack.SpanBytes {
+	if length := request.File.GetLength(); length <= 0 || request.File.Layout.GetSpans() == nil && int64(len(request.File.Crcs)) != (length+pack.SpanBytes-1)/pack.SpanBytes {
 		return false, fmt.Errorf("%w: a sealed file needs bytes and their checksums", ErrMalformed)
 	}
 	c, file := t.crawl(request.Crawl), request.File
@@ -139,13 +139,14 @@ type Root struct {
 	Head   *wire.Head
 	Record *wire.CrawlRecord
 	Files  []*wire.SealedFile
+	Floor  int64 // no later commit can name an object below it
 }
 
 // Roots returns every root.
 func (s *State) Roots() []Root {
 	roots := make([]Root, 0, len(s.logged))
 	for id, c := range s.logged {
-		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id]})
+		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor()})
 	}
 	return roots
 }

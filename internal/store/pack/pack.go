@@ -6,6 +6,7 @@
 package pack
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -25,8 +26,8 @@ const Prefix = store.SweptPrefix
 // SpanBytes is the most that a span of records may hold.
 const SpanBytes = 4 << 20
 
-// LargeBytes is the size above which a page's records, or a crawl's section, are
-// uploaded as an object of their own, so that no other crawl waits for them.
+// LargeBytes is the size above which a page's records, or those of a crawl's commit, are
+// uploaded as an extent, so that no other crawl waits for them.
 const LargeBytes = 1 << 20
 
 // Name returns the name for a new object. Names sort by generation. An object
@@ -36,9 +37,13 @@ func Name(generation int64, unique string) string {
 }
 
 // Generation returns the generation in which an object was named, or 0, which
-// lies below every floor, if Name did not make the name.
+// lies below every floor, if neither Name nor ExtentName made the name.
 func Generation(name string) int64 {
 	digits, _, _ := strings.Cut(strings.TrimPrefix(name, Prefix), "/")
+	if IsExtent(name) {
+		_, digits, _ = strings.Cut(name, extentMark)
+		digits, _, _ = strings.Cut(digits, "-")
+	}
 	generation, _ := strconv.ParseInt(digits, 10, 64)
 	return generation
 }
@@ -100,49 +105,63 @@ type Run struct{ Records, Entries []byte }
 func (r Run) Size() int64 { return int64(len(r.Records) + len(r.Entries)) }
 
 // Records adds runs, and returns spans that have no place in an archive yet.
-func (w *Writer) Records(runs []Run) []*wire.Span {
-	var spans []*wire.Span
+func (w *Writer) Records(runs []Run) (spans []*wire.Span) {
+	for _, runs := range inSpans(runs) {
+		spans = append(spans, w.Spans(runs)...)
+	}
+	return spans
+}
+
+// inSpans divides runs into lists that each fit in a span.
+func inSpans(runs []Run) (lists [][]Run) {
 	for len(runs) > 0 {
 		n, size := 1, len(runs[0].Records)
 		for n < len(runs) && size+len(runs[n].Records) <= SpanBytes {
 			size += len(runs[n].Records)
 			n++
 		}
-		spans = append(spans, w.Spans(runs[:n])...)
-		runs = runs[n:]
+		lists, runs = append(lists, runs[:n]), runs[n:]
 	}
-	return spans
+	return lists
+}
+
+func (w *Writer) sectionOf(runs []Run, part func(Run) []byte) *wire.Ref {
+	chunks := make([][]byte, len(runs))
+	for i, run := range runs {
+		chunks[i] = part(run)
+	}
+	return w.Section(chunks...)
 }
 
 // Spans adds one span for each list of runs. All their records come first and then all
 // their entries, so that a reader can Join them, and get both with one read.
 func (w *Writer) Spans(lists ...[]Run) []*wire.Span {
-	section := func(runs []Run, part func(Run) []byte) *wire.Ref {
-		chunks := make([][]byte, len(runs))
-		for i, run := range runs {
-			chunks[i] = part(run)
-		}
-		return w.Section(chunks...)
-	}
 	spans := make([]*wire.Span, len(lists))
 	for i, runs := range lists {
-		spans[i] = &wire.Span{Ref: section(runs, func(r Run) []byte { return r.Records })}
+		spans[i] = &wire.Span{Ref: w.sectionOf(runs, func(r Run) []byte { return r.Records })}
 	}
 	for i, runs := range lists {
-		if entries := section(runs, func(r Run) []byte { return r.Entries }); entries.Length > 0 {
+		if entries := w.sectionOf(runs, func(r Run) []byte { return r.Entries }); entries.Length > 0 {
 			entries.Object, spans[i].Entries = "", entries
 		}
 	}
 	return spans
 }
 
-// Entries returns where a span's entries lie, or nil if it has none. Since that is in the span's
-// own object, whatever keeps or collects the records does the same to them.
+// Entries returns where a span's entries lie, or nil if it has none.
 func Entries(span *wire.Span) *wire.Ref {
 	if span.Entries == nil {
 		return nil
 	}
-	return &wire.Ref{Object: span.Ref.Object, Offset: span.Entries.Offset, Length: span.Entries.Length, Crc: span.Entries.Crc}
+	return &wire.Ref{Object: cmp.Or(span.Entries.Object, span.Ref.Object), Offset: span.Entries.Offset, Length: span.Entries.Length, Crc: span.Entries.Crc}
+}
+
+// AppendObjects adds those in which a span's records and entries lie.
+func AppendObjects(names []string, span *wire.Span) []string {
+	if apart := span.Entries.GetObject(); apart != "" {
+		names = append(names, apart)
+	}
+	return append(names, span.Ref.Object)
 }
 
 // ReadAt implements io.ReaderAt over the pack's bytes.

@@ -236,17 +236,17 @@ func (l *Log) Objects(head *wire.Head) []string {
 		}
 	}
 	for _, span := range l.Unsealed(head) {
-		names = append(names, span.Ref.Object)
+		names = AppendObjects(names, span)
 	}
 	return names
 }
 
-// Added returns what a head says of the objects that its commit names for the first time. That is
+// Added returns what a head says of the packs that its commit names for the first time. That is
 // nothing for most commits, whose records lie with their log.
 func Added(fresh []string, log []*wire.Ref) *wire.Added {
 	const most = 256 // A head must stay small. The collector reads the log instead.
 	objects := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(fresh))), func(name string) bool {
-		return slices.ContainsFunc(log, func(piece *wire.Ref) bool { return piece.Object == name })
+		return IsExtent(name) || slices.ContainsFunc(log, func(piece *wire.Ref) bool { return piece.Object == name })
 	})
 	if len(objects) > most {
 		return nil

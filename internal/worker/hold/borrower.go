@@ -167,9 +167,9 @@ func (b *borrower) EndVisit(end *wire.VisitEnd) {
 
 // Upload implements pipeline.Sink. It gives the loan up if the page is not stored in time. Nothing
 // else would: the exchanges go on, so the holder would wait for that page for ever.
-func (b *borrower) Upload(ctx context.Context, file io.ReaderAt, checksums *pack.Splitter, entries []byte) ([]*wire.Span, error) {
+func (b *borrower) Upload(ctx context.Context, records io.ReaderAt, checksums *pack.Splitter) ([]*wire.Span, error) {
 	defer b.stopIfNotStored(ship.TransferTime(checksums.Size()))()
-	return b.cfg.Shipper.Upload(ctx, file, checksums, entries)
+	return b.cfg.Shipper.StorePage(ctx, b.crawl, records, checksums)
 }
 
 // stopIfNotStored gives the loan up unless stored is called in time, for an upload that needs so long on a poor link.
@@ -231,10 +231,17 @@ func (b *borrower) store(pages []pipeline.Page) error {
 		size += page.Run.Size()
 	}
 	var batch storedPages
-	_, err := b.cfg.Shipper.Ship(b.ctx, b.crawl, size, func(w *pack.Writer) *wire.Commit {
-		batch.spans = w.Records(records)
-		return nil
-	})
+	var err error
+	if s := b.cfg.Shipper; b.fillsExtent(size) {
+		extent := pack.NewWriter(s.Names.Extent(b.crawl, 0))
+		spans := extent.Extent(records)
+		err = s.Store(b.ctx, b.crawl, extent, size-extent.Size(), func(w *pack.Writer) { batch.spans = w.Place(spans) })
+	} else {
+		_, err = s.Ship(b.ctx, b.crawl, size, func(w *pack.Writer) *wire.Commit {
+			batch.spans = w.Records(records)
+			return nil
+		})
+	}
 	if err != nil {
 		return err
 	}

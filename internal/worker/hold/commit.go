@@ -92,10 +92,17 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 		commit.Slow = h.partition.Load().IsSlow()
 		return commit
 	}
-	if pending.OnlyReleases() {
-		result, err = h.cfg.Shipper.Commit(h.ctx, write(nil))
-	} else {
-		result, err = h.cfg.Shipper.Ship(h.ctx, h.crawl, pending.Size(), write)
+	switch s := h.cfg.Shipper; {
+	case pending.OnlyReleases():
+		result, err = s.Commit(h.ctx, write(nil))
+	case h.fillsExtent(pending.RecordBytes()):
+		extent := pack.NewWriter(s.Names.Extent(h.crawl, 0))
+		pending.WriteExtent(extent)
+		if err = s.Store(h.ctx, h.crawl, extent, pending.Size(), func(w *pack.Writer) { write(w) }); err == nil {
+			result, err = s.Ship(h.ctx, h.crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
+		}
+	default:
+		result, err = s.Ship(h.ctx, h.crawl, pending.Size(), write)
 	}
 	return commit, result, err
 }

@@ -54,6 +54,9 @@ type Config struct {
 	Copies    *standby.Copies              // of the logs of crawls that this worker holds, or stands by for
 	Grants    *atomic.Pointer[wire.Grants] // the leader's latest, under any lease
 
+	// ExtentBytes is the size above which a crawl's records go into an extent. Zero means pack.LargeBytes.
+	ExtentBytes int64
+
 	// ReportNow is called when a crawl's demand has grown, so that the leader should plan again.
 	ReportNow func()
 	// Started is called at the first request of a new crawl.

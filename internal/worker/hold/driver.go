@@ -1,9 +1,11 @@
 package hold
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
@@ -33,6 +35,10 @@ func newDriver(cfg *Config, crawl string) driver {
 func (d *driver) openPipeline(opts pipeline.Options) {
 	opts.Crawl, opts.Log, opts.Wake = d.crawl, d.log, d.wake.Raise
 	d.pipeline = pipeline.New(d.ctx, d.cfg.Resources, opts)
+}
+
+func (d *driver) fillsExtent(size int64) bool {
+	return size > cmp.Or(d.cfg.ExtentBytes, pack.LargeBytes)
 }
 
 // awaitFlush returns when it is time to store pages. It reports false if the driver has stopped.

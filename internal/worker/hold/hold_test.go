@@ -201,7 +201,7 @@ func TestBorrowerThatCannotStoreALargePageGivesTheLoanUp(t *testing.T) {
 		var checksums pack.Splitter
 		_, _ = checksums.Write(records)
 		b, start := newBorrower(c.cfg, &wire.Grant{Crawl: "c"}), time.Now()
-		_, err := b.Upload(b.ctx, bytes.NewReader(records), &checksums, nil)
+		_, err := b.Upload(b.ctx, bytes.NewReader(records), &checksums)
 		if err == nil || b.ctx.Err() == nil || time.Since(start) > 2*timing.BorrowerUploadTimeout {
 			t.Errorf("it kept the loan for %v: %v", time.Since(start), err)
 		}

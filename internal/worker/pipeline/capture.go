@@ -289,7 +289,9 @@ func (p *Pipeline) attachRecords(page *Page, records *recordFile) (err error) {
 		// The file takes no memory, but charging for it bounds the crawl's use of the disk.
 		defer p.memory.Charge(memory.Records, min(records.checksums.Size(), memory.MaxPagesBytes/4)).Release()
 		defer p.memory.Charge(memory.Links, page.LinkBytes()).Release()
-		page.Spans, err = p.opts.Sink.Upload(p.ctx, records.file, &records.checksums, records.entries)
+		if page.Spans, err = p.opts.Sink.Upload(p.ctx, records.file, &records.checksums); err == nil {
+			page.Spans[len(page.Spans)-1].LooseEntries = records.entries
+		}
 	}
 	return err
 }

@@ -225,7 +225,7 @@ func (c *testCrawl) EndVisit(end *wire.VisitEnd) {
 	c.ends = append(c.ends, end)
 }
 
-func (c *testCrawl) Upload(_ context.Context, records io.ReaderAt, checksums *pack.Splitter, _ []byte) ([]*wire.Span, error) {
+func (c *testCrawl) Upload(_ context.Context, records io.ReaderAt, checksums *pack.Splitter) ([]*wire.Span, error) {
 	data, err := io.ReadAll(io.NewSectionReader(records, 0, checksums.Size()))
 	c.mu.Lock()
 	defer c.mu.Unlock()

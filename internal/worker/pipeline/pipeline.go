@@ -46,8 +46,8 @@ type Sink interface {
 	// EndVisit is called once for each visit, when it has no request open and will make no more.
 	EndVisit(*wire.VisitEnd)
 	// Upload stores the records of a page that is too large for memory, before it is delivered.
-	// In the file, the entries follow the records. It may fail only if the page no longer matters.
-	Upload(ctx context.Context, file io.ReaderAt, checksums *pack.Splitter, entries []byte) ([]*wire.Span, error)
+	// It may fail only if the page no longer matters.
+	Upload(ctx context.Context, records io.ReaderAt, checksums *pack.Splitter) ([]*wire.Span, error)
 	// Crashed is told of a panic in the crawl's work.
 	Crashed(error)
 }

@@ -56,11 +56,7 @@ func (r *recordFile) finish(entry *index.Entry) error {
 	if r.file == nil {
 		return nil
 	}
-	if err := r.toFile.Flush(); err != nil {
-		return err
-	}
-	_, err := r.file.Write(r.entries)
-	return err
+	return r.toFile.Flush()
 }
 
 func (r *recordFile) close() {

@@ -27,12 +27,21 @@ func (n *Namer) Name() string { return n.NameFor(0) }
 // NameFor names an object that may take some time to be committed. It belongs to
 // a later generation, so the floor reaches it that much later.
 func (n *Namer) NameFor(delay time.Duration) string {
+	return pack.Name(n.generation(delay), n.ledger.UniqueName())
+}
+
+// Extent is NameFor for an extent.
+func (n *Namer) Extent(crawl string, delay time.Duration) string {
+	return pack.ExtentName(crawl, n.generation(delay), n.ledger.UniqueName())
+}
+
+func (n *Namer) generation(delay time.Duration) int64 {
 	generation, length := n.ledger.Generation()
 	generation += int64(delay / max(time.Millisecond, length))
 	if n.HasHeadStart() {
 		generation += headStart
 	}
-	return pack.Name(generation, n.ledger.UniqueName())
+	return generation
 }
 
 // UseHeadStart puts all names from now on further from the floor. Where commits are slow

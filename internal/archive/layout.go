@@ -1,0 +1,135 @@
+package archive
+
+// A sealed file takes in extents where they lie. Such a file is no one object. Its layout lists the spans
+// of all its records, with their checksums: some in extents, and the others in the object that has its warcinfo record.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/lru"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// OwnObject names the object with a file's warcinfo record, and the records that were copied. It bears the file's name only if that is all.
+func OwnObject(file *wire.SealedFile) string {
+	if file.Layout == nil {
+		return file.Object
+	}
+	return file.Object + ".own.warc.gz"
+}
+
+func spareLayout(file *wire.SealedFile) string { return file.Layout.Spans.Object + ".twin" }
+
+// Objects returns those from which a file is read. Its index is not among them.
+func Objects(ctx context.Context, s store.Store, file *wire.SealedFile) ([]string, error) {
+	names := []string{OwnObject(file)}
+	if file.Layout == nil {
+		return names, nil
+	}
+	spans, err := Spans(ctx, s, file)
+	for _, span := range spans {
+		names = append(names, span.Ref.Object)
+	}
+	slices.Sort(names)
+	return append(slices.Compact(names), file.Layout.Spans.Object, spareLayout(file)), err
+}
+
+// Spans returns where all of a file's records lie, in order.
+func Spans(ctx context.Context, s store.Store, file *wire.SealedFile) ([]*wire.Span, error) {
+	if file.Layout != nil {
+		var list wire.LogEntry
+		err := readEither(ctx, s, file.Layout.Spans, spareLayout(file), &list)
+		return list.Spans, err
+	}
+	spans := pack.Split(file.Object, file.HeaderBytes, file.Length, file.Crcs)
+	for _, span := range spans {
+		span.Start += file.Start
+	}
+	return spans, nil
+}
+
+// readEither reads a message that is stored twice, the second time as a whole object.
+func readEither(ctx context.Context, s store.Store, ref *wire.Ref, spare string, into proto.Message) error {
+	data, err := pack.Read(ctx, s, ref)
+	if isDamage(err) {
+		data, err = pack.Read(ctx, s, &wire.Ref{Object: spare, Length: ref.Length, Crc: ref.Crc})
+	}
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(data, into); err != nil {
+		return fmt.Errorf("%s: %w: %w", ref.Object, pack.ErrDamaged, err)
+	}
+	return nil
+}
+
+type layoutKey string
+
+// cachedSpans is Spans for a caller that reads many single records.
+func cachedSpans(ctx context.Context, s store.Store, cache *lru.Cache, file *wire.SealedFile) ([]*wire.Span, error) {
+	if spans, ok := cache.Get(layoutKey(file.Object)).([]*wire.Span); ok {
+		return spans, nil
+	}
+	spans, err := Spans(ctx, s, file)
+	if err == nil && file.Layout != nil {
+		cache.Put(layoutKey(file.Object), spans, 4*file.Layout.Spans.Length)
+	}
+	return spans, err
+}
+
+// spanAt returns the one of some spans that holds an offset of the archive, or nil.
+func spanAt(spans []*wire.Span, at int64) *wire.Span {
+	if i := sort.Search(len(spans), func(i int) bool { return spanEnd(spans[i]) > at }); i < len(spans) && spans[i].Start <= at {
+		return spans[i]
+	}
+	return nil
+}
+
+// placeIn returns where the record lies that begins at an offset of a file. No record lies in two objects.
+func placeIn(ctx context.Context, s store.Store, cache *lru.Cache, file *wire.SealedFile, at int64) (object string, offset int64, _ error) {
+	if file.Layout == nil {
+		return file.Object, file.HeaderBytes + at - file.Start, nil
+	}
+	spans, err := cachedSpans(ctx, s, cache, file)
+	if span := spanAt(spans, at); span != nil {
+		return span.Ref.Object, span.Ref.Offset + at - span.Start, nil
+	}
+	return "", 0, cmp.Or(err, errMissingSpans(file.Object, at))
+}
+
+// storeLayout completes the layout of a file that was made of these spans.
+func storeLayout(ctx context.Context, s store.Store, file *wire.SealedFile, from []*wire.Span) error {
+	layout, offset, spans := file.Layout, file.HeaderBytes, make([]*wire.Span, len(from))
+	layout.OldestGeneration = math.MaxInt64
+	for i, span := range from {
+		spans[i] = &wire.Span{Start: span.Start, Ref: span.Ref}
+		if inExtent(span) {
+			generation := pack.Generation(span.Ref.Object)
+			layout.OldestGeneration, layout.NewestGeneration = min(layout.OldestGeneration, generation), max(layout.NewestGeneration, generation)
+		} else {
+			spans[i].Ref = &wire.Ref{Object: OwnObject(file), Offset: offset, Length: span.Ref.Length, Crc: span.Ref.Crc}
+			offset += span.Ref.Length
+		}
+	}
+	list, err := proto.Marshal(&wire.LogEntry{Spans: pack.Join(spans)})
+	if err != nil {
+		return err
+	}
+	w := pack.NewWriter(file.Object + ".layout")
+	layout.Spans = w.Section(list)
+	if err := w.Upload(ctx, s); err != nil {
+		return err
+	}
+	return store.Write(ctx, s, spareLayout(file), list)
+}
+
+func inExtent(span *wire.Span) bool { return pack.IsExtent(span.Ref.Object) }
