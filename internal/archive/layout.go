@@ -45,16 +45,16 @@ func Objects(ctx context.Context, s store.Store, file *wire.SealedFile) ([]strin
 
 // Spans returns where all of a file's records lie, in order.
 func Spans(ctx context.Context, s store.Store, file *wire.SealedFile) ([]*wire.Span, error) {
+	list := &wire.LogEntry{Spans: pack.Split(file.Object, file.HeaderBytes, file.Length, file.Crcs)}
 	if file.Layout != nil {
-		var list wire.LogEntry
-		err := readEither(ctx, s, file.Layout.Spans, spareLayout(file), &list)
-		return list.Spans, err
+		if err := readEither(ctx, s, file.Layout.Spans, spareLayout(file), list); err != nil {
+			return nil, err
+		}
 	}
-	spans := pack.Split(file.Object, file.HeaderBytes, file.Length, file.Crcs)
-	for _, span := range spans {
+	for _, span := range list.Spans {
 		span.Start += file.Start
 	}
-	return spans, nil
+	return list.Spans, nil
 }
 
 // readEither reads a message that is stored twice, the second time as a whole object.
@@ -111,7 +111,7 @@ func storeLayout(ctx context.Context, s store.Store, file *wire.SealedFile, from
 	layout, offset, spans := file.Layout, file.HeaderBytes, make([]*wire.Span, len(from))
 	layout.OldestGeneration = math.MaxInt64
 	for i, span := range from {
-		spans[i] = &wire.Span{Start: span.Start, Ref: span.Ref}
+		spans[i] = &wire.Span{Start: span.Start - file.Start, Ref: span.Ref}
 		if inExtent(span) {
 			generation := pack.Generation(span.Ref.Object)
 			layout.OldestGeneration, layout.NewestGeneration = min(layout.OldestGeneration, generation), max(layout.NewestGeneration, generation)

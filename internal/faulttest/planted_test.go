@@ -130,6 +130,15 @@ func plantedBugs() map[string][]plant.Edit {
 		"a repeated seal deletes its own file": {
 			plant.Replace("internal/ledger/rules/output.go", "return !slices.ContainsFunc(t.files", "return true || !slices.ContainsFunc(t.files"),
 		},
+		"the collector takes extents for packs": {
+			plant.Replace("internal/coordinator/upkeep/holdings.go", "if !strings.HasPrefix(name, pack.Prefix) {", `if !strings.HasPrefix(name, "") {`),
+		},
+		"the commit does not wait for its extent": {
+			plant.Replace("internal/worker/ship/shipper.go", "cmp.Or(<-uploaded, err)", "cmp.Or(err)"),
+		},
+		"a file's first extents are taken for orphans": {
+			plant.Replace("internal/archive/orphans.go", "			use(spans)", "use(spans[1:])"),
+		},
 		"a commit drops its spans' entries": {
 			plant.Replace("internal/partition/commit.go", "Entries: span.Entries, ", ""),
 		},

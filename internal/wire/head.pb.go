@@ -2693,7 +2693,7 @@ func (x *SealedFile) GetLayout() *Layout {
 // Layout says where the records of a sealed file lie.
 type Layout struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	Spans            *Ref                   `protobuf:"bytes,1,opt,name=spans,proto3" json:"spans,omitempty"`                                                // a LogEntry
+	Spans            *Ref                   `protobuf:"bytes,1,opt,name=spans,proto3" json:"spans,omitempty"`                                                // a LogEntry, in which starts count from the file's
 	OldestGeneration int64                  `protobuf:"varint,2,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"` // of its extents
 	NewestGeneration int64                  `protobuf:"varint,3,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
 	unknownFields    protoimpl.UnknownFields

@@ -175,9 +175,7 @@ func InfoFields(pairs ...string) []byte {
 // does this for us, because the result's length fixes every later offset of an archive, and
 // so must not change with a library's version.
 func storedMember(text []byte) []byte {
-	const header, finalStoredBlock = ownHeader, "\x01"
-	member := binary.LittleEndian.AppendUint16([]byte(header+finalStoredBlock), uint16(len(text)))
-	member = append(binary.LittleEndian.AppendUint16(member, ^uint16(len(text))), text...)
+	member := append(appendBlockHeader([]byte(ownHeader), len(text), true), text...)
 	member = binary.LittleEndian.AppendUint32(member, crc32.ChecksumIEEE(text))
 	return binary.LittleEndian.AppendUint32(member, uint32(len(text)))
 }

@@ -65,7 +65,7 @@ func TestBlocksOfAnySizeComeBack(t *testing.T) {
 
 func TestABlockThatCannotBeReadFailsTheFlush(t *testing.T) {
 	w := NewWriter(io.Discard)
-	w.Stream(new(Header), 1, Digest{}, func(io.Writer) error { return io.ErrNoProgress })
+	w.Stream(new(Header), Digest{}, "", Body{io.NewSectionReader(nil, 0, 1), func(func([]byte)) error { return io.ErrNoProgress }})
 	w.Write(new(Header), nil)
 	if err := w.Flush(); !errors.Is(err, io.ErrNoProgress) {
 		t.Errorf("got %v", err)

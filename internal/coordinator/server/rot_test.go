@@ -51,6 +51,18 @@ func sealedCrawl(t *testing.T, cluster *localtest.Cluster, operator user, pages 
 	return id, filepath.Join(cluster.Dir, "store", "warc", id, files[0].(map[string]any)["filename"].(string))
 }
 
+// objectWithEnd returns the one in a crawl's folder that has the last record of its WARC.
+func objectWithEnd(t *testing.T, folder string, warc []byte) string {
+	names, _ := filepath.Glob(filepath.Join(folder, "*.warc.gz"))
+	for _, name := range names {
+		if data, _ := os.ReadFile(name); bytes.HasSuffix(data, warc[len(warc)-100:]) {
+			return name
+		}
+	}
+	t.Fatalf("none of %v ends as the WARC does", names)
+	return ""
+}
+
 func flip(where func(size int) int) func(string) error {
 	return func(name string) error {
 		data, err := os.ReadFile(name)
@@ -80,6 +92,9 @@ func TestEveryWayOutOfADamagedFileNamesItAndWarns(t *testing.T) {
 		path, sound := "/v1/crawls/"+id, map[string][]byte{}
 		for _, way := range []string{path + "/warc", path + "/wacz", "/wasapi/v1/webdata/" + id + "/" + filepath.Base(file)} {
 			sound[way] = operator.want(200, "GET "+way, "").raw
+		}
+		if _, err := os.Stat(file); err != nil { // It was fast enough to be sealed where it lay.
+			file = objectWithEnd(t, filepath.Dir(file), sound[path+"/warc"])
 		}
 		if err := c.harm(file); err != nil || operator.warnsOfDamage(path) {
 			t.Fatalf("%s: cannot harm it, or it warns already: %v", name, err)

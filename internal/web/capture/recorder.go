@@ -20,20 +20,23 @@ const maxDetailBytes = 512
 
 // A recorder writes records. A body passes through it in pieces, so its size does not matter.
 type recorder struct {
-	writer *warc.Writer
-	header warc.Header
-	hash   hash.Hash
-	sum    warc.Digest
-	buffer []byte
+	writer         *warc.Writer
+	header         warc.Header
+	block, payload hash.Hash
+	buffer         []byte
 }
 
 func newRecorder() recorder {
-	return recorder{writer: warc.NewWriter(nil), hash: sha1.New(), buffer: make([]byte, 64<<10)}
+	return recorder{writer: warc.NewWriter(nil), block: sha1.New(), payload: sha1.New(), buffer: make([]byte, 64<<10)}
 }
 
 // exchange writes a request record and then its response or revisit record, and returns their entry.
 func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title string, isRobots bool) (index.Entry, error) {
-	payloadDigest, payloadBytes, err := r.digest(x.Payload())
+	head, oddLine := warc.MendStatusLine(x.Head())
+	if p.Redact != nil {
+		head = p.Redact(head)
+	}
+	blockDigest, payloadDigest, payloadBytes, err := r.digest(head, x)
 	if err != nil {
 		return index.Entry{}, err
 	}
@@ -44,20 +47,9 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 		e.SetType(contentType)
 		break
 	}
-	head, oddLine := warc.MendStatusLine(x.Head())
-	if p.Redact != nil {
-		head = p.Redact(head)
-	}
-	kind, block := warc.TypeResponse, x.Response
-	if head != x.Head() {
-		block = func() io.Reader { return io.MultiReader(strings.NewReader(head), x.Body()) }
-	}
+	kind := warc.TypeResponse
 	if repeats(&e, &p.Earlier, payloadBytes) {
-		kind, block = warc.TypeRevisit, func() io.Reader { return strings.NewReader(head) }
-	}
-	blockDigest, blockBytes, err := r.digest(block())
-	if err != nil {
-		return index.Entry{}, err
+		kind = warc.TypeRevisit
 	}
 	r.writer.Reset(w)
 	defer r.writer.Reset(nil)
@@ -115,24 +107,41 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 		h.Add(warc.FieldOriginal, e.Original)
 		h.AddInt(warc.FieldBytes, e.Bytes)
 	}
-	if blockBytes > minStoredBytes && kind == warc.TypeResponse && isCompressed(x) {
-		r.writer.Store(h, blockBytes, blockDigest, head, r.copier(x.Body()))
-	} else {
-		r.writer.Stream(h, blockBytes, blockDigest, r.copier(block()))
+	body := warc.Body{SectionReader: x.BodyAt(), Each: func(see func([]byte)) error {
+		return x.Walk(r.buffer, func(wire, _ []byte) { see(wire) })
+	}}
+	switch {
+	case kind == warc.TypeRevisit:
+		r.writer.Write(h, []byte(head))
+	case x.Size() > minStoredBytes && isCompressed(x), x.Size() > minTriedBytes && !r.shrinks(x):
+		r.writer.Store(h, blockDigest, head, body)
+	default:
+		r.writer.Stream(h, blockDigest, head, body)
 	}
 	e.Length = r.writer.Size() - e.Offset
 	return e, r.writer.Flush()
 }
 
-func (r *recorder) copier(from io.Reader) func(io.Writer) error {
-	return func(to io.Writer) error {
-		_, err := io.CopyBuffer(to, from, r.buffer)
-		return err
-	}
-}
+const (
+	// Below minStoredBytes there is little time to save, and an image's metadata may be much of it.
+	minStoredBytes = 4 << 10
+	// Of a body above minTriedBytes, so many pieces are compressed first, to see whether that is of any use.
+	minTriedBytes, triedPieces = 1 << 20, 16
+)
 
-// Below minStoredBytes there is little time to save, and an image's metadata may be much of it.
-const minStoredBytes = 4 << 10
+// shrinks reports whether compression takes a thousandth off pieces from all over a body.
+func (r *recorder) shrinks(x *fetch.Exchange) bool {
+	body, piece, saved := x.BodyAt(), r.buffer, int64(0)
+	for i := range int64(triedPieces) {
+		if _, err := body.ReadAt(piece, (body.Size()-int64(len(piece)))*i/(triedPieces-1)); err != nil {
+			return true // Writing it will fail too.
+		}
+		if saved += r.writer.Saving(piece); saved > int64(triedPieces*len(piece)/1000) {
+			return true
+		}
+	}
+	return false
+}
 
 // isCompressed goes by the payload's first bytes, since sites often state a type or a coding wrongly.
 func isCompressed(x *fetch.Exchange) bool {
@@ -161,14 +170,21 @@ func responseType(x *fetch.Exchange) string {
 	return "application/http; msgtype=response"
 }
 
-func (r *recorder) digest(data io.Reader) (_ warc.Digest, size int64, _ error) {
-	r.hash.Reset()
-	size, err := io.CopyBuffer(r.hash, data, r.buffer)
+// digest reads a body once, for the digest of its payload and that of the block which begins with head.
+func (r *recorder) digest(head string, x *fetch.Exchange) (block, payload warc.Digest, payloadBytes int64, _ error) {
+	r.block.Reset()
+	r.payload.Reset()
+	r.block.Write(append(r.buffer[:0], head...))
+	err := x.Walk(r.buffer, func(wire, payload []byte) {
+		r.block.Write(wire)
+		r.payload.Write(payload)
+		payloadBytes += int64(len(payload))
+	})
 	if err != nil {
-		return warc.Digest{}, 0, fmt.Errorf("digest response: %w", err)
+		return block, payload, 0, fmt.Errorf("digest response: %w", err)
 	}
-	r.hash.Sum(r.sum[:0])
-	return r.sum, size, nil
+	block = warc.Digest(r.block.Sum(r.buffer[:0]))
+	return block, warc.Digest(r.payload.Sum(r.buffer[:0])), payloadBytes, nil
 }
 
 func (r *recorder) failure(w io.Writer, p Provenance, why crawl.Skip, detail string, at time.Time) (index.Entry, error) {

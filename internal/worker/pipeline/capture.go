@@ -130,6 +130,7 @@ func (p *Pipeline) asBacklog(units int32, step func()) func() {
 func (p *Pipeline) process(r *response) {
 	records := &recordFile{dir: p.shared.cfg.SpoolDir}
 	defer func() {
+		r.Close()
 		r.disk.Release() // only now, since its records take about as much
 		r.leaveWorkspace()
 		records.close()
@@ -141,7 +142,9 @@ func (p *Pipeline) process(r *response) {
 	if r.terms.Spec.Scope.MindsDepth() {
 		page.Depth = r.task.Depth
 	}
-	r.Close()
+	if records.body == nil {
+		r.Close()
+	}
 	if r.terms.Spec.OnlyNew != nil && !r.task.Robots && p.ctx.Err() == nil && page.Result.Outcome == wire.Outcome_CAPTURED {
 		r.leaveWorkspace()
 		p.keepOnlyNew(r.terms, partition.EntryOf(r.task), page.Result)
@@ -281,15 +284,15 @@ const maxRedirectBytes = 64 << 10
 func (p *Pipeline) attachRecords(page *Page, records *recordFile) (err error) {
 	switch {
 	case page.Result.Outcome != wire.Outcome_CAPTURED:
-	case page.Result.Redirect != nil && records.file == nil && records.memory.Len() <= maxRedirectBytes:
+	case page.Result.Redirect != nil && !records.isLarge() && records.memory.Len() <= maxRedirectBytes:
 		page.Result.Redirect.Records, page.Result.Redirect.Entries = bytes.Clone(records.memory.Bytes()), records.entries
-	case records.file == nil:
+	case !records.isLarge():
 		page.Run = pack.Run{Records: bytes.Clone(records.memory.Bytes()), Entries: records.entries}
 	default:
 		// The file takes no memory, but charging for it bounds the crawl's use of the disk.
 		defer p.memory.Charge(memory.Records, min(records.checksums.Size(), memory.MaxPagesBytes/4)).Release()
 		defer p.memory.Charge(memory.Links, page.LinkBytes()).Release()
-		if page.Spans, err = p.opts.Sink.Upload(p.ctx, records.file, &records.checksums); err == nil {
+		if page.Spans, err = p.opts.Sink.Upload(p.ctx, records, &records.checksums); err == nil {
 			page.Spans[len(page.Spans)-1].LooseEntries = records.entries
 		}
 	}

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"encoding/hex"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -128,7 +129,8 @@ func TestPageThatWaitsOnDiskIsChargedForTheLinksThatItMayHave(t *testing.T) {
 func TestPageThatTheDiskCannotTakeIsNotBlamedOnItsSite(t *testing.T) {
 	cfg := ample(t)
 	cfg.SpoolDir = os.DevNull // no file can be made in it
-	_, site := incompressible()
+	noise, _ := incompressible()
+	site := html(hex.EncodeToString([]byte(noise))) // Compressed, it needs a file of its own.
 	withRig(t, cfg, site, func(t *testing.T, r *rig) {
 		p := r.crawl("c")
 		p.visit(t.Context(), 0, "/video")
