@@ -6,7 +6,7 @@ import (
 )
 
 // urgentBytes of records are worth a commit of their own.
-const urgentBytes = maxUncommittedBytes / 4
+const urgentBytes = maxUncommittedBytes * 5 / 8
 
 // changes are what the next commit holds, apart from the frontier's own.
 type changes struct {

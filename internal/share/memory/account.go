@@ -160,7 +160,7 @@ func (a *Account) NearLimit() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	held := a.pagesBytes()
-	return held > MaxPagesBytes/4 || t.used.of(inTransit) > t.ceiling(inTransit)/2 && !a.isOwed(inTransit, 2*held)
+	return held > MaxPagesBytes/2 || t.used.of(inTransit) > t.ceiling(inTransit)/2 && !a.isOwed(inTransit, 2*held)
 }
 
 // Crowded reports whether the crawl has more state than its part, on a worker that has no room for that.

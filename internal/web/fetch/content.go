@@ -49,7 +49,7 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 	if d := &x.decoded; !d.tried {
 		d.tried = true
 		x.ReadContent(MemoryBytes, func(content io.Reader) {
-			into := spool{storage: x.wire.storage}
+			into := spool{storage: x.wire.storage, tail: x.wire.storage.buffer(max(x.claimedSize()+1, int(x.BodySize())))}
 			var err error
 			for err == nil && len(into.tail) < MemoryBytes {
 				_, err = into.fill(content)
@@ -198,10 +198,23 @@ func (x *Exchange) ReadContent(limit int64, use func(io.Reader)) {
 	for _, coding := range slices.Backward(codings) {
 		// Bounding the input too stops a stream that decodes to nothing, for ever.
 		var release func()
-		content, release = x.wire.storage.decoder(coding, bufio.NewReader(io.LimitReader(content, 2*limit+MemoryBytes)))
+		input := x.wire.storage.input(io.LimitReader(content, 2*limit+MemoryBytes))
+		defer x.wire.storage.inputs.Put(input)
+		defer input.Reset(nil)
+		content, release = x.wire.storage.decoder(coding, input)
 		defer release()
 	}
 	use(io.LimitReader(content, limit))
+}
+
+// input has a large buffer, since the inflater is quick only while much is left in that.
+func (s *storage) input(encoded io.Reader) *bufio.Reader {
+	r, ok := s.inputs.Get().(*bufio.Reader)
+	if !ok {
+		return bufio.NewReaderSize(encoded, 32<<10)
+	}
+	r.Reset(encoded)
+	return r
 }
 
 func (s *storage) decoder(coding string, encoded *bufio.Reader) (_ io.Reader, release func()) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 	"sync"
 
@@ -13,14 +14,14 @@ import (
 // MemoryBytes is the most that a response holds in memory. A larger one lies in a file.
 const MemoryBytes = 512 << 10
 
-// smallBytes is enough for most responses.
-const smallBytes = 64 << 10
+// smallBytes is enough for most responses. Buffers double from there to MemoryBytes.
+const smallBytes, bufferSizes = 64 << 10, 4
 
 // storage lends out the memory and the files that responses are kept in.
 type storage struct {
-	dir          string
-	small, large sync.Pool // of arrays
-	gzipReaders  sync.Pool
+	dir                 string
+	buffers             [bufferSizes]sync.Pool // of *[]byte
+	inputs, gzipReaders sync.Pool
 }
 
 func newStorage(dir string) (*storage, error) {
@@ -29,27 +30,32 @@ func newStorage(dir string) (*storage, error) {
 			return nil, fmt.Errorf("%w: %w", ErrSpool, err)
 		}
 	}
-	s := &storage{dir: dir}
-	s.small.New = func() any { return new([smallBytes]byte) }
-	s.large.New = func() any { return new([MemoryBytes]byte) }
-	return s, nil
+	return &storage{dir: dir}, nil
 }
 
-// grow moves buffer, which is nil or small, into one of the next size.
-func (s *storage) grow(buffer []byte) []byte {
-	if buffer == nil {
-		return s.small.Get().(*[smallBytes]byte)[:0]
+// buffer returns an empty one with room for size bytes, which are at most MemoryBytes.
+func (s *storage) buffer(size int) []byte {
+	class := bits.Len(uint(max(size-1, 0) / smallBytes))
+	if buffer, ok := s.buffers[class].Get().(*[]byte); ok {
+		return *buffer
 	}
+	return make([]byte, 0, smallBytes<<class)
+}
+
+// grow moves buffer, which is nil or full, into a larger one.
+func (s *storage) grow(buffer []byte) []byte {
 	defer s.release(buffer)
-	return append(s.large.Get().(*[MemoryBytes]byte)[:0], buffer...)
+	if len(buffer) > smallBytes { // Few get so far, and those may be of any size.
+		return append(s.buffer(MemoryBytes), buffer...)
+	}
+	return append(s.buffer(len(buffer)+1), buffer...)
 }
 
 func (s *storage) release(buffer []byte) {
-	switch buffer = buffer[:cap(buffer)]; len(buffer) {
-	case smallBytes:
-		s.small.Put((*[smallBytes]byte)(buffer))
-	case MemoryBytes:
-		s.large.Put((*[MemoryBytes]byte)(buffer))
+	for class := range s.buffers {
+		if cap(buffer) == smallBytes<<class {
+			s.buffers[class].Put(new(buffer[:0]))
+		}
 	}
 }
 

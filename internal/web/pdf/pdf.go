@@ -51,8 +51,8 @@ func Links(file io.Reader, proceed func(steps int) bool, yield func(ref string))
 	objects.Split(newSplitter())
 	for objects.Scan() && proceed(len(objects.Bytes())) {
 		before, object, _ := bytes.Cut(objects.Bytes(), []byte("obj"))
-		if at := bytes.LastIndex(before, []byte("trailer")); at >= 0 {
-			r.noteTrailer(before[at+len("trailer"):])
+		if trailer := []byte("trailer"); bytes.Contains(before, trailer) { // That is many times as fast as LastIndex.
+			r.noteTrailer(before[bytes.LastIndex(before, trailer)+len(trailer):])
 		}
 		if r.indirectObject(object) {
 			r.excerpt.add(before, object)

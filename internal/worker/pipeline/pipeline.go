@@ -108,7 +108,7 @@ type Pipeline struct {
 	workspace [sizeClasses]bulkhead.Queue
 
 	backlog      backlog
-	searching    chan struct{} // holds a token while a slow page is searched for links
+	searching    chan struct{} // holds a token for each slow page that is searched for links
 	firstRequest sync.Once
 	known        atomic.Pointer[collection.Known]
 	unreadAt     atomic.Int64   // when that last failed to find an original, in Unix nanoseconds
@@ -129,7 +129,7 @@ func New(ctx context.Context, shared *Resources, opts Options) *Pipeline {
 		opts:      opts,
 		shared:    shared,
 		userAgent: userAgent(shared.cfg.Contact, opts.Crawl),
-		searching: make(chan struct{}, 1),
+		searching: make(chan struct{}, shared.searches),
 		idle:      wait.NewSignal(),
 		visits:    map[int64]*visit{},
 	}

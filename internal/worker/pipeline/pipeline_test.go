@@ -115,6 +115,7 @@ func TestLargeRecordsAreUploadedBeforeTheirPageIsDelivered(t *testing.T) {
 func TestPageThatWaitsOnDiskIsChargedForTheLinksThatItMayHave(t *testing.T) {
 	withRig(t, ample(t), html(strings.Repeat(`<a href="/story">a story</a>`, 30_000)), func(t *testing.T, r *rig) {
 		p := r.crawl("c")
+		p.searching = make(chan struct{}, 1)
 		p.searching <- struct{}{} // as if another page were being searched
 		p.visit(t.Context(), 0, "/index")
 		time.Sleep(time.Minute)

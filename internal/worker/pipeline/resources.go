@@ -61,6 +61,7 @@ type Resources struct {
 	disk       *bulkhead.Disk
 	matching   sync.Map // see matchers
 	workspaces [sizeClasses]*bulkhead.Scheduler
+	searches   int
 }
 
 // NewResources returns resources of which none is in use.
@@ -73,6 +74,7 @@ func NewResources(cfg Config) *Resources {
 		Patterns:   cfg.Patterns,
 		cfg:        cfg,
 		disk:       bulkhead.NewDisk(spoolBytes, cfg.Poller),
-		workspaces: newWorkspaces(cfg.WorkerBytes),
+		workspaces: newWorkspaces(cfg.WorkerBytes, cores),
+		searches:   searchesAtOnce(cfg.WorkerBytes, cores),
 	}
 }

@@ -53,12 +53,22 @@ const (
 	sizeClasses
 )
 
-func newWorkspaces(workerBytes int64) [sizeClasses]*bulkhead.Scheduler {
-	return [sizeClasses]*bulkhead.Scheduler{
-		medium: bulkhead.NewScheduler(int(max(2, 2*workerBytes/memoryPerWorkspace)), 1, 0, nil),
-		heavy:  bulkhead.NewScheduler(int(max(1, workerBytes/memoryPerWorkspace)), 1, 0, nil),
-		bulk:   bulkhead.NewScheduler(2, 1, 0, nil),
+// newWorkspaces lets one crawl use at most half of each class, so that another always finds one.
+func newWorkspaces(workerBytes int64, cores int) [sizeClasses]*bulkhead.Scheduler {
+	halved := func(width int) *bulkhead.Scheduler {
+		return bulkhead.NewScheduler(width, min(max(1, width/2), cores), 0, nil)
 	}
+	units := int(workerBytes / memoryPerWorkspace)
+	return [sizeClasses]*bulkhead.Scheduler{
+		medium: halved(int(max(2, 2*workerBytes/memoryPerWorkspace))),
+		heavy:  bulkhead.NewScheduler(max(1, units), 1, 0, nil),
+		bulk:   halved(max(2, min(units, cores))),
+	}
+}
+
+// searchesAtOnce is how many slow pages of one crawl may be searched.
+func searchesAtOnce(workerBytes int64, cores int) int {
+	return max(1, min(cores, int(workerBytes/memoryPerWorkspace)))
 }
 
 // classify returns the size classes of searching a response, and of recording it. A medium search may turn out heavy.
@@ -110,7 +120,7 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 	}
 
 	var search, record sizeClass
-	charge := p.searchAlone(func() crawl.Links {
+	charge := p.searchInTurn(func() crawl.Links {
 		step(small, func() { search, record = classify(r.Exchange) })
 		find := func() { found, err = capture.Search(r.Exchange, from, scope, proceed) }
 		if search == medium {
@@ -146,9 +156,9 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 	return found, cmp.Or(err, p.ctx.Err())
 }
 
-// searchAlone lets the crawl search one slow page at a time, and none while the links of
+// searchInTurn lets the crawl search a slow page on each core, but none while the links of
 // earlier pages still fill memory. It returns the charge for the new links.
-func (p *Pipeline) searchAlone(search func() crawl.Links) *memory.Charge {
+func (p *Pipeline) searchInTurn(search func() crawl.Links) *memory.Charge {
 	p.searching <- struct{}{}
 	defer func() { <-p.searching }()
 	for p.memory.Used(memory.Links) > maxLinkBytes && wait.Sleep(p.ctx, linksPoll) {
