@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/long"
+	"golang.org/x/sync/errgroup"
 )
 
 const onlyNew = `"only_new": {}`
@@ -202,7 +203,7 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 		for time.Since(began) < length {
 			n.edit(func() {
 				for _, o := range outlets {
-					if o.edition = int(time.Since(began) / (2 * day)); d.chance(0.25) {
+					if o.edition = int(time.Since(began) / (2 * day)); d.chance(0.2) {
 						o.articles++
 					}
 				}
@@ -212,7 +213,9 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 				n.restart(pick(d, "c0", "w0", "w1"))
 				crashes++
 			}
-			n.kv.Compact()
+			if n.kv.Compact(); hours > 0 && time.Since(began)%(6*time.Hour) < every {
+				n.Logf("hour %.0f: %d MB are stored", time.Since(began).Hours(), n.storedBytes("")>>20)
+			}
 		}
 		for i, o := range outlets {
 			n.await("the last article is saved", func() bool { return len(n.captures(o.url(fmt.Sprint("/story/", o.articles)))) > 0 })
@@ -226,14 +229,21 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 		for _, s := range schedules {
 			n.call("PATCH /v1/schedules/"+s.ID, `{"paused": true}`, nil)
 		}
+		var readers errgroup.Group
+		readers.SetLimit(4)
 		replayed := 0
 		for _, o := range outlets {
-			n.wantWhole(o, 1, o.articles)
-			for _, timestamp := range n.captures(o.url("/")) {
-				n.replay(o, timestamp, "/")
-				replayed++
-			}
+			fronts := n.captures(o.url("/"))
+			replayed += len(fronts)
+			readers.Go(func() error {
+				n.wantWhole(o, 1, o.articles)
+				for _, timestamp := range fronts {
+					n.replay(o, timestamp, "/")
+				}
+				return nil
+			})
 		}
+		check(readers.Wait())
 		n.Logf("%d crashes; %d front pages are kept, and %d MB in all", crashes, replayed, n.storedBytes("")>>20)
 		if hours > 0 {
 			return
