@@ -62,6 +62,7 @@ func browse(t *testing.T, url string) *tab {
 	b.js(`window.faults = [];
 		window.shownHash = location.hash;
 		addEventListener("hashchange", () => { shownHash = location.hash });
+		for (const name of ["pushState", "replaceState"]) history[name] = (...to) => { History.prototype[name].apply(history, to); shownHash = location.hash };
 		addEventListener("error", (e) => faults.push(e.message));
 		addEventListener("unhandledrejection", (e) => faults.push(e.reason.stack));
 		addEventListener("securitypolicyviolation", (e) => faults.push(e.violatedDirective))`)
@@ -491,10 +492,8 @@ func TestOperatorManagesTheCluster(t *testing.T) {
 
 	b.press("Act for them")
 	b.sees("No crawls yet")
-	b.js(`shownHash = "#/"`)
 	b.press("Stop acting for them")
 	b.sees("0 of 7")
-	b.js(`shownHash = "#/tenants"`)
 
 	b.press("Hosts")
 	b.press("Add host")
