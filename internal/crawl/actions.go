@@ -16,8 +16,10 @@ func (s *Scope) SignedIn() *Scope {
 
 // isAction reports whether a URL is left out as an action. A pattern in scope.include lets it in.
 func (s *Scope) isAction(from Entry, url []byte, hop Hop) bool {
-	if s.rules.IsEarlier() || from.embeds(hop) || hop == HopRedirect && from.IsSeed() {
+	if s.rules.IsEarlier() || from.embeds(hop) && !s.actions.SignedIn || hop == HopRedirect && from.IsSeed() {
 		return false
 	}
-	return s.actions.Matches(url) && !s.matcher.Match(s.include, url)
+	// A picture can act in the user's name too, but one that is only named so must not be lost.
+	rule := urlwords.ActionRule{SignedIn: s.actions.SignedIn && !from.embeds(hop)}
+	return rule.Matches(url) && !s.matcher.Match(s.include, url)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,7 +17,8 @@ import (
 )
 
 // maxSessionBytes bounds a session, which lies in the ledger and goes with every call to a renderer.
-const maxSessionBytes = 256 << 10
+// One that is larger first loses the items of over minCacheBytes, in which applications keep their caches.
+const maxSessionBytes, minCacheBytes = 256 << 10, 16 << 10
 
 // A Session is what a signed-in browser has stored, in the form of Playwright's storage state. All of it is
 // a secret. An empty one stands for one that is encrypted or not shown, and is written as Redacted.
@@ -115,13 +117,24 @@ func ParseSession(file []byte) (*Session, error) {
 			s.Origins = append(s.Origins, SessionOrigin{weburl.Origin(url), o.LocalStorage})
 		}
 	}
+	if s.isTooLarge() {
+		for i, o := range s.Origins {
+			s.Origins[i].LocalStorage = slices.DeleteFunc(o.LocalStorage, func(item StorageItem) bool { return len(item.Value) > minCacheBytes })
+		}
+		s.Origins = slices.DeleteFunc(s.Origins, func(o SessionOrigin) bool { return len(o.LocalStorage) == 0 })
+	}
 	if len(s.Cookies)+len(s.Origins) == 0 {
 		return nil, errors.New("it has no cookies and no localStorage; sign in before you save it")
 	}
-	if encoded, _ := json.Marshal(s); len(encoded) > maxSessionBytes {
+	if s.isTooLarge() {
 		return nil, fmt.Errorf("its cookies and localStorage take more than %d KiB; save it from a new browser profile, right after signing in", maxSessionBytes>>10)
 	}
 	return s, nil
+}
+
+func (s *Session) isTooLarge() bool {
+	encoded, _ := json.Marshal(s) // It came as JSON.
+	return len(encoded) > maxSessionBytes
 }
 
 func decodeSession(file []byte) (saved savedSession, err error) {

@@ -51,7 +51,7 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 	} else if listed {
 		scope = scope.WithLists()
 	}
-	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Session: signin.New(&spec, own), given: given}, nil
+	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Session: signin.New(&spec, seeds, len(own)), given: given}, nil
 }
 
 // DecodeTerms reads the terms that a holder sent.

@@ -28,6 +28,9 @@ func checkRequest(r api.CrawlRequest) error {
 	if len(r.Headers) > 0 && (r.SeedList != "" || len(r.Seeds) > crawl.MaxInlineSeeds) {
 		return invalid("body.headers", "cannot be used with a seed list, or with more than %d seeds", crawl.MaxInlineSeeds)
 	}
+	if len(r.Session) > len("null") && (r.SeedList != "" || len(r.Seeds) > crawl.MaxInlineSeeds) {
+		return invalid("body.session", "cannot be used with a seed list, or with more than %d seeds", crawl.MaxInlineSeeds)
+	}
 	if err := checkPatterns("body.scope.include", r.Scope.Include); err != nil {
 		return err
 	}

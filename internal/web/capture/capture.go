@@ -128,7 +128,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	if !scope.HasPatterns() {
 		checks = scope.At(from)
 	}
-	target := RedirectTarget(x)
+	target := p.Target(x)
 	if target == "" && links.Searchable(x.URL, doc.ContentType) && !links.IsPDF(x.URL, doc.ContentType) {
 		var err error
 		if doc.Body, err = x.Content(links.MaxBytes + 1); err != nil {
@@ -219,6 +219,14 @@ func RedirectTarget(x *fetch.Exchange) string {
 	}
 	target, _ := weburl.Resolve(x.URL, location) // What cannot be fetched leads nowhere.
 	return target
+}
+
+// Target is the RedirectTarget as the crawl may keep it.
+func (p Provenance) Target(x *fetch.Exchange) string {
+	if p.Redact == nil {
+		return RedirectTarget(x)
+	}
+	return p.Redact(RedirectTarget(x))
 }
 
 // Heavy reports whether Page may take long or need much memory. To be sure, it

@@ -15,8 +15,18 @@ var (
 	credential = regexp.MustCompile(`(?i)(\n(?:x-|set-)?(?:authorization|(?:access|auth|refresh|session)-?(?:token|id))[ \t]*:[ \t]*)[^\r\n]*`)
 )
 
-// Redact returns a response's head without the values of the cookies and tokens that it sets.
-func Redact(head string) string {
+// Redactor returns what takes the secrets out of the head of a request's response, or out of its redirect's target.
+// If the URL or the body had a stand-in, a site may repeat the secret there, even in a redirect to another site.
+func (s *Session) Redactor(e crawl.Entry) func(string) string {
+	sent := e.URL + e.Details.Get(crawl.Body)
+	if reveal := s.standIns().revealAt(e.URL); reveal == nil || reveal(sent) == sent {
+		return redact
+	}
+	return func(text string) string { return s.standIns().hide.Replace(redact(text)) }
+}
+
+// redact returns a response's head without the values of the cookies and tokens that it sets.
+func redact(head string) string {
 	return credential.ReplaceAllString(setCookie.ReplaceAllString(head, "${1}"+crawl.Redacted), "${1}"+crawl.Redacted)
 }
 
@@ -27,7 +37,7 @@ func Replays(setCookie string) bool {
 }
 
 // Storage returns the WARC-JSON-Metadata from which ReplayWeb.page fills a page's localStorage, or "". Many pages show
-// nothing to a visitor whose storage is empty. So it has the session's outline: keys, flags and times, but none of its texts.
+// nothing to a visitor whose storage is empty. So it has the session's outline: keys, flags, times and settings, but no other text.
 func (s *Session) Storage(url string) string { return s.standIns().stored[weburl.Origin(url)] }
 
 // maxOutlineBytes bounds what is added to each page's record.
@@ -35,14 +45,17 @@ const maxOutlineBytes = 4 << 10
 
 var (
 	isFlagOrTime = regexp.MustCompile(`^(?i:true|false|null|yes|no|on|off|bearer|\d?|1\d{9}|1\d{12}|\d{4}-\d\d-\d\dT[\d:.+Z-]+)$`).MatchString
+	isSetting    = regexp.MustCompile(`(?i)(role|plan|tier|typ|type|status|level|lang|language|lng|locale|theme|mode|edition|currency|consent|version)s?=([a-z_-]{1,16}|[\d.]{1,7})$`).MatchString
 	webToken     = regexp.MustCompile(`^(eyJ[\w-]+)\.(eyJ[\w-]+)\.[\w-]+$`)
 )
 
 func outline(items []crawl.StorageItem) string {
 	local, room := [][2]string{}, maxOutlineBytes
 	for _, item := range items {
-		pair := [2]string{item.Name, blank(item.Value).(string)}
-		if size := len(encode(encode(pair))); size <= room && !strings.Contains(item.Name, "@") {
+		pair := [2]string{item.Name, blank(item.Name, item.Value).(string)}
+		useful := pair[1] == item.Value || namesSecret(item.Name) || signsIn.MatchString(item.Name) // Otherwise a page copes better with no item than with a spoiled one.
+		findSecrets(item.Name, item.Value, func(string) { useful = true })
+		if size := len(encode(encode(pair))); useful && size <= room && !strings.Contains(item.Name, "@") {
 			local, room = append(local, pair), room-size
 		}
 	}
@@ -54,18 +67,18 @@ func encode(value any) string {
 	return string(text)
 }
 
-// blank returns a value of the same form, in which every text is redacted.
-func blank(value any) any {
+// blank returns a value of the same form, in which every other text is redacted.
+func blank(name string, value any) any {
 	switch value := value.(type) {
 	case map[string]any:
 		for key, member := range value {
-			if value[key] = blank(member); strings.Contains(key, "@") || len(key) >= 2*minSecretBytes && strings.ContainsAny(key, "0123456789") {
+			if value[key] = blank(key, member); strings.Contains(key, "@") || len(key) >= 2*minSecretBytes && strings.ContainsAny(key, "0123456789") {
 				delete(value, key)
 			}
 		}
 	case []any:
 		for i, member := range value {
-			value[i] = blank(member)
+			value[i] = blank(name, member)
 		}
 	case float64:
 		if !isFlagOrTime(encode(value)) {
@@ -73,10 +86,10 @@ func blank(value any) any {
 		}
 	case string:
 		if inner, ok := decode(value); ok {
-			return encode(blank(inner))
+			return encode(blank(name, inner))
 		} else if parts := webToken.FindStringSubmatch(value); parts != nil {
 			return blankPart(parts[1]) + "." + blankPart(parts[2]) + ".redacted"
-		} else if !isFlagOrTime(value) {
+		} else if !isFlagOrTime(value) && (strings.Contains(value, "=") || !isSetting(name[max(0, len(name)-16):]+"="+value)) {
 			return crawl.Redacted
 		}
 	}
@@ -85,5 +98,5 @@ func blank(value any) any {
 
 func blankPart(encoded string) string {
 	text, _ := base64.RawURLEncoding.DecodeString(encoded) // What is no JSON is redacted whole.
-	return base64.RawURLEncoding.EncodeToString([]byte(blank(string(text)).(string)))
+	return base64.RawURLEncoding.EncodeToString([]byte(blank("", string(text)).(string)))
 }

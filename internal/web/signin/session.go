@@ -44,8 +44,8 @@ type site struct {
 	plain       bool // it gets secrets over http, since the user gave a seed so
 }
 
-// New returns nil for a crawl without secrets. The seeds are the normalised ones that the user gave.
-func New(spec *crawl.Spec, seeds []string) *Session {
+// New returns nil for a crawl without secrets. The seeds are normalised. The user gave so many of them, and the rest are where those have moved.
+func New(spec *crawl.Spec, seeds []string, given int) *Session {
 	if !spec.HasSecrets() {
 		return nil
 	}
@@ -60,9 +60,9 @@ func New(spec *crawl.Spec, seeds []string) *Session {
 		s.sites[name] = cmp.Or(s.sites[name], &site{credentials: map[string]bool{}})
 		return s.sites[name]
 	}
-	for _, seed := range seeds {
+	for i, seed := range seeds {
 		site := at(weburl.Host(seed))
-		site.hasSeed, site.plain = true, site.plain || strings.HasPrefix(seed, "http:")
+		site.hasSeed, site.plain = true, site.plain || i < given && strings.HasPrefix(seed, "http:")
 	}
 	for _, o := range s.given.Origins {
 		at(weburl.Host(o.Origin + "/")).hasStorage = true

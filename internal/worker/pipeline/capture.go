@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
-	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -49,7 +48,7 @@ func (r *response) provenance() capture.Provenance {
 		Entry: entry, Lease: r.terms.Lease, Base: r.base, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
 	}
 	if s := r.terms.Session; s != nil {
-		from.Redact, from.Storage = signin.Redact, s.Storage(r.URL)
+		from.Redact, from.Storage = s.Redactor(entry), s.Storage(r.URL)
 	}
 	return from
 }
@@ -178,7 +177,7 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	if r.Status/100 == 2 && r.EndIsUnknown() {
 		result.Warnings = append(result.Warnings, string(crawl.WarnEndUnknown))
 	}
-	if target := capture.RedirectTarget(r.Exchange); target != "" && !task.Robots && !from.Entry.Details.IsScripted() {
+	if target := from.Target(r.Exchange); target != "" && !task.Robots && !from.Entry.Details.IsScripted() {
 		result.Redirect = &wire.Redirect{Target: target[:min(len(target), crawl.MaxURLBytes+1)]}
 	}
 	var found capture.Found

@@ -1,0 +1,60 @@
+package crawl
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func savedSessions() map[string]string {
+	const state = `{"cookies": [{"name": "sid", "value": "secret", "domain": ".Example.org", "path": "/", "expires": 2000000000, "httpOnly": true, "secure": true, "sameSite": "Lax", "partitionKey": "x"},
+		{"name": "a", "value": "", "domain": "www.example.org", "path": "/", "expires": -1}], "origins": [{"origin": "chrome-extension://a", "localStorage": [{"name": "a", "value": "b"}], "indexedDB": [{}]}]}`
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(state)
+	return map[string]string{
+		"Playwright": state, "Notepad": "\ufeff" + state + "\r\n", "PowerShell": wide,
+		"an application with a cache": strings.NewReplacer("chrome-extension", "https", `"b"`, `"`+strings.Repeat("b", maxSessionBytes)+`"`).Replace(state),
+		"an extension": `[{"name": "sid", "value": "secret", "domain": "example.org", "hostOnly": false, "expirationDate": 2000000000, "httpOnly": true, "secure": true, "sameSite": null},
+			{"name": "a", "domain": "www.example.org", "hostOnly": true, "session": true}]`,
+		"Selenium": `[{"name": "sid", "value": "secret", "domain": ".example.org", "expiry": 2000000000, "httpOnly": true, "secure": true}, {"name": "a", "url": "https://www.example.org"}]`,
+		"curl":     "# Netscape HTTP Cookie File\r\n\r\n#HttpOnly_.example.org\tTRUE\t/\tTRUE\t2000000000\tsid\tsecret\r\nwww.example.org\tFALSE\t/\tFALSE\t0\ta\t\r\n",
+	}
+}
+
+func TestASessionIsReadAsPeopleSaveIt(t *testing.T) {
+	want := &Session{Cookies: []SessionCookie{
+		{Name: "sid", Value: "secret", Domain: ".example.org", Path: "/", Expires: 2e9, Secure: true, HTTPOnly: true}, {Name: "a", Domain: "www.example.org", Path: "/"},
+	}}
+	for tool, file := range savedSessions() {
+		if got, err := ParseSession([]byte(file)); fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("from %s: %+v, %v", tool, got, err)
+		}
+	}
+}
+
+func TestABadSessionIsRefusedWithoutBeingQuoted(t *testing.T) {
+	for _, file := range []string{
+		"", Redacted, "sid=secret", `{"cookies": [], "origins": []}`, `{"cookies": "secret"}`, `{secret`, `[{"name": "a", "value": "secret"}]`,
+		`[{"name": "a", "value": "secret\r\nHost: b", "domain": "a.test"}]`, `[{"value": "` + strings.Repeat("secret", maxSessionBytes) + `", "domain": "a.test"}]`,
+	} {
+		if _, err := ParseSession([]byte(file)); err == nil || strings.Contains(strings.Replace(err.Error(), "a secret", "", 1), "secret") {
+			t.Errorf("%.60q: %v", file, err)
+		}
+	}
+}
+
+func FuzzASessionThatWasReadCanBeSentAndReadAgain(f *testing.F) {
+	for _, file := range savedSessions() {
+		f.Add([]byte(file))
+	}
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if first, err := ParseSession(file); err == nil {
+			sent, _ := json.Marshal(first)
+			if second, err := ParseSession(sent); err != nil || len(second.Cookies) != len(first.Cookies) || len(second.Origins) != len(first.Origins) {
+				t.Errorf("%+v became %+v, %v", first, second, err)
+			}
+		}
+	})
+}

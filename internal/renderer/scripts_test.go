@@ -1,0 +1,179 @@
+package renderer_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
+)
+
+// A scriptedWeb is a cluster with a renderer, and sites that note each request as its method, URL and body.
+type scriptedWeb struct {
+	*localtest.Cluster
+	mu       sync.Mutex
+	requests []string
+}
+
+func newScriptedWeb(t *testing.T, answer http.HandlerFunc) *scriptedWeb {
+	long.AndWithRace(t)
+	t.Parallel()
+	web := new(scriptedWeb)
+	sites := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		web.mu.Lock()
+		web.requests = append(web.requests, strings.TrimSpace(fmt.Sprintf("%s %s%s %s", r.Method, r.Host, r.RequestURI, body)))
+		web.mu.Unlock()
+		answer(w, r)
+	}))
+	t.Cleanup(sites.Close)
+	web.Cluster = localtest.StartRendering(t, "*.test="+sites.Listener.Addr().String())
+	return web
+}
+
+// take returns the requests since the last call that begin so, sorted.
+func (w *scriptedWeb) take(prefix string) (requests []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	requests, w.requests = slices.DeleteFunc(w.requests, func(line string) bool { return !strings.HasPrefix(line, prefix) }), nil
+	slices.Sort(requests)
+	return requests
+}
+
+func warns(c api.Crawl, code crawl.WarningCode) bool {
+	return slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == code })
+}
+
+func TestOnlyACrawlThatMaySendsChangesAndOnlyToItsSeeds(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.Host + r.URL.Path {
+		case "a.test/", "b.test/":
+			fmt.Fprint(w, `<!DOCTYPE html><iframe src="http://ads.test/"></iframe>
+				<script>for (const url of ["/search", "/old/search", "/vote", "//ads.test/vote"]) fetch(url, {method: "POST"}); fetch("/search", {method: "DELETE"})</script>`)
+		case "a.test/moved":
+			http.Redirect(w, r, "http://b.test/", http.StatusFound)
+		case "a.test/old/search":
+			http.Redirect(w, r, "/delete", http.StatusTemporaryRedirect)
+		case "ads.test/":
+			fmt.Fprint(w, `<script>fetch("//a.test/forged", {method: "POST", mode: "no-cors"})</script>`)
+		}
+	})
+	reads := []string{"POST a.test/old/search", "POST a.test/search", "POST b.test/old/search", "POST b.test/search"}
+	request := localtest.Hasty("http://a.test/", "http://a.test/moved")
+	request.Render = new(crawl.RenderAll)
+	for posts, want := range map[string][]string{"none": nil, "reads": reads, "all": append(reads, "POST a.test/delete", "POST a.test/vote")} {
+		request.Posts = &posts
+		done := web.Finished(t, request)
+		if got := web.take("POST"); !slices.Equal(got, slices.Sorted(slices.Values(want))) || !warns(done, crawl.WarnNotCaptured) {
+			t.Errorf("with posts %s it sent %q, and warned of %+v", posts, got, done.Warnings)
+		}
+	}
+	library := must(client.New(client.Config{URLs: []string{web.URL}, Token: web.Tenant(t, "library")}))
+	request.Posts = new(crawl.PostsAll)
+	if _, err := library.CreateCrawl(t.Context(), request); err == nil || !strings.Contains(err.Error(), "may_send_changes") {
+		t.Errorf("a new tenant got %v", err)
+	}
+	must(web.Operator.UpdateTenant(t.Context(), "library", api.TenantPatch{MaySendChanges: new(true)}))
+	must(library.CreateCrawl(t.Context(), request))
+}
+
+func TestARetryHasAFailedPostMadeAgainByItsPage(t *testing.T) {
+	var well atomic.Bool
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/":
+			fmt.Fprint(w, `<!DOCTYPE html><a href="/story">story</a>`)
+		case r.URL.Path == "/story":
+			fmt.Fprint(w, `<script>for (const body of ["[1]", "[2]"]) fetch("/search", {method: "POST", body})</script>`)
+		case r.URL.Path == "/search" && !well.Load():
+			w.WriteHeader(http.StatusForbidden)
+		}
+	})
+	first := web.Finished(t, localtest.Hasty("http://a.test/"))
+	well.Store(true)
+	web.take("")
+	retry := web.Await(t, must(web.Operator.RetryCrawl(t.Context(), first.ID, api.CrawlPatch{})).ID)
+	got := slices.DeleteFunc(web.take(""), func(line string) bool { return strings.HasSuffix(line, "robots.txt") })
+	if !slices.Equal(got, []string{"GET a.test/story", "POST a.test/search [1]", "POST a.test/search [2]"}) || len(retry.Warnings) > 0 {
+		t.Errorf("it sent %q, and warned of %+v", got, retry.Warnings)
+	}
+}
+
+func TestASessionSignsInAndIsInNoFileAnswerOrOtherSitesRequest(t *testing.T) {
+	var renewed, ended atomic.Bool
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		valid := map[bool]string{false: "sid=HIDDEN-first", true: "sid=HIDDEN-second"}[renewed.Load()]
+		switch {
+		case r.Host == "ads.test":
+			if all := fmt.Sprint(r.URL, r.Header); strings.Contains(all, "HIDDEN") || strings.Contains(all, "NEDDIH") {
+				t.Errorf("another site got %s", all)
+			}
+		case r.URL.Path == "/robots.txt", r.URL.Path == "/login":
+		case r.URL.Path == "/":
+			fmt.Fprint(w, `<!DOCTYPE html><a href="/logout">Leave</a> <img src="/logout"> <a href="/renew">More</a>`)
+		case r.Header.Get("Cookie") != valid || ended.Load():
+			fmt.Fprint(w, `<!DOCTYPE html>For subscribers. <a href="/login">Sign in</a>`)
+		case r.URL.Path == "/logout":
+			t.Error("it signed out")
+		case r.URL.Path == "/renew":
+			renewed.Store(true)
+			w.Header().Set("Set-Cookie", "sid=HIDDEN-second; Domain=news.test; HttpOnly")
+			fmt.Fprint(w, `<!DOCTYPE html><a href="/story">Story</a>`)
+		case r.URL.Path == "/story":
+			fmt.Fprint(w, `<script>const headers = {Authorization: "Bearer " + localStorage.token};
+				fetch("//api.news.test/paid?" + localStorage.token, {headers}).then((r) => r.text()).then(fetch);
+				fetch("//ads.test/?" + [...localStorage.token].reverse().join(""), {headers}); new Image().src = "/out?" + localStorage.token</script>`)
+		case r.URL.Path == "/out":
+			w.Header().Set("Location", "http://ads.test/?"+r.URL.RawQuery)
+			w.WriteHeader(http.StatusFound)
+		case r.Header.Get("Authorization") == "Bearer HIDDEN-token" && r.URL.RawQuery == "HIDDEN-token":
+			fmt.Fprint(w, "/goal")
+		}
+	})
+	request := localtest.Hasty("http://news.test/")
+	request.Session = []byte(`{"cookies": [{"name": "sid", "value": "HIDDEN-first", "domain": ".news.test", "path": "/", "expires": -1, "httpOnly": true}],
+		"origins": [{"origin": "http://news.test", "localStorage": [{"name": "token", "value": "HIDDEN-token"}]}]}`)
+	done := web.Finished(t, request)
+	got := web.take("GET")
+	if !slices.Contains(got, "GET news.test/goal") || !strings.HasPrefix(got[0], "GET ads.test/?") || warns(done, crawl.WarnSessionEnded) || !done.Withheld {
+		t.Errorf("it sent %q, and shows %+v", got, done)
+	}
+	var archive bytes.Buffer
+	must(web.Operator.Download(t.Context(), client.Download{Crawl: done.ID, Format: "warc", To: &archive}))
+	texts := map[string][]byte{"the archive": must(io.ReadAll(must(gzip.NewReader(&archive)))), "the answer": fmt.Append(nil, done, done.Session)}
+	filepath.WalkDir(web.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		texts[path], _ = os.ReadFile(path) // It may be a folder, or gone.
+		return nil
+	})
+	for name, text := range texts {
+		if bytes.Contains(text, []byte("HIDDEN")) {
+			t.Errorf("%s has a secret", name)
+		}
+	}
+	ended.Store(true)
+	if done := web.Finished(t, request); !warns(done, crawl.WarnSessionEnded) {
+		t.Errorf("once the session had ended it warned of %+v", done.Warnings)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

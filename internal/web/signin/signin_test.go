@@ -1,0 +1,127 @@
+package signin
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+)
+
+var (
+	now   = time.Unix(1_800_000_000, 0)
+	token = "eyJhbGciOiJIUzI1NiJ9." + base64.RawURLEncoding.EncodeToString([]byte(`{"exp":1900000000,"sub":"ann"}`)) + ".HIDDENsignature"
+)
+
+func testSession(seeds ...string) *Session {
+	return New(&crawl.Spec{Session: &crawl.Session{
+		Cookies: []crawl.SessionCookie{
+			{Name: "sid", Value: "HIDDEN-1", Domain: ".news.test", Path: "/", HTTPOnly: true}, {Name: "lang", Value: "en", Domain: "news.test", Path: "/"},
+			{Name: "mail", Value: "HIDDEN-2", Domain: "mail.test", Path: "/"}, {Name: "player", Value: "HIDDEN-3", Domain: "video.test", Path: "/", SameSite: "None"},
+			{Name: "auth", Value: "old", Domain: "old.test", Path: "/", Expires: 1}, {Name: "_gat", Value: "1", Domain: "news.test", Path: "/", Expires: 1},
+		},
+		Origins: []crawl.SessionOrigin{{Origin: "https://news.test", LocalStorage: []crawl.StorageItem{
+			{Name: "user", Value: `{"role": "subscriber", "jwt": "` + token + `", "paid": true, "name": "Ann"}`}, {Name: "draft", Value: "Dear Sir"},
+			{Name: "token", Value: "HIDDENwords"}, {Name: "x", Value: "HIDDEN12%2BHIDDEN34"},
+		}}},
+	}}, append(seeds, "https://news.test/"), len(seeds)+1)
+}
+
+func signed(s *Session, url, cookie string, isEmbed bool) fetch.Request {
+	r := fetch.Request{URL: url, Cookie: cookie, AsPage: !isEmbed}
+	s.Sign(now, &r, isEmbed)
+	return r
+}
+
+func TestCookiesGoOnlyWhereTheyBelong(t *testing.T) {
+	for _, c := range []struct {
+		url, set string
+		isEmbed  bool
+		want     string
+	}{
+		{"https://news.test/", "", false, "sid=HIDDEN-1; lang=en"}, {"https://data.news.test/", "", true, "sid=HIDDEN-1"},
+		{"https://news.test/", "sid=new; a=b", false, "lang=en; sid=new; a=b"}, {"http://news.test/", "sid=new; a=b", false, "a=b"},
+		{"https://badnews.test/", "", false, ""}, {"https://old.test/", "", false, ""},
+		{"https://mail.test/", "", true, ""}, {"https://video.test/", "", true, "player=HIDDEN-3"},
+	} {
+		if r := signed(testSession(), c.url, c.set, c.isEmbed); r.Cookie != c.want || strings.Contains(r.Cookie, "HIDDEN") && !r.Secret {
+			t.Errorf("%+v: got %+v", c, r)
+		}
+	}
+	if r := signed(testSession("http://news.test/"), "http://news.test/", "", false); r.Cookie == "" {
+		t.Error("a seed that was given with http gets no session")
+	}
+}
+
+func TestPagesGetStandInsWhichOnlyTheirOwnSiteGetsRevealed(t *testing.T) {
+	s := testSession()
+	shown := fmt.Sprint(s.ForPages().Origins)
+	if all := fmt.Sprint(s.ForPages()); strings.Contains(all, "HIDDEN") || !strings.Contains(all, "subscriber") || !strings.Contains(all, token[:50]) {
+		t.Errorf("pages get %s", all)
+	}
+	if got := signed(s, "https://api.news.test/", "", true).Reveal(shown); got != fmt.Sprint(s.given.Origins) {
+		t.Errorf("its own site gets %s", got)
+	}
+	for _, url := range []string{"http://news.test/", "https://mail.test/", "https://ads.test/"} {
+		if reveal := signed(s, url, "", false).Reveal; reveal != nil && reveal(shown) != shown {
+			t.Errorf("%s gets %s", url, reveal(shown))
+		}
+	}
+}
+
+func TestRecordsHaveNoSecrets(t *testing.T) {
+	head := "HTTP/1.1 200 OK\r\nset-cookie : a=SECRET; Path=/\r\nSet-Cookie: SECRET\nSet-Cookie: b=SECRET\r\nX-Auth-Token: SECRET\r\nETag: a=b\r\n\r\n"
+	if got := redact(strings.Replace(head, "b=SECRET", "b=SE\r\n CRET", 1)); strings.ReplaceAll(got, " ", "") != strings.NewReplacer("SECRET", crawl.Redacted, " ", "").Replace(head) {
+		t.Errorf("got %q", got)
+	}
+	stored := strings.ReplaceAll(testSession().Storage("https://news.test/a"), `\`, "")
+	claims := base64.RawURLEncoding.EncodeToString([]byte(`{"exp":1900000000,"sub":"[redacted]"}`))
+	if strings.Contains(stored, "HIDDEN") || !strings.Contains(stored, "subscriber") || strings.Contains(stored, "Ann") || strings.Contains(stored, "draft") || !strings.Contains(stored, `"paid":true`) || !strings.Contains(stored, claims) {
+		t.Errorf("a page's record has %s", stored)
+	}
+}
+
+func FuzzASealedCookieIsSentAsItWasSet(f *testing.F) {
+	for _, header := range []string{"a=HIDDEN-9", "HIDDEN-9", "a=HIDDEN\xff", "a=b", "a=" + strings.Repeat("x", 8000)} {
+		f.Add(header)
+	}
+	s, url := testSession(), "https://other.test/"
+	f.Fuzz(func(t *testing.T, header string) {
+		set := cookies.Parse(now, url, slices.Values([]string{header}))
+		stored := cookies.List(nil).With(now, s.Seal(set)).Header(now, url)
+		if got := signed(s, url, stored, false).Cookie; got != cookies.ParsePairs(set.Header(now, url)).String() && got != set.Header(now, url) || strings.HasSuffix(stored, "HIDDEN-9") {
+			t.Errorf("it is stored as %q, and sent as %q", stored, got)
+		}
+	})
+}
+
+func TestTheEndOfASessionIsNoticed(t *testing.T) {
+	client, err := fetch.NewClient(fetch.Config{SpoolDir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		url, head string
+		want      bool
+	}{
+		{"https://news.test/a", "200 OK\r\nSet-Cookie: lang=; Max-Age=0\r\nSet-Cookie: sid=; Path=/a\r\nSet-Cookie: sid=new", false},
+		{"https://news.test/a", "401 No", true}, {"https://ads.test/", "401 No", false},
+		{"https://news.test/a", "302 Found\r\nLocation: /konto/anmelden?next=/a", true}, {"https://news.test/login", "302 Found\r\nLocation: /login/", false},
+		{"https://news.test/a", "200 OK\r\nSet-Cookie: sid=gone; Max-Age=0", true}, {"https://old.test/", "200 OK", true},
+	} {
+		x, err := client.Load(c.url, strings.NewReader("HTTP/1.1 "+c.head+"\r\nContent-Length: 0\r\n\r\n"), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		x.Began = now
+		if s := testSession(); s.Ended(signed(s, c.url, "", false), x, cookies.Parse(now, c.url, x.Headers("Set-Cookie"))) != c.want {
+			t.Errorf("%+v: got the opposite", c)
+		}
+		x.Close()
+	}
+}
