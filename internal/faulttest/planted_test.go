@@ -122,7 +122,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/coordinator/upkeep/collect.go", "	needed = append(needed, log.Objects(", "for _, e := range log.Entries { e.Moved = nil }\n needed = append(needed, log.Objects("),
 		},
 		"a deleted crawl keeps no original": {
-			plant.Replace("internal/coordinator/catalog/chains.go", "needs[original.Crawl]; idle {", "needs[original.Crawl]; idle && false {"),
+			plant.Replace("internal/coordinator/catalog/needs.go", "; examined {", "; examined && false {"),
 		},
 		"a base is erased while a crawl in the ledger rests on it": {
 			plant.Replace("internal/ledger/rules/bases.go", "len(t.dependents[doomed.ID]) > 0 ||", "false ||"),
