@@ -57,6 +57,8 @@ type Crawl struct {
 	Originals func(crawl string) archive.Source
 	// Earlier are the crawls that it retries, oldest first, if those three are to have their records too: see parts.go.
 	Earlier []Crawl
+	// Text is needed for FormatText. Unless it is nil, the pages of a WACZ have their text too.
+	Text *Text
 }
 
 // HasMore reports whether its WARC, WACZ and CDXJ have more than its own records.
@@ -71,6 +73,7 @@ const (
 	FormatLog    Format = "log"
 	FormatCDXJ   Format = "cdxj"
 	FormatWACZ   Format = "wacz"
+	FormatText   Format = "text"
 	FormatReport Format = "report"
 )
 

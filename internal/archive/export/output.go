@@ -50,7 +50,7 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 	}
 	j.apart = format == FormatWACZ && c.Originals == nil
 	o := &Output{Version: version, job: j, format: format, stop: func() {}, release: func() {}}
-	urls, sum := c.URLs, crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried))
+	urls, sum := c.URLs, crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried, c.Text != nil))
 	for _, earlier := range c.Earlier {
 		urls, sum = urls+earlier.URLs, crc32.Update(sum, crc32.IEEETable, fmt.Append(nil, earlier.ID, earlier.Version))
 	}
@@ -60,6 +60,8 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 		o.Large = j.size() > e.sizes.largeBytes && j.apart // It changes the bytes, so it must follow from the version.
 	case FormatWARC:
 		o.Large, o.texts = true, []text{ownRecords, originalRecords}
+	case FormatText: // A page costs as much as hundreds of rows.
+		o.Large, o.texts = urls > e.sizes.largeURLs/100, []text{pages(index.ByOffset, "")}
 	case FormatLog:
 		o.texts = []text{listing{from: index.ByOffset, render: renderLog}.chunks}
 	case FormatCDXJ:

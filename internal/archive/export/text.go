@@ -46,6 +46,9 @@ type listing struct {
 	from, until string                               // keys; until may be empty
 	rows        func(j job, from string) index.Rows  // nil for those of the job's view
 	render      func(j job, c *chunk, _ []index.Row) // appends to c.data
+	// Unless they are nil, weigh says how many bytes a row counts beyond its own, and prepare comes before render, outside its turn.
+	weigh   func(index.Row) int
+	prepare func(job, []index.Row) error
 }
 
 // chunks ends a chunk only where the key changes, so the first key of each is enough to find it again.
@@ -55,7 +58,13 @@ func (l listing) chunks(j job, key string) iter.Seq2[chunk, error] {
 		c, size := chunk{key: key, originalBytes: originalBytes}, 0
 		var rows []index.Row
 		flush := func() bool {
-			err := j.compute(func() { l.render(j, &c, rows) })
+			var err error
+			if l.prepare != nil {
+				err = l.prepare(j, rows)
+			}
+			if err == nil {
+				err = j.compute(func() { l.render(j, &c, rows) })
+			}
 			return yield(c, err) && err == nil
 		}
 		from = cmp.Or(from, l.from)
@@ -80,6 +89,9 @@ func (l listing) chunks(j job, key string) iter.Seq2[chunk, error] {
 				c, rows, size = chunk{key: joinKey(c.originalBytes, row.Key), data: c.data[:0], originalBytes: c.originalBytes}, rows[:0], 0
 			}
 			rows, size = append(rows, row), size+len(row.Key)+len(row.Value)
+			if l.weigh != nil {
+				size += l.weigh(row)
+			}
 		}
 		flush()
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
-	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 func warcMember(j job, part int) member {
@@ -99,55 +98,4 @@ func hashName(sha256 []byte) string { return "sha256:" + hex.EncodeToString(sha2
 func bytesMember(name string, data []byte) member {
 	sum := sha256.Sum256(data)
 	return member{name: name, content: []piece{bytesPiece(data)}, size: int64(len(data)), crc32: crc32.ChecksumIEEE(data), sha256: sum[:]}
-}
-
-// measurePages keeps the list that a replay tool loads at once to a size that it can load.
-func measurePages(j job) ([]member, error) {
-	list := func(name, id, title, from, until string) (member, error) {
-		header := fmt.Appendf(nil, `{"format": "json-pages-1.0", "id": %q, "title": %q}`+"\n", id, title)
-		return measureMember(j, name, nil, literal(header), listing{from: from, until: until, render: renderPages}.chunks)
-	}
-	firstExtra, err := j.firstExtraPage()
-	if err != nil {
-		return nil, err
-	}
-	main, err := list("pages/pages.jsonl", "pages", "Pages", index.ByOffset, firstExtra)
-	if err != nil || firstExtra == "" {
-		return []member{main}, err
-	}
-	extra, err := list("pages/extraPages.jsonl", "extra-pages", "More pages", firstExtra, "")
-	return []member{main, extra}, err
-}
-
-// firstExtraPage returns the key of the first page for which the main list has no room, if there is one.
-func (j job) firstExtraPage() (string, error) {
-	room := j.sizes.mainPages
-	for row, err := range index.Each(j.rows(index.ByOffset)) {
-		if err != nil {
-			return "", err
-		}
-		if e := index.Decode(row.Value); e.IsPage() {
-			room--
-		}
-		if room < 0 {
-			return strings.Clone(row.Key), nil
-		}
-	}
-	return "", nil
-}
-
-func renderPages(_ job, c *chunk, rows []index.Row) {
-	for _, row := range rows {
-		e := index.Decode(row.Value)
-		if !e.IsPage() {
-			continue
-		}
-		c.data = appendQuoted(fmt.Appendf(c.data, `{"id": "%d", "url": `, e.Offset), e.URL)
-		c.data = append(e.Time.AppendFormat(append(c.data, `, "ts": "`...), logTime), '"')
-		if e.Title != "" {
-			title, _ := json.Marshal(e.Title) // A string is always JSON.
-			c.data = append(append(c.data, `, "title": `...), title...)
-		}
-		c.data = fmt.Appendf(c.data, `, "seed": %t}`+"\n", crawl.Entry{Path: e.Hops}.IsSeed())
-	}
 }

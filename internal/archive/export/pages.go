@@ -1,0 +1,169 @@
+package export
+
+// This file lists a crawl's pages, as a WACZ has them. Their text is the one output that must read the records.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// maxPageRecord is how much of a page's record is read for its text.
+const maxPageRecord = 4 << 20
+
+// A Text says how the text of pages is found.
+type Text struct {
+	Of        func(response io.Reader) string
+	Originals func(crawl string) archive.Source // of revisits
+}
+
+// measurePages keeps the list that a replay tool loads at once to a size that it can load.
+func measurePages(j job) ([]member, error) {
+	room, hasText := j.sizes.mainPages, ""
+	if j.crawl.Text != nil {
+		room, hasText = max(1, room/10), `, "hasText": true`
+	}
+	list := func(name, id, title, from, until string) (member, error) {
+		header := fmt.Appendf(nil, `{"format": "json-pages-1.0", "id": %q, "title": %q%s}`+"\n", id, title, hasText)
+		return measureMember(j, name, nil, literal(header), pages(from, until))
+	}
+	firstExtra, err := j.pageAfter(room)
+	if err != nil {
+		return nil, err
+	}
+	main, err := list("pages/pages.jsonl", "pages", "Pages", index.ByOffset, firstExtra)
+	if err != nil || firstExtra == "" {
+		return []member{main}, err
+	}
+	extra, err := list("pages/extraPages.jsonl", "extra-pages", "More pages", firstExtra, "")
+	return []member{main, extra}, err
+}
+
+// pageAfter returns the key of the page that follows so many others, if there is one.
+func (j job) pageAfter(others int) (string, error) {
+	for row, err := range index.Each(j.rows(index.ByOffset)) {
+		if err != nil {
+			return "", err
+		}
+		if e := index.Decode(row.Value); e.IsPage() {
+			others--
+		}
+		if others < 0 {
+			return strings.Clone(row.Key), nil
+		}
+	}
+	return "", nil
+}
+
+// pages has a line of JSON for each page between two keys.
+func pages(from, until string) text {
+	return func(j job, key string) iter.Seq2[chunk, error] {
+		if j.crawl.Text == nil {
+			return listing{from: from, until: until, render: renderPages}.chunks(j, key)
+		}
+		return func(yield func(chunk, error) bool) {
+			ctx, cancel := context.WithCancel(j.ctx)
+			defer cancel()
+			p := &pageReader{records: archive.NewRecords(ctx, j.store, j.sourceOf)}
+			listing{from: from, until: until, weigh: j.weighPage, prepare: p.read, render: p.render}.chunks(j, key)(yield)
+		}
+	}
+}
+
+func (j job) sourceOf(id string) archive.Source {
+	if i := slices.IndexFunc(j.parts, func(p part) bool { return p.ID == id }); i >= 0 {
+		return j.parts[i].Source
+	}
+	return j.crawl.Text.Originals(id)
+}
+
+// weighPage gives a chunk as many pages as are read at once, or fewer if they are large.
+func (j job) weighPage(row index.Row) int {
+	if e := index.Decode(row.Value); e.IsPage() {
+		return max(j.sizes.chunkBytes/originalsAtOnce, int(min(e.Payload("").Length, maxPageRecord))/originalsAtOnce)
+	}
+	return 0
+}
+
+func renderPages(_ job, c *chunk, rows []index.Row) {
+	for _, row := range rows {
+		if e := index.Decode(row.Value); e.IsPage() {
+			c.data = appendPage(c.data, &e, nil)
+		}
+	}
+}
+
+// A pageReader has the texts of one chunk's rows.
+type pageReader struct {
+	records *archive.Records
+	texts   []string
+}
+
+func (p *pageReader) read(j job, rows []index.Row) error {
+	records := make([][2][]byte, len(rows)) // a page's own, and its original
+	var reads errgroup.Group
+	for i, row := range rows {
+		id, e := j.unshift(index.Decode(row.Value))
+		if !e.IsPage() || e.MIME != "" && !e.IsHTML() && !strings.HasPrefix(strings.ToLower(e.MIME), "text/") {
+			continue
+		}
+		for n, place := range slices.Compact([]index.Place{{Crawl: id, Offset: e.Offset, Length: e.Length, Time: e.Time}, e.Payload(id)}) {
+			records[i][n] = make([]byte, min(place.Length, maxPageRecord))
+			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
+		}
+	}
+	p.texts = make([]string, len(rows))
+	err := reads.Wait()
+	for i := 0; err == nil && i < len(rows); i++ {
+		if own, original := records[i][0], records[i][1]; own != nil {
+			err = j.compute(func() { p.texts[i] = j.textOf(own, original) })
+		}
+	}
+	return err
+}
+
+func (j job) textOf(record, original []byte) string {
+	response, err := warc.Block(bytes.NewReader(record))
+	if original != nil {
+		response, err = warc.Revisited(bytes.NewReader(record), bytes.NewReader(original))
+	}
+	if err != nil { // Its bytes have passed their checksums, so its header alone is larger than what was read.
+		return ""
+	}
+	return j.crawl.Text.Of(response)
+}
+
+func (p *pageReader) render(_ job, c *chunk, rows []index.Row) {
+	for i, row := range rows {
+		if e := index.Decode(row.Value); e.IsPage() {
+			c.data = appendPage(c.data, &e, &p.texts[i])
+		}
+	}
+}
+
+// appendPage leaves out a text that is nil, and then also a title that is empty.
+func appendPage(line []byte, e *index.Entry, text *string) []byte {
+	line = appendQuoted(fmt.Appendf(line, `{"id": "%d", "url": `, e.Offset), e.URL)
+	line = append(e.Time.AppendFormat(append(line, `, "ts": "`...), logTime), '"')
+	if e.Title != "" || text != nil {
+		title, _ := json.Marshal(e.Title) // A string is always JSON.
+		line = append(append(line, `, "title": `...), title...)
+	}
+	if text != nil {
+		quoted, _ := json.Marshal(*text)
+		line = append(append(line, `, "text": `...), quoted...)
+	}
+	return fmt.Appendf(line, `, "seed": %t}`+"\n", crawl.Entry{Path: e.Hops}.IsSeed())
+}

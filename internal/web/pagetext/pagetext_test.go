@@ -1,0 +1,60 @@
+package pagetext
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"strings"
+	"testing"
+	"unicode/utf8"
+)
+
+func of(fields, body string) string {
+	return Of(strings.NewReader("HTTP/1.1 200 OK\r\n" + fields + "\r\n\r\n" + body))
+}
+
+func zipped(text string) string {
+	var data bytes.Buffer
+	w := gzip.NewWriter(&data)
+	w.Write([]byte(text))
+	w.Close()
+	return data.String()
+}
+
+func TestTheTextIsWhatAReaderSees(t *testing.T) {
+	const page = "Content-Type: text/html"
+	body := zipped("<p>packed")
+	for _, test := range [][3]string{
+		{page, "<!doctype html><title>T</title><style>p{}</style><h1>Flood\n warning</h1><script>x = '<p>no'</script><p>It <b>r</b>ose<!-- no --> &amp; fell", "Flood warning\nIt rose & fell"},
+		{page, "<table><tr><td>a<td>b<tr><td>c</table><x-card>d</x-card><x-card>e</x-card>", "a b\nc\nd e"},
+		{page, "<template><template>no</template>no</template>Bundes&shy;tag<noscript><p>yes</p></noscript><template shadowrootmode=open>too</template>", "Bundestag\nyes\ntoo"},
+		{page, "<svg><title/></svg>after an icon", "after an icon"},
+		{page, strings.Repeat(" ", 2000) + "<p>Élection", "Élection"},
+		{page, "<p>\xc9lection", "Élection"},
+		{page, "<meta charset=koi8-r><p>\xcd\xc9\xd2", "мир"},
+		{page + "; charset=shift_jis", "<meta charset=utf-8><p>\x93\xfa\x96\x7b", "日本"},
+		{page, "\xff\xfe<\x00p\x00>\x00\xe9\x00", "é"},
+		{"Content-Type: application/xhtml+xml", `<?xml version="1.0" encoding="koi8-r"?><html><script src="a.js"/><p>` + "\xcd\xc9\xd2</p></html>", "мир"},
+		{page + "\r\nContent-Encoding: gzip\r\nTransfer-Encoding: chunked", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body), "packed"},
+		{"Content-Type: text/plain", "a <b>\r\n\r\nc\x00d", "a <b>\nc d"},
+		{"Server: old", "<html><p>untyped", "untyped"},
+		{"Content-Type: image/png", "<p>no", ""},
+	} {
+		if got := of(test[0], test[1]); got != test[2] {
+			t.Errorf("%.80q has the text %q, want %q", test[1], got, test[2])
+		}
+	}
+	if got := of(page+"\r\nContent-Encoding: gzip", zipped(strings.Repeat("é", 10<<20))); len(got) != maxTextBytes {
+		t.Errorf("a huge page has %d bytes of text", len(got))
+	}
+}
+
+func FuzzTheTextIsAlwaysTidy(f *testing.F) {
+	f.Add("text/html; charset=utf-8", "<p>a \xff&#0; <template> <br>b</svg>")
+	f.Add("text/html", "<meta charset=iso-2022-jp>\x1b$B<<\x1b(B")
+	f.Fuzz(func(t *testing.T, contentType, body string) {
+		if got := of("Content-Type: "+contentType, body); !utf8.ValidString(got) || strings.Join(strings.Fields(got), " ") != strings.ReplaceAll(got, "\n", " ") {
+			t.Errorf("the text is %q", got)
+		}
+	})
+}
