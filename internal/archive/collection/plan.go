@@ -51,7 +51,7 @@ func (m *Merge) add(c candidate) {
 	}
 }
 
-// Due returns the merges that are due, of which no two have a part in common. It passes over some tables and crawls.
+// Due returns the merges that are due, those of most parts first. No two have a part in common. It passes over some tables and crawls.
 func Due(now time.Time, tables []*wire.CollectionTable, memberships map[string]*wire.Membership, passOver func(name string) bool) (due []Merge) {
 	var candidates []candidate
 	for _, t := range tables {
@@ -82,5 +82,6 @@ func Due(now time.Time, tables []*wire.CollectionTable, memberships map[string]*
 			due = append(due, m)
 		}
 	}
+	slices.SortStableFunc(due, func(a, b Merge) int { return len(b.Tables) + len(b.Crawls) - len(a.Tables) - len(a.Crawls) })
 	return due
 }

@@ -44,10 +44,9 @@ type indexer struct {
 	tables  *tableKeeper
 	running sync.WaitGroup
 
-	seen     int64 // the revision up to which changes are in due
-	reviewed time.Time
-
 	mu           sync.Mutex
+	seen         int64 // the revision up to which changes are in due
+	reviewed     time.Time
 	due          map[string]map[string]bool // by tenant: the ids of collections
 	turns, large map[string]bool            // by tenant
 	busy         map[string]bool            // the tables and crawls that work has in hand
@@ -114,6 +113,9 @@ func (x *indexer) takeTurn(ctx context.Context, tenant string, ids []string) {
 			x.addDueLocked(tenant, id)
 		}
 	})
+	if len(ids) > 0 && ctx.Err() == nil {
+		_ = x.start(ctx) // It never fails.
+	}
 }
 
 // step does a piece of each kind of work on a collection, so that none keeps another waiting.
@@ -177,7 +179,7 @@ func (x *indexer) mergeSome(ctx context.Context, index rules.Index) (bool, error
 	c, now := index.Collection, time.Now()
 	x.locked(func() {
 		passOver := func(name string) bool { return x.busy[c.Id+name] || now.Before(x.failed[name].again) }
-		for _, m := range slices.Backward(collection.Due(now, index.Tables, index.Memberships, passOver)) {
+		for _, m := range collection.Due(now, index.Tables, index.Memberships, passOver) {
 			switch {
 			case !m.IsLarge() && small == nil:
 				small = x.mergeLocked(ctx, c, m)
