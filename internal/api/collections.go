@@ -75,3 +75,15 @@ type PageList struct {
 	Pages []Page  `json:"pages" nullable:"false"`
 	Next  *string `json:"next" doc:"The cursor with which the search goes on, or null at its end."`
 }
+
+// Capture is a line that /cdx gives with output=json.
+type Capture struct {
+	Timestamp string `json:"timestamp"`
+	URL       string `json:"url"`
+	MIME      string `json:"mime"`
+	Status    string `json:"status"`
+	Digest    string `json:"digest"`
+	Length    string `json:"length"`
+	Offset    string `json:"offset"`
+	Filename  string `json:"filename"`
+}

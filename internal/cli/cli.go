@@ -106,7 +106,7 @@ func newRoot() *cobra.Command {
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(), pywbCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
-	group("Publishing:", saveCommand(), blockCommand(), releaseCommand())
+	group("Collections:", collectionCommand(), saveCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())
 	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(ledgerCommand()), profileCommand())
@@ -146,7 +146,7 @@ func explain(err error) *failure {
 	case http.StatusForbidden:
 		return &failure{err, exitDenied, "Set FAIRSHARE_TOKEN to a token that has that role. The operator's is the cluster's secret."}
 	case http.StatusNotFound:
-		return &failure{err, exitNotFound, "'fairshare list', 'fairshare schedule list', 'fairshare tenant list' and 'fairshare host list' show what there is."}
+		return &failure{err, exitNotFound, "'fairshare list', 'fairshare collection list', 'fairshare schedule list', 'fairshare tenant list' and 'fairshare host list' show what there is."}
 	case http.StatusTooManyRequests:
 		return &failure{err, exitTryLater, "Try again later, or ask the operator to raise your limits."}
 	}

@@ -34,6 +34,7 @@ type crawlJob struct {
 	onlyNew     onlyNewFlags
 	output      string
 	originals   bool
+	text        bool
 	skipDamaged bool
 	detach      bool
 	worker      worker.Config // of the embedded cluster
@@ -63,6 +64,7 @@ takes --slots, --memory, --contact, --browser, --allow-net, --connect-to and
 	flags.SortFlags = false
 	flags.StringVarP(&job.output, "output", "o", "", outputUsage)
 	flags.BoolVar(&job.originals, "originals", false, originalsUsage)
+	flags.BoolVar(&job.text, "text", false, textUsage)
 	flags.BoolVarP(&job.detach, "detach", "d", false, "print the crawl's id, and do not wait for it")
 	job.addRequestFlags(cmd)
 	job.addFlags(cmd)
@@ -95,6 +97,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.StringVar(&j.sessionFile, "session", "", "be signed in, with the cookies and localStorage in this `file` from 'playwright open --save-storage'")
 	addVerifyFlag(cmd, &r.VerifyTLS)
 	flags.StringVar(&r.Collection, "collection", "", "put the crawl into the collection with this `name`")
+	addMetadataFlag(cmd, &r.Metadata)
 	flags.StringVar(&r.DedupAgainst, "dedup-against", "", "store as revisit records what the crawl with this `id` has already, or else the word collection")
 	j.onlyNew.add(cmd)
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)

@@ -16,9 +16,11 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 )
 
-const outputUsage = "the `file` to write: a .warc.gz, .wacz, .cdxj, .log or .json (the report), or - for a WARC on standard output (default ID.warc.gz)"
+const outputUsage = "the `file` to write: a .warc.gz, .wacz, .cdxj, .log, .jsonl (the pages' text) or .json (the report), or - for a WARC on standard output (default ID.warc.gz)"
 
 const originalsUsage = "add the records that its revisits refer to, and the crawls that it retries, so that the download stands alone (default: only for a retry)"
+
+const textUsage = "put the pages' text into a .wacz, so that a viewer can search it"
 
 func downloadCommand() *cobra.Command {
 	var job crawlJob
@@ -35,6 +37,7 @@ func downloadCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVarP(&job.output, "output", "o", "", outputUsage)
 	optionalBool(cmd.Flags(), &originals, "originals", originalsUsage)
+	cmd.Flags().BoolVar(&job.text, "text", false, textUsage)
 	cmd.Flags().BoolVar(&job.skipDamaged, "skip-damaged", false, "of a damaged crawl, download a WARC with all the records that are sound")
 	cmd.Flags().BoolVar(&wait, "wait", false, "first wait for the crawl to end, and show its progress")
 	job.addFlags(cmd)
@@ -104,6 +107,9 @@ func (j *crawlJob) checkOutput() error {
 	if j.skipDamaged && (j.originals || formatOf(j.output) != "warc") {
 		return usageError("--skip-damaged gives only a .warc.gz, without --originals")
 	}
+	if j.text && formatOf(j.output) != "wacz" && formatOf(j.output) != "text" {
+		return usageError("--text needs an --output that ends in .wacz or .jsonl")
+	}
 	if strings.HasSuffix(j.output, ".warc") {
 		return usageError("the archive is compressed: name it %s.gz", j.output)
 	}
@@ -133,6 +139,8 @@ func formatOf(path string) string {
 	switch ext := filepath.Ext(path); ext {
 	case ".wacz", ".cdxj", ".log":
 		return ext[1:]
+	case ".jsonl":
+		return "text"
 	case ".json":
 		return "report"
 	}
@@ -145,7 +153,7 @@ func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (saved
 	path := cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
 	meter := newMeter(os.Stderr)
 	defer meter.clear()
-	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, SkipDamaged: j.skipDamaged, Progress: meter.showDownload, Preparing: meter.showPreparation}
+	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, Text: j.text, SkipDamaged: j.skipDamaged, Progress: meter.showDownload, Preparing: meter.showPreparation}
 
 	if d.Originals {
 		id += "-originals" // or a later run without them would resume it

@@ -27,6 +27,7 @@ func listCommand() *cobra.Command {
 	cmd.Flags().StringVar((*string)(&query.State), "state", "", "only crawls in this state")
 	cmd.Flags().StringVar(&query.Tenant, "tenant", "", "for the operator: only this tenant's crawls")
 	cmd.Flags().StringVar(&query.Name, "name", "", "only crawls whose name contains this `text`")
+	cmd.Flags().StringVar(&query.Collection, "collection", "", "only the crawls in the collection with this `name`")
 	cmd.Flags().StringVar(&query.Schedule, "schedule", "", "only the runs of the schedule with this `id`")
 	cmd.Flags().StringVar((*string)(&query.Warning), "warning", "", "only crawls that have the warning with this `code`, or any")
 	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")
@@ -90,6 +91,10 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		row(w, "name", c.Name)
 	}
 	row(w, "tenant", c.Tenant)
+	if c.Collection != "" {
+		row(w, "collection", c.Collection)
+	}
+	showMetadata(w, c.Metadata)
 	seeds := c.Seeds[0]
 	if c.SeedCount > 1 {
 		seeds += " and " + humanize.Comma(int64(c.SeedCount-1)) + " more"
@@ -157,7 +162,7 @@ func setCommand() *cobra.Command {
 	var patch api.CrawlPatch
 	var exclude, unexclude []string
 	cmd := &cobra.Command{
-		Use: "set ID", Short: "Change a crawl, also while it runs", Args: cobra.ExactArgs(1),
+		Use: "set ID", Short: "Change a crawl, also while it runs; its name, collection and metadata also afterwards", Args: cobra.ExactArgs(1),
 		Example: "  fairshare set ID --exclude '/calendar/' --max-frontier none",
 	}
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
@@ -165,7 +170,19 @@ func setCommand() *cobra.Command {
 	cmd.Flags().Var(countLimit(&patch.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "also leave out URLs that match this RE2 `pattern` (repeatable)")
 	cmd.Flags().StringArrayVar(&unexclude, "unexclude", nil, "remove this `pattern` from the exclusions (repeatable)")
+	cmd.Flags().Func("collection", "move it, with its retries, into the collection with this `name`; '' for none", func(name string) error {
+		patch.Collection = api.Nullable[string]{Sent: true, Value: &name}
+		return nil
+	})
+	addMetadataFlag(cmd, &patch.Metadata)
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+		if patch.Metadata != nil {
+			old, err := c.Crawl(ctx, args[0])
+			if err != nil {
+				return old, err
+			}
+			patch.Metadata = withMetadata(old.Metadata, patch.Metadata)
+		}
 		if len(exclude)+len(unexclude) == 0 {
 			return c.UpdateCrawl(ctx, args[0], patch)
 		}

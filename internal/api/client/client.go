@@ -278,6 +278,9 @@ func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, e
 		if err != nil || resp.StatusCode == http.StatusNoContent {
 			return false, err
 		}
+		if resp.Header.Get("Content-Type") == "text/x-ndjson" {
+			data = fmt.Appendf(nil, "[%s]", bytes.ReplaceAll(bytes.TrimSpace(data), []byte("\n"), []byte(",")))
+		}
 		if err := json.Unmarshal(data, &out); err != nil {
 			return false, finalError{fmt.Errorf("%s does not answer like a coordinator: %w", base, err)}
 		}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 )
 
 func collectionPath(name string) string { return "/v1/collections/" + url.PathEscape(name) }
@@ -48,4 +49,15 @@ func (c *Client) DeleteCollection(ctx context.Context, name string) error {
 func (c *Client) Pages(ctx context.Context, name string, q api.PageQuery) (api.PageList, error) {
 	query := url.Values{"q": {q.Words}, "limit": {strconv.Itoa(q.Limit)}, "cursor": {q.Cursor}}
 	return get[api.PageList](ctx, c, collectionPath(name)+"/pages?"+query.Encode())
+}
+
+// Captures looks up a URL in a collection.
+func (c *Client) Captures(ctx context.Context, name string, p cdx.Params) ([]api.Capture, error) {
+	query := url.Values{"output": {"json"}, "limit": {strconv.Itoa(p.Limit)}, "filter": p.Filters}
+	for name, value := range map[string]string{"url": p.URL, "matchType": p.Match, "from": p.From, "to": p.To, "closest": p.Closest, "sort": p.Sort} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return get[[]api.Capture](ctx, c, collectionPath(name)+"/cdx?"+query.Encode())
 }

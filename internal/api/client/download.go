@@ -27,6 +27,8 @@ type Download struct {
 	To     io.Writer
 	// Originals adds the records that its revisits refer to, and the crawls that it retries.
 	Originals bool
+	// Text adds that of its pages to a "wacz".
+	Text bool
 	// SkipDamaged asks for the sound records of a "warc" that is damaged. That cannot be resumed.
 	SkipDamaged bool
 	// Offset is how much of the output the caller has already. Only "warc" without Originals
@@ -46,6 +48,9 @@ func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
 	t := transfer{Download: d, client: c, query: url.Values{}}
 	if d.Originals || d.Format == "wacz" { // Only there can the default be another.
 		t.query.Set("originals", strconv.FormatBool(d.Originals))
+	}
+	if d.Text {
+		t.query.Set("text", "true")
 	}
 	if d.SkipDamaged {
 		t.query.Set("skip_damaged", "true")

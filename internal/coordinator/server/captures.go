@@ -11,7 +11,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/export"
@@ -24,7 +23,7 @@ import (
 func (s *Server) addCaptureRoutes() {
 	add(s, route{id: "lookup-collection-cdx", access: reader, method: http.MethodGet, path: "/v1/collections/{name}/cdx", basic: true, replies: s.cdxReplies(),
 		summary: "Find every capture of a URL in a collection's ended crawls, as pywb's CDX server does",
-		details: "A line's filename begins with the id of its crawl, whose /warc serves the record by Range."}, s.lookUpInCollection)
+		details: "A line's filename begins with the id of its crawl, whose /warc?name=FILENAME serves the record by Range."}, s.lookUpInCollection)
 	add(s, route{id: "search-pages", access: reader, method: http.MethodGet, path: "/v1/collections/{name}/pages",
 		summary: "Find a collection's pages by words in their titles and URLs, newest first"}, s.searchPages)
 }
@@ -38,9 +37,7 @@ func (s *Server) Captures(c ledger.Collection) *collection.Reader {
 		}
 		return s.cfg.Ledger.LocateCollection(ctx, c.Record, damaged)
 	}
-	return s.cfg.Exports.Collection(c.Record.Tenant, locate, func(id string) archive.Source {
-		return syncedAtFirst(s.NeededManifests(Caller{Tenant: c.Record.Tenant}, id))
-	})
+	return s.cfg.Exports.Collection(c.Record.Tenant, locate, s.originalsOf(c.Record.Tenant))
 }
 
 type collectionCDXInput struct {
@@ -64,7 +61,7 @@ func (s *Server) LookUpInCollection(ctx context.Context, caller Caller, path Col
 		return nil, err
 	}
 	return s.Captures(c).Lookup(ctx, query, nil, func(c *collection.Capture) string {
-		return export.CDXJLine(c.Key, &c.Entry, export.WARCName(c.Crawl, &c.Entry))
+		return export.CDXJLine(c.Key, &c.Entry, s.filename(c.Crawl, &c.Entry))
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/harborlight/fairshare/internal/archive/cdx"
-	"github.com/harborlight/fairshare/internal/archive/export"
 )
 
 const jsonLinesType = "text/x-ndjson" // as pywb has it
@@ -42,7 +41,7 @@ func (s *Server) lookUp(ctx context.Context, caller Caller, in *cdxInput) (*huma
 	if err != nil {
 		return nil, err
 	}
-	name := export.WARCName
+	name := s.filename
 	if caller.readsOnly {
 		name = s.readersNames(c.ID)
 	}

@@ -104,11 +104,12 @@ func (s *Server) readable(c ledger.Crawl) archive.Manifest {
 
 func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {
 	source := s.Manifests(caller, in.ID)
-	if other, _, _ := strings.Cut(in.Name, "."); other != in.ID && in.Signature == "" && catalog.IsID(other) {
-		if err := s.checkRecordName(ctx, caller, in, other); err != nil {
+	if other, _, _ := strings.Cut(in.Name, "."); in.Signature == "" && catalog.IsID(other) {
+		named, err := s.namedArchive(ctx, caller, in, other)
+		if err != nil {
 			return nil, err
 		}
-		in.ID, source = other, s.NeededManifests(caller, other)
+		in.ID, source = other, named
 	}
 	if in.SkipDamaged {
 		return s.salvage(ctx, caller, source, in)

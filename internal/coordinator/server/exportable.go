@@ -48,21 +48,21 @@ func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, o
 	}
 	out.Earlier, err = s.retriedBy(ctx, c)
 	if out.Deduplicated || slices.ContainsFunc(out.Earlier, func(c export.Crawl) bool { return c.Deduplicated }) {
-		out.Originals = func(id string) archive.Source {
-			return syncedAtFirst(s.NeededManifests(Caller{Tenant: out.Tenant}, id))
-		}
+		out.Originals = s.originalsOf(out.Tenant)
 	}
 	return out, err
 }
 
-// syncedAtFirst is for a crawl that is older than what has just been read from the ledger. There may be thousands of them.
-func syncedAtFirst(latest archive.Source) archive.Source {
-	var asked atomic.Bool
-	return func(ctx context.Context) (archive.Manifest, error) {
-		if !asked.Swap(true) {
-			ctx = kv.Synced(ctx)
+// originalsOf locates a tenant's crawls that are older than what has just been read from the ledger. There may be thousands of them.
+func (s *Server) originalsOf(tenant string) func(id string) archive.Source {
+	return func(id string) archive.Source {
+		var asked atomic.Bool
+		return func(ctx context.Context) (archive.Manifest, error) {
+			if !asked.Swap(true) {
+				ctx = kv.Synced(ctx)
+			}
+			return s.NeededManifests(Caller{Tenant: tenant}, id)(ctx)
 		}
-		return latest(ctx)
 	}
 }
 

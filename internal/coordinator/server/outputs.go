@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/web/pagetext"
 )
 
 // summaryWait is how long a poll waits for an archive from an older release to be
@@ -38,6 +39,7 @@ func (s *Server) addOutputRoutes() {
 		{export.FormatWACZ, "application/wacz", ".wacz", "Download a WACZ 1.1.1 package, for replay"},
 		{export.FormatCDXJ, cdxjType, ".cdxj", "Download a sorted CDXJ index of the WARC"},
 		{export.FormatLog, "text/plain", ".log", "Download the crawl log, in Heritrix's twelve fields"},
+		{export.FormatText, "application/x-ndjson", ".jsonl", "Download a line of JSON for each page, with its text, for a search engine"},
 	} {
 		rt := o.route(s.outputReplies(o.mediaType, nil))
 		add(s, rt, func(ctx context.Context, caller Caller, in *OutputInput) (*huma.StreamResponse, error) {
@@ -82,6 +84,7 @@ type OutputInput struct {
 	AsOf      string `query:"as_of" maxLength:"2000" doc:"For a report, from its Content-Location: the skips and seeds that it showed then."`
 	Originals choice `query:"originals" doc:"Has a WARC, WACZ or CDXJ stand alone: with the records of the crawls that this one retries before its own, and the originals of its revisits after them. It is the default only for a retry's WACZ."`
 	Retried   bool   `query:"retried" doc:"For a WACZ or CDXJ that is replayed together with a retry: its index leaves out the responses that were cut short or have an error that may pass."`
+	Text      bool   `query:"text" doc:"For a WACZ: its list of pages has their text, which a viewer can search."`
 	Prefer    string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
 
 	wantsAll bool
@@ -136,6 +139,9 @@ func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in
 		return nil, err
 	}
 	c.Retried = in.Retried
+	if o.format == export.FormatText || o.format == export.FormatWACZ && in.Text {
+		c.Text = &export.Text{Of: pagetext.Of, Originals: s.originalsOf(c.Tenant)}
+	}
 	out, err := s.openOutput(ctx, c, o.format, in)
 	// Whoever wants all of a large output gets it at once, without being told its length.
 	streams := err == nil && out.Large && in.wantsAll
@@ -219,7 +225,7 @@ func (s *Server) activity(ctx context.Context, caller Caller, in *activityInput)
 
 type downloadLinkInput struct {
 	CrawlPath
-	Format    string `query:"format" enum:"warc,wacz,cdxj,log,report" default:"warc"`
+	Format    string `query:"format" enum:"warc,wacz,cdxj,log,report,text" default:"warc"`
 	Originals choice `query:"originals" doc:"As for the download itself."`
 }
 

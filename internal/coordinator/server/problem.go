@@ -100,7 +100,8 @@ func (s *Server) problemFor(operation string, err error) *huma.ErrorModel {
 	switch {
 	case field != nil:
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.location, Message: field.message}}
-	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete), errors.Is(err, ledger.ErrUnconfirmed):
+	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete), errors.Is(err, ledger.ErrUnconfirmed),
+		errors.Is(err, ledger.ErrReindexing):
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, context.Canceled):
 		p.Detail = errUnavailable.Error()
 	case pack.IsDamage(err):

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
 )
@@ -51,24 +52,40 @@ func (s *Server) readersNames(id string) export.Namer {
 		if other == id {
 			return export.WARCName(id, e)
 		}
-		return s.recordName(id, other, fmt.Sprintf("bytes=%d-%d", e.Offset, e.End()-1))
+		return s.recordName(id, other, rangeOf(e))
 	}
+}
+
+func rangeOf(e *index.Entry) string { return fmt.Sprintf("bytes=%d-%d", e.Offset, e.End()-1) }
+
+// filename names the records in all other lookups. Of a crawl that has been deleted, a name likewise opens only its own record.
+func (s *Server) filename(id string, e *index.Entry) string {
+	if s.cfg.Ledger.IsKept(id) {
+		return s.recordName("", id, rangeOf(e))
+	}
+	return export.WARCName(id, e)
+}
+
+// namesRecord reports whether a download asks for no more than the record of its name.
+func (s *Server) namesRecord(in *downloadInput, id, other string) bool {
+	// With originals the range would be other bytes, and an If-Range that fails would give all of them.
+	return !in.Originals.Value && in.IfRange == "" && hmac.Equal([]byte(in.Name), []byte(s.recordName(id, other, in.Range)))
 }
 
 func (s *Server) recordName(id, other, byteRange string) string {
 	return other + "." + hex.EncodeToString(s.mac("record", id, other, byteRange)[:16]) + ".warc.gz"
 }
 
-// checkRecordName lets a read token have the one record of another crawl that readersNames has named.
-func (s *Server) checkRecordName(ctx context.Context, caller Caller, in *downloadInput, other string) error {
-	if !caller.readsOnly {
-		return nil
-	}
-	genuine := s.recordName(in.ID, other, in.Range)
-	// With originals the range would be other bytes, and an If-Range that fails would give all of them.
-	if in.Originals.Value || in.IfRange != "" || !hmac.Equal([]byte(in.Name), []byte(genuine)) {
-		return fmt.Errorf("%w: of another crawl it reads only the records that /cdx has named, each by its own range", errUnauthorized)
+// namedArchive returns that of the crawl which a download's name begins with, if the caller may have what it asks of that.
+func (s *Server) namedArchive(ctx context.Context, caller Caller, in *downloadInput, other string) (archive.Source, error) {
+	switch {
+	case !caller.readsOnly && s.namesRecord(in, "", other):
+		return s.NeededManifests(caller, other), nil
+	case !caller.readsOnly || other == in.ID:
+		return s.Manifests(caller, other), nil
+	case !s.namesRecord(in, in.ID, other):
+		return nil, fmt.Errorf("%w: of another crawl it reads only the records that /cdx has named, each by its own range", errUnauthorized)
 	}
 	_, err := s.owned(ctx, caller, in.ID) // Deleting a crawl must end all that its token could read.
-	return err
+	return s.NeededManifests(caller, other), err
 }

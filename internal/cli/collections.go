@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func collectionCommand() *cobra.Command {
+	var made api.CollectionRequest
+	var patch api.CollectionPatch
+	create := &cobra.Command{
+		Use: "create NAME", Short: "Make a collection. Its name never changes", Args: cobra.ExactArgs(1),
+		Example: "  fairshare collection create state-news --title 'State news' --metadata subject=Elections",
+	}
+	set := &cobra.Command{Use: "set NAME", Short: "Change a collection's title, access or metadata", Args: cobra.ExactArgs(1)}
+	addCollectionFlags(create, &made.CollectionPatch)
+	addCollectionFlags(set, &patch)
+	list := &cobra.Command{Use: "list", Short: "List collections", Args: cobra.NoArgs}
+	show := &cobra.Command{Use: "show NAME", Short: "Show a collection, and how much it holds", Args: cobra.ExactArgs(1)}
+	remove := &cobra.Command{Use: "delete NAME", Short: "Delete a collection. Its crawls stay", Args: cobra.ExactArgs(1)}
+	return parent("collection", "Keep crawls together, and find their captures",
+		withCall(create, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
+			made.Name, made.Metadata = args[0], withMetadata(nil, made.Metadata)
+			return c.CreateCollection(ctx, made)
+		}, showCollection),
+		withCall(set, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
+			old, err := c.Collection(ctx, args[0])
+			if err != nil {
+				return old, err
+			}
+			patch.Metadata = withMetadata(old.Metadata, patch.Metadata)
+			return c.UpdateCollection(ctx, args[0], patch)
+		}, showCollection),
+		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.CollectionPage, error) {
+			all, err := c.ListCollections(ctx)
+			return api.CollectionPage{Collections: all}, err
+		}, func(w io.Writer, page api.CollectionPage) {
+			row(w, "NAME", "TENANT", "ACCESS", "CRAWLS", "SIZE", "TITLE")
+			for _, c := range page.Collections {
+				row(w, c.Name, c.Tenant, c.Access, humanize.Comma(c.Crawls), size(c.Bytes), clip(c.Title, 50))
+			}
+		}),
+		withCall(show, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
+			return c.Collection(ctx, args[0])
+		}, showCollection),
+		capturesCommand(), pagesCommand(), removing(remove, (*client.Client).DeleteCollection, "%s is deleted"))
+}
+
+func addCollectionFlags(cmd *cobra.Command, patch *api.CollectionPatch) {
+	cmd.Flags().Var(optionalString(&patch.Title), "title", "a title for people")
+	cmd.Flags().Var(optionalString(&patch.Access), "access", "private, or unlisted or public, which anyone can read (a new collection's: private)")
+	choices(cmd, "access", api.AccessPrivate, api.AccessUnlisted, api.AccessPublic)
+	addMetadataFlag(cmd, &patch.Metadata)
+}
+
+func addMetadataFlag(cmd *cobra.Command, m *crawl.Metadata) {
+	cmd.Flags().Func("metadata", "a Dublin Core `element=text`, such as subject=Elections (repeatable); without a text, it has none", func(value string) error {
+		element, text, ok := strings.Cut(value, "=")
+		if !ok {
+			return errors.New("expected element=text")
+		}
+		texts, _ := m.Texts(element)
+		if *m == nil {
+			*m = crawl.Metadata{}
+		}
+		(*m)[element] = slices.DeleteFunc(append(texts, text), func(text string) bool { return text == "" })
+		return m.Check()
+	})
+}
+
+// withMetadata returns what to send so that only the elements which flags have named change.
+func withMetadata(old, named crawl.Metadata) crawl.Metadata {
+	if named == nil {
+		return nil
+	}
+	all := crawl.Metadata{}
+	maps.Copy(all, old)
+	for element := range named {
+		if texts, _ := named.Texts(element); len(texts) > 0 {
+			all[element] = texts
+		} else {
+			delete(all, element)
+		}
+	}
+	return all
+}
+
+func showMetadata(w io.Writer, m crawl.Metadata) {
+	for _, element := range slices.Sorted(maps.Keys(m)) {
+		texts, _ := m.Texts(element)
+		row(w, element, strings.Join(texts, "; "))
+	}
+}
+
+func showCollection(w io.Writer, c api.Collection) {
+	row(w, "collection", c.Name)
+	if c.Title != "" {
+		row(w, "title", c.Title)
+	}
+	row(w, "access", c.Access)
+	if c.PublicURL != nil {
+		row(w, "link", *c.PublicURL)
+	}
+	row(w, "holds", plural(int(c.Crawls), "crawl")+", "+size(c.Bytes))
+	if c.First != nil && c.Last != nil {
+		row(w, "captured", c.First.Local().Format(time.DateTime)+" to "+c.Last.Local().Format(time.DateTime))
+	}
+	showMetadata(w, c.Metadata)
+}
+
+func capturesCommand() *cobra.Command {
+	params := cdx.Params{Sort: "reverse"}
+	cmd := &cobra.Command{
+		Use: "captures NAME URL", Short: "List the captures of a URL, newest first", Args: cobra.ExactArgs(2),
+		Example: "  fairshare collection captures state-news 'example.org/news/*' --from 2027",
+	}
+	cmd.Flags().StringVar(&params.From, "from", "", "none before this `time`, such as 20270131120000 or the start of that")
+	cmd.Flags().StringVar(&params.To, "to", "", "none after this `time`")
+	cmd.Flags().IntVarP(&params.Limit, "limit", "n", 50, "the most to list, up to 10,000")
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) ([]api.Capture, error) {
+		params.URL = args[1]
+		return c.Captures(ctx, args[0], params)
+	}, func(w io.Writer, captures []api.Capture) {
+		row(w, "TIME", "STATUS", "TYPE", "CRAWL", "URL")
+		for _, c := range captures {
+			id, _, _ := strings.Cut(c.Filename, ".")
+			row(w, c.Timestamp, c.Status, clip(cmp.Or(c.MIME, "-"), 30), id, c.URL)
+		}
+		if len(captures) == params.Limit {
+			row(w, "There may be more; raise --limit.")
+		}
+	})
+}
+
+func pagesCommand() *cobra.Command {
+	var most int
+	cmd := &cobra.Command{Use: "pages NAME [WORD...]", Short: "Find pages by words in their titles and URLs, newest first", Args: cobra.MinimumNArgs(1)}
+	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.PageList, error) {
+		const pageSize = 1000
+		all := api.PageList{Pages: []api.Page{}, Next: new("")}
+		for all.Next != nil && (most == 0 || len(all.Pages) != most) {
+			query := api.PageQuery{Words: strings.Join(args[1:], " "), Cursor: *all.Next, Limit: pageSize}
+			if most != 0 {
+				query.Limit = min(pageSize, most-len(all.Pages))
+			}
+			part, err := c.Pages(ctx, args[0], query)
+			if err != nil {
+				return all, err
+			}
+			all.Pages, all.Next = append(all.Pages, part.Pages...), part.Next
+		}
+		return all, nil
+	}, func(w io.Writer, list api.PageList) {
+		row(w, "TIME", "TITLE", "URL")
+		for _, page := range list.Pages {
+			row(w, page.Timestamp, clip(cmp.Or(page.Title, "-"), 60), page.URL)
+		}
+		if list.Next != nil {
+			row(w, "There may be more; --limit 0 lists all.")
+		}
+	})
+}

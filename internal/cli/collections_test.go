@@ -1,0 +1,40 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+)
+
+func TestACollectionCanBeKeptFromTheCommandLine(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	prints := func(pattern, line string) {
+		t.Helper()
+		if out, _ := sh.run(0, strings.Fields(line)...); !regexp.MustCompile("(?s)" + pattern).MatchString(out) {
+			t.Errorf("%s printed\n%s", line, out)
+		}
+	}
+	prints(`subject +Floods; Votes`, "collection create news --metadata subject=Floods --metadata subject=Votes --metadata rights=CC0")
+	prints(`title +Daily.*creator +Ann\nsubject +Floods; Votes\n$`, "collection set news --title Daily --metadata creator=Ann --metadata rights=")
+	id := cluster.Finished(t, localtest.Hasty(localtest.Seed("a.test", 3))).ID
+	prints(`^TIME[^\n]*\n$`, "collection captures news a.test/*")
+	prints(`collection +news\nsubject +Rain`, "set "+id+" --collection news --metadata subject=Rain")
+	prints(id, "list --collection news")
+	prints(`news +operator +private +1 `, "collection list")
+	prints(`200 +text/html +`+id+` +http://a.test/3/3\n.*/3/2\nThere may be more`, "collection captures news a.test/3/* -n 2")
+	prints(`^TIME[^\n]*\n[^\n]*http://a.test/3/2\n$`, "collection pages news 3/2")
+	text := filepath.Join(t.TempDir(), "a.jsonl")
+	sh.run(0, "download", id, "-o", text)
+	if lines, _ := os.ReadFile(text); strings.Count(string(lines), `"text": `) != 3 {
+		t.Errorf("the text is %s", lines)
+	}
+	sh.run(2, "collection", "create", "bad", "--metadata", "colour=red")
+	prints("deleted", "collection delete news")
+	sh.run(4, "collection", "show", "news")
+}
