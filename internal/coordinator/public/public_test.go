@@ -3,6 +3,8 @@ package public_test
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -62,6 +64,11 @@ func newspaper() http.Handler {
 			zipped.Close()
 		case "/long":
 			io.WriteString(w, strings.Repeat(" ", 1500)+"the end")
+		case "/illustrated":
+			io.WriteString(w, `<img src="/picture">`)
+		case "/picture":
+			w.Header().Set("Content-Type", "image/gif")
+			io.WriteString(w, "GIF89a")
 		case "/film":
 			w.Header().Set("Content-Type", "video/mp4")
 			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(film()))
@@ -338,4 +345,28 @@ func TestTheViewerGetsAnEmbedAsARetrySavedIt(t *testing.T) {
 	elsewhere, _ := public.ViewersPlace("other", "news")
 	get(t, 404, link, "Host", elsewhere)
 	get(t, 404, link)
+}
+
+func TestADeletedCrawlLeavesOnlyTheEmbedsThatLaterOnesNeed(t *testing.T) {
+	l := open(t)
+	const article, picture = frontPage + "illustrated", frontPage + "picture"
+	onlyNew := func(r *api.CrawlRequest) { must(0, json.Unmarshal([]byte(`{"only_new": {}}`), r)) }
+	signedIn := func(r *api.CrawlRequest) { r.Headers = crawl.Headers{"Authorization": "secret"} }
+
+	at := l.publish("alone", api.AccessPublic) + "/1999id_/"
+	must(0, l.DeleteCrawl(t.Context(), l.save("alone", article).ID))
+	get(t, 404, at+article)
+	get(t, 404, at+picture)
+
+	at = l.publish("watched", api.AccessPublic) + "/1999id_/"
+	closed := l.save("watched", article, signedIn)
+	first := l.save("watched", article+"?1", onlyNew)
+	saved := l.stamp(first, picture)
+	if saved == "" {
+		t.Fatal("a public page relies on the picture of a crawl that is withheld")
+	}
+	l.save("watched", article+"?2", onlyNew)
+	must(0, errors.Join(l.DeleteCrawl(t.Context(), closed.ID), l.DeleteCrawl(t.Context(), first.ID)))
+	get(t, 404, at+article+"?1")
+	get(t, 200, at+picture).has("Memento-Datetime", httpDate(saved))
 }
