@@ -14,7 +14,9 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -64,7 +66,7 @@ func (e *Earlier) check(ctx context.Context, age time.Duration, record index.Pla
 		return err
 	}
 	at := record.Offset - int64(len(m.info()))
-	file, err := e.index.fileAt(ctx, m.Files, at)
+	file, err := fileAt(ctx, e.index.store, e.index.cache, m.Files, at)
 	if err != nil {
 		return err
 	}
@@ -95,7 +97,7 @@ func (e *Earlier) check(ctx context.Context, age time.Duration, record index.Pla
 type partsKey string
 
 // fileAt is FileAt with volumes' lists from the cache.
-func (x *Index) fileAt(ctx context.Context, among []*wire.SealedFile, at int64) (*wire.SealedFile, error) {
+func fileAt(ctx context.Context, s store.Store, cache *lru.Cache, among []*wire.SealedFile, at int64) (*wire.SealedFile, error) {
 	i := sort.Search(len(among), func(i int) bool { return fileEnd(among[i]) > at })
 	if i == len(among) || among[i].Start > at {
 		return nil, nil
@@ -104,15 +106,15 @@ func (x *Index) fileAt(ctx context.Context, among []*wire.SealedFile, at int64) 
 	if file.Parts == nil {
 		return file, nil
 	}
-	parts, ok := x.cache.Get(partsKey(file.Object)).([]*wire.SealedFile)
+	parts, ok := cache.Get(partsKey(file.Object)).([]*wire.SealedFile)
 	if !ok {
 		var err error
-		if parts, err = readParts(ctx, x.store, file); err != nil {
+		if parts, err = readParts(ctx, s, file); err != nil {
 			return nil, err
 		}
-		x.cache.Put(partsKey(file.Object), parts, 4*file.Parts.Length)
+		cache.Put(partsKey(file.Object), parts, 4*file.Parts.Length)
 	}
-	return x.fileAt(ctx, parts, at)
+	return fileAt(ctx, s, cache, parts, at)
 }
 
 // A checkedReader keeps a failure of the store apart from what its bytes turn out to be.

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"io"
-	"sort"
 	"sync"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -28,11 +27,11 @@ type Records struct {
 	archives sync.Map // by crawl: a *locating
 }
 
-// A located archive has a Reader, and all its files at hand.
+// A located archive has a Reader, and what that knew at first.
 type located struct {
 	*Reader
 	files    []*wire.SealedFile
-	unsealed []*wire.Span // as they lay at first
+	unsealed []*wire.Span
 }
 
 // A locating is the one try at an archive that all its readers wait for. Those of other archives do not.
@@ -111,11 +110,7 @@ func (r *Records) open(crawl string) (*located, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, err := Files(r.ctx, r.store, reader.files, func(*wire.SealedFile) bool { return true })
-	if err != nil {
-		return nil, err
-	}
-	return &located{reader, files, reader.tail}, nil
+	return &located{reader, reader.files, reader.tail}, nil
 }
 
 // readAlone reads no more than one record, where a Reader would read a whole span for the
@@ -124,10 +119,10 @@ func (r *Records) readAlone(a *located, data []byte, at int64) bool {
 	if span := spanAt(a.unsealed, at); span != nil {
 		return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, warc.IsSound) == nil
 	}
-	i := sort.Search(len(a.files), func(i int) bool { return fileEnd(a.files[i]) > at })
-	if i == len(a.files) || a.files[i].Start > at {
+	file, err := fileAt(r.ctx, r.store, r.layouts, a.files, at)
+	if file == nil || err != nil {
 		return false
 	}
-	object, offset, err := placeIn(r.ctx, r.store, r.layouts, a.files[i], at)
+	object, offset, err := placeIn(r.ctx, r.store, r.layouts, file, at)
 	return err == nil && readMember(r.ctx, r.store, object, offset, data, warc.IsSound) == nil
 }
