@@ -240,6 +240,13 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	term.next()
 	term.says(`practice/gazette.wacz \(`)
 	term.next()
+	const cited = `frames[0].frames[0].document`
+	reader := browse(t, term.says(`(http\S+/gazette/\d{14}/\S+)`))
+	localtest.Eventually(t, "the link to cite shows the page with its picture", func() bool {
+		shown, _ := chromedp.Run(reader.ctx, chromedp.Evaluate[bool](cited+`.images[0].naturalWidth > 0`))
+		return shown // There is an error until the frames are there.
+	})
+	term.next()
 	if len(term.blocks) > 0 {
 		t.Errorf("these commands were not tried: %q", term.blocks)
 	}

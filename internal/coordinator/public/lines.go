@@ -18,7 +18,7 @@ import (
 func placesFor(l link, target *url.URL) int64 {
 	switch l.view {
 	case lines:
-		asked, lineBytes := target.Query(), 16<<10
+		asked, lineBytes := parametersOf(target), 16<<10
 		if url := asked.Get("url"); cmp.Or(asked.Get("matchType"), "exact") == "exact" && !strings.Contains(url, "*") {
 			lineBytes = 800 + 4*len(url)
 		}
@@ -29,6 +29,10 @@ func placesFor(l link, target *url.URL) int64 {
 	return 1
 }
 
+func parametersOf(target *url.URL) url.Values {
+	return (&url.URL{RawQuery: cdx.WithRequest(target.RawQuery)}).Query()
+}
+
 func limitOf(query url.Values) int {
 	limit, _ := strconv.Atoi(cmp.Or(query.Get("limit"), "1000"))
 	return limit
@@ -36,7 +40,7 @@ func limitOf(query url.Values) int {
 
 // serveLines is pywb's CDX server. Its lines name no file, so pywb asks for each capture by its time and URL.
 func (r *request) serveLines(ctx context.Context) error {
-	asked := r.URL.Query()
+	asked := parametersOf(r.URL)
 	params := cdx.Params{
 		URL: asked.Get("url"), Match: asked.Get("matchType"), From: asked.Get("from"), To: asked.Get("to"), Closest: asked.Get("closest"),
 		Sort: asked.Get("sort"), Filters: asked["filter"], Fields: asked.Get("fl"), Output: asked.Get("output"), Limit: limitOf(asked),
