@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -127,7 +129,7 @@ func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest
 }
 
 func (s ledgerService) LocateCollection(ctx context.Context, request *wire.CollectionRequest) (manifest *wire.CollectionManifest, _ error) {
-	c, err := s.ledger.Collection(ctx, request.Tenant, request.Name)
+	c, err := s.ledger.Collection(ctx, cmp.Or(request.Tenant, api.OperatorTenant), request.Name) // To workers, its crawls have no tenant.
 	if err == nil {
 		manifest, err = s.ledger.LocateCollection(kv.Synced(ctx), c.Record, request.Damaged)
 	}

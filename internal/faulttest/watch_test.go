@@ -22,6 +22,14 @@ func smallOutlet() outlet { return outlet{listed: 2, images: 2, shared: 1, artic
 func TestARunFetchesOnlyWhatIsNew(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
+		tenant := n.token
+		n.token = "operator" // who is no tenant, and has another collection of that name
+		n.call("POST /v1/collections", `{"name": "news"}`, nil)
+		n.crawl(o, onlyNew)
+		n.crawl(o, onlyNew)
+		n.wantAsked(o, "")
+
+		n.token = tenant
 		n.crawl(o, onlyNew)
 		if quiet := n.crawl(o, onlyNew); quiet.Skips[crawl.SkipInCollection] != 9 {
 			n.Errorf("a quiet run has the skips %v", quiet.Skips)
