@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -65,4 +66,24 @@ func (term *Term) Events(ctx context.Context, id string, except ...string) (hook
 // NoteDelivery records that a webhook has received some of what Events returned, and why it did not receive the next, if that was tried.
 func (term *Term) NoteDelivery(ctx context.Context, id string, received []*wire.Event, failure string) error {
 	return term.update(ctx, func(t *rules.Tx) { t.NoteDelivery(id, received, failure) })
+}
+
+// DueBatches returns the events that are to move to the store, or back.
+func (term *Term) DueBatches() map[string]rules.Batch {
+	return view(term.ledger, func(s *rules.State) map[string]rules.Batch { return s.DueBatches(time.Now()) })
+}
+
+// Shelve is for a batch that has been stored.
+func (term *Term) Shelve(ctx context.Context, b rules.Batch) error {
+	return term.update(ctx, func(t *rules.Tx) { t.Shelve(b) })
+}
+
+// Unshelve is for one that has been read.
+func (term *Term) Unshelve(ctx context.Context, b rules.Batch, events []*wire.Event) error {
+	return term.update(ctx, func(t *rules.Tx) { t.Unshelve(b, events) })
+}
+
+// BatchObjects returns those that hold webhooks' backlogs.
+func (l *Ledger) BatchObjects(ctx context.Context) (map[string]bool, error) {
+	return read(ctx, l, func(s *rules.State) (map[string]bool, error) { return s.BatchObjects(), nil })
 }

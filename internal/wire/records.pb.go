@@ -2325,6 +2325,103 @@ func (x *Event) GetSchedule() string {
 	return ""
 }
 
+// EventBatch stands for some Events of one webhook that lie in the store.
+type EventBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Ref           *Ref                   `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventBatch) Reset() {
+	*x = EventBatch{}
+	mi := &file_records_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventBatch) ProtoMessage() {}
+
+func (x *EventBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
+func (*EventBatch) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *EventBatch) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *EventBatch) GetRef() *Ref {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+type Events struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Events) Reset() {
+	*x = Events{}
+	mi := &file_records_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Events) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Events) ProtoMessage() {}
+
+func (x *Events) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Events.ProtoReflect.Descriptor instead.
+func (*Events) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Events) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
@@ -2543,7 +2640,13 @@ const file_records_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
-	"\bschedule\x18\b \x01(\tR\bscheduleB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\bschedule\x18\b \x01(\tR\bschedule\"F\n" +
+	"\n" +
+	"EventBatch\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
+	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\"2\n" +
+	"\x06Events\x12(\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.fairshare.EventR\x06eventsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
@@ -2557,7 +2660,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2589,36 +2692,41 @@ var file_records_proto_goTypes = []any{
 	(*Webhook)(nil),        // 27: fairshare.Webhook
 	(*WebhookStatus)(nil),  // 28: fairshare.WebhookStatus
 	(*Event)(nil),          // 29: fairshare.Event
-	nil,                    // 30: fairshare.HostNote.RefusalsEntry
-	nil,                    // 31: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 32: fairshare.SeedListRef
-	(*Lease)(nil),          // 33: fairshare.Lease
-	(*RobotsRules)(nil),    // 34: fairshare.RobotsRules
-	(*Member)(nil),         // 35: fairshare.Member
-	(*Head)(nil),           // 36: fairshare.Head
-	(*SealedFile)(nil),     // 37: fairshare.SealedFile
+	(*EventBatch)(nil),     // 30: fairshare.EventBatch
+	(*Events)(nil),         // 31: fairshare.Events
+	nil,                    // 32: fairshare.HostNote.RefusalsEntry
+	nil,                    // 33: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 34: fairshare.SeedListRef
+	(*Lease)(nil),          // 35: fairshare.Lease
+	(*RobotsRules)(nil),    // 36: fairshare.RobotsRules
+	(*Member)(nil),         // 37: fairshare.Member
+	(*Head)(nil),           // 38: fairshare.Head
+	(*SealedFile)(nil),     // 39: fairshare.SealedFile
+	(*Ref)(nil),            // 40: fairshare.Ref
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	32, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	34, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	7,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	33, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	35, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	12, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
 	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	30, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	31, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	32, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	33, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
 	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	34, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	35, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	36, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	37, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
 	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	36, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	37, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	38, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	39, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
 	27, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	40, // 15: fairshare.EventBatch.ref:type_name -> fairshare.Ref
+	29, // 16: fairshare.Events.events:type_name -> fairshare.Event
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2636,7 +2744,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

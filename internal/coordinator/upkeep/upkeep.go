@@ -140,6 +140,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)
 	loops.Go(func() error { return k.repeat(ctx, "delete stray files", strayInterval, strays.sweep) })
 	loops.Go(func() error { return k.repeat(ctx, "check the catalog", checkInterval, strays.checkCatalog) })
+	loops.Go(func() error { return k.repeat(ctx, "move webhooks' backlogs", retireInterval, k.moveBacklogs) })
+	loops.Go(func() error { return k.repeat(ctx, "delete delivered events", strayListsEvery, k.sweepBacklogs) })
 	lists := &listSweeper{cfg: k.cfg}
 	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })
 	return loops.Wait()

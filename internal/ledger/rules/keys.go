@@ -45,6 +45,7 @@ const (
 	keyWebhooks      = "webhooks/"       // + tenant: wire.Webhooks
 	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
 	keyEvent         = "event/"          // + time, crawl and version: wire.Event
+	keyBacklog       = "backlog/"        // + webhook/the name of its first event: wire.EventBatch
 
 	keyBlock    = "block/"    // + tenant/block: wire.Block
 	keyReleased = "released/" // + crawl: empty; it stays when the crawl retires
@@ -156,6 +157,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.Webhooks)
 	case keyWebhookStatus:
 		return new(wire.WebhookStatus)
+	case keyBacklog:
+		return new(wire.EventBatch)
 	case keyEvent:
 		return new(wire.Event)
 	case keyFile:

@@ -295,6 +295,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.webhooks.setWebhooks(c.name, as[wire.Webhooks](c))
 	case keyWebhookStatus:
 		setOrDelete(s.webhooks.statuses, c.name, as[wire.WebhookStatus](c))
+	case keyBacklog:
+		s.setBatch(c.name, as[wire.EventBatch](c))
 	case keyEvent:
 		s.applyEvent(c.name, as[wire.Event](c))
 	case keyFile:

@@ -19,7 +19,7 @@ import (
 const (
 	maxWebhooks   = 10
 	bytesPerEvent = 512
-	// Beyond maxEvents the tenant can submit and resume no crawl. Those that it has go on.
+	// Beyond maxEvents that have not moved to the store (backlog.go), the tenant can submit and resume no crawl. Those that it has go on.
 	maxEvents = 100_000
 	// Beyond maxEventsToStart its queued crawls wait too, since a crawl can be sent back to the queue any number of times.
 	// Each crawl then has only a few changes of state left.
@@ -46,13 +46,15 @@ type webhookState struct {
 	owed     sortedSets[string]         // likewise, by tenant
 	ofCrawl  sortedSets[string]         // and by crawl
 	awaited  map[string]map[string]bool // the keys of waiting, by tenant
+	backlog  sortedSets[string]         // the first event of each batch, by webhook
+	batches  map[string]*wire.EventBatch
 }
 
 func newWebhookState() webhookState {
 	return webhookState{
 		byTenant: map[string]*wire.Webhooks{}, byID: map[string]Webhook{}, statuses: map[string]*wire.WebhookStatus{},
 		events: map[string]*wire.Event{}, waiting: sortedSets[string]{}, owed: sortedSets[string]{}, ofCrawl: sortedSets[string]{},
-		awaited: map[string]map[string]bool{},
+		awaited: map[string]map[string]bool{}, backlog: sortedSets[string]{}, batches: map[string]*wire.EventBatch{},
 	}
 }
 
@@ -124,7 +126,7 @@ func (s *State) Webhook(id string) (Webhook, error) {
 	if !ok {
 		return hook, ErrNoWebhook
 	}
-	hook.Status, hook.Pending = s.webhooks.statuses[id], len(s.webhooks.waiting[id])
+	hook.Status, hook.Pending = s.webhooks.statuses[id], len(s.webhooks.waiting[id])+batchEvents*len(s.webhooks.backlog[id])
 	return hook, nil
 }
 
@@ -216,7 +218,7 @@ func (s *State) EventsExcept(hook string, crawls []string) (events []*wire.Event
 	for _, crawl := range crawls {
 		except[crawl] = true
 	}
-	for _, name := range s.webhooks.waiting[hook] {
+	for _, name := range s.webhooks.front(hook) {
 		if len(events) == KeysPerTxn/2 {
 			break
 		}
@@ -269,6 +271,7 @@ func (t *Tx) editStatus(id string, edit func(*wire.WebhookStatus)) {
 // DropEvents forgets some of a deleted webhook's events. A tenant may be refused until they are gone,
 // so each tenant has a like chance, however many webhooks it has deleted.
 func (t *Tx) DropEvents() {
+	t.dropBacklogs()
 	deleted := func(id string) bool { return t.webhooks.byID[id].Webhook == nil }
 	oneOfEach := map[string]bool{}
 	for _, ids := range t.webhooks.awaited {

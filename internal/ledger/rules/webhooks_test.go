@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -221,19 +220,20 @@ func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) 
 	b.wantEvents("all", "[running suspended cancelled]")
 }
 
-// Events wait in the ledger, which is bounded. If they could move to the store, a dead receiver would cost nothing.
 func TestADeadReceiverKeepsNoCrawlFromStarting(t *testing.T) {
 	b := newBookOfTenants(t, 10, nil)
 	b.check(b.addWebhook("library", "dead"))
 	b.addBacklog("library", "dead", 100_001)
+	for due := b.DueBatches(b.env.Now); len(due) > 0; due = b.DueBatches(b.env.Now) { // as the leader does
+		b.do(func(t *rules.Tx) { t.Shelve(due["dead"]) })
+	}
 	var refusal error
 	b.do(func(t *rules.Tx) {
 		t.Admit(func(a *rules.Admission) {
 			_, refusal = a.Submit(rules.Submission{ID: "new", Tenant: "library", Spec: crawl.DefaultSpec()})
 		})
 	})
-	if refusal != nil && !errors.Is(refusal, rules.ErrRefused) {
-		t.Fatal(refusal)
+	if refusal != nil || b.pending("dead") != 100_002 {
+		t.Errorf("with %d events pending: %v", b.pending("dead"), refusal)
 	}
-	knownbug.Shows(t, "H11", refusal)
 }

@@ -1,0 +1,82 @@
+package upkeep
+
+// This file moves webhooks' backlogs to the store and back: see package rules.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	eventsPrefix = "events/"
+	// batchGrace is far longer than it takes to store a batch and name it in the ledger.
+	batchGrace = time.Hour
+)
+
+func batchName(at time.Time) string { return fmt.Sprintf("%s%016x-", eventsPrefix, at.Unix()) }
+
+func (k *Keeper) moveBacklogs(ctx context.Context) error {
+	for {
+		due := k.cfg.Term.DueBatches()
+		if len(due) == 0 {
+			return nil
+		} else if err := k.cfg.CheckStore(ctx); err != nil {
+			return err
+		}
+		moves := store.NewGroup(ctx)
+		for _, b := range due {
+			moves.Go(func(ctx context.Context) error { return k.move(ctx, b) })
+		}
+		if err := moves.Wait(); err != nil {
+			return err
+		}
+	}
+}
+
+func (k *Keeper) move(ctx context.Context, b rules.Batch) error {
+	if b.Events == nil {
+		var stored wire.Events
+		data, err := pack.Read(ctx, k.cfg.Store, b.Ref)
+		if err == nil {
+			err = proto.Unmarshal(data, &stored)
+		}
+		if err != nil {
+			return err
+		}
+		return k.cfg.Term.Unshelve(ctx, b, stored.Events)
+	}
+	w := pack.NewWriter(batchName(time.Now()) + rand.Text())
+	data, err := proto.Marshal(&wire.Events{Events: b.Events})
+	b.Ref = w.Section(data)
+	if err = errors.Join(err, w.Upload(ctx, k.cfg.Store)); err != nil {
+		return err
+	}
+	return k.cfg.Term.Shelve(ctx, b)
+}
+
+func (k *Keeper) sweepBacklogs(ctx context.Context) error {
+	old := batchName(time.Now().Add(-batchGrace))
+	named, err := k.cfg.Ledger.BatchObjects(ctx)
+	if err = errors.Join(err, k.cfg.CheckStore(ctx), k.cfg.Term.AwaitWitness(ctx)); err != nil {
+		return err
+	}
+	for object, err := range k.cfg.Store.List(ctx, eventsPrefix, "") {
+		if err == nil && object.Name < old && !named[object.Name] {
+			err = k.cfg.Store.Delete(ctx, object.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

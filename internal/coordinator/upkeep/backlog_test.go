@@ -1,0 +1,67 @@
+package upkeep_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestABacklogOfEventsComesBackFromTheStoreInOrderAndLeavesNothingThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Hour)
+		log, objects := slog.New(slog.DiscardHandler), storetest.New()
+		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: log})
+		var tasks sync.WaitGroup
+		defer func() { cancel(); tasks.Wait(); client.Settle() }()
+		tasks.Go(func() { _ = l.Run(ctx, client) })
+		term := must(l.Lead(ctx, "leader"))
+		cfg := upkeep.Config{Policy: upkeep.DefaultPolicy(), Ledger: l, Term: term, Store: objects, CheckStore: context.Cause, Collect: context.Cause, Log: log}
+		tasks.Go(func() { _ = upkeep.New(cfg).Run(ctx) })
+		tasks.Go(func() { _ = term.Run(ctx) })
+		awaitBatches := func(n int) {
+			for len(slices.DeleteFunc(objects.Objects(), func(o store.Object) bool { return !strings.HasPrefix(o.Name, "events/") })) != n {
+				if time.Sleep(time.Minute); ctx.Err() != nil {
+					t.Fatalf("the store never has %d batches, but %v", n, objects.Objects())
+				}
+			}
+		}
+
+		const events = 2601
+		hook, doomed := must(l.CreateWebhook(ctx, "library", new(wire.Webhook), "")), must(l.CreateWebhook(ctx, "library", new(wire.Webhook), ""))
+		spec := crawl.DefaultSpec()
+		spec.Seeds = []string{"http://a.test/"}
+		id := must(l.Submit(ctx, "library", spec, "")).ID
+		for range events / 2 {
+			must(l.Suspend(ctx, id, ""))
+			must(l.Resume(ctx, id, ""))
+		}
+		awaitBatches(4)
+		must(0, l.DeleteWebhook(ctx, doomed))
+		for version := int64(0); version < events; time.Sleep(time.Second) {
+			if pending := must(l.Webhook(ctx, hook.Id)).Pending; pending != events-int(version) {
+				t.Fatalf("after %d events, %d are pending", version, pending)
+			}
+			_, next, _, err := term.Events(ctx, hook.Id)
+			for _, event := range must(next, err) {
+				if version++; event.Version != version {
+					t.Fatalf("event %d came in the place of %d", event.Version, version)
+				}
+			}
+			must(0, term.NoteDelivery(ctx, hook.Id, next, ""))
+		}
+		awaitBatches(0)
+	})
+}

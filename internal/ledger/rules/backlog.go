@@ -1,0 +1,130 @@
+package rules
+
+// A webhook that is far behind has only its oldest and its newest events in the ledger. Those between are its backlog, which
+// lies in the store in batches. No event is sent while an earlier one is there: the leader first brings that back.
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	batchEvents = KeysPerTxn / 2
+	// A batch comes back when fewer than frontEvents are before it.
+	frontEvents = 2 * batchEvents
+	// settledAfter is when no event can any longer be written with an earlier time.
+	settledAfter = 2 * time.Minute
+)
+
+// A Batch is events of one webhook that are to move to the store, if it has Events, or else back from there.
+type Batch struct {
+	*wire.EventBatch
+	Events []*wire.Event
+
+	hook, first string // the latter is an event's name
+}
+
+func (b Batch) key() string { return keyBacklog + b.hook + "/" + b.first }
+
+func (s *State) setBatch(name string, batch *wire.EventBatch) {
+	hook, first, _ := strings.Cut(name, "/")
+	count := func(batch *wire.EventBatch, edit func(*sortedSet, string), sign int) {
+		if batch != nil {
+			s.webhooks.backlog.edit(hook, first, edit)
+			s.footprints[batch.Tenant] += sign * bytesPerCrawl
+		}
+	}
+	count(s.webhooks.batches[name], (*sortedSet).remove, -1)
+	count(batch, (*sortedSet).add, +1)
+	setOrDelete(s.webhooks.batches, name, batch)
+}
+
+// front returns the names of a webhook's events that come before its backlog.
+func (s *webhookState) front(hook string) []string {
+	names := s.waiting[hook]
+	if backlog := s.backlog[hook]; len(backlog) > 0 {
+		n, _ := slices.BinarySearch(names, backlog[0])
+		return names[:n]
+	}
+	return names
+}
+
+// DueBatches returns at most one for each webhook.
+func (s *State) DueBatches(now time.Time) map[string]Batch {
+	due := map[string]Batch{}
+	for hook, names := range s.webhooks.waiting {
+		start := frontEvents + batchEvents
+		for _, last := range s.webhooks.backlog[hook].last(1, "") {
+			start, _ = slices.BinarySearch(names, last)
+		}
+		if len(names) < start+batchEvents || s.webhooks.byID[hook].Webhook == nil {
+			continue
+		}
+		b := Batch{EventBatch: &wire.EventBatch{Tenant: s.webhooks.byID[hook].Tenant}, hook: hook, first: names[start]}
+		for _, name := range names[start : start+batchEvents] {
+			if event := s.webhooks.events[name]; event.At < now.Add(-settledAfter).UnixNano() && s.StopIsShown(event.Crawl) { // A finish may be taken back.
+				b.Events = append(b.Events, event)
+			}
+		}
+		if len(b.Events) == batchEvents {
+			due[hook] = b
+		}
+	}
+	for hook, backlog := range s.webhooks.backlog {
+		if s.webhooks.byID[hook].Webhook != nil && len(s.webhooks.front(hook)) < frontEvents {
+			due[hook] = Batch{EventBatch: s.webhooks.batches[hook+"/"+backlog[0]], hook: hook, first: backlog[0]}
+		}
+	}
+	return due
+}
+
+// Shelve replaces a batch's events by its Ref, unless one of them has been delivered meanwhile.
+func (t *Tx) Shelve(b Batch) {
+	delivered := func(e *wire.Event) bool {
+		return !slices.Contains(t.webhooks.events[eventName(e)].GetWaiting(), b.hook)
+	}
+	if slices.ContainsFunc(b.Events, delivered) {
+		return
+	}
+	for _, event := range b.Events {
+		t.release(eventName(event), func(hook string) bool { return hook == b.hook })
+	}
+	t.put(b.key(), b.EventBatch)
+}
+
+// Unshelve brings back the events that were read from a batch's Ref.
+func (t *Tx) Unshelve(b Batch, events []*wire.Event) {
+	if t.depend(b.key()); !proto.Equal(t.webhooks.batches[b.hook+"/"+b.first], b.EventBatch) {
+		return
+	}
+	t.delete(b.key())
+	for _, event := range events {
+		name, back := eventName(event), proto.CloneOf(event)
+		back.Waiting = append(slices.Clip(t.webhooks.events[name].GetWaiting()), b.hook)
+		t.depend(keyEvent + name)
+		t.put(keyEvent+name, back)
+	}
+}
+
+// dropBacklogs forgets some batches of deleted webhooks.
+func (t *Tx) dropBacklogs() {
+	for hook, backlog := range t.webhooks.backlog {
+		for i := 0; t.webhooks.byID[hook].Webhook == nil && i < len(backlog) && len(t.txn.Then) < batchEvents; i++ {
+			t.delete(keyBacklog + hook + "/" + backlog[i])
+		}
+	}
+}
+
+// BatchObjects returns those that hold backlogs.
+func (s *State) BatchObjects() map[string]bool {
+	objects := map[string]bool{}
+	for _, batch := range s.webhooks.batches {
+		objects[batch.Ref.Object] = true
+	}
+	return objects
+}
