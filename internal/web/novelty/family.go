@@ -206,6 +206,9 @@ func (t *Tracker) isNarrow(p *page) bool {
 
 // admit decides on a link that the family has not had before, and charges for it.
 func (t *Tracker) admit(p *page, url []byte) bool {
+	if t.scores.get(p.key(bareHostsKey, 0)) == maxBareHosts && !t.marks.has(p.key(hostKey, hostOf(string(url)))) {
+		return t.charge(p, newShapes, maxEvidence)
+	}
 	known := t.knowsShape(p.key(shapeKey, t.shaper.shapeOf(url)))
 	if known && p.own.grade == numbered {
 		return true

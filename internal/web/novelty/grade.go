@@ -18,6 +18,8 @@ const (
 	repeatedFiles = 4
 	// A block's numbers belong to the whole site, as a counter's do, once pages of so many shapes have had it.
 	commonShapes = 3
+	// A site's hosts whose front pages have only known text may outnumber its later pages with new words by so many.
+	maxBareHosts = 1000
 )
 
 // grade fills in the page's own trail.
@@ -29,7 +31,7 @@ func (t *Tracker) grade(p *page) {
 		t.countFigures(p)
 	}
 	newWords, rearranged := t.addText(p)
-	newPictures, newHost := t.addPictures(p), t.addHost(p)
+	newPictures, newHost := t.addPictures(p), t.addHost(p, newWords)
 	items, dry := t.continueChain(p, newWords)
 	if p.flags&isUnread != 0 {
 		return
@@ -146,18 +148,27 @@ func (t *Tracker) addEcho(p *page, onlyLarge bool) bool {
 }
 
 // addHost reports whether the page is the first of its host, and has a choice of text that no other such page has had.
-// The front pages of a publisher's local papers may all draw on the same stories.
-func (t *Tracker) addHost(p *page) bool {
+// The front pages of a publisher's local papers may all draw on the same stories, but so may those of a trap that makes up hosts.
+func (t *Tracker) addHost(p *page, newWords bool) bool {
+	bare := p.key(bareHostsKey, 0)
+	if newWords && t.scores.get(bare) > 0 {
+		t.addScore(bare, -1, maxBareHosts)
+	}
 	madeUp := p.at.hostTokens != 0 && p.at.hostTokens != p.via.hostTokens
 	if p.flags&isUnread != 0 || !p.isServed() || p.at.tokens != 0 || madeUp {
 		return false
 	}
-	return t.marks.keep(p.key(hostKey, p.host())) && t.marks.keep(p.key(hostKey, uint64(p.template)))
+	isNew := t.marks.keep(p.key(hostKey, p.host())) && t.marks.keep(p.key(hostKey, uint64(p.template)))
+	if !isNew || newWords || p.Entry.IsSeed() {
+		return isNew
+	}
+	t.addScore(bare, 1, maxBareHosts)
+	return t.scores.get(bare) < maxBareHosts
 }
 
-func (p *page) host() uint64 {
-	return xxh3.HashString(strings.TrimPrefix(weburl.Host(p.Entry.URL), "www."))
-}
+func (p *page) host() uint64 { return hostOf(p.Entry.URL) }
+
+func hostOf(url string) uint64 { return xxh3.HashString(strings.TrimPrefix(weburl.Host(url), "www.")) }
 
 // addDates reports whether the page shows a date that is new. It is none if its block has had other numbers at this shape.
 func (t *Tracker) addDates(p *page) (isNew bool) {

@@ -63,6 +63,7 @@ const (
 	witnessKey
 	editionKey
 	hostKey
+	bareHostsKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.

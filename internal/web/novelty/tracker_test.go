@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -180,5 +181,25 @@ func TestACatalogueIsOneAlsoUnderAHostNameThatLooksRandom(t *testing.T) {
 	}
 	if got, want := barren(seed), barren("http://valley.test/"); got != want {
 		t.Errorf("%d pages bring nothing new, and %d under a plain name", got, want)
+	}
+}
+
+func TestATrapThatMakesUpHostsEnds(t *testing.T) {
+	scope, _ := crawl.NewScope(crawl.ScopeRules{Kind: crawl.ScopeAny, SkipTraps: true}, nil)
+	for kind, name := range map[string]func(int) string{"words": func(n int) string { return word(n) }, "numbers": func(n int) string { return fmt.Sprint("h", n) }} {
+		tracker, queue, hosts := New(nil), []crawl.Entry{{URL: "http://valley.test/"}}, 0
+		for ; len(queue) > 0 && hosts < 10_000; queue = queue[1:] {
+			hosts += 2
+			choice := each(0, 8, func(i int) string { return prose(mix(uint64(hosts), uint64(i)) % 40) })
+			links := []string{"http://" + name(hosts) + ".valley.test/", "http://" + name(hosts+1) + ".valley.test/"}
+			verdict := tracker.Judge(read(queue[0], answer{title: "News", extra: strings.Join(choice, ""), links: links}, scope, nil))
+			queue[0].Details = queue[0].Details.With(crawl.Trail, verdict.Trail)
+			for link := range verdict.Links.Each() {
+				queue = append(queue, queue[0].Follow(link))
+			}
+		}
+		if t.Log(kind, hosts); len(queue) > 0 {
+			t.Errorf("with %s it goes on after %d hosts", kind, hosts)
+		}
 	}
 }
