@@ -252,9 +252,11 @@ func TestAnyNumberOfPagesGetThroughTheirChecks(t *testing.T) {
 				case task.Url == homePage && !listed:
 					return linking(crawl.HopLink, pages...)
 				case isCheck:
-					return b.redirecting(task, page)
+					return b.redirecting(task, page+"ok")
+				case strings.HasSuffix(task.Url, "/ok"):
+					return b.redirecting(task, strings.TrimSuffix(task.Url, "ok"), "seen=1")
 				case task.Url != homePage && cookieOf(task, "seen") == "":
-					return b.redirecting(task, check+task.Url, "seen=1")
+					return b.redirecting(task, check+task.Url)
 				}
 				return &wire.Result{Status: 200}
 			}
@@ -264,13 +266,13 @@ func TestAnyNumberOfPagesGetThroughTheirChecks(t *testing.T) {
 				for b.visit() {
 				}
 				putOff = max(putOff, b.p.frontier.CountPutOff())
-				if b.commit(); step == 100 && b.ending == nil {
+				if b.commit(); (step%90 == 89 || b.head.Token == 1 && b.p.redirects.isFull(true)) && b.ending == nil {
 					b.takeOver()
 				}
 			}
 			archived, end := b.archived(), b.head.Position
 			missing := slices.DeleteFunc(pages, func(url string) bool { return archived[url] == 1 })
-			if len(missing) > 0 || end.Saved != 401 || end.Discovered != 401 || hasWarned(end, crawl.WarnRedirectLoop) || putOff == 0 || asked > 5*400 {
+			if len(missing) > 0 || end.Saved != 401 || end.Discovered != 401 || hasWarned(end, crawl.WarnRedirectLoop) || putOff == 0 || asked > 8*400 {
 				t.Errorf("%s: %d are missing after %d requests, with %d put off; it saved %d of %d, and warns %v", name, len(missing), asked, putOff, end.Saved, end.Discovered, end.Warnings)
 			}
 		})

@@ -40,9 +40,10 @@ type heldRedirect struct {
 
 // A target is a URL that held redirects wait for.
 type target struct {
-	since  time.Time
-	unsure bool // whether it is new, until a large frontier has sieved it
-	linked bool // a link leads to it too
+	since     time.Time
+	unsure    bool // whether it is new, until a large frontier has sieved it
+	inherited bool // from an earlier holder, whose redirect has not come again yet
+	linked    bool // a link leads to it too
 }
 
 // redirects are those that a crawl holds. The zero value is empty.
@@ -58,11 +59,12 @@ type redirects struct {
 
 	pagesAt, pagesIn map[string]int64 // those that the limits of a host, and of a domain, must leave room for
 
-	due      bool // something may have no more to wait for
-	changed  bool // since the last commit
-	reviewed time.Time
-	checked  time.Time // when a page last came back through a check
-	behind   bool      // see checksAwaitSieve
+	due       bool // something may have no more to wait for
+	changed   bool // since the last commit
+	reviewed  time.Time
+	reclaimed time.Time // when an inherited target last got its redirect
+	checked   time.Time // when a page last came back through a check
+	behind    bool      // see checksAwaitSieve
 }
 
 func (s *redirects) size() int {
@@ -158,6 +160,15 @@ func (s *redirects) await(key uint64, to target) {
 	if len(s.awaited) < 2*maxAwaited {
 		s.awaited[key], s.changed = to, true
 	}
+}
+
+// reclaim reports whether a redirect's target has kept its room from an earlier holder.
+func (s *redirects) reclaim(now time.Time, key uint64) bool {
+	to := s.awaited[key]
+	if to.inherited {
+		s.awaited[key], s.reclaimed = target{since: now, linked: to.linked}, now
+	}
+	return to.inherited
 }
 
 // renew counts the wait for a target from a later time.
@@ -281,6 +292,6 @@ func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
 		}
 	}
 	for _, key := range stored.Awaited {
-		s.await(key, target{since: now, linked: slices.Contains(stored.Linked, key)})
+		s.await(key, target{since: now, inherited: true, linked: slices.Contains(stored.Linked, key)})
 	}
 }

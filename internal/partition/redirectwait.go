@@ -1,0 +1,157 @@
+package partition
+
+// This file sees to it that the targets of held redirects come soon, and ends the wait for those that will not.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+)
+
+// reviewRedirects saves those that have nothing more to wait for.
+func (p *Partition) reviewRedirects(now time.Time) {
+	all := &p.redirects
+	p.takeRescued(now)
+	p.takeSieved(now)
+	if now.Sub(all.reviewed) >= time.Second {
+		all.reviewed = now
+		p.expireTargets(now)
+		p.bringBack()
+	}
+	p.releaseChecks(now)
+	if all.behind = p.checksAwaitSieve(now); len(all.awaited)+len(all.held)+len(all.parked) == 0 {
+		return
+	}
+	if all.due {
+		p.takeAllIn(now, all.unpark())
+	}
+	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+int64(len(all.held)) >= *limit {
+		for _, r := range all.held { // An earlier holder's redirects will not be saved, so their targets must stay uncounted.
+			all.forget(r.awaits)
+		}
+	} else if p.onlyRedirectsAreLeft() {
+		all.forgetAll()
+	}
+	// The next holder would ask for them again, which those that are unlikely to come back are not worth.
+	leaving := !p.stopBy.IsZero()
+	for due := leaving; due || all.due; due = false {
+		all.due = false
+		for _, r := range all.take(func(r *heldRedirect) bool { return !all.isAwaited(r.awaits) || leaving && all.mayLetGo(r) }) {
+			all.giveUp(r.awaits)
+			p.withTask(now, r.item, func(t *task) { p.saveRedirect(now, t, r, false) })
+		}
+		p.takeAllIn(now, all.unpark())
+	}
+}
+
+// takeSieved saves the redirects whose targets a large frontier has found to be old.
+func (p *Partition) takeSieved(now time.Time) {
+	all := &p.redirects
+	var old map[uint64]bool
+	for _, sieved := range p.frontier.Targets() {
+		key := digest(sieved.URL)
+		switch to := all.awaited[key]; {
+		case !to.unsure:
+		case sieved.New:
+			all.awaited[key] = target{since: now, linked: to.linked}
+		case old == nil:
+			old = map[uint64]bool{}
+			fallthrough
+		default:
+			all.forget(key)
+			old[key] = true
+		}
+	}
+	if old == nil {
+		return
+	}
+	for _, r := range all.take(func(r *heldRedirect) bool { return old[r.awaits] }) {
+		p.withTask(now, r.item, func(t *task) {
+			if all.isCheck(r.awaits) { // It has become one meanwhile.
+				p.answered(now, t, r.result)
+			} else {
+				p.saveRedirect(now, t, r, true)
+			}
+		})
+	}
+}
+
+// expireTargets stops waiting for those that are getting no nearer. Time does not count while
+// the seeds are read, while the target's host is serving the URLs before it, or while an earlier holder's redirects are being asked for again.
+func (p *Partition) expireTargets(now time.Time) {
+	all := &p.redirects
+	if len(all.awaited) == 0 {
+		return
+	}
+	for _, r := range all.held {
+		h := p.queue.hosts[weburl.Host(r.result.Redirect.Target)]
+		if to, ok := all.awaited[r.awaits]; ok && !r.unlikely && h != nil && !h.trouble.InTrouble() && !to.unsure && h.idleSince.After(to.since) {
+			all.renew(r.awaits, h.idleSince)
+		}
+	}
+	for _, r := range slices.Backward(all.held) { // A redirect waits for as long as the next of its chain.
+		all.renew(r.key, all.awaited[r.awaits].since)
+	}
+	patience, unread := maxRedirectWait, p.frontier.Stats().Unread
+	if all.isFull(p.cfg.Memory.Crowded()) {
+		patience = crowdedRedirectWait
+	}
+	for key, to := range all.awaited {
+		if unread {
+			all.renew(key, now)
+		} else if now.Sub(to.since) > patience && !(to.inherited && now.Sub(all.reclaimed) < patience) {
+			all.forget(key)
+		}
+	}
+}
+
+// bringBack lets some of the pages go on that were put off. They may redirect again, so they leave room for those that are on their way.
+func (p *Partition) bringBack() {
+	all := &p.redirects
+	if room := all.room(p.cfg.Memory.Crowded()); room > len(all.awaited) && p.frontier.CountPutOff() > 0 {
+		p.frontier.BringBack(room / 4)
+		p.cfg.Wake()
+	}
+}
+
+// takeRescued keeps a large frontier from putting awaited targets behind all the pages that would be held for them,
+// and a crowded one from putting embeds behind all its other hosts.
+func (p *Partition) takeRescued(now time.Time) {
+	room := 0
+	if p.queue.window.crowded {
+		room = max(maxTasks/4-p.queue.tasks, 0)
+	} else if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
+		room = maxAwaited
+	}
+	p.takeAllIn(now, p.frontier.Rescued(room))
+}
+
+func (p *Partition) takeAllIn(now time.Time, items []frontier.Item) {
+	for _, item := range items {
+		h := p.host(now, weburl.Host(item.URL))
+		p.takeIn(now, h, item)
+		p.hostChanged(now, h)
+	}
+}
+
+// checksAwaitSieve reports whether to begin no visit until a large frontier has sieved its new links, which it hurries.
+// Otherwise pages would go on redirecting to checks that cannot be fetched yet, until there was no room to hold them.
+func (p *Partition) checksAwaitSieve(now time.Time) bool {
+	if len(p.redirects.held) < maxAwaited/4 || now.Sub(p.redirects.checked) > time.Minute {
+		return false
+	}
+	stats := p.frontier.Stats()
+	if stats.Unsieved == stats.Filed || stats.Unread {
+		return false
+	}
+	p.frontier.Hurry()
+	return true
+}
+
+// onlyRedirectsAreLeft reports whether no awaited URL can be fetched any more.
+func (p *Partition) onlyRedirectsAreLeft() bool {
+	stats := p.frontier.Stats()
+	return p.queue.tasks == 0 && stats.Pending+stats.Unsieved == int64(p.redirects.items()) && !stats.Unread
+}
