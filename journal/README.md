@@ -99,6 +99,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 97 | [An answer that is not the page is asked for again](97-second-requests.md) |
 | 98 | [Whole films, and HTTP/2 only where it is needed](98-films-and-http2.md) |
 | 99 | [We still ask only for gzip](99-brotli-and-zstd.md) |
+| 112 | [Tokens and roles](112-tokens-and-roles.md) |
+| 113 | [The dashboard in its users' words](113-the-dashboard-in-its-users-words.md) |
 
 ## Bugs
 Each file says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost. What remains of some is in the [known issues](../docs/known-issues.md).
