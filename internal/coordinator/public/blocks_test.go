@@ -7,8 +7,10 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -86,5 +88,14 @@ func TestOnlyTimesAndRandomNumbersMayDifferInAnEmbed(t *testing.T) {
 	const key = "test,a)/1800000000?1800000001&_=1800000000123&id=1234567890&long=18000000001234&r=0.123456789 "
 	if got, want := withoutChance(key, now), "test,a)/1800000000?#&_=#&id=1234567890&long=18000000001234&r=# "; got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestACaptureWithAPasswordInItsURLIsWithheld(t *testing.T) {
+	r := &request{Server: New(Config{Ledger: ledger.New(ledger.Config{})}), account: new(account)}
+	for url, want := range map[string]bool{"http://me:secret@a.test/": false, "http://a.test/@me": true} {
+		if exists, _ := r.exists(&collection.Capture{Entry: index.Entry{URL: url}}); exists != want {
+			t.Errorf("%s is served: %v", url, exists)
+		}
 	}
 }

@@ -4,6 +4,7 @@ package public
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -157,28 +158,21 @@ func (r *request) eachCapture(ctx context.Context, url, period string, see func(
 	return outcome
 }
 
-// serveTimeMap writes as it reads, so a URL may have any number of captures.
+// serveTimeMap writes as it reads, so a URL may have any number of captures. It marks none as first or last, since some clients then skip them.
 func (r *request) serveTimeMap(l link) error {
 	r.reply.Header().Set("Content-Type", timeMapType)
 	r.reply.Header().Set("Link", fmt.Sprintf(`%s; anchor="%s"`, r.linksOf(l.url, "timemap")[2], inLink(l.url)))
 	text := bufio.NewWriterSize(r.reply, pieceBytes)
-	var last *collection.Capture
-	place := "first "
-	err := r.eachCapture(r.ctx, l.url, "", func(c *collection.Capture) (err error) {
-		if last == nil {
-			_, err = text.WriteString(strings.Join(r.linksOf(l.url, "self"), ",\n"))
-		} else {
-			_, err = text.WriteString(",\n" + r.mementoLink(last, place+"memento"))
-			place = ""
-		}
-		last = c
+	start := strings.Join(r.linksOf(l.url, "self"), ",\n")
+	err := r.eachCapture(r.ctx, l.url, "", func(c *collection.Capture) error {
+		_, err := text.WriteString(start + ",\n" + r.mementoLink(c, "memento"))
+		start = ""
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(text, ",\n%s\n", r.mementoLink(last, place+"last memento"))
-	return text.Flush()
+	return cmp.Or(text.WriteByte('\n'), text.Flush())
 }
 
 // wantsPage reports whether a browser is opening the URL for its user.

@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/sys/lru"
@@ -219,7 +220,8 @@ func syncedAtFirst() func(context.Context) context.Context {
 // exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures.
 func (r *request) exists(c *collection.Capture) (bool, error) {
 	r.account.owed.Add(int64(rowCost))
-	return !c.Secret || r.cfg.Ledger.IsReleased(c.Crawl), nil
+	signedIn := c.Secret || weburl.Userinfo(c.URL) != "" // Earlier releases left a seed's password in its URLs.
+	return !signedIn || r.cfg.Ledger.IsReleased(c.Crawl), nil
 }
 
 // isListed is the collection.Filter of all lists.

@@ -194,7 +194,7 @@ func TestCapturesAreFoundByTheMementoProtocol(t *testing.T) {
 	get(t, 302, link("2999")).has("Location", link(second), "Memento-Datetime", "")
 	get(t, 200, p+"/1999id_/"+frontPage).says("Edition 1", 1).has("Memento-Datetime", httpDate(first))
 	get(t, 200, p+"/timemap/link/"+frontPage).has("Content-Type", "application/link-format").
-		says(`rel="self"`, 1).says(memento(first, "first memento")+",\n"+memento(second, "last memento")+"\n", 1)
+		says(`rel="self"`, 1).says(memento(first, "memento")+",\n"+memento(second, "memento")+"\n", 1)
 	for _, way := range []string{"/", "/2027/", "/2027id_/", "/timemap/link/", "/*/"} {
 		get(t, 404, p+way+"http://news.test/never").has("Memento-Datetime", "")
 	}

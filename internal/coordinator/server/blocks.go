@@ -124,7 +124,7 @@ func (s *Server) deleteBlock(ctx context.Context, caller Caller, in *idPath) (*s
 func (s *Server) setReleased(released bool) func(context.Context, Caller, *CrawlPath) (*reply[api.Crawl], error) {
 	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.Crawl], error) {
 		c, err := s.owned(ctx, caller, in.ID)
-		if err == nil && c.Spec.HasSecrets() {
+		if err == nil {
 			err = s.cfg.Ledger.SetReleased(ctx, c.ID, released)
 		}
 		return replyWith(s.answer(c, err))
