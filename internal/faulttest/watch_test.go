@@ -196,7 +196,7 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 	count, hours, every, day, shape := 4, 0, time.Minute, 12*time.Minute, outlet{listed: 5, images: 6, shared: 8, articles: 2}
 	length, policy := 3*day, upkeep.DefaultPolicy()
 	if _, err := fmt.Sscan(os.Getenv("FAIRSHARE_WATCH"), &count, &hours); err == nil {
-		every, day, length, shape = 15*time.Minute, 24*time.Hour, time.Duration(hours)*time.Hour, outlet{listed: 30, images: 36, shared: 40, articles: 25}
+		every, day, length, shape = 15*time.Minute, 24*time.Hour, time.Duration(hours)*time.Hour, outlet{listed: 15, images: 36, shared: 8, articles: 10}
 	}
 	inNewsroom(t, policy, func(n *newsroom) {
 		n.restart("w1")

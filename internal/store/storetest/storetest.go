@@ -65,8 +65,9 @@ type Store struct {
 
 type bucket struct {
 	mu      sync.Mutex
-	objects map[string][]byte // the slices are never modified
-	written map[string][]byte // what was put, whatever Corrupt has done to it since
+	objects map[string][]byte          // the slices are never modified
+	written map[string][]byte          // what was put, whatever Corrupt has done to it since
+	within  map[string]map[string]bool // the names of objects, by each folder that they lie below
 	stats   Stats
 
 	replaceable string // see LetReplace
@@ -74,7 +75,7 @@ type bucket struct {
 
 // New returns an empty store without faults.
 func New() *Store {
-	return &Store{bucket: &bucket{objects: map[string][]byte{}, written: map[string][]byte{}}}
+	return &Store{bucket: &bucket{objects: map[string][]byte{}, written: map[string][]byte{}, within: map[string]map[string]bool{}}}
 }
 
 // View returns another client of the same objects, with faults of its own.
@@ -161,6 +162,12 @@ func (s *Store) Put(ctx context.Context, name string, data io.ReaderAt, size int
 			panic(fmt.Sprintf("storetest: %s written with two contents", name))
 		}
 		s.objects[name], s.written[name] = content, content
+		for _, folder := range folders(name) {
+			if s.within[folder] == nil {
+				s.within[folder] = map[string]bool{}
+			}
+			s.within[folder][name] = true
+		}
 		s.stats.Puts++
 		s.stats.PutBytes += size
 		return nil
@@ -212,11 +219,21 @@ func (s *Store) List(ctx context.Context, prefix, after string) iter.Seq2[store.
 	}
 }
 
+func folders(name string) []string {
+	all := []string{""}
+	for i, c := range name {
+		if c == '/' {
+			all = append(all, name[:i+1])
+		}
+	}
+	return all
+}
+
 func (s *Store) listLocked(prefix, after string) []store.Object {
 	var objects []store.Object
-	for name, data := range s.objects {
+	for name := range s.within[prefix[:strings.LastIndexByte(prefix, '/')+1]] {
 		if strings.HasPrefix(name, prefix) && name > after {
-			objects = append(objects, store.Object{Name: name, Size: int64(len(data))})
+			objects = append(objects, store.Object{Name: name, Size: int64(len(s.objects[name]))})
 		}
 	}
 	slices.SortFunc(objects, func(a, b store.Object) int { return strings.Compare(a.Name, b.Name) })
@@ -228,6 +245,11 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 	return s.do(ctx, Call{Op: Delete, Name: name}, func() error {
 		delete(s.objects, name)
 		delete(s.written, name)
+		for _, folder := range folders(name) {
+			if delete(s.within[folder], name); len(s.within[folder]) == 0 {
+				delete(s.within, folder)
+			}
+		}
 		s.stats.Deletes++
 		return nil
 	})
