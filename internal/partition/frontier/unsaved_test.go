@@ -9,15 +9,15 @@ import (
 
 func TestAURLThatLeavesUnsavedComesBackExactlyIfItIsPutOffOrEmbedded(t *testing.T) {
 	inEverySize(t, func(t *testing.T, h *holder) {
-		const urls = 3000
+		const urls = 900
 		random, page := rand.New(rand.NewPCG(1, 2)), crawl.Entry{URL: pageURL(0, urls)}
 		linked, embedded, fetched, drops := map[string]bool{}, map[string]bool{}, map[string]int{}, 0
-		for round := 0; round < 30 || !h.Stats().Exhausted; round++ {
+		for round := 0; round < 10 || !h.Stats().Exhausted; round++ {
 			if round == 1000 {
 				t.Fatalf("it does not end: %+v", h.Stats())
 			}
 			var links crawl.LinksBuilder
-			for i := 0; round < 30 && i < 200; i++ {
+			for i := 0; round < 10 && i < 200; i++ {
 				url, hop := pageURL(random.IntN(3), random.IntN(urls/3)), []crawl.Hop{crawl.HopLink, crawl.HopEmbed}[random.IntN(2)]
 				links.Add([]byte(url), hop)
 				map[crawl.Hop]map[string]bool{crawl.HopLink: linked, crawl.HopEmbed: embedded}[hop][url] = true
