@@ -6,14 +6,15 @@ import { field, more, row, textarea } from "./forms.js";
 
 const common = ["description", "subject", "creator", "rights"];
 const elements = [...common, "title", "contributor", "publisher", "coverage", "date", "language", "type", "format", "identifier", "source", "relation"];
+const labelOf = (name) => (name === "title" ? "Other titles" : capital(name));
 const textsOf = (value) => [value ?? []].flat();
 
 export const metadataFacts = (metadata) => elements.filter((name) => textsOf(metadata?.[name]).length > 0)
-  .map((name) => [capital(name), textsOf(metadata[name]).map((text) => h("p", { dir: "auto" }, text))]);
+  .map((name) => [labelOf(name), textsOf(metadata[name]).map((text) => h("p", { dir: "auto" }, text))]);
 
 export function metadataFields(metadata) {
   const controls = elements.map((name) => textarea(`metadata.${name}`, name === "description" ? 3 : 2, textsOf(metadata?.[name]).join("\n"), { class: "prose" }));
-  const [description, ...others] = controls.map((control, i) => field(capital(elements[i]), control));
+  const [description, ...others] = controls.map((control, i) => field(labelOf(elements[i]), control));
 
   // changes returns the part of a request that replaces the metadata, if that was edited.
   function changes() {
