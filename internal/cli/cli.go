@@ -104,7 +104,7 @@ func newRoot() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(), pywbCommand(),
+	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), shareCommand(), reportCommand(), pywbCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
 	group("Collections:", collectionCommand(), saveCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),

@@ -91,6 +91,10 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		row(w, "name", c.Name)
 	}
 	row(w, "tenant", c.Tenant)
+	row(w, "created by", c.CreatedBy)
+	if c.Withheld {
+		row(w, "withheld", "from the public, until an admin releases it")
+	}
 	if c.Collection != "" {
 		row(w, "collection", c.Collection)
 	}

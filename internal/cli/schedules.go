@@ -140,6 +140,16 @@ func nextRun(s api.Schedule) string {
 func showSchedule(w io.Writer, s api.Schedule) {
 	row(w, "schedule", s.ID)
 	row(w, "of", cmp.Or(s.Crawl.Name, s.Crawl.Seeds[0]))
+	row(w, "created by", s.CreatedBy)
+	for _, seed := range s.Crawl.Seeds {
+		row(w, "seed", seed)
+	}
+	if listed := s.SeedCount - len(s.Crawl.Seeds); listed > 0 {
+		row(w, "", "and "+plural(listed, "more seed"))
+	}
+	if s.Crawl.Collection != "" {
+		row(w, "collection", s.Crawl.Collection)
+	}
 	row(w, "cron", s.Cron+" in "+s.Timezone)
 	row(w, "dedup", s.Dedup || s.Crawl.DedupAgainst != "")
 	if s.Crawl.OnlyNew != nil {

@@ -22,3 +22,10 @@ func (c *Client) ListTokens(ctx context.Context) (api.TokenList, error) {
 func (c *Client) DeleteToken(ctx context.Context, id string) error {
 	return c.remove(ctx, "/v1/tokens/"+url.PathEscape(id))
 }
+
+// DownloadLink makes a link to one of a crawl's outputs, at the coordinator that has answered.
+func (c *Client) DownloadLink(ctx context.Context, id, format string) (api.DownloadLink, error) {
+	link, err := call[api.DownloadLink](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/download-link?originals=true&format=" + url.QueryEscape(format)})
+	link.URL = c.cfg.URLs[c.preferred.Load()] + link.URL
+	return link, err
+}

@@ -63,7 +63,7 @@ func TestTheOperatorSchedulesATenantsCrawlAndTheTenantChangesThat(t *testing.T) 
 	b.look("watch")
 	b.press("Make schedule")
 	b.sees("A schedule that fetches only what is new")
-	if got := newest().Crawl; got.Collection != "elections-2027" || got.DedupAgainst != "collection" || *got.Scope.MaxDepth != 1 {
+	if got := newest().Crawl; got.Collection != "elections-2027" || got.DedupAgainst != "collection" || *got.Scope.MaxDepth != 2 || *got.Limits.MaxSeconds != 900 {
 		t.Errorf("the watch is %+v", got)
 	}
 	b.press("Schedules")

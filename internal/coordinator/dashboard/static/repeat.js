@@ -93,12 +93,20 @@ export async function scheduleCrawl(shown, me) {
   });
 }
 
+// A run of a watch follows no more links once the next is due, or after a quarter of an hour if that is later. `fairshare watch` has the same rules.
+const hoursOfARun = (rhythm) => (isWhole(rhythm) ? { "0 * * * *": 1, "0 */6 * * *": 6 }[rhythm] ?? 0.25 : 24);
+
 export function watchNews(context, collection) {
+  function followRhythm({ target }) {
+    const limit = target.form.elements["limits.max_seconds"];
+    if (target.name === "every" && target.value && limit.value === (limit.dataset.suggested ?? limit.defaultValue)) limit.dataset.suggested = limit.value = hoursOfARun(target.value);
+  }
+  const crawl = { collection, only_new: {}, scope: { max_depth: 2 }, limits: { max_seconds: 900 } };
   scheduleDialog({
-    title: "Watch the news", schedule: { cron: "*/15 * * * *", dedup: true, crawl: { collection, only_new: {}, scope: { max_depth: 1 } } }, context,
+    title: "Watch the news", schedule: { cron: "*/15 * * * *", dedup: true, crawl }, context,
     layout: ({ times, keeping, start, fields, others }) => [
       h("p", {}, "Give an outlet’s front page, its sections and its feeds. Each run saves those, and the articles on them that the collection lacks."),
-      start, fields("name", "collection"), times, keeping, more("More settings", others()),
+      start, fields("name", "collection"), h("div", { class: "stack", onchange: followRhythm }, times), keeping, more("More settings", others()),
     ],
   });
 }
