@@ -52,6 +52,9 @@ func (p *prose) appendPage(b []byte, g *Graph, r Ref, links []Ref) []byte {
 		for len(b)-start+meanProseBytes/2 < g.pageBytes()*(i+1)/len(links) {
 			b = append(b, p[random.below(int64(len(p)))]...)
 		}
+		if g.bodyFor(link) != "" { // Only the script can ask for it.
+			continue
+		}
 		switch link.Class() {
 		case Image:
 			b = append(appendHref(append(b, `<img alt="" src="`...), g, r, link, rootRelative), `">`...)
