@@ -110,6 +110,26 @@ func (n *newsroom) run(number int) *wire.Commit {
 	}
 }
 
+// finish makes some runs at once.
+func (n *newsroom) finish(first, runs int) (ids []string) {
+	commits := make([]*wire.Commit, runs)
+	var running sync.WaitGroup
+	for i := range commits {
+		running.Go(func() { commits[i] = n.run(first + i) })
+	}
+	running.Wait()
+	for i, result := range must(n.ledger.Commit(n.ctx, &wire.CommitRequest{Lease: "l1", Commits: commits})).Results {
+		if ids = append(ids, commits[i].Crawl); result.Rejected {
+			panic(result)
+		}
+	}
+	return ids
+}
+
+func (n *newsroom) manifest() *wire.CollectionManifest {
+	return must(n.ledger.LocateCollection(n.ctx, &wire.CollectionRequest{Tenant: api.OperatorTenant, Name: "news"}))
+}
+
 // time makes a call again and again, and checks how often each answer has a text.
 func (n *newsroom) time(b *testing.B, name string, times int, ask func(run int) (path, text string, count int)) {
 	took := make([]time.Duration, times)
@@ -138,7 +158,7 @@ func (n *newsroom) timeAll(b *testing.B) {
 	n.time(b, "a URL that is not there", 1000, func(run int) (string, string, int) { return cdx + url.QueryEscape(capturedURL(-1-run, 100)), "\n", 0 })
 	n.time(b, "the front page nearest to a time", 1000, func(run int) (string, string, int) { return front + "&limit=1&closest=" + stamp(run), stamp(run), 1 })
 	n.time(b, "its newest capture", 500, func(int) (string, string, int) {
-		return front + "&limit=1&sort=reverse", stamp(*collectionCrawls - 1), 1
+		return front + "&limit=1&sort=reverse&to=" + stamp(*collectionCrawls-1), stamp(*collectionCrawls - 1), 1
 	})
 	n.time(b, "its 500 nearest", 500, func(run int) (string, string, int) { return front + "&limit=500&closest=" + stamp(run), "\n", 500 })
 	n.time(b, "1,000 lines of a host", 500, func(int) (string, string, int) { return cdx + "images.news.test&matchType=host", "\n", 1000 })
@@ -169,44 +189,49 @@ func BenchmarkCollection(b *testing.B) {
 	}
 	must(call(address, "POST", "/v1/collections", `{"name": "news"}`, nil))
 
-	ids, began := make([]string, *collectionCrawls), time.Now()
-	var filling sync.WaitGroup
-	for first := 0; first < len(ids); first += 32 {
-		commits := make([]*wire.Commit, min(32, len(ids)-first))
-		for i := range commits {
-			filling.Go(func() { commits[i] = n.run(first + i) })
-		}
-		filling.Wait()
-		for i, result := range must(n.ledger.Commit(n.ctx, &wire.CommitRequest{Lease: "l1", Commits: commits})).Results {
-			if ids[first+i] = commits[i].Crawl; result.Rejected {
-				b.Fatal(result)
-			}
-		}
+	var ids []string
+	began := time.Now()
+	for len(ids) < *collectionCrawls {
+		ids = append(ids, n.finish(len(ids), min(32, *collectionCrawls-len(ids)))...)
 	}
-	fmt.Printf("%d crawls with %d captures took %v. At once:\n", len(ids), len(ids)*capturesPerRun, time.Since(began).Round(time.Second))
-	n.timeAll(b)
+	n.describe(fmt.Sprintf("%d crawls with %d captures took %v, and", len(ids), len(ids)*capturesPerRun, time.Since(began).Round(time.Second)))
+	for began = time.Now(); len(n.manifest().Tables)+len(n.manifest().Memberships) > 40; {
+		time.Sleep(time.Second)
+	}
+	n.describe(fmt.Sprint(time.Since(began).Round(time.Second), " later"))
 
-	fmt.Println("While the oldest runs are deleted, 100 a second:")
-	deleting, enough := context.WithCancel(n.ctx)
-	filling.Go(func() {
-		for i := 0; i < len(ids)/4 && wait.Sleep(deleting, 10*time.Millisecond); i++ {
-			must(call(address, "DELETE", "/v1/crawls/"+ids[i], "", nil))
+	fmt.Println("While 50 runs a second are added, and as many of the oldest deleted:")
+	var changes sync.WaitGroup
+	changing, enough := context.WithCancel(n.ctx)
+	changes.Go(func() {
+		for i, tick := 0, time.Tick(200*time.Millisecond); i+10 < len(ids)/4 && changing.Err() == nil; i += 10 {
+			for _, id := range ids[i : i+10] {
+				changes.Go(func() { must(call(address, "DELETE", "/v1/crawls/"+id, "", nil)) })
+			}
+			n.finish(len(ids)+i, 10)
+			<-tick
 		}
 	})
 	n.timeAll(b)
 	enough()
-	filling.Wait()
+	changes.Wait()
+	n.describe("After that")
+	n.timeAll(b)
 
 	stop()
 	start(b, cfg)
 	await(b, address, "/v1/collections/news", http.StatusOK, nil)
 	fmt.Println("After a restart:")
 	n.timeAll(b)
-	manifest, size := must(n.ledger.LocateCollection(n.ctx, &wire.CollectionRequest{Tenant: api.OperatorTenant, Name: "news"})), int64(0)
+	n.describe("In the end")
+}
+
+func (n *newsroom) describe(when string) {
+	manifest, size := n.manifest(), int64(0)
 	for _, table := range manifest.Tables {
 		for object := range n.store.List(n.ctx, table.Name, "") {
 			size += object.Size
 		}
 	}
-	fmt.Printf("The index has %d tables of %d MB, and %d memberships.\n", len(manifest.Tables), size/1e6, len(manifest.Memberships))
+	fmt.Printf("%s the index has %d tables of %d MB, and %d memberships.\n", when, len(manifest.Tables), size/1e6, len(manifest.Memberships))
 }

@@ -3,12 +3,15 @@ package collection
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -36,7 +39,7 @@ type shelf struct {
 	captures    []Capture
 }
 
-func newShelf(t *testing.T, seed uint64) *shelf {
+func newShelf(t testing.TB, seed uint64) *shelf {
 	return &shelf{Rand: rand.New(rand.NewPCG(seed, 0)), ctx: t.Context(), store: storetest.New(), manifests: map[string]archive.Manifest{}, memberships: map[string]*wire.Membership{}}
 }
 
@@ -226,4 +229,48 @@ func TestOneCaptureOfAFrontPageCostsNoMoreThanOneOfAnArticle(t *testing.T) {
 			t.Errorf("the %s took %d bytes of %d: %s", name, read, s.tables[0].Root.Offset, cmp.Or(string(text), "none"))
 		}
 	}
+}
+
+func TestALookupWaitsForSealingRatherThanHoldTooManyEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShelf(t, 1)
+		s.add(1, 100, s.someURL)
+		o, id := &opener{index: archive.NewIndex(s.store, 1<<20), archives: s.archives}, s.captures[0].Crawl
+		o.unsealed.Store(maxUnsealed)
+		head := s.manifests[id].Head
+		head.Position.EntryBytes, head.SealedBytes = 1, 0
+		if _, err := o.open(s.ctx, s.memberships[id].Now); !errors.Is(err, ErrBehind) {
+			t.Errorf("one unsealed crawl too many: %v", err)
+		}
+		head.SealedBytes = head.Position.ArchiveBytes
+		must(o.open(s.ctx, s.memberships[id].Now))
+
+		r, calls := s.reader(), 0
+		r.source = func(context.Context, string) (*wire.CollectionManifest, error) {
+			calls++
+			return &wire.CollectionManifest{Memberships: slices.Repeat([]*wire.Membership{s.memberships[id]}, max(1, (3-calls)*(maxParts+1)))}, nil
+		}
+		if found := must(r.Latest(s.ctx, []string{s.captures[0].URL}, nil)); found[0].Crawl != id || calls != 3 {
+			t.Errorf("after %d manifests it found %+v", calls, found)
+		}
+	})
+}
+
+func FuzzNoCursorBreaksASearch(f *testing.F) {
+	s := newShelf(f, 1)
+	for range 5 {
+		s.add(2, 20, s.someURL)
+		s.merge()
+	}
+	for _, m := range s.memberships {
+		f.Add(index.NumberKey(index.NumberKey("", ^m.Now.Ended)+m.Now.Crawl, -300))
+	}
+	f.Add("\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff")
+	r := s.reader()
+	f.Fuzz(func(t *testing.T, cursor string) {
+		found, _, err := r.Pages(t.Context(), PageQuery{Cursor: base64.RawURLEncoding.EncodeToString([]byte(cursor)), Limit: 10}, nil)
+		if err != nil && !errors.Is(err, ErrCursor) || slices.ContainsFunc(found, func(c Capture) bool { return c.Key < pages+cursor }) {
+			t.Errorf("%v: %v", found, err)
+		}
+	})
 }

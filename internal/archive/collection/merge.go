@@ -63,10 +63,11 @@ func (g Merger) Merge(ctx context.Context, name string, m Merge) (*wire.Collecti
 
 func (g Merger) open(ctx context.Context, memberships map[string]*wire.Membership) ([]crawlPart, error) {
 	crawls := make([]crawlPart, len(memberships))
+	o := &opener{index: g.Index, archives: g.Archives}
 	opens, ctx := errgroup.WithContext(ctx)
 	for i, id := range slices.Sorted(maps.Keys(memberships)) {
 		opens.Go(func() (err error) {
-			crawls[i], err = openCrawl(ctx, g.Index, g.Archives(id), memberships[id].Now)
+			crawls[i], err = o.open(ctx, memberships[id].Now)
 			return err
 		})
 	}

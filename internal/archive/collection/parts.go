@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -108,11 +109,25 @@ type crawlPart struct {
 
 var errUnshown = errors.New("its last pages have yet to be confirmed")
 
-func openCrawl(ctx context.Context, x *archive.Index, source archive.Source, m *wire.Member) (crawlPart, error) {
-	view, err := x.Latest(ctx, func(ctx context.Context) (archive.Manifest, error) {
-		manifest, err := source(ctx)
-		if err == nil && manifest.Head.GetPosition().GetArchiveBytes() < m.Bytes {
+// maxUnsealed bounds the entries that one lookup or merge holds in memory. It has room for those of any one crawl.
+const maxUnsealed = 3 * archive.MaxEntryBytes
+
+// An opener opens the crawls of one lookup or merge. It fails with ErrBehind if too much of them is not sealed yet.
+type opener struct {
+	index    *archive.Index
+	archives func(crawl string) archive.Source
+	unsealed atomic.Int64
+}
+
+func (o *opener) open(ctx context.Context, m *wire.Member) (crawlPart, error) {
+	view, err := o.index.Latest(ctx, func(ctx context.Context) (archive.Manifest, error) {
+		manifest, err := o.archives(m.Crawl)(ctx)
+		switch p := manifest.Head.GetPosition(); {
+		case err != nil:
+		case p.GetArchiveBytes() < m.Bytes:
 			err = errUnshown
+		case p.GetArchiveBytes() > manifest.Head.GetSealedBytes() && o.unsealed.Add(min(p.EntryBytes, 2*archive.MaxEntryBytes)) > maxUnsealed:
+			err = ErrBehind
 		}
 		return manifest, err
 	})
@@ -144,17 +159,18 @@ func (c crawlPart) byURL(ctx context.Context, s span) index.Rows {
 // pages are the crawl's entries by offset, the last first. So a crawl of any size can be searched before it is merged.
 func (c crawlPart) pages(ctx context.Context, from string) index.Rows {
 	prefix, stamp, own := index.NumberKey(pages, ^c.Ended)+c.Crawl, stamp(c.Member, c.number), allOf(index.ByOffset)
-	if rest, ok := strings.CutPrefix(from, prefix); ok && len(rest) == 8 {
+	if rest, ok := strings.CutPrefix(from, prefix); ok && len(rest) == 8 && rest >= "\x80" {
 		own.until = index.NumberKey(index.ByOffset, ^index.Number(pages+rest)+1)
 	} else if from > prefix {
 		return index.From(nil, pages)
 	}
 	return own.clip(c.view.RowsBefore(ctx, own.until), func(row index.Row) (index.Row, bool) {
 		e := index.Decode(row.Value)
-		if !e.IsPage() || !holds(c.Member, &e) {
+		key := index.NumberKey(prefix, ^e.End())
+		if key < from || !e.IsPage() || !holds(c.Member, &e) {
 			return row, false
 		}
 		e.Digest, e.Via, e.Detail, e.DurationMS, e.Seed, e.Token = "", "", "", 0, 0, 0
-		return index.Row{Key: index.NumberKey(prefix, ^e.End()), Value: string(e.Append([]byte(stamp)))}, true
+		return index.Row{Key: key, Value: string(e.Append([]byte(stamp)))}, true
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -22,14 +23,17 @@ const (
 	parallelReads = 32
 	// readTries lets a lookup find a manifest out of date, then a table damaged, and still be answered.
 	readTries = 4
-	// unsealedLife is how long the entries of a crawl that was not sealed yet are kept in memory.
-	unsealedLife = 10 * time.Second
+	// reopenAfter is for a crawl that was not sealed yet, or could not be read.
+	reopenAfter = 10 * time.Second
 	// maxParts bounds a lookup's memory. Merging keeps them far fewer, unless thousands of crawls have just been moved.
 	maxParts = 2000
 )
 
 // ErrUnreadable is what a lookup fails with if some of the index cannot be read now, since a part of an answer would pass for all of it.
 var ErrUnreadable = errors.New("the collection's index cannot be read now")
+
+// ErrBehind is what a lookup fails with if its time ends while it waits for merging, or for sealing.
+var ErrBehind = errors.New("many crawls have just joined the collection, and its index is catching up")
 
 // A Source returns a collection's latest manifest. Unless damaged is empty, it first has the index made again if that table is still in it.
 type Source func(ctx context.Context, damaged string) (*wire.CollectionManifest, error)
@@ -89,34 +93,39 @@ func (r *Reader) open(ctx context.Context, try int, damaged string) ([]part, err
 	if try == 0 && time.Since(r.opened) < r.maxAge {
 		return r.parts, nil
 	}
-	asked := time.Now()
-	manifest, err := r.source(ctx, damaged)
-	if err != nil {
-		return nil, err
+	for asked := time.Now(); ; asked = time.Now() {
+		manifest, err := r.source(ctx, damaged)
+		if err != nil {
+			return nil, err
+		}
+		switch parts, err := r.partsOf(ctx, manifest, try > 0); {
+		case err == nil:
+			r.parts, r.opened = parts, asked
+			return parts, nil
+		case !errors.Is(err, ErrBehind):
+			return nil, unread{err}
+		case !wait.Sleep(ctx, time.Second):
+			return nil, ErrBehind
+		}
 	}
-	parts, err := r.partsOf(ctx, manifest, try > 0)
-	if err != nil {
-		return nil, unread{err}
-	}
-	r.parts, r.opened = parts, asked
-	return parts, nil
 }
 
 func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest, afresh bool) ([]part, error) {
 	joined := slices.DeleteFunc(slices.Clone(manifest.Memberships), func(m *wire.Membership) bool { return m.Now == nil })
 	if len(joined) > maxParts {
-		return nil, fmt.Errorf("%d crawls are waiting to be merged", len(joined))
+		return nil, ErrBehind
 	}
+	o := &opener{index: r.index, archives: r.archives}
 	parts := make([]part, len(joined))
 	opens, ctx := errgroup.WithContext(ctx)
 	opens.SetLimit(parallelReads)
 	for i, m := range joined {
 		if known, ok := r.index.Cache().Get(viewKey(m.Now.Crawl)).(openedCrawl); ok && !afresh && known.serves(m) {
-			parts[i] = known.crawlPart
+			parts[i] = known.part
 			continue
 		}
 		opens.Go(func() (err error) {
-			parts[i], err = r.openCrawl(ctx, m)
+			parts[i], err = r.openCrawl(ctx, o, m)
 			return err
 		})
 	}
@@ -137,30 +146,32 @@ type viewKey string
 
 // An openedCrawl spares later lookups the crawl's record. An ended crawl changes only with its membership.
 type openedCrawl struct {
-	crawlPart
+	part       part // nil if it is lost
 	membership *wire.Membership
-	at         time.Time
+	until      time.Time // zero unless it is lost, or not sealed yet
 }
 
 func (o openedCrawl) serves(m *wire.Membership) bool {
-	return proto.Equal(o.membership, m) && (len(o.view.Batches()) == 0 || time.Since(o.at) < unsealedLife)
+	return proto.Equal(o.membership, m) && (o.until.IsZero() || time.Now().Before(o.until))
 }
 
 // openCrawl returns no part for a crawl whose index and records are both lost, or it would close the whole collection.
-func (r *Reader) openCrawl(ctx context.Context, m *wire.Membership) (part, error) {
-	c, err := openCrawl(ctx, r.index, r.archives(m.Now.Crawl), m.Now)
+func (r *Reader) openCrawl(ctx context.Context, o *opener, m *wire.Membership) (part, error) {
+	c, err := o.open(ctx, m.Now)
+	known, bytes := openedCrawl{membership: m}, int64(1<<10)
 	if pack.IsDamage(err) {
-		return nil, nil
+		known.until = time.Now().Add(reopenAfter)
 	} else if err != nil {
 		return nil, err
+	} else {
+		known.part = c
+		for _, batch := range c.view.Batches() {
+			_, held := batch.Extent()
+			known.until, bytes = time.Now().Add(reopenAfter), bytes+held
+		}
 	}
-	bytes := int64(1 << 10)
-	for _, batch := range c.view.Batches() {
-		_, held := batch.Extent()
-		bytes += held
-	}
-	r.index.Cache().Put(viewKey(m.Now.Crawl), openedCrawl{c, m, time.Now()}, bytes)
-	return c, nil
+	r.index.Cache().Put(viewKey(m.Now.Crawl), known, bytes)
+	return known.part, nil
 }
 
 // merged yields the rows of all parts in a span. It first has each find its place at the same time, which the cache then knows.

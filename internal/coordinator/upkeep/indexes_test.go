@@ -309,3 +309,28 @@ func TestARetiredCrawlThatIsMovedAndDeletedAtOnceIsInNoCollection(t *testing.T) 
 		check(cmp.Or(l.audit("news"), l.audit("votes")))
 	})
 }
+
+func TestAnOlderReleasesCrawlsJoinACollectionBeforeTheirRecordsHaveMoved(t *testing.T) {
+	for _, format := range []int{2, 7} {
+		simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: time.Second}, func(w *world) {
+			l := w.library("library", "news")
+			for range 5 {
+				id := l.crawl("", 3, wire.Ending_FINISH)
+				l.await("it retires", func() bool { return !w.ledger.HasCrawl(id) })
+			}
+			w.asOlderRelease(format, nil)
+			for id := range l.in {
+				l.move(id, "news")
+				check(l.audit("news"))
+			}
+			w.elect()
+			l.await("the catalog has the labels", func() bool {
+				check(l.audit("news"))
+				return len(w.ledger.Labels("")) == 0
+			})
+			if page := must(w.catalog.Search(w.ctx, ledger.Query{Limit: 10}, catalog.Filter{Name: "IN-news"})); len(page.Crawls) != 5 || l.audit("news") != nil {
+				w.Errorf("format %d: %d crawls have the new name: %v", format, len(page.Crawls), l.audit("news"))
+			}
+		})
+	}
+}
