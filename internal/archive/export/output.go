@@ -60,8 +60,8 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 		o.Large = j.size() > e.sizes.largeBytes && j.apart // It changes the bytes, so it must follow from the version.
 	case FormatWARC:
 		o.Large, o.texts = true, []text{ownRecords, originalRecords}
-	case FormatText: // A page costs as much as hundreds of rows.
-		o.Large, o.texts = urls > e.sizes.largeURLs/100, []text{pages(index.ByOffset, "")}
+	case FormatText: // A page costs as much as a thousand rows.
+		o.Large, o.texts = urls > e.sizes.largeURLs/1000, []text{pages(index.ByOffset, "")}
 	case FormatLog:
 		o.texts = []text{listing{from: index.ByOffset, render: renderLog}.chunks}
 	case FormatCDXJ:

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
 // A route is one operation, and the terms on which it runs.
@@ -118,6 +119,11 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 		if rt.access == anyone {
 			next(ctx)
 			return
+		}
+		// Replay tools and backups ask for one thing after another. Only the top of a report is polled.
+		if (rt.download || rt.basic) && ctx.Query("top") == "" {
+			r, w := humago.Unwrap(ctx)
+			ctx = humago.NewContext(ctx.Operation(), r.WithContext(kv.Hurried(r.Context())), w)
 		}
 		r, w := humago.Unwrap(ctx)
 		if rt.download {

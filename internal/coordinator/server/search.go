@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
 const (
@@ -40,7 +41,7 @@ func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQ
 		} else if err != nil {
 			return api.CrawlPage{}, err
 		}
-		filter.Collection = c.Record.Id
+		filter.Collection, ctx = c.Record.Id, kv.Synced(ctx)
 	}
 	found, err := s.cfg.Catalog.Search(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit}, filter)
 	if found.Searched > 0 {

@@ -150,9 +150,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength != 0 { // net/http reads even the body of a call that is refused
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout(r))) // not every writer has deadlines
 	}
-	if r.Method == http.MethodGet && (strings.HasSuffix(r.URL.Path, "/cdx") || r.Header.Get("Range") != "") { // as for each file of a replayed page
-		r = r.WithContext(kv.Hurried(r.Context()))
-	} else if r.Method == http.MethodGet { // the ledger serves these more cheaply, by letting them share a barrier
+	if r.Method == http.MethodGet { // the ledger serves these more cheaply, by letting them share a barrier
 		r = r.WithContext(kv.Polling(r.Context()))
 	}
 	if strings.HasSuffix(r.URL.Path, "/cdx") {
