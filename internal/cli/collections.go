@@ -122,7 +122,24 @@ func showCollection(w io.Writer, c api.Collection) {
 	showMetadata(w, c.Metadata)
 }
 
+// A linker shows the links to cite in place of URLs, if a collection has any.
+type linker struct{ publicURL *string }
+
+func (l *linker) learn(ctx context.Context, c *client.Client, name string) error {
+	collection, err := c.Collection(ctx, name)
+	l.publicURL = collection.PublicURL
+	return err
+}
+
+func (l *linker) to(timestamp, url string) string {
+	if l.publicURL == nil {
+		return url
+	}
+	return *l.publicURL + "/" + timestamp + "/" + url
+}
+
 func capturesCommand() *cobra.Command {
+	var link linker
 	params := cdx.Params{Sort: "reverse"}
 	cmd := &cobra.Command{
 		Use: "captures NAME URL", Short: "List the captures of a URL, newest first", Args: cobra.ExactArgs(2),
@@ -132,13 +149,16 @@ func capturesCommand() *cobra.Command {
 	cmd.Flags().StringVar(&params.To, "to", "", "none after this `time`")
 	cmd.Flags().IntVarP(&params.Limit, "limit", "n", 50, "the most to list, up to 10,000")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) ([]api.Capture, error) {
+		if err := link.learn(ctx, c, args[0]); err != nil {
+			return nil, err
+		}
 		params.URL = args[1]
 		return c.Captures(ctx, args[0], params)
 	}, func(w io.Writer, captures []api.Capture) {
 		row(w, "TIME", "STATUS", "TYPE", "CRAWL", "URL")
 		for _, c := range captures {
 			id, _, _ := strings.Cut(c.Filename, ".")
-			row(w, c.Timestamp, c.Status, clip(cmp.Or(c.MIME, "-"), 30), id, c.URL)
+			row(w, c.Timestamp, c.Status, clip(cmp.Or(c.MIME, "-"), 30), id, link.to(c.Timestamp, c.URL))
 		}
 		if len(captures) == params.Limit {
 			row(w, "There may be more; raise --limit.")
@@ -147,12 +167,16 @@ func capturesCommand() *cobra.Command {
 }
 
 func pagesCommand() *cobra.Command {
+	var link linker
 	var most int
 	cmd := &cobra.Command{Use: "pages NAME [WORD...]", Short: "Find pages by words in their titles and URLs, newest first", Args: cobra.MinimumNArgs(1)}
 	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.PageList, error) {
 		const pageSize = 1000
 		all := api.PageList{Pages: []api.Page{}, Next: new("")}
+		if err := link.learn(ctx, c, args[0]); err != nil {
+			return all, err
+		}
 		for all.Next != nil && (most == 0 || len(all.Pages) != most) {
 			query := api.PageQuery{Words: strings.Join(args[1:], " "), Cursor: *all.Next, Limit: pageSize}
 			if most != 0 {
@@ -168,7 +192,7 @@ func pagesCommand() *cobra.Command {
 	}, func(w io.Writer, list api.PageList) {
 		row(w, "TIME", "TITLE", "URL")
 		for _, page := range list.Pages {
-			row(w, page.Timestamp, clip(cmp.Or(page.Title, "-"), 60), page.URL)
+			row(w, page.Timestamp, clip(cmp.Or(page.Title, "-"), 60), link.to(page.Timestamp, page.URL))
 		}
 		if list.Next != nil {
 			row(w, "There may be more; --limit 0 lists all.")

@@ -29,6 +29,8 @@ func TestACollectionCanBeKeptFromTheCommandLine(t *testing.T) {
 	prints(`news +operator +private +1 `, "collection list")
 	prints(`200 +text/html +`+id+` +http://a.test/3/3\n.*/3/2\nThere may be more`, "collection captures news a.test/3/* -n 2")
 	prints(`^TIME[^\n]*\n[^\n]*http://a.test/3/2\n$`, "collection pages news 3/2")
+	prints("link", "collection set news --access unlisted")
+	prints(`/news/\d{14}/http://a.test/3/2\n`, "collection captures news a.test/3/2")
 	text := filepath.Join(t.TempDir(), "a.jsonl")
 	sh.run(0, "download", id, "-o", text)
 	if lines, _ := os.ReadFile(text); strings.Count(string(lines), `"text": `) != 3 {
