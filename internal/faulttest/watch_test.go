@@ -141,7 +141,10 @@ func TestAMaintenancePageCostsNoDeduplicationAgainstTheCollection(t *testing.T) 
 		}
 		n.call("PATCH /v1/crawls/"+first.ID, `{"collection": ""}`, nil)
 		n.call("DELETE /v1/crawls/"+first.ID, "", nil)
-		time.Sleep(5 * time.Minute)
+		time.Sleep(5 * time.Minute)                                                                                                                                   // All of it is needed, so nothing shows that it has been examined.
+		if lines := n.ask(&n.api, "GET /v1/crawls/"+last.ID+"/cdxj?originals=true", "").Body.String(); int64(strings.Count(lines, "\n")) != 2*last.Progress.Saved+1 { // and robots.txt
+			n.Errorf("with its originals, the crawl has\n%s", lines)
+		}
 		n.wantWhole(o, 1, 3)
 	})
 }
@@ -179,6 +182,29 @@ func TestAnyRunCanBeDeletedAndWhatLaterOnesNeedOfItStays(t *testing.T) {
 			n.awaitEmpty()
 		})
 	}
+}
+
+func TestKeepDaysKeepsTheEmbedThatALaterRunFetchedForAnArticle(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		n.edit(func() { o.broken = map[string]int{"/img/3-1.jpg": 403, "/img/3-2.jpg": 403} })
+		n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "* * * * *", "keep_days": 0.001, "crawl": {"seeds": [%q], "collection": "news", %s}}`, o.url("/"), onlyNew), nil)
+		n.await("the first run has ended", func() bool { return len(n.captures(o.url("/"))) > 0 })
+		n.edit(func() { clear(o.broken) })
+		var mended []string
+		n.await("the image is saved", func() bool { mended = n.captures(o.url("/img/3-2.jpg")); return len(mended) > 0 })
+		n.await("that run is pruned", func() bool { return n.captures(o.url("/"))[0] > mended[0] })
+		n.wantWhole(o, 1, 3)
+
+		// The collection's index is made again from the listings of the pruned runs, or else from their records.
+		for _, object := range n.store.Objects() {
+			if strings.HasPrefix(object.Name, "collections/") || strings.Contains(object.Name, "/listing-") {
+				check(n.store.Delete(n.ctx, object.Name))
+			}
+		}
+		n.restart("c0")
+		n.wantWhole(o, 1, 3)
+	})
 }
 
 func (n *newsroom) awaitEmpty() {

@@ -110,6 +110,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Outside:       cloneEach(p.counts.Outside),
 		CountsLate:    p.frontier.Stats().Spilled,
 		Needs:         p.counts.Needs,
+		Mends:         p.counts.Mends,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
 		LastRequest:   p.lastRequest(now),

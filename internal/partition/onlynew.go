@@ -20,6 +20,7 @@ func (p *Partition) takeFromCollection(result *wire.Result) {
 	p.noteNeeds(result.Needs)
 	for _, left := range result.Leftovers {
 		page := EntryOf(left.Page).InCharset(left.Found.Charset)
+		p.counts.Mends = true
 		p.addLinks(page, left.Found.Links)
 		p.renders.OfferAgain(page, left.Found, nil, true)
 	}

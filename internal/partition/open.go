@@ -27,7 +27,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		sites:   sites{robots: robotstxt.NewCache(cfg.Memory)},
 		lending: lending{local: newLoan(), loans: map[string]*loan{}},
 		progress: progress{
-			counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}, Needs: position.GetNeeds()},
+			counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}, Needs: position.GetNeeds(), Mends: position.GetMends()},
 			resumed: position.GetSequence() > 0 || a.Head.Token > 1,
 		},
 		load: load{state: cfg.Memory.Charge(memory.State, 0)},

@@ -476,6 +476,7 @@ type Position struct {
 	Outside       []*OutsideHost `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
 	CountsLate    bool           `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"` // it commits links before it has counted them in discovered
 	Needs         []*Need        `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                             // archive.Needs
+	Mends         bool           `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                            // some of its embeds may belong to pages of earlier crawls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +670,13 @@ func (x *Position) GetNeeds() []*Need {
 		return x.Needs
 	}
 	return nil
+}
+
+func (x *Position) GetMends() bool {
+	if x != nil {
+		return x.Mends
+	}
+	return false
 }
 
 // Need is the records of one crawl that another relies on. Each run of them is its distance from the last run's end in the WARC, and its length.
@@ -3095,7 +3103,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xde\a\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xf4\a\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -3125,7 +3133,8 @@ const file_head_proto_rawDesc = "" +
 	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x12\x1f\n" +
 	"\vcounts_late\x18G \x01(\bR\n" +
 	"countsLate\x12%\n" +
-	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x1a8\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +
+	"\x05mends\x18y \x01(\bR\x05mends\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -2,7 +2,8 @@ package catalog
 
 // A deleted crawl of a collection also keeps what the later crawls of that have relied on: the originals of their revisits, and the
 // embeds that they have not fetched. Each has a row that says which. One that keep_days has deleted also keeps its pages that
-// have no later capture. An archive knows only the first page that embeds a file, so all its embeds stay with those.
+// have no later capture. An archive knows only the first page that embeds a file, so all its embeds stay with those,
+// and also if it has completed the pages of an earlier run.
 
 import (
 	"context"
@@ -116,8 +117,7 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 		captures := x.captures(x.kept.Collections[id])
 		err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
 			last, err := captures.IsLastPage(ctx, member, e)
-			if last {
-				l.hasPages = true
+			if l.hasPages = l.hasPages || last || c.Head.Position.GetMends() && e.IsEmbed() && !e.IsError(); last {
 				pages.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})
 			}
 			return err

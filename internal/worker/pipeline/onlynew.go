@@ -24,6 +24,7 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
 const (
@@ -115,6 +116,7 @@ func (s *sifter) lookUp(from crawl.Entry, batch []crawl.Link) []collection.Captu
 		for i, link := range batch {
 			if way := from.Follow(link); !way.IsSeed() {
 				lookups.Go(func() (err error) {
+					defer crash.Recover(s.opts.Sink.Crashed)
 					found[i], err = s.has.Has(ctx, from, nameOf(way), way.IsEmbed(), nil)
 					return err
 				})
@@ -213,6 +215,7 @@ func (s *sifter) takeUpLeftovers(seed crawl.Entry) {
 	reads.SetLimit(parallelRereads)
 	for i, run := range runs {
 		reads.Go(func() error {
+			defer crash.Recover(s.opts.Sink.Crashed)
 			s.persist(func(ctx context.Context) (err error) {
 				left[i], err = s.shared.cfg.Index.Leftovers(ctx, run.Crawl, s.shared.cfg.Archives(run.Crawl), &run.Entry, func() { s.cpuSeat().Pay(2 * lookupCost) })
 				return err
