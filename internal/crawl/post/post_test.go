@@ -41,6 +41,8 @@ const reading = `/graphql {"query": "{ a }"}
 	/Default.aspx/GetData {"id": 1}
 	/api/v2/stories {"section": "a"}
 	/api/comments {"story": 1, "cursor": null}
+	/api/search {"text": "harbour", "publish_date": "2026"}
+	/ajax/loadmoreposts.php
 	/api/suche {"begriff": "a"}
 	/api/things {"from": 10, "size": 10}
 	/api/x {"q": "harbour"}
@@ -77,6 +79,8 @@ const others = `/graphql {"query": "mutation { a }"}
 	/api/search/save {"q": "a"}
 	/api/search {"q": "a", "email": "a@b.test"}
 	/news/_delete_by_query {"query": {}}
+	/api/listen
+	/api/list {"delete": true}
 	/log/search {"q": "a"}
 	/wp-admin/admin-ajax.php action=mark_as_read&page=1
 	/e {"page": "/a", "ms": 12}

@@ -29,10 +29,15 @@ var (
 )
 
 // evidence is what the parts of a call say of it.
-type evidence struct{ reads, changes bool }
+type evidence struct {
+	reads, changes bool
+	verb           bool // says that it reads
+	filled         bool // it has a field as of a form that a reader has filled in, unless a verb makes that a filter
+}
 
 func (e *evidence) add(other evidence) {
 	e.reads, e.changes = e.reads || other.reads, e.changes || other.changes
+	e.verb, e.filled = e.verb || other.verb, e.filled || other.filled
 }
 
 // Reads reports whether the call, as a POST, plainly only reads.
@@ -60,7 +65,7 @@ func (c Call) reads() bool {
 	all, text := judgePath(path), judgeGraphQL(fields)
 	// What a page posts to itself goes to any of its functions, whatever the page is called.
 	if pagePath, _, _ := strings.Cut(weburl.RequestURI(c.Page), "?"); path == pagePath || c.Header.Get("Next-Action") != "" {
-		all.reads = false
+		all.reads, all.verb = false, false
 	}
 	has := func(s sense) bool {
 		return slices.ContainsFunc(fields, func(f field) bool { return isNumber(f.value) && senseOf(short(f.name)).has(s) })
@@ -72,7 +77,7 @@ func (c Call) reads() bool {
 			all.add(judgeField(f))
 		}
 	}
-	return all.reads && !all.changes
+	return all.reads && !all.changes && (!all.filled || all.verb)
 }
 
 // IsDisguised reports whether the call asks for a change whatever its method is: it names another method, or has a mutation in its URL.
@@ -136,7 +141,7 @@ func judgeGraphQL(fields []field) (e evidence) {
 	for _, f := range fields {
 		switch strings.ToLower(short(f.name)) {
 		case "query", "document", "doc":
-			e.add(evidence{graphQLQuery.MatchString(f.value), mutation.MatchString(f.value)})
+			e.add(evidence{reads: graphQLQuery.MatchString(f.value), changes: mutation.MatchString(f.value)})
 		case "operationname":
 			isNamed = true
 		case "sha256hash", "doc_id":
@@ -159,6 +164,7 @@ func judgePath(path string) (e evidence) {
 		// A POST to /stories/12 edits that.
 		said, s := judgeCommands(segment), senseOf(segment)
 		said.reads = said.reads && (isLast && !(afterID && s.has(content)) || s.has(searches))
+		said.verb = said.verb && said.reads
 		e.add(said)
 		isLast = false
 	}
@@ -172,10 +178,10 @@ func short(name string) string { return name[:min(len(name), 64)] }
 
 // judgeCommands takes one name, or a batch of them with commas between.
 func judgeCommands(names string) evidence {
-	all := evidence{reads: true}
+	all := evidence{reads: true, verb: true}
 	for name := range strings.SplitSeq(names, ",") {
 		one := judgeCommand(name)
-		all = evidence{all.reads && one.reads, all.changes || one.changes}
+		all = evidence{reads: all.reads && one.reads, verb: all.verb && one.verb, changes: all.changes || one.changes}
 	}
 	return all
 }
@@ -185,12 +191,12 @@ func judgeCommand(name string) (e evidence) {
 	var senses sense
 	onlyContent := true // so far. An unknown word beside that may be a verb, as in applaudStory.
 	for i, word := range wordsOf(name) {
-		s := vocabulary[word]
+		s := senseOfWord(word)
 		e.changes = e.changes || s.has(changes) || s.has(acts) && !e.reads
 		e.reads = e.reads || s.has(reads|searches) || s.has(readsIfFirst) && i == 0
 		senses, onlyContent = senses|s, onlyContent && s.has(content|filler)
 	}
-	e.reads = e.reads || onlyContent && senses.has(content)
+	e.verb, e.reads = e.reads, e.reads || onlyContent && senses.has(content)
 	return e
 }
 
@@ -205,11 +211,12 @@ func judgeField(f field) (e evidence) {
 	case s.has(commandField):
 		said := judgeCommands(f.value)
 		// Whatever else it has, an operation does what its name says, and an unknown one may be anything.
-		e.add(evidence{said.reads && within == "", said.changes || !said.reads && strings.EqualFold(name, "operationName")})
+		e.add(evidence{reads: said.reads && within == "", verb: said.verb && within == "", changes: said.changes || !said.reads && strings.EqualFold(name, "operationName")})
 	case within == "":
-		e.changes = overridesMethod(f) || s.has(writtenField) || isSet && len(words) > 0 && vocabulary[words[0]].has(changes)
+		e.changes = overridesMethod(f) || s.has(sentField) || isSet && s.has(changes)
+		e.filled = s.has(writtenField) || isSet && len(words) > 0 && vocabulary[words[0]].has(changes)
 	default: // Further down, such names are those of what is searched.
-		e.changes = senseOf(within).has(writtenField)
+		e.changes, e.filled = senseOf(within).has(sentField), senseOf(within).has(writtenField)
 	}
 	return e
 }

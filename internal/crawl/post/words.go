@@ -27,7 +27,8 @@ const (
 	sizeField
 	cursorField
 	searchField
-	writtenField // by a reader, or by a script that reports on one
+	writtenField // by a reader
+	sentField    // no call needs it to read
 )
 
 func (s sense) has(any sense) bool { return s&any != 0 }
@@ -36,8 +37,8 @@ func (s sense) has(any sense) bool { return s&any != 0 }
 var vocabulary = func() map[string]sense {
 	words := map[string]sense{}
 	for s, list := range map[sense]string{
-		reads: `get load fetch find lookup browse retrieve filter more loadmore showmore readmore paginate pagination pager infinite suggest suggestions
-			autocomplete typeahead mget getposts getdata getlist laden mehr charger obtenir cargar obtener listar carregar obter carica hamta hent pobierz`,
+		reads: `get load fetch find lookup browse retrieve filter more readmore paginate pagination pager infinite suggest suggestions
+			autocomplete typeahead mget laden mehr charger obtenir cargar obtener listar carregar obter carica hamta hent pobierz`,
 		readsIfFirst: "list liste lista listado elenco show render",
 		searches: `search msearch multisearch query queries suche suchen recherche rechercher chercher buscar busca busqueda búsqueda buscador pesquisa pesquisar
 			cerca ricerca zoek zoeken sok sök søk søg haku szukaj hledat kereses arama poisk поиск 検索 搜索 검색`,
@@ -60,8 +61,8 @@ var vocabulary = func() map[string]sense {
 		sizeField:    "size limit count rows length take",
 		cursorField:  "cursor nextcursor endcursor pagetoken nextpagetoken continuation searchafter",
 		searchField:  "q search searchterm searchtext keyword keywords",
-		writtenField: `email mail password passwd pwd phone message comment body text title vote choice option optionid answer rating like liked reaction amount quantity qty card
-			event eventname events refreshtoken granttype kommentar commentaire comentario nachricht mensaje`,
+		writtenField: "message comment body text title choice option optionid answer rating amount quantity qty kommentar commentaire comentario nachricht mensaje",
+		sentField:    "email mail password passwd pwd phone vote like liked reaction card event eventname events refreshtoken granttype",
 	} {
 		for word := range strings.FieldsSeq(list) {
 			words[word] |= s
@@ -85,3 +86,16 @@ func wordsOf(name string) []string {
 
 // senseOf looks up a whole name, without the marks between its words.
 func senseOf(name string) sense { return vocabulary[strings.Join(wordsOf(name), "")] }
+
+// senseOfWord also knows verbs that read with their objects run on, as in loadmoreposts.
+func senseOfWord(word string) sense {
+	if s, known := vocabulary[word]; known || len(word) > 32 {
+		return s
+	}
+	for _, verb := range []string{"get", "load", "fetch", "list", "search", "show", "more"} {
+		if object, ok := strings.CutPrefix(word, verb); ok && senseOfWord(object).has(reads|searches|content|filler) {
+			return reads
+		}
+	}
+	return 0
+}
