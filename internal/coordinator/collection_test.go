@@ -161,6 +161,7 @@ func (n *newsroom) timeAll(b *testing.B) {
 		return front + "&limit=1&sort=reverse&to=" + stamp(*collectionCrawls-1), stamp(*collectionCrawls - 1), 1
 	})
 	n.time(b, "its 500 nearest", 500, func(run int) (string, string, int) { return front + "&limit=500&closest=" + stamp(run), "\n", 500 })
+	n.time(b, "its errors, of which it has none", 5, func(int) (string, string, int) { return front + "&filter=status:404", "\n", 0 })
 	n.time(b, "1,000 lines of a host", 500, func(int) (string, string, int) { return cdx + "images.news.test&matchType=host", "\n", 1000 })
 	n.time(b, "the newest 100 pages", 200, func(int) (string, string, int) { return "/v1/collections/news/pages?q=council", "Council", 100 })
 	n.time(b, "pages, by a word that none has", 5, func(int) (string, string, int) { return "/v1/collections/news/pages?q=nowhere", "Council", 0 })
@@ -223,7 +224,16 @@ func BenchmarkCollection(b *testing.B) {
 	await(b, address, "/v1/collections/news", http.StatusOK, nil)
 	fmt.Println("After a restart:")
 	n.timeAll(b)
-	n.describe("In the end")
+	n.describe("After that")
+
+	for object := range n.store.List(n.ctx, "collections/", "") {
+		check(n.store.Delete(n.ctx, object.Name))
+	}
+	began = time.Now()
+	for must(call(address, "GET", "/v1/collections/news/cdx?url=static.news.test/assets/7.js", "", nil)).StatusCode != http.StatusOK {
+		time.Sleep(100 * time.Millisecond)
+	}
+	n.describe(fmt.Sprint("A lookup is answered ", time.Since(began).Round(time.Second), " after the loss of all tables, and"))
 }
 
 func (n *newsroom) describe(when string) {

@@ -20,6 +20,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// callsPerLookup is what its tenant pays for a lookup's reads from the store, which every crawl's commits need too.
+const callsPerLookup = 4
+
 func (s *Server) addCaptureRoutes() {
 	add(s, route{id: "lookup-collection-cdx", access: reader, method: http.MethodGet, path: "/v1/collections/{name}/cdx", basic: true, replies: s.cdxReplies(),
 		summary: "Find every capture of a URL in a collection's ended crawls, as pywb's CDX server does",
@@ -47,6 +50,7 @@ type collectionCDXInput struct {
 
 func (s *Server) lookUpInCollection(ctx context.Context, caller Caller, in *collectionCDXInput) (*huma.StreamResponse, error) {
 	lines, err := s.LookUpInCollection(ctx, caller, in.CollectionPath, in.Params)
+	s.limiters.of(caller.Tenant, reads).charge(callsPerLookup + len(lines)/bytesPerCall)
 	return cdxReply(in.Params, lines), err
 }
 
@@ -76,6 +80,7 @@ func (s *Server) searchPages(ctx context.Context, caller Caller, in *pagesInput)
 		return nil, err
 	}
 	found, next, err := s.Captures(c).Pages(ctx, collection.PageQuery{Words: in.Words, Cursor: in.Cursor, Limit: in.Limit}, nil)
+	s.limiters.of(caller.Tenant, reads).charge(callsPerLookup)
 	if errors.Is(err, collection.ErrCursor) {
 		return nil, invalid("query.cursor", "%v", err)
 	}

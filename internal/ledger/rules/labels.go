@@ -15,15 +15,20 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// maxLabels is for each tenant, whose every list looks at all of them.
+const maxLabels = 10_000
+
 // ErrStale says that a retired crawl must be read again, since its labels may have changed.
 var ErrStale = fmt.Errorf("%w: the crawl has changed meanwhile", kv.ErrUnavailable)
 
 func (s *State) setLabel(id string, label *wire.Label) {
 	if old := s.collections.labels[id]; old != nil {
 		s.footprints[old.Tenant] -= bytesPerCrawl + len(old.Labels)
+		s.collections.labelled.edit(old.Tenant, id, (*sortedSet).remove)
 	}
 	if setOrDelete(s.collections.labels, id, label); label != nil {
 		s.footprints[label.Tenant] += bytesPerCrawl + len(label.Labels)
+		s.collections.labelled.edit(label.Tenant, id, (*sortedSet).add)
 	} else {
 		s.config.Retirements.Changed(id)
 	}
@@ -31,8 +36,13 @@ func (s *State) setLabel(id string, label *wire.Label) {
 
 // Labels returns, by crawl, those that the catalog lacks: of one tenant, or of all.
 func (s *State) Labels(tenant string) map[string]*wire.Label {
-	labels := maps.Clone(s.collections.labels)
-	maps.DeleteFunc(labels, func(_ string, l *wire.Label) bool { return tenant != "" && l.Tenant != tenant })
+	if tenant == "" {
+		return maps.Clone(s.collections.labels)
+	}
+	labels := map[string]*wire.Label{}
+	for _, id := range s.collections.labelled[tenant] {
+		labels[id] = s.collections.labels[id]
+	}
 	return labels
 }
 
@@ -84,6 +94,9 @@ func (t *Tx) Relabel(ended Crawl, key string, edit func(*crawl.Spec) error) erro
 		return err
 	}
 	tenant := c.Record.Tenant
+	if t.collections.labels[c.ID] == nil && len(t.collections.labelled[tenant]) >= maxLabels {
+		return fmt.Errorf("%w: the changes to %d of the tenant's ended crawls have yet to reach the store", ErrRefused, maxLabels)
+	}
 	collection, err := t.collectionID(tenant, c.Spec.Collection)
 	if err != nil {
 		return err

@@ -83,7 +83,7 @@ func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
 			ids = append(ids, id)
 		}
 	}
-	for id, label := range s.collections.labels {
+	for id, label := range s.Labels(c.Tenant) {
 		if label.Collection == c.Id {
 			ids = append(ids, id)
 		}
