@@ -201,14 +201,24 @@ func (s *htmlScanner) script(t *tag, text span) {
 	}
 }
 
-// Pages are told apart by so much of each script, and so many names of data attributes.
-const outlineBytes, maxDataNames = 4 << 10, 128
+// Pages are told apart by so much of each script, and so many cues.
+const outlineBytes, maxCues = 4 << 10, 128
 
-// dataAttribute notes a name by which the page may tell a common script what to load.
-func (s *htmlScanner) dataAttribute(name []byte) {
-	if hash := outline(name); len(s.dataNames) < maxDataNames && !slices.Contains(s.dataNames, hash) {
-		s.dataNames = append(s.dataNames, hash)
+// cue notes the name of an attribute or an element by which the page may tell a common script what to load.
+func (s *htmlScanner) cue(name []byte) {
+	if hash := outline(name); len(s.cues) < maxCues && !slices.Contains(s.cues, hash) {
+		s.cues = append(s.cues, hash)
 	}
+}
+
+// isDirective matches the attributes of libraries such as htmx, Alpine and Vue.
+func isDirective(name []byte) bool {
+	return len(name) > 2 && (name[0] == '@' || name[1] == '-' || name[2] == '-')
+}
+
+// isControl matches the elements that a reader can work, and those that scripts define.
+func isControl(name []byte) bool {
+	return len(name) > 3 && (equalFold(name, "button") || equalFold(name, "select") || equalFold(name, "details") || bytes.IndexByte(name, '-') > 0)
 }
 
 // fingerprint is Summary.Scripts.
@@ -217,7 +227,7 @@ func (s *htmlScanner) fingerprint() uint64 {
 		return 0
 	}
 	sum := s.scripts
-	for _, name := range s.dataNames {
+	for _, name := range s.cues {
 		sum += name
 	}
 	return sum

@@ -76,7 +76,7 @@ type htmlScanner struct {
 	hasContent bool
 	hasMount   bool     // an empty div with an id, which is where a script puts a map or an application
 	scripts    uint64   // see Summary.Scripts
-	dataNames  []uint64 // the outlines of the names of its data attributes, once each
+	cues       []uint64 // the outlines of their names, once each
 	named      []span   // the values of the first maxRefs class and id attributes
 	shown      int      // characters that a browser shows before any script has run, counted up to littleText
 }
@@ -209,6 +209,9 @@ func (s *htmlScanner) startTag(at int) int {
 		s.feed.lastTag = at - len("<")
 		return s.feedElement(name, &t, end)
 	}
+	if isControl(s.text[at:nameEnd]) {
+		s.cue(s.text[at:nameEnd])
+	}
 	if t.interesting {
 		s.element(name, &t)
 	}
@@ -314,9 +317,15 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 			}
 			continue
 		}
-		if hasPrefixFold(name, "data-") {
-			s.dataAttribute(name)
-		} else if t.set(name, value); !hasPrefixFold(name, "on") {
+		isLazy := hasPrefixFold(name, "data-")
+		if !isLazy {
+			t.set(name, value)
+			isLazy = hasPrefixFold(name, "on")
+		}
+		if isLazy || isDirective(name) {
+			s.cue(name)
+		}
+		if !isLazy {
 			continue
 		}
 		if _, followed := lazySyntax(name, value.in(text), true); followed && t.firstLazy == 0 {

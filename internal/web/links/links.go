@@ -74,8 +74,8 @@ type Summary struct {
 	CutShort     bool  // part of it could not be searched
 	Live         bool  // it is the playlist of a stream that goes on
 	Protected    bool  // it is that of a film which plays only with a licence
-	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose data
-	// attributes have the same names. It is zero if there is no script, and no frame.
+	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose controls,
+	// data attributes and handlers have the same names. It is zero if there is no script, and no frame.
 	Scripts uint64
 	Names   crawl.Names // its class names and ids, unless Scripts is zero
 	Charset string      // the encoding that it names or has inherited, unless that is UTF-8. A playlist hands down its variables instead
