@@ -104,6 +104,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	}
 	result, err := j.archive.load(ctx, browser.Page{
 		Crawl: j.archive.job.Crawl, URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
+		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope,
 		Posts: spec.Posts, AtSeeds: atSeeds(terms), Session: terms.Session,
 	}, j.archive)
 	for _, retried := range spec.Retry.Of {
@@ -193,6 +194,7 @@ func (j *round) report(result browser.Result) {
 		return skip == ""
 	}
 	var missing []string
+	maxRounds := int32(browser.MaxRounds)
 	for _, miss := range result.Missed {
 		hop := crawl.HopEmbed
 		if !miss.Used {
@@ -204,6 +206,9 @@ func (j *round) report(result browser.Result) {
 		}
 		if add(browser.Link{URL: miss.URL, Hop: hop}, miss.Details) && miss.Again {
 			missing = append(missing, miss.Name())
+			if miss.Chained {
+				maxRounds = browser.MaxRoundsOfClicks
+			}
 		}
 	}
 	for _, link := range result.Links {
@@ -224,7 +229,9 @@ func (j *round) report(result browser.Result) {
 		}
 	}
 	j.Page.Rounds, j.Page.Uncaptured, j.Page.Earlier = j.Page.Rounds+1, len(result.Uncaptured) > 0, result.Earlier
-	if len(missing) > 0 && j.Page.Rounds >= browser.MaxRounds {
+	j.Incomplete = j.Incomplete || result.Unclicked
+	j.Withheld = slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
+	if len(missing) > 0 && j.Page.Rounds >= maxRounds {
 		j.Incomplete, missing = true, nil
 	}
 	j.await(missing)

@@ -6,6 +6,8 @@
 // request and all the CPU and memory of the jail belong to that render, whichever frame or worker used them.
 // No two crawls share a browser context (window.go), and after anything unusual the whole jail is replaced.
 //
+// Then its controls are clicked (clicks.go), which can harm nothing. What they ask for is a miss only if it is content.
+//
 // A page is rendered again once its misses are saved. That ends because a render is nearly repeatable: the
 // page's clock is virtual and starts at the time of capture (clock.go), which also seeds its random numbers (page.js).
 // What still differs from round to round is dealt with in rounds.go.
@@ -30,8 +32,8 @@ import (
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
-// MaxRounds is how often one page is worth rendering.
-const MaxRounds = 12
+// MaxRounds is how often one page is worth rendering, and MaxRoundsOfClicks how often while each click leads to another.
+const MaxRounds, MaxRoundsOfClicks = 12, 50
 
 var (
 	// ErrOff and ErrNotFound are why Find names no program, when that is no mistake.
@@ -82,6 +84,10 @@ type Page struct {
 	ObeyNofollow bool
 	Earlier      []string // from the last round's Result
 
+	Clicks string                               // as in crawl.Spec
+	Takes  func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to
+	Blank  bool                                 // Its scripts build all that it shows.
+
 	Posts   string                // as in crawl.Spec. If it is empty, requests have none of their scripts' headers either
 	AtSeeds func(url string) bool // whether a URL is at the host of a seed
 	Session *signin.Session       // nil in a crawl without secrets
@@ -101,6 +107,8 @@ type Result struct {
 	Links      []Link         // of the final DOM
 	Routes     []string       // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
 	Uncaptured []string       // examples of what no crawl can save, such as "POST https://example.org/graphql"
+	Withheld   []string       // examples of what its controls asked for, and might change something
+	Unclicked  bool           // It had more controls than there was time for.
 	Earlier    []string       // for the next round: a few KiB of the URLs that were missed so far
 	Sought     crawl.Names    // the words of the selectors, class names and ids by which its scripts looked for elements
 	Sketch     novelty.Sketch // of the final DOM
@@ -109,9 +117,10 @@ type Result struct {
 
 // A Miss is a request that the Archive answered with ErrMissing.
 type Miss struct {
-	URL   string
-	Again bool // With its answer the page may ask for more, so it is worth another round.
-	Used  bool // The page has not only prefetched it.
+	URL     string
+	Again   bool // With its answer the page may ask for more, so it is worth another round.
+	Chained bool // A click asked for it that other clicks had led to.
+	Used    bool // The page has not only prefetched it.
 
 	Details crawl.Details
 }
@@ -158,7 +167,7 @@ var flags = []string{
 	"--disable-background-networking", "--disable-component-update", "--block-new-web-contents", "--disable-site-isolation-trials",
 	"--disable-features=SpareRendererForSitePerProcess,BackForwardCache,IsolateSandboxedIframes,HttpsUpgrades," +
 		"RenderDocument,ProactivelySwapBrowsingInstance,ThirdPartyStoragePartitioning", // These are for window.go.
-	"--enable-begin-frame-control", "--run-all-compositor-stages-before-draw",
+	"--process-per-site", "--enable-begin-frame-control", "--run-all-compositor-stages-before-draw",
 	"--blink-settings=primaryHoverType=2,availableHoverTypes=2,primaryPointerType=4,availablePointerTypes=4", // It has a mouse.
 }
 
@@ -220,7 +229,12 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	t.open()
 	t.load()
 	t.harvest()
+	if page.isClicked() {
+		t.click()
+	}
+	t.noteScripts()
 	err := t.close()
+	t.requests.search(t.documents, t.sought)
 	result := t.requests.result()
 	result.CPU = time.Duration(t.cpu.Load())
 	if err != nil || b.jail.usage().memoryBytes > b.config.MemoryBytes/2 {

@@ -245,7 +245,7 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 	got, _ := s.crawl(t, b)
 	slices.Sort(got.Uncaptured)
 	want := Result{
-		Missed:     []Miss{{home + "shown", false, true, ""}},
+		Missed:     []Miss{{URL: home + "shown", Used: true}},
 		Links:      []Link{{home + "elsewhere", crawl.HopRedirect}},
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
@@ -462,7 +462,7 @@ func TestALateRequestOfOnePageIsNotTheNextPagesMiss(t *testing.T) {
 		once.Do(func() { request(first.frame, home+"late"); request("inner", home+"later") })
 		return ErrMissing
 	}})
-	if want := []Miss{{home + "api", true, true, ""}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{URL: home + "api", Again: true, Used: true}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }
@@ -495,7 +495,7 @@ func TestALateFirstRequestOfAFrameOrWorkerIsNotTheNextPagesMiss(t *testing.T) {
 		}
 		return ErrMissing
 	}})
-	if want := []Miss{{home + "api", true, true, ""}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{URL: home + "api", Again: true, Used: true}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }

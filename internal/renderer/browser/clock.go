@@ -4,6 +4,7 @@ package browser
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/chromedp/cdproto"
@@ -20,7 +21,6 @@ func (t *tab) run(steps ...time.Duration) {
 	for i := 0; i < len(steps) && t.mayGoOn(); i++ {
 		asked := t.requests.distinct()
 		t.draw()
-		t.await(t.idle)
 		t.advance(steps[i])
 		t.await(t.idle)
 		if t.requests.distinct() > asked && len(steps) < maxSteps {
@@ -33,6 +33,9 @@ func (t *tab) run(steps ...time.Duration) {
 func (t *tab) advance(budget time.Duration) {
 	t.given += budget
 	params := emulation.SetVirtualTimePolicyParams{Policy: "pauseIfNetworkFetchesPending", Budget: new(float64(budget.Milliseconds())), MaxVirtualTimeTaskStarvationCount: 100}
+	if t.requests.holdsAny() {
+		params.Policy = "advance"
+	}
 	do(t, t.session, emulation.SetVirtualTimePolicy, params)
 	for stalled := 0; ; {
 		select {
@@ -62,10 +65,13 @@ func (t *tab) pauseWithBudgetLeft() bool {
 
 // draw lays the page out, which is when lazy content learns that it is in view.
 func (t *tab) draw() {
-	t.evaluate("__fairshare.draw()", nil)
+	needed := true // The page cannot tell whether one of its frames has changed.
+	if t.evaluate(fmt.Sprintf("__fairshare.draw(%t)", t.navigations.Load() > 0), &needed); !needed {
+		return
+	}
 	t.await(func() bool {
 		drawn := true
-		t.beginFrames()
+		t.beginFrame()
 		if t.evaluate("__fairshare.drawn()", &drawn); !drawn && time.Since(t.began) > t.given {
 			t.advance(stepTime) // There are no frames while the page's clock is behind real time.
 		}
@@ -73,20 +79,18 @@ func (t *tab) draw() {
 	})
 }
 
-// beginFrames has the headless shell run two frames at once, without painting them. The full Chromium
+// beginFrame has the headless shell run a frame at once, without painting it. The full Chromium
 // cannot, and paints sixty a second.
-func (t *tab) beginFrames() {
+func (t *tab) beginFrame() {
 	if t.paints.Load() || !t.framing.CompareAndSwap(false, true) {
 		return
 	}
 	w, ended := t.window, make(chan struct{})
 	t.tasks.Go(func() {
 		defer close(ended)
-		for range 2 {
-			err := t.tools.call(t.ctx, w.session, "HeadlessExperimental.beginFrame", map[string]bool{"noDisplayUpdates": true}, nil)
-			if refusal, ok := errors.AsType[*cdproto.Error](err); ok && refusal.Code == unknownMethod {
-				t.paints.Store(true)
-			}
+		err := t.tools.call(t.ctx, w.session, "HeadlessExperimental.beginFrame", map[string]bool{"noDisplayUpdates": true}, nil)
+		if refusal, ok := errors.AsType[*cdproto.Error](err); ok && refusal.Code == unknownMethod {
+			t.paints.Store(true)
 		}
 		w.framing.Store(t.ctx.Err() != nil)
 	})
@@ -110,14 +114,15 @@ func (t *tab) idle() bool {
 }
 
 // await waits for something that a page may also keep from ever happening. It gives up once that has cost a tenth of the page's CPU or time.
-func (t *tab) await(done func() bool) {
+func (t *tab) await(done func() bool) (happened bool) {
 	cpu := t.cpu.Load()
 	for spent := time.Duration(0); !done() && wait.Sleep(t.ctx, poll); {
 		if t.requests.reading.Load() == 0 {
 			spent += poll
 		}
 		if spent > t.config.Time/10 || time.Duration(t.cpu.Load()-cpu) > t.config.CPU/10 {
-			return
+			return false
 		}
 	}
+	return true
 }

@@ -1,5 +1,5 @@
-// This runs in every frame before the page's own scripts. It is called with the second of capture.
-(seed) => {
+// This runs in every frame before the page's own scripts. It is called with the second of capture, and with scripts that add tools.
+(seed, ...additions) => {
   const captured = seed * 1000;
 
   // Chance is the same in every round. It is also what pywb gives the page in replay, so URLs that contain it are found there.
@@ -30,6 +30,18 @@
   // Chromium sees that it has no network. Some applications then ask for nothing.
   Object.defineProperty(Navigator.prototype, "onLine", { get: () => true });
 
+  const roots = new WeakMap(); // closed ones too
+  Element.prototype.attachShadow = new Proxy(Element.prototype.attachShadow, {
+    apply(attach, self, args) {
+      const root = Reflect.apply(attach, self, args);
+      return roots.set(self, root), watch(root), tools.onShadow?.(root), root;
+    },
+  });
+  const shadow = (e) => e.shadowRoot ?? roots.get(e);
+  const elements = (root) => [...root.querySelectorAll("*")].flatMap((e) => (shadow(e) ? [e, ...elements(shadow(e))] : e));
+  const tools = { shadow, elements };
+  for (const add of additions) add(tools);
+
   // What scripts look for tells which other pages are worth rendering. Proxies still pass for native code.
   const sought = new Set();
   const note = { apply: (find, self, args) => (sought.size < 2000 && typeof args[0] === "string" && sought.add(args[0].slice(0, 500)), Reflect.apply(find, self, args)) };
@@ -39,51 +51,69 @@
     }
   }
 
-  const elements = (root) => [...root.querySelectorAll("*")].flatMap((e) => (e.shadowRoot ? [e, ...elements(e.shadowRoot)] : e));
   const scrollDown = (e) => {
     const before = e.scrollTop;
     e.scrollBy({ top: Math.min(e.clientHeight, innerHeight), behavior: "instant" });
-    return e.scrollTop > before;
+    return e.scrollTop > before && (dirty = true);
   };
   const isPane = (e) => e.clientHeight > innerHeight / 2 && e.scrollHeight > e.clientHeight && /auto|scroll/.test(getComputedStyle(e).overflowY);
 
+  // Styles that scripts inject name many images that nothing shows. Those in use were requested.
+  const markup = (e) => [e.outerHTML, ...[e, ...elements(e), ...(shadow(e) ? elements(shadow(e)) : [])].map((e) => shadow(e)?.innerHTML)].join("").replace(/<style[^]*?<\/style>/g, "");
   const describe = (doc) => {
     const all = elements(doc);
-    const html = [doc.documentElement?.outerHTML, ...all.map((e) => e.shadowRoot?.innerHTML)].join("");
     const own = {
       url: doc.URL.startsWith("http") ? doc.URL : doc.baseURI,
-      // Styles that scripts inject name many images that nothing shows. Those in use were requested.
-      html: html.replace(/<style[^]*?<\/style>/g, ""),
+      html: doc.documentElement ? markup(doc.documentElement) : "",
       routes: [doc.URL, ...all.filter((e) => e.localName === "a").map((a) => a.href)].filter((url) => /^[^#]*#[!/]/.test(url)),
     };
     return [own, ...all.flatMap((e) => (e.contentDocument ? describe(e.contentDocument) : []))];
   };
 
-  // Frames and CSS animations keep to real time, of which a render has little.
+  // Frames and CSS animations keep to real time, of which a render has little. A page that has not changed needs no frame.
+  let dirty = true;
+  let drawnAt;
+  const changes = new MutationObserver(() => (dirty = true));
+  const watch = (root) => changes.observe(root, { subtree: true, childList: true, attributes: true, characterData: true });
+  for (const { prototype } of [IntersectionObserver, ResizeObserver]) {
+    prototype.observe = new Proxy(prototype.observe, { apply: (observe, self, args) => ((dirty = true), Reflect.apply(observe, self, args)) });
+  }
   const nextFrame = requestAnimationFrame.bind(window);
-  window.requestAnimationFrame = (callback) => nextFrame(() => callback(performance.now()));
-  let framesLeft = 0;
-  const count = () => --framesLeft > 0 && nextFrame(count);
-  const draw = () => {
-    framesLeft = 2; // Observers hear of what one frame has laid out before the next.
-    nextFrame(count);
+  window.requestAnimationFrame = (callback) => ((dirty = true), nextFrame(() => callback(performance.now())));
+  let drawn = true;
+  const draw = (always) => {
     for (const animation of document.getAnimations()) {
-      if (animation.playState === "running" && Number.isFinite(animation.effect?.getComputedTiming().endTime)) animation.finish();
+      if (animation.playState === "running" && Number.isFinite(animation.effect?.getComputedTiming().endTime)) animation.finish(), (dirty = true);
     }
+    if (!always && !dirty && drawnAt === scrollY) return false;
+    watch(document);
+    [dirty, drawnAt, drawn] = [false, scrollY, false];
+    return nextFrame(() => (dirty ? nextFrame(() => (drawn = true)) : (drawn = true))), true; // Many scripts wait for two frames.
   };
 
-  performance.setResourceTimingBufferSize(2000);
+  // end leaves the page without frames, listeners, timers or ways to ask for anything. That is cheaper than leaving it.
+  const [later, cancel] = [setTimeout.bind(window), clearTimeout.bind(window)];
+  const end = () => {
+    window.fetch = XMLHttpRequest.prototype.send = () => new Promise(() => {});
+    window.navigation?.addEventListener("navigate", (event) => event.preventDefault());
+    stop();
+    document.open().close();
+    for (let timer = later(end); timer > 0; timer--) cancel(timer);
+    return true;
+  };
 
-  // What tab.go calls.
-  Object.defineProperty(window, "__fairshare", {
-    value: {
-      // Many applications keep the window still, and scroll a pane in it.
-      scroll: () => (document.scrollingElement && scrollDown(document.scrollingElement)) || elements(document).filter(isPane).filter(scrollDown).length > 0,
-      draw,
-      drawn: () => framesLeft <= 0,
-      documents: () => describe(document),
-      scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
-      sought: () => [...sought].join(" "),
-    },
+  // What we call.
+  Object.assign(tools, {
+    // Many applications keep the window still, and scroll a pane in it.
+    scroll: () => (document.scrollingElement && scrollDown(document.scrollingElement)) || elements(document).filter(isPane).filter(scrollDown).length > 0,
+    markup,
+    draw,
+    touch: () => (dirty = true),
+    end,
+    drawn: () => drawn,
+    documents: () => describe(document),
+    scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
+    sought: () => [...sought].join(" "),
   });
+  Object.defineProperty(window, "__fairshare", { value: tools });
 }

@@ -44,6 +44,7 @@ type process struct {
 
 type thread struct {
 	stat     int
+	looks    int
 	isWorker bool // of a page's scripts
 }
 
@@ -116,6 +117,9 @@ func (j *jail) recount() {
 			p = &process{open(unix.AT_FDCWD, folder+"/stat"), open(unix.AT_FDCWD, folder+"/status"), open(unix.AT_FDCWD, folder+"/task"), map[string]*thread{}}
 			j.known[folder] = p
 		}
+		if strings.HasSuffix(folder, "/1") { // It only waits.
+			continue
+		}
 		// A folder has two links, and one for each folder in it.
 		if tasks := new(unix.Stat_t); unix.Fstat(p.tasks, tasks) == nil && int(tasks.Nlink)-2 != len(p.threads) {
 			j.listThreads(folder, p)
@@ -169,6 +173,7 @@ func (c *census) close() {
 // look reports whether a thread is running, waits for a core or a disk, or is held by a signal or a debugger.
 func (c *census) look(t *thread) (busy, exists bool) {
 	stat := c.reread(t.stat)
+	t.looks++
 	t.isWorker = bytes.Contains(stat, []byte("(DedicatedWorker")) || bytes.Contains(stat, []byte("(SharedWorker")) || bytes.Contains(stat, []byte("(ServiceWorker"))
 	state := afterName(stat)
 	return len(state) > 0 && strings.IndexByte("RDTt", state[0]) >= 0, len(state) > 0
@@ -228,7 +233,7 @@ func (j *jail) hasManyThreads() bool {
 	workers := 0
 	for _, p := range j.known {
 		for _, t := range p.threads {
-			if len(p.threads) > maxWorkers { // The others are left to busy.
+			if t.looks < 3 { // It names itself soon after its start.
 				j.look(t)
 			}
 			if t.isWorker {

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -20,7 +19,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	webfetch "github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
-	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
@@ -28,6 +26,7 @@ import (
 const (
 	maxURLs      = 2000     // that it asks for, and routes
 	maxVariants  = 100      // queries of one path, as for the pages of an endless list, and repeats of one query. Leaves are free.
+	maxExamples  = 10       // of what is not fetched
 	maxBodyBytes = 32 << 20 // Of a larger response the page gets the beginning. All together may have four times as much.
 
 	// maxHeardBytes bounds each of the browser's replies, all its events together, and the URLs in the final DOM.
@@ -45,7 +44,10 @@ var picture = regexp.MustCompile(`(?i)^[^?]*\.(jpe?g|png|webp|avif)($|\?)`)
 // IsPicture reports whether a render need not wait for a URL. If the archive lacks it, the page gets a blank picture.
 func IsPicture(url string) bool { return picture.MatchString(url) }
 
-const blankPicture = `<svg xmlns="http://www.w3.org/2000/svg" width="640" height="360"/>`
+func blankPicture() response {
+	const svg = `<svg xmlns="http://www.w3.org/2000/svg" width="640" height="360"/>`
+	return response{status: http.StatusOK, header: http.Header{"Content-Type": {"image/svg+xml"}}, body: []byte(svg)}
+}
 
 // A resource is what the page has asked for, once or more.
 type resource struct {
@@ -56,12 +58,16 @@ type resource struct {
 	repeats    int
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
+	doubtful   bool // Only clicks have asked for it, and nothing has shown it to be content.
+	moot       bool // If it stays doubtful, it is worth no warning.
 	load       func() response
 }
 
 // A response without a status is a failure.
 type response struct {
 	status int
+	phrase string // by default the status's own
+	held   bool   // There is no answer yet.
 	header http.Header
 	body   []byte
 }
@@ -98,6 +104,7 @@ type requests struct {
 	linked    map[Link]bool
 	routes    map[string]bool
 	found     Result
+	doubts
 }
 
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
@@ -116,11 +123,17 @@ func (r *requests) admit(ctx context.Context, q request, mainFrame bool, tools *
 	r.open.Add(1)
 	return func() {
 		defer r.open.Add(-1)
-		// This fails, too, if the page has lost interest.
-		if answer := load(); answer.status == 0 || r.bytesSent.Add(int64(answer.size())) > 4*maxBodyBytes ||
-			tools.call(ctx, "", fetch.FulfillRequest.Method, r.page.fulfil(q, answer), nil) != nil {
-			tools.call(ctx, "", fetch.FailRequest.Method, fetch.FailRequestParams{RequestID: q.RequestID, ErrorReason: "Failed"}, nil)
+		if answer := load(); !answer.held {
+			r.answer(ctx, tools, q, answer)
 		}
+	}
+}
+
+func (r *requests) answer(ctx context.Context, tools *devTools, q request, answer response) {
+	// This fails, too, if the page has lost interest.
+	if answer.status == 0 || r.bytesSent.Add(int64(answer.size())) > 4*maxBodyBytes ||
+		tools.call(ctx, "", fetch.FulfillRequest.Method, r.page.fulfil(q, answer), nil) != nil {
+		tools.call(ctx, "", fetch.FailRequest.Method, fetch.FailRequestParams{RequestID: q.RequestID, ErrorReason: "Failed"}, nil)
 	}
 }
 
@@ -130,6 +143,8 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	url, err := weburl.Normalize(q.Request.URL)
 	switch {
 	case err != nil || len(url) > crawl.MaxURLBytes:
+		return empty(0)
+	case r.isMadeUp(q):
 		return empty(0)
 	case q.ResourceType == "Other" && weburl.RequestURI(url) == "/favicon.ico": // The full Chromium guesses that.
 		return empty(0)
@@ -148,6 +163,10 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if mainFrame && q.ResourceType == "Document" && q.RedirectedRequestID == "" {
+		if r.clicking {
+			r.departures = append(r.departures[:min(len(r.departures), maxVariants)], url+q.Request.URLFragment)
+			return empty(http.StatusNoContent)
+		}
 		if r.navigated { // The page wants to leave. This answer keeps it here, and the other page gets its own render.
 			r.link(url, crawl.HopRedirect)
 			r.route(url + q.Request.URLFragment)
@@ -156,12 +175,12 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		r.navigated = true
 	}
 	key := r.page.keyOf(url, details)
-	res := r.resources[key]
+	res, prompted := r.resources[key], r.isPrompted(q, url)
 	if res == nil {
 		if len(r.resources) == maxURLs {
 			return empty(0)
 		}
-		res = &resource{Miss: Miss{URL: url, Details: details}, key: key}
+		res = &resource{Miss: Miss{URL: url, Details: details}, key: key, doubtful: true}
 		if res.name = cmp.Or(r.earlier[key], res.Name()); details.Get(crawl.Method) == "" {
 			res.URL = res.name
 		}
@@ -172,11 +191,16 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		res.load = sync.OnceValue(func() response { return r.load(ctx, res) })
 		r.resources[key], r.order = res, append(r.order, res)
 	}
-	res.Again = res.Again || !q.isLeaf()
+	routed := prompted && q.isCall() && r.pressed.isRouted(url) && r.pressed.rank == rankLink
+	res.Again = res.Again || !q.isLeaf() && !routed && q.header().Get("Next-Router-Prefetch") == "" // That leads only to further prefetches, other ones on each page.
 	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"
 	if res.repeats++; res.repeats > maxVariants && q.isCall() { // Any answer would only make it ask again.
+		r.ignoresAny = true
 		return nil
+	}
+	if res.doubtful = res.doubtful && prompted; prompted {
+		return func() response { return r.loadPrompted(q, res, routed) }
 	}
 	return res.load
 }
@@ -204,7 +228,7 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if res.missed = true; !res.Again && IsPicture(res.URL) {
-			answer = response{status: http.StatusOK, header: http.Header{"Content-Type": {"image/svg+xml"}}, body: []byte(blankPicture)}
+			answer = blankPicture()
 		}
 	case err != nil && !errors.Is(err, ErrRefused):
 		r.stop(fmt.Errorf("reading %s: %w", res.URL, err))
@@ -242,10 +266,11 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	if asked := q.header(); asked.Get("Origin") != "" && !p.Session.Shields(url, asked.Get("Origin")) {
 		header.Set("Access-Control-Allow-Origin", asked.Get("Origin"))
 		header.Set("Access-Control-Allow-Credentials", "true")
+		header.Set("Access-Control-Max-Age", "7200")
 		header.Set("Access-Control-Allow-Headers", asked.Get("Access-Control-Request-Headers"))
 		header.Set("Access-Control-Allow-Methods", asked.Get("Access-Control-Request-Method"))
 	}
-	params := fetch.FulfillRequestParams{RequestID: q.RequestID, ResponseCode: int64(answer.status), ResponsePhrase: cmp.Or(http.StatusText(answer.status), "Other"), Body: answer.body}
+	params := fetch.FulfillRequestParams{RequestID: q.RequestID, ResponseCode: int64(answer.status), ResponsePhrase: cmp.Or(answer.phrase, http.StatusText(answer.status), "Other"), Body: answer.body}
 	for name, values := range header {
 		for _, value := range values {
 			if name != "Set-Cookie" || signin.Replays(value) {
@@ -266,81 +291,7 @@ func (r *requests) cannotCapture(method, url string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	example := fmt.Sprintf("%.20s %.200s", method, url)
-	if len(r.found.Uncaptured) < 10 && !slices.Contains(r.found.Uncaptured, example) {
+	if len(r.found.Uncaptured) < maxExamples && !slices.Contains(r.found.Uncaptured, example) {
 		r.found.Uncaptured = append(r.found.Uncaptured, example)
-	}
-}
-
-// A document is the page or one of its frames, as page.js describes it.
-type document struct {
-	URL, HTML string
-	Routes    [maxURLs]string // Decoding drops what an array has no room for.
-}
-
-func (r *requests) search(documents []document, selectors string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var sought links.NameSet
-	sought.Add([]byte(selectors))
-	r.found.Sought = sought.Names
-	var finder links.Finder
-	var sketcher novelty.Sketcher
-	document, _ := crawl.SplitRoute(r.page.URL)
-	sketcher.Begin(document)
-	defer func() { r.found.Sketch = sketcher.End(novelty.Outline{IsHTML: true}) }()
-	room := maxHeardBytes // A long base makes a long URL of each short reference.
-	for i := range documents {
-		doc := &documents[i]
-		base, err := weburl.Normalize(doc.URL)
-		if err != nil {
-			continue
-		}
-		summary := finder.Find(links.Document{
-			URL: base, ContentType: "text/html; charset=utf-8", Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room > 0 },
-			Reader: &sketcher,
-		}, func(url []byte, hop crawl.Hop) {
-			if room -= len(url); room < 0 {
-				return
-			}
-			sketcher.Link(url, hop)
-			// What the page has requested is saved or missed already, perhaps with another time in its URL.
-			if hop == crawl.HopLink || r.resources[r.page.key(string(url))] == nil && !beacons.Match(url) {
-				r.link(string(url), hop)
-			}
-		})
-		if summary.Withheld == 0 {
-			for _, route := range doc.Routes[:] {
-				r.route(route)
-			}
-		}
-	}
-}
-
-// need notes scripts that the page has loaded, perhaps from its window's cache.
-func (r *requests) need(scripts []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, script := range scripts {
-		if url, err := weburl.Normalize(script); err == nil && len(url) <= crawl.MaxURLBytes && r.resources[r.page.key(url)] == nil {
-			r.found.Needed = append(r.found.Needed, url)
-		}
-	}
-}
-
-func (r *requests) link(url string, hop crawl.Hop) {
-	if link := (Link{url, hop}); !r.linked[link] && len(r.linked) < 5*maxURLs {
-		r.linked[link], r.found.Links = true, append(r.found.Links, link)
-	}
-}
-
-func (r *requests) route(raw string) {
-	_, fragment, _ := strings.Cut(raw, "#")
-	if strings.IndexAny(fragment, "/!") != 0 {
-		return
-	}
-	url, err := weburl.Normalize(raw)
-	url += "#" + fragment
-	if err == nil && url != r.page.URL && !r.routes[url] && len(r.routes) < maxURLs {
-		r.routes[url], r.found.Routes = true, append(r.found.Routes, url)
 	}
 }

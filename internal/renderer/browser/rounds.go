@@ -23,7 +23,7 @@ var numbers = regexp.MustCompile(`\b0\.\d{14,}|\d{10,}`)
 func (p Page) key(url string) string {
 	isNow := func(seconds float64) bool {
 		since := seconds - float64(p.Captured.Unix())
-		return 0 <= since && since < (maxScreens*maxSteps*stepTime).Seconds()
+		return 0 <= since && since < ((maxScreens*maxSteps+3*maxClicks)*stepTime).Seconds()
 	}
 	return numbers.ReplaceAllStringFunc(url, func(number string) string {
 		if n, _ := strconv.ParseFloat(number, 64); strings.HasPrefix(number, "0.") || isNow(n) || isNow(n/1000) {
@@ -88,6 +88,12 @@ func (r *requests) result() Result {
 			result.Needed = append(result.Needed, res.name)
 		}
 		if !res.missed {
+			continue
+		}
+		if res.doubtful {
+			if !res.moot && len(result.Withheld) < maxExamples {
+				result.Withheld = append(result.Withheld, res.URL)
+			}
 			continue
 		}
 		miss := res.Miss

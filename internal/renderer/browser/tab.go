@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"bytes"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -55,14 +56,22 @@ type tab struct {
 	cpu       atomic.Int64 // used since
 	spare     func() bool  // keeps the jail from being killed when ctx ends
 
+	documents   []*document
+	sought      string
+	replied     int          // the bytes of all that evaluate has returned
+	commands    atomic.Int64 // so far
+	dialogs     atomic.Int64
+	navigations atomic.Int64 // of its frames
+
 	leaving atomic.Bool // What a page asks for as it goes is of no use to a reader.
 
 	events, heard atomic.Int64 // The second counts the bytes of all events, which their tasks may keep.
 
-	mu      sync.Mutex
-	closed  bool
-	origins map[string]bool // of its documents
-	tasks   sync.WaitGroup
+	mu        sync.Mutex
+	closed    bool
+	announced []*frame        // see listFrames
+	origins   map[string]bool // of its documents
+	tasks     sync.WaitGroup
 }
 
 func newTab(ctx context.Context, b *Browser, p Page, archive Archive) *tab {
@@ -77,6 +86,7 @@ func newTab(ctx context.Context, b *Browser, p Page, archive Archive) *tab {
 
 // do runs a command, and fails the render if that fails.
 func do[P, R any](t *tab, session target.SessionID, command cdp.Command[P, R], params P) (result R) {
+	t.commands.Add(1)
 	if err := t.tools.call(t.ctx, session, command.Method, params, &result); err != nil {
 		t.fail(err.Error())
 	}
@@ -88,10 +98,17 @@ func (t *tab) fail(why string) { t.stop(fmt.Errorf("%w: %s", ErrPage, why)) }
 // watch ends a render that goes beyond its bounds.
 func (t *tab) watch() {
 	const tick = 50 * time.Millisecond
+	commands, still := int64(0), 0
 	// Ticks are counted, so that time in which the whole machine stood still is not held against the page.
 	for spent := time.Duration(0); wait.Sleep(t.ctx, tick); {
 		if t.requests.reading.Load() == 0 {
 			spent += tick
+		}
+		if now := t.commands.Load(); now != commands || !t.requests.holdsAny() || t.jail.busy() {
+			commands, still = now, 0
+		} else if still++; still == 4 { // The page must be waiting for a synchronous request.
+			t.requests.failHeld(t.ctx, t.tools)
+			still = 0
 		}
 		if t.measure(); spent > t.config.Time {
 			t.fail(fmt.Sprintf("it took more than %v", t.config.Time))
@@ -163,7 +180,14 @@ func (t *tab) onEvent(event *cdproto.Message) {
 				t.react(t.requests.admit(t.ctx, request, request.FrameID == t.frame, t.tools))
 			}
 		}
+	case page.FrameAttached.Method, page.FrameNavigated.Method:
+		if bytes.Contains(event.Params, []byte(`"parent`)) {
+			t.navigations.Add(1)
+		}
+	case runtime.ExecutionContextCreated.Method:
+		t.announce(event.Params)
 	case page.JavascriptDialogOpening.Method:
+		t.dialogs.Add(1)
 		t.react(func() {
 			t.tools.call(t.ctx, t.session, page.HandleJavaScriptDialog.Method, page.HandleJavaScriptDialogParams{Accept: true}, nil)
 		})
@@ -199,7 +223,7 @@ func (t *tab) react(task func()) {
 // load runs the page, and scrolls it.
 func (t *tab) load() {
 	t.prepare()
-	if do(t, t.session, page.Navigate, page.NavigateParams{URL: t.page.URL}).ErrorText == "" {
+	if do(t, t.session, page.Navigate, page.NavigateParams{URL: t.page.URL, TransitionType: "link"}).ErrorText == "" {
 		t.runLoaded()
 	}
 }
@@ -230,21 +254,48 @@ func (t *tab) mayGoOn() bool {
 }
 
 // evaluate leaves value as it is if the script throws.
-func (t *tab) evaluate(script string, value any) {
-	reply := do(t, t.session, runtime.Evaluate, runtime.EvaluateParams{Expression: script, ReturnByValue: new(true)})
-	if reply.Result != nil && reply.ExceptionDetails == nil {
-		json.Unmarshal(reply.Result.Value, &value)
+func (t *tab) evaluate(script string, value any) { t.evaluateIn(0, script, value) }
+
+// evaluateIn runs a script in a frame, which may be gone.
+func (t *tab) evaluateIn(frame runtime.ExecutionContextID, script string, value any) {
+	var reply runtime.EvaluateResult
+	t.commands.Add(1)
+	err := t.tools.call(t.ctx, t.session, runtime.Evaluate.Method, runtime.EvaluateParams{Expression: script, ContextID: frame, ReturnByValue: new(true)}, &reply)
+	if err != nil && frame == 0 {
+		t.fail(err.Error())
+	}
+	if reply.Result == nil || reply.ExceptionDetails != nil {
+		return
+	}
+	if t.replied += len(reply.Result.Value); t.replied > 2*maxHeardBytes {
+		t.fail(fmt.Sprintf("it showed more than %d MiB", 2*maxHeardBytes>>20))
+		return
+	}
+	json.Unmarshal(reply.Result.Value, &value)
+}
+
+// harvest keeps the page as it now is.
+func (t *tab) harvest() {
+	var documents [maxVariants]*document // The page can forge the answer, so its length must not decide what we allocate.
+	t.evaluate("__fairshare.documents()", &documents)
+	t.keep(documents[:])
+}
+
+// keep adds to what is searched for links.
+func (t *tab) keep(documents []*document) {
+	for _, doc := range documents {
+		if doc != nil && len(t.documents) < maxVariants+maxClicks {
+			t.documents = append(t.documents, doc)
+		}
 	}
 }
 
-// harvest finds the links of the page as it now is.
-func (t *tab) harvest() {
-	var documents [maxVariants]document // The page can forge the answer, so its length must not decide what we allocate.
-	t.evaluate("__fairshare.documents()", &documents)
+// noteScripts asks what the page has loaded, and what its scripts have looked for.
+func (t *tab) noteScripts() {
 	var scripts [maxURLs]string
 	t.evaluate("__fairshare.scripts()", &scripts)
 	t.requests.need(slices.DeleteFunc(scripts[:], func(url string) bool { return url == "" }))
 	var selectors string
 	t.evaluate("__fairshare.sought()", &selectors)
-	t.requests.search(documents[:], selectors)
+	t.sought += " " + selectors
 }

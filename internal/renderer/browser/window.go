@@ -31,23 +31,25 @@ type window struct {
 	session target.SessionID
 	frame   cdp.FrameID
 
-	began   time.Time
+	began   time.Time     // zero until it has had a page
 	given   time.Duration // to its clock
 	framing atomic.Bool   // It has yet to finish a frame.
 
-	scripts []page.ScriptIdentifier // that are for the present page alone
+	script page.ScriptIdentifier // that runs before the present page's own
+	routed map[string]string     // links that a router has taken, and the name of the data that it asked for, if any
 }
 
 // open gives the render a blank window.
 func (t *tab) open() {
 	if warm := t.warm; warm != nil {
-		if t.warm, t.window = nil, warm; warm.crawl == t.page.Crawl {
+		if t.warm, t.window = nil, warm; warm.crawl == t.page.Crawl || warm.began.IsZero() {
+			t.crawl = t.page.Crawl
 			t.tools.listen(t.onEvent)
 			return
 		}
 		t.dispose()
 	}
-	t.window = &window{crawl: t.page.Crawl}
+	t.window = &window{crawl: t.page.Crawl, routed: map[string]string{}}
 	t.context = do(t, "", target.CreateBrowserContext, target.CreateBrowserContextParams{}).BrowserContextID
 	do(t, "", browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "deny", BrowserContextID: t.context})
 	blank := target.CreateTargetParams{URL: "about:blank", BrowserContextID: t.context, EnableBeginFrameControl: new(true)}
@@ -70,17 +72,16 @@ func (t *tab) prepare() {
 		t.advance(behind.Truncate(time.Second) + time.Second)
 	}
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
-	t.runFirst(forgetLastPage + t.page.sessionScript() + fmt.Sprintf("(%s)(%d)", pageScript, second))
+	additions := ""
+	if t.page.isClicked() {
+		additions = controlsScript + "," + standInScript
+	}
+	source := forgetLastPage + t.page.sessionScript() + fmt.Sprintf("(%s)(%d, %s)", pageScript, second, additions)
+	t.script = do(t, t.session, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: source}).Identifier
 }
 
 // forgetLastPage clears what belongs to a window, and not to its context.
 const forgetLastPage = `try { if (window === top && navigation.activation?.navigationType !== "reload") name = "", sessionStorage.clear() } catch {};`
-
-// runFirst has a script run in each of the page's frames, before their own.
-func (t *tab) runFirst(script string) {
-	added := do(t, t.session, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script})
-	t.scripts = append(t.scripts, added.Identifier)
-}
 
 // noteDocument remembers an origin that may store something.
 func (t *tab) noteDocument(q request) {
@@ -94,21 +95,15 @@ func (t *tab) noteDocument(q request) {
 	}
 }
 
-// clear makes the window blank again, and reports whether nothing of the page is left.
+// clear ends the page, and reports whether nothing of it is left.
 func (t *tab) clear() bool {
-	for _, script := range t.scripts {
-		do(t, t.session, page.RemoveScriptToEvaluateOnNewDocument, page.RemoveScriptToEvaluateOnNewDocumentParams{Identifier: script})
-	}
-	t.scripts = nil
+	do(t, t.session, page.RemoveScriptToEvaluateOnNewDocument, page.RemoveScriptToEvaluateOnNewDocumentParams{Identifier: t.script})
 	t.leaving.Store(true)
 	defer t.leaving.Store(false)
-	do(t, t.session, page.Navigate, page.NavigateParams{URL: "about:blank"})
-	blank := false
-	t.await(func() bool {
-		t.advance(time.Millisecond)
-		t.evaluate(`location.href === "about:blank" && !window.__fairshare`, &blank)
-		return blank
-	})
+	ended := false
+	t.evaluate("__fairshare.end()", &ended)
+	t.advance(time.Millisecond)
+	ended = t.await(t.idle) && ended
 	t.mu.Lock()
 	origins := slices.Collect(maps.Keys(t.origins))
 	t.mu.Unlock()
@@ -116,14 +111,14 @@ func (t *tab) clear() bool {
 		do(t, t.session, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: origin, StorageTypes: "local_storage,indexeddb,cache_storage,service_workers,file_systems"})
 	}
 	do(t, "", storage.ClearCookies, storage.ClearCookiesParams{BrowserContextID: t.context})
-	return blank && !slices.ContainsFunc(do(t, "", target.GetTargets, target.GetTargetsParams{}).TargetInfos, func(other *target.Info) bool {
+	return ended && !slices.ContainsFunc(do(t, "", target.GetTargets, target.GetTargetsParams{}).TargetInfos, func(other *target.Info) bool {
 		return other.BrowserContextID == t.context && strings.Contains(other.Type, "worker") // Some workers outlive their page.
 	})
 }
 
-// putAway keeps the window for the crawl's next page, if that is safe.
+// putAway keeps the window for the crawl's next page, if that is safe. One that was only a trial is kept for any.
 func (t *tab) putAway() {
-	if t.crawl != "" && !t.framing.Load() && t.mayGoOn() && t.clear() {
+	if t.requests.archive == nil || t.crawl != "" && !t.framing.Load() && t.mayGoOn() && t.clear() {
 		t.warm = t.window
 	} else {
 		t.dispose()

@@ -1,0 +1,304 @@
+package browser
+
+// This file works a page's controls. tour.go chooses them, and doubts.go judges what they ask for.
+
+import (
+	_ "embed"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/fetch"
+	"github.com/chromedp/cdproto/page"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// The bounds of one render.
+const (
+	maxClicks   = 400
+	maxReloads  = 6
+	maxControls = 2000 // in a frame at once. All together may be twice as many.
+)
+
+var (
+	//go:embed controls.js
+	controlsScript string
+	//go:embed standin.js
+	standInScript string
+)
+
+// A reader clicks through one page.
+type reader struct {
+	*tab
+	tour
+	frames      []*frame // The first is the page's own.
+	present     []*control
+	url         string // that the page shows
+	listed      int64  // the navigations that frames has followed
+	reloads     int
+	standIns    int
+	awaitsChain bool
+}
+
+// click works the controls of a page that has been loaded.
+func (t *tab) click() {
+	r := &reader{tab: t, tour: tour{bold: t.page.Clicks == crawl.ClicksAll}}
+	r.begin()
+	for clicks := 0; t.ctx.Err() == nil; clicks++ {
+		c, reload := r.next(r.present)
+		switch {
+		case c == nil && !reload, c != nil && c.stage() > rankRetreat && r.awaitsChain: // The chain's last round will do the rest.
+			return
+		case clicks == maxClicks || !t.mayGoOn():
+			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.rank < rankRetreat }))
+			return
+		case c != nil:
+			r.press(c)
+		case r.reloads < maxReloads:
+			r.startOver()
+		default:
+			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.rank < rankRetreat && c.detours == 0 }))
+		}
+	}
+}
+
+// begin takes stock of a page that has just been loaded.
+func (r *reader) begin() {
+	r.tools.call(r.ctx, r.session, page.ResetNavigationHistory.Method, cdp.Empty{}, nil) // or a control could go back to the blank page
+	r.frames, r.listed = []*frame{{}}, -1
+	r.locate()
+	r.requests.beginClick(nil) // The first look clicks on nothing.
+	r.take(r.look(), false)
+}
+
+// startOver loads the page as a new visitor's.
+func (r *reader) startOver() {
+	r.reloads, r.last = r.reloads+1, nil
+	r.noteScripts()
+	r.clear()
+	r.requests.expectPage()
+	r.load()
+	r.begin()
+}
+
+// reload loads the page again with what it has stored, as it may ask to once it has consent.
+func (r *reader) reload() {
+	r.reloads++
+	r.noteScripts()
+	r.requests.expectPage()
+	do(r.tab, r.session, page.Reload, page.ReloadParams{})
+	r.await(r.idle)
+	r.runLoaded()
+	r.harvest()
+	r.begin()
+}
+
+// press clicks a control, and follows up what comes of it.
+func (r *reader) press(c *control) {
+	asked, events, dialogs, from, taken := r.requests.useful(), r.events.Load(), r.dialogs.Load(), r.url, false
+	r.requests.beginClick(c)
+	var effects effects
+	if r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.press(%d)", c.Number), &taken); taken {
+		r.run(stepTime, 4*stepTime)
+		effects = r.effects(c)
+	}
+	if !effects.changed && r.events.Load() == events && r.url == from {
+		r.passOver(c)
+		return
+	}
+	p := c.purpose
+	if r.dialogs.Load() > dialogs { // It wants to know whether the reader is sure.
+		p = changesSite
+	} else if p == unknown && r.url != from {
+		p = showsContent
+	}
+	// If a router has led to another page, that gets its own render.
+	hasLeft := func() bool {
+		return c.followed && c.rank == rankLink && r.url != from || effects.gone && pageOf(r.url) != pageOf(from)
+	}
+	var seen []sight
+	if !hasLeft() && p != changesSite {
+		if r.keep(effects.documents); r.scrollAfter(c, r.events.Load() > events) {
+			r.keep(r.effects(c).documents)
+		}
+		seen = r.look()
+	}
+	standIns := r.standIns
+	isNew := slices.ContainsFunc(seen, r.isNewLink)
+	waits, misled := r.settleWants(c, p)
+	if misled {
+		effects = r.effects(c) // They are of our own making, and are not kept.
+	}
+	data := r.requests.routerData()
+	o := outcome{fruitful: isNew || r.requests.useful() > asked, left: hasLeft()}
+	o.spent = misled || o.left || data != "" || !slices.Contains(c.frame.present, c.Number) || c.rank > rankRetreat && !o.fruitful
+	if c.rank == rankLink { // A blank page asks for the same, whether it is loaded or a router leads to it.
+		o.fruitful = !r.page.Blank || !o.left || waits
+	}
+	if c.followed && (o.left && !waits || data != "") && len(r.routed) < 5*maxURLs {
+		r.routed[c.Link] = data
+	}
+	r.clicked(c, o)
+	r.take(seen, false)
+	r.awaitsChain = r.awaitsChain || waits && c.stage() == rankRetreat && r.requests.awaitsChain()
+	switch reloads := r.depart(p, from); {
+	case reloads && p == showsContent && r.reloads < maxReloads:
+		r.reload()
+	case o.left:
+		r.goBack(from)
+	case r.standIns > standIns || p == changesSite:
+		r.take(r.look(), misled || p == changesSite)
+	}
+}
+
+func (r *reader) locate() {
+	r.evaluate("document.URL", &r.url)
+	r.url = withoutAnchor(r.url)
+}
+
+// withoutAnchor returns a URL without its fragment, unless that is a route.
+func withoutAnchor(url string) string {
+	if document, fragment, _ := strings.Cut(url, "#"); len(fragment) < 2 || strings.IndexAny(fragment, "/!") != 0 {
+		return document
+	}
+	return url
+}
+
+// pageOf returns a URL without its query, and without that of its route.
+func pageOf(url string) string {
+	document, route, _ := strings.Cut(url, "#")
+	return path(document) + path(route)
+}
+
+// scrollAfter brings into view what a click may have left waiting for that.
+func (r *reader) scrollAfter(c *control, asked bool) (moved bool) {
+	if c.rank <= rankConsent {
+		r.evaluate("scrollTo({top: 0, behavior: 'instant'})", nil)
+		r.run(stepTime)
+		r.scroll()
+		return true
+	}
+	for screens := 0; screens < maxScreens && r.mayGoOn() && (asked || screens < patience); screens++ {
+		moved = false
+		if r.evaluateIn(c.frame.context, "__fairshare.reveal()", &moved); !moved {
+			return screens > 0
+		}
+		r.run(stepTime)
+	}
+	return moved
+}
+
+func (r *reader) goBack(to string) {
+	r.evaluate("history.back()", nil)
+	r.await(r.idle)
+	r.run(stepTime)
+	r.settleWants(r.last, showsContent)
+	if r.effects(r.last); r.url == to {
+		r.last = nil
+		r.take(r.look(), false)
+	} else if r.present = nil; r.reloads < maxReloads {
+		r.startOver()
+	}
+}
+
+// depart makes links of where a click has taken the page, or has tried to, and reports whether that is where it was.
+func (r *reader) depart(p purpose, from string) (reloads bool) {
+	if p != changesSite && pageOf(r.url) != pageOf(from) {
+		r.requests.follow(r.url)
+	}
+	here, _ := weburl.Normalize(from)
+	for _, url := range r.requests.takeDepartures() {
+		switch document, _ := crawl.SplitRoute(url); {
+		case document == here:
+			reloads = true
+		case r.page.maySendAll(document), p != changesSite && !senseOfURL(document).has(change) && (p == showsContent || path(document) == document || senseOfURL(document).has(paging)):
+			r.requests.follow(url)
+		default:
+			r.requests.withhold(document)
+		}
+	}
+	return reloads
+}
+
+// settleWants judges what a click has made the page miss. It reports whether there was any, and whether the page has used a stand-in.
+func (r *reader) settleWants(c *control, p purpose) (waits, misled bool) {
+	// A page may first report a click, and only then fetch what it is to show.
+	for range patience {
+		wants := slices.DeleteFunc(r.requests.takeWants(), func(w want) bool {
+			isPage := c.followed && w.Name() == c.Link // The crawl fetches that in its turn.
+			if isPage {
+				r.requests.forget(w)
+			}
+			return isPage
+		})
+		if len(wants) == 0 {
+			break
+		}
+		waits = waits || slices.ContainsFunc(wants, func(w want) bool { return !w.isLeaf() })
+		marks := r.sendStandIns(wants, c, p)
+		from := r.url
+		if r.locate(); p == unknown && r.url != from {
+			p = showsContent
+		}
+		for _, w := range wants {
+			used := r.useOf(c, w, marks[w.RequestID])
+			misled = misled || used != ignored && w.isCall()
+			if least, ok := r.requests.proofOf(w, c, p); ok && used.reaches(least) && !(least == shown && w.isCall() && r.isReceipt(c, used)) {
+				r.requests.believe(w, c.clicks > 0 || c.via != nil)
+			}
+		}
+		if len(marks) > 0 && (misled || p != showsContent) {
+			r.requests.forget(r.requests.takeWants()...)
+			break
+		}
+	}
+	return waits, misled
+}
+
+func (r *reader) sendStandIns(wants []want, c *control, p purpose) map[fetch.RequestID]string {
+	marks := map[fetch.RequestID]string{}
+	for _, w := range wants {
+		if least, ok := r.requests.proofOf(w, c, p); !ok || least == ignored || !w.isCall() {
+			continue
+		}
+		r.standIns++
+		mark := fmt.Sprint(standInMark, r.standIns, "x")
+		marks[w.RequestID] = mark
+		r.evaluateIn(c.frame.context, "__fairshare.expectStandIns()", nil)
+		r.requests.standIn(r.ctx, r.tools, w.request, mark)
+	}
+	if len(marks) > 0 {
+		r.run(stepTime, stepTime)
+	}
+	return marks
+}
+
+func (r *reader) useOf(c *control, w want, mark string) (most use) {
+	if mark != "" && r.requests.hasPictured(mark) {
+		return shown
+	}
+	for _, f := range r.frames {
+		var used use
+		if mark != "" {
+			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.use(%q, %t)", mark, c.Peers <= 1 || len(words(c.Label)) == 0), &used)
+		} else if !file.MatchString(w.URL) {
+			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.shows(%q) ? %q : ''", w.request.Request.URL, shown), &used)
+		}
+		if !most.reaches(used) {
+			most = used
+		}
+	}
+	return most
+}
+
+// isReceipt reports whether an answer has only taken the place of a choice, or, as it stands, of a button.
+func (r *reader) isReceipt(c *control, used use) (usedUp bool) {
+	isChoice := c.Peers > 1 && len(words(c.Label)) > 0 // A pager has numbers.
+	if !c.Overlaid && (isChoice || used == pasted && c.Peers <= 1) {
+		r.evaluateIn(c.frame.context, "__fairshare.usedUp()", &usedUp)
+	}
+	return usedUp
+}

@@ -1,0 +1,75 @@
+package browser
+
+// A description is what controls.js says of something that a reader could click.
+type description struct {
+	Number      int    // in its frame, until that is loaded again
+	Key, Family string // The first is the same whenever the page draws it. Those of a row of tabs, or of a list's items, share the second.
+	Label       string
+	Names       string // of its element, such as classes
+	Around      string // the names of the elements that it lies in
+	Notice      string // the text of the box that it lies in
+	Link        string
+	Nofollow    bool
+	Peers       int  // the members of its family nearby, with itself
+	Opens       bool // Its role is to show a part of the page.
+	Selects     bool // It is an option of a menu.
+	Pictured    bool // It is a picture, or lies in a player.
+	Overlaid    bool // It lies over the page.
+	Answers     bool // It and its peers stand beside a question.
+}
+
+// A purpose is what a control seems to be for, before it is clicked.
+type purpose uint8
+
+const (
+	unknown purpose = iota
+	showsContent
+	changesSite
+)
+
+// A rank orders controls. Those that may take others off the page come late.
+type rank uint8
+
+const (
+	rankAssent rank = iota
+	rankConsent
+	rankOnward
+	rankContent
+	rankUnknown
+	rankRetreat
+	rankLink
+	rankChange
+)
+
+func (d description) judge() (purpose, rank) {
+	label, names, around := labelWords.senseOf(d.Label), codeWords.senseOf(d.Names), codeWords.senseOf(d.Around)
+	if len(words(d.Label)) > 5 || d.Link != "" && len([]rune(d.Label)) > 20 { // It is a headline, which may have any word.
+		label = 0
+	}
+	own := label | names
+	asksConsent := (names | around).has(privacy) || (labelWords.senseOf(d.Notice)|codeWords.senseOf(d.Notice)).has(privacy) && (d.Overlaid || own.has(assent))
+	switch {
+	case d.Link != "" && names.has(change):
+		return changesSite, rankChange
+	case d.Link != "" && !d.Opens && !own.has(onward):
+		if d.Pictured || (names | around).has(content) {
+			return showsContent, rankLink
+		}
+		return unknown, rankLink
+	case asksConsent && own.has(assent) && !own.has(retreat):
+		return showsContent, rankAssent
+	case asksConsent && !own.has(retreat):
+		return showsContent, rankConsent
+	case !d.Opens && (own.has(change) || d.Answers && !d.Overlaid && !d.Selects && !(own|around).has(content|onward)):
+		return changesSite, rankChange
+	case own.has(retreat):
+		return unknown, rankRetreat
+	case around.has(change) && !d.Opens:
+		return unknown, rankUnknown
+	case own.has(onward):
+		return showsContent, rankOnward
+	case d.Opens || d.Selects || d.Pictured || own.has(content):
+		return showsContent, rankContent
+	}
+	return unknown, rankUnknown
+}

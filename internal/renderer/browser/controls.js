@@ -1,0 +1,199 @@
+// This runs in every frame before the page's own scripts. It finds what a reader could click, says what each
+// is, and presses it. control.go judges them, and clicks.go chooses among them.
+(tools) => {
+  const { elements } = tools;
+  const native = (method) => (self, ...args) => Reflect.apply(method, self, args); // page.js does not note these.
+  const [is, within, first] = ["matches", "closest", "querySelector"].map((name) => native(Element.prototype[name]));
+  const listen = native(EventTarget.prototype.addEventListener);
+  const parent = (e) => e.parentElement ?? e.parentNode?.host;
+  const lineage = (e, most) => (e && most > 0 && e !== document.body ? [e, ...lineage(parent(e), most - 1)] : []);
+  const visible = (e) => e.checkVisibility({ visibilityProperty: true });
+  const text = (e, most) => e.textContent.slice(0, 10 * most).replace(/\s+/g, " ").trim().slice(0, most);
+
+  const presses = ["pointerover", "mouseover", "pointermove", "pointerdown", "mousedown", "pointerup", "mouseup", "click"];
+  const listening = new WeakSet();
+  const roots = new WeakSet(); // React listens for everything there.
+  let followsHash = false;
+  EventTarget.prototype.addEventListener = new Proxy(EventTarget.prototype.addEventListener, {
+    apply(add, self, args) {
+      if (presses.includes(args[0], 3) && self instanceof Element) listening.add(self);
+      if (args[0] === "compositionupdate" && self instanceof Element) roots.add(self);
+      followsHash ||= args[0] === "hashchange";
+      return Reflect.apply(add, self, args);
+    },
+  });
+
+  // A listener for the whole document asks whether what was clicked matches a selector. A click on nothing shows which.
+  const delegated = () => {
+    const selectors = [];
+    const bait = document.body.appendChild(document.createElement("span"));
+    bait.closest = bait.matches = (selector) => (Element.prototype.matches.call(bait, selector), selectors.push(selector), null);
+    bait.classList.contains = (name) => (selectors.push("." + CSS.escape(name)), false);
+    bait.click();
+    bait.remove();
+    return selectors.filter((selector) => /[.#[]/.test(selector)).slice(0, 100);
+  };
+  const marked = "a,button,summary,select,input:is([type=button],[type=submit],[type=image],[type=radio],[type=checkbox])," +
+    "[role=button],[role=tab],[role=option],[role^=menuitem],[role=radio],[role=switch],[role=link],[role=treeitem],[aria-expanded]";
+  let selector, robots;
+
+  const pointing = new WeakMap();
+  const points = (e) => (pointing.has(e) || pointing.set(e, getComputedStyle(e).cursor.match(/pointer|zoom-in/)), pointing.get(e));
+  const listens = (e) => !roots.has(e) && (listening.has(e) || e.onclick || e.__click || e.$$click); // Svelte and Solid keep theirs so.
+  const find = () => {
+    const all = elements(document.body);
+    const found = new Set(all.filter((e) => is(e, selector) || (points(e) && (listens(e) || !points(parent(e))) && !within(e, "label"))));
+    const around = new Set([...found].flatMap((e) => lineage(parent(e), 30)));
+    for (const e of all.filter((e) => !found.has(e) && listens(e))) {
+      // One listener may serve a row of items, none of which looks like a control.
+      const row = e.children.length > 1 && [...e.children].every((child) => child.localName === e.firstElementChild.localName);
+      if (!around.has(e)) (row ? [...e.children] : [e]).forEach((item) => found.add(item));
+    }
+    return all.filter((e) => found.has(e) && isUsable(e)).flatMap((e) => (e.localName === "select" ? [...e.options].filter((o) => !o.disabled) : e));
+  };
+  const isUsable = (e) => {
+    if (is(e, ":disabled,[aria-disabled=true]") || (e.type === "submit" && e.form && first(e.form, "textarea,input:read-write"))) return false;
+    return address(e) || visible(e) || [...(e.labels ?? [])].some(visible); // A menu may show its links only under the mouse.
+  };
+
+  // A link that leads nowhere is a button.
+  const address = (e) => (e instanceof HTMLAnchorElement && /^http/.test(e.href) && !/^(#(?![!/].)|$)/.test(e.getAttribute("href")) ? e.href : "");
+  const label = (e) => e.ariaLabel || text(e.labels?.[0] ?? e, 80) || e.title || e.value || text(e.getRootNode().host ?? e, 80);
+  const state = /active|selected|current|open|checked|focus|hover|show|collapsed|loading|visible|^is-|^on$/i;
+  const sort = (e) => (e.localName + "." + ([...e.classList].find((name) => !state.test(name)) ?? "")).replace(/\d+/g, "");
+  const family = (e) => e.localName + lineage(parent(e), 3).map(sort) + Object.keys(e.dataset ?? {}).filter((name) => e.dataset[name] && !state.test(name)) + (menu(e)?.name || menu(e)?.id || (e.type === "radio" ? e.name : ""));
+  const areAlike = (a, b) => !a.classList.length || !b.classList.length || [...a.classList].some((name) => [...b.classList].includes(name));
+  const menu = (e) => (e.localName === "option" ? within(e, "select") : null);
+  const names = (e) => [e.localName, ...[...e.attributes].filter((a) => /^(id|class|rel|name|data-|on|@|x-on)/.test(a.name)).map((a) => a.name + " " + a.value.slice(0, 100))].join(" ");
+  const isLarge = (e) => e && e.getBoundingClientRect().width >= 60 && e.getBoundingClientRect().height >= 40;
+  const picture = (e) => (is(e, "img") ? e : first(e, "img"));
+
+  const describe = (e, peers) => {
+    const overlay = lineage(e, 12).findLast((a) => is(a, "dialog,[role$=dialog]") || getComputedStyle(a).position === "fixed");
+    const group = lineage(e, 4).find((a) => peers.length > 1 && peers.every((peer) => a.contains(peer)));
+    const asks = (a) => a.textContent.length < 400 && /[?？؟]/.test(peers.reduce((rest, peer) => rest.replace(peer.textContent, ""), a.textContent));
+    const notice = overlay ?? (window === top ? lineage(e, 3).findLast((a) => a.textContent.length < 600) : document.body);
+    return {
+      label: String(label(e)).slice(0, 80),
+      names: names(menu(e) ?? e),
+      around: lineage(parent(e), 3).map(names).join(" "),
+      notice: notice ? names(notice) + " " + text(notice, 300) : "",
+      link: address(e).slice(0, 4096),
+      nofollow: /nofollow|none/i.test(e.rel + robots),
+      peers: peers.length,
+      opens: is(e, "summary,[role=tab],[role=treeitem],[aria-expanded],[aria-controls],[aria-haspopup],[aria-selected],[popovertarget],[commandfor],[role=tablist] *"),
+      selects: !!menu(e) && menu(e).form?.method !== "post",
+      pictured: !!isLarge(picture(e)) || (!address(e) && lineage(e, 3).some((a) => a.textContent.length < 200 && first(a, "video,audio"))),
+      overlaid: !!overlay,
+      answers: !!group && lineage(group, 2).some(asks),
+    };
+  };
+
+  // What changes is kept until it is asked for, since the next click may take it away again.
+  let changed = new Set();
+  let stale = true;
+  const counters = new WeakSet();
+  tools.wasCounter = (e) => counters.has(e);
+  let grown = [];
+  let replacedContent = false;
+  const note = (records) => {
+    for (const record of records) {
+      stale = true;
+      const [holder, was] = record.type === "characterData" ? [record.target.parentNode, record.oldValue] : [record.target, record.removedNodes[0]?.nodeValue];
+      if (holder && was?.length < 30 && /\p{Nd}/u.test(was)) counters.add(holder);
+      if (/^(href|src|srcset|poster|data-src)$/.test(record.attributeName)) changed.add(record.target);
+      replacedContent ||= [...record.removedNodes].some((node) => node instanceof Element && (node.textContent.length > 300 || is(node, "a,img") || first(node, "a,img")));
+      for (const node of record.addedNodes) if (node instanceof Element) changed.add(node), grown.push(node);
+    }
+  };
+  const observer = new MutationObserver(note);
+  const observe = (root) => observer.observe(root, { subtree: true, childList: true, attributes: true, characterDataOldValue: true });
+
+  const home = window === top ? "" : location.pathname;
+  const numbers = new Map(); // by a control's key, which is the same after the page has drawn it anew
+  let present = new Map(); // elements by number
+  let pressed, itsFamily, endsList;
+
+  // controls describes each only once.
+  tools.controls = () => {
+    if (!document.body) return { present: [] };
+    if (!selector) {
+      selector = [marked, ...delegated()].join();
+      [document, ...elements(document).map(tools.shadow).filter(Boolean)].forEach(observe);
+      tools.onShadow = observe;
+      robots = first(document.documentElement, "meta[name=robots i]")?.outerHTML ?? "";
+    }
+    if (!stale) return { same: true };
+    stale = false;
+    present = new Map();
+    const fresh = [];
+    const repeats = new Map();
+    const all = find().map((e) => [e, family(e)]);
+    for (const [e, kin] of all) {
+      const title = is(e, "[role=combobox],[aria-haspopup]:not(a)") ? "" : address(e) || label(e); // A menu's button names what was chosen last.
+      const name = [home, kin, title, picture(e)?.getAttribute("src")].join(" ").slice(0, 500);
+      const key = name + repeats.set(name, (repeats.get(name) ?? 0) + 1).get(name);
+      if (!numbers.has(key)) {
+        numbers.set(key, numbers.size + 1);
+        const near = lineage(e, 3)[2] ?? document.body;
+        const peers = address(e) && e.role !== "tab" ? [] : all.filter(([other, its]) => its === kin && (near === document.body || lineage(other, 3)[2] === near) && areAlike(e, other)).map(([other]) => other);
+        fresh.push({ number: numbers.size, key, family: kin, ...describe(e, peers) });
+      }
+      if (present.set(numbers.get(key), e).size === 2000) break;
+    }
+    return { fresh, present: [...present.keys()] };
+  };
+
+  const isItem = (e) => e && !is(e, "p,br,button,a:not([class])") && e.previousElementSibling && sort(e.previousElementSibling) === sort(e) && !first(e, ":scope > button:only-child");
+  const followsList = ({ previousElementSibling: e }) => e && !is(e, "nav,header") && (isItem(e) || isItem(e.lastElementChild));
+  const bringIntoView = (e) => {
+    const { y } = e.getBoundingClientRect();
+    e.scrollIntoViewIfNeeded();
+    if (y !== e.getBoundingClientRect().y || is(e, "input,[popovertarget],[commandfor]")) tools.touch(), (stale = true); // These change no element.
+  };
+
+  // press reports whether a script may have done something. A plain link is not followed.
+  tools.press = (number) => {
+    const e = (pressed = present.get(number));
+    if (!e?.isConnected) return false;
+    [grown, replacedContent, itsFamily, endsList] = [[], false, family(e), lineage(e, 3).some(followsList)];
+    if (!address(e)) bringIntoView(menu(e) ?? e);
+    if (menu(e)) {
+      e.selected = true;
+      for (const type of ["input", "change"]) menu(e).dispatchEvent(new Event(type, { bubbles: true, composed: true }));
+      return true;
+    }
+    let taken = true;
+    const stay = (event) => {
+      taken = event.defaultPrevented || !address(e);
+      const link = within(e, "a");
+      if (link && (address(link) || (/^http/.test(link.href) && !followsHash && !window.onhashchange))) event.preventDefault();
+    };
+    listen(window, "click", stay);
+    const target = is(e, marked) ? e : (picture(e) ?? e);
+    const { x, y, width, height } = target.getBoundingClientRect();
+    const how = { bubbles: true, cancelable: true, composed: true, view: window, detail: 1, isPrimary: true, pointerId: 1, pointerType: "mouse", clientX: x + width / 2, clientY: y + height / 2 };
+    for (const type of presses) target.dispatchEvent(new (type.startsWith("mouse") ? MouseEvent : PointerEvent)(type, how));
+    removeEventListener("click", stay);
+    return taken;
+  };
+
+  // reveal scrolls by a screen if the last press has added something further down.
+  tools.reveal = () => {
+    const below = (e) => e.isConnected && e.getBoundingClientRect().bottom > innerHeight + 1;
+    return grown.some(below) && tools.scroll();
+  };
+
+  tools.effect = () => {
+    const isOuter = (e) => e.isConnected && !lineage(parent(e), 50).some((a) => changed.has(a));
+    const html = [...changed].filter(isOuter).map(tools.markup).join("");
+    changed = new Set();
+    return { url: document.URL, base: document.baseURI, html: html && robots + html, gone: !pressed?.isConnected, changed: stale };
+  };
+
+  // usedUp reports whether the control and its like have given way to an answer, and nothing else has. So do a ballot's buttons, but not a list's.
+  tools.usedUp = (isChoice) => !replacedContent && (isChoice || !endsList) && !(pressed.isConnected ? isUsable(pressed) : find().some((e) => family(e) === itsFamily && grown.some((part) => part.contains(e))));
+
+  // shows reports whether a reader can see an image or a frame with this URL.
+  tools.shows = (url) => elements(document).some((e) => (e.currentSrc || e.src)?.split?.("#")[0] === url && isLarge(e));
+}

@@ -1,0 +1,125 @@
+package browser
+
+// A click reaches no site, but the crawl would fetch what it makes the page miss, and that could be a vote.
+// So such a miss is doubtful until it is shown to be content. Its answer is not to be had, but we can make one up, a
+// stand-in, and see what the page does with that: content is shown, and a receipt is hardly read.
+
+import (
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// standInMark begins the word by which standin.js knows a stand-in.
+const standInMark = "fairsharestandin"
+
+var standInMarks = regexp.MustCompile(standInMark + `\d{0,9}x?`)
+
+// A use is what a page did with an answer.
+type use string
+
+const (
+	ignored use = ""
+	wasRead use = "read"
+	shown   use = "shown"
+	pasted  use = "pasted" // It is shown whatever it is, as a receipt would be too.
+)
+
+var (
+	names = regexp.MustCompile(`[\w-]*\d[\w-]*`)
+	// A file is what servers hand out without running a program. Counters hide behind pictures with a query.
+	file = regexp.MustCompile(`(?i)^[^?]*\.((m?js|css|wasm|woff2?|ttf|otf|jpe?g|webp|avif|m3u8|mpd|ts|m4[asv]|mp[34]|aac|webm|og[agv]|vtt|pdf)($|\?)|(png|svg|[ct]sv|(geo|topo)json|pbf|md)$)`)
+)
+
+// shape is the same for URLs that ask one program for the same kind of thing.
+func shape(address string) string {
+	path, query, _ := strings.Cut(weburl.RequestURI(address), "?")
+	values, _ := url.ParseQuery(query)
+	var parameters []string
+	for name := range values {
+		if sense := codeWords.senseOf(name); sense.has(command) {
+			parameters = append(parameters, name+"="+values.Get(name))
+		} else if !sense.has(paging) {
+			parameters = append(parameters, name)
+		}
+	}
+	slices.Sort(parameters)
+	return weburl.Origin(address) + names.ReplaceAllString(path, "*") + "?" + strings.Join(parameters, "&")
+}
+
+// senseOfURL reads the places in which programs put commands. A long name is a title, which may have any word.
+func senseOfURL(address string) (s sense) {
+	path, query, _ := strings.Cut(weburl.RequestURI(address), "?")
+	places := strings.Split(path, "/")
+	values, _ := url.ParseQuery(query)
+	for name := range values {
+		sense := codeWords.senseOf(name)
+		if s, places = s|sense&paging, append(places, name); sense.has(command) {
+			places = append(places, values.Get(name))
+		}
+	}
+	for _, place := range places {
+		if place, _ = url.PathUnescape(place); len(words(place)) <= 3 {
+			s |= (codeWords.senseOf(place) | labelWords.senseOf(place)) & (change | onward)
+		}
+	}
+	if (urlwords.ActionRule{SignedIn: true}).Matches([]byte(address)) {
+		s |= change
+	}
+	return s
+}
+
+// proofOf returns what the page must do with the answer to a want, for that to be content. If nothing would do, ok is false.
+func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	address := w.URL
+	sense, familiar := senseOfURL(address), r.shapes[shape(address)]
+	switch {
+	case !w.doubtful || r.page.maySendAll(address):
+		return ignored, true
+	case p == changesSite:
+		return "", false
+	case w.request.Request.Method == "POST":
+		_, reads := Page{URL: r.page.URL, Posts: crawl.PostsReads}.details(w.request, address)
+		return ignored, reads
+	case file.MatchString(address):
+		return ignored, true
+	case w.ResourceType == "Image" || w.ResourceType == "Document" && !sense.has(change):
+		return shown, true
+	case sense.has(change) && !familiar:
+		return "", false
+	case c.isRouted(address), !w.Again && w.isCall() && routerData.MatchString(address):
+		return ignored, true
+	case !w.isCall():
+		return ignored, p == showsContent || familiar || w.ResourceType == "Stylesheet" || w.ResourceType == "Font" || w.ResourceType == "Media"
+	case p == showsContent || familiar || c.followed && path(address) == path(c.Link) || sense.has(paging|onward):
+		return wasRead, true
+	}
+	return shown, true
+}
+
+func (u use) reaches(least use) bool {
+	return u == least || u == shown || u == pasted || least == ignored
+}
+
+// routerData matches what Next.js, Remix, SvelteKit, Nuxt, Gatsby and Qwik add to the URL of a page, to get its data.
+var routerData = regexp.MustCompile(`[?&]_(rsc|data)=|^/_next/data/|(\.data|/(__data|_payload|page-data|q-data)\.json)($|\?)`)
+
+// isRouted reports whether a URL is the page that a followed link leads to, or is that page's data.
+func (c *control) isRouted(address string) bool {
+	if c == nil || !c.followed || weburl.Origin(address) != weburl.Origin(c.Link) {
+		return false
+	}
+	data := weburl.RequestURI(address)
+	return address == c.Link || routerData.MatchString(data) && strings.Contains(data, strings.TrimSuffix(path(weburl.RequestURI(c.Link)), "/"))
+}
+
+func (p Page) isClicked() bool { return p.Clicks == crawl.ClicksSafe || p.Clicks == crawl.ClicksAll }
+
+func (p Page) maySendAll(url string) bool { return p.Clicks == crawl.ClicksAll && p.AtSeeds(url) }

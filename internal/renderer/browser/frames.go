@@ -1,0 +1,171 @@
+package browser
+
+// This file looks into all of a page's frames, also those of other sites.
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/runtime"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// maxFrames bounds those whose controls are clicked.
+const maxFrames = 20
+
+type frame struct {
+	context  runtime.ExecutionContextID // zero for the page's own
+	origin   string
+	controls map[int]*control
+	present  []int
+}
+
+// listFrames asks for the frames only when there may be new ones. To be told of them is also to be told all that the page logs.
+func (r *reader) listFrames() {
+	navigations := r.navigations.Load()
+	if navigations == r.listed || navigations == 0 {
+		return
+	}
+	r.listed = navigations
+	do(r.tab, r.session, runtime.DiscardConsoleEntries, cdp.Empty{})
+	do(r.tab, r.session, runtime.Enable, cdp.Empty{})
+	do(r.tab, r.session, runtime.Disable, cdp.Empty{})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	frames := []*frame{r.frames[0]}
+	for _, f := range r.announced {
+		if i := slices.IndexFunc(r.frames, func(old *frame) bool { return old.context == f.context }); i >= 0 {
+			f = r.frames[i]
+		}
+		frames = append(frames, f)
+	}
+	r.frames, r.announced = frames, nil
+}
+
+func (t *tab) announce(event []byte) {
+	var created struct {
+		Context struct {
+			ID      runtime.ExecutionContextID
+			Origin  string
+			AuxData struct{ FrameID cdp.FrameID }
+		}
+	}
+	json.Unmarshal(event, &created)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c := created.Context; c.AuxData.FrameID != t.frame && len(t.announced) < maxFrames {
+		t.announced = append(t.announced, &frame{context: c.ID, origin: c.Origin})
+	}
+}
+
+// A sight is a control that a frame has not shown before.
+type sight struct {
+	description
+	frame *frame
+}
+
+func (r *reader) look() (seen []sight) {
+	r.listFrames()
+	for _, f := range r.frames {
+		var found struct { // The page can forge the answer, so its length must not decide what we allocate.
+			Same    bool
+			Fresh   [maxControls]*description
+			Present [maxControls + 1]int
+		}
+		if r.evaluateIn(f.context, "__fairshare.controls()", &found); found.Same {
+			continue
+		}
+		f.present = found.Present[:max(0, slices.Index(found.Present[:], 0))]
+		for _, d := range found.Fresh {
+			if d != nil && !strings.Contains(d.Key, standInMark) {
+				d.Key, d.Family, d.Overlaid = f.origin+d.Key, f.origin+d.Family, d.Overlaid || f.context != 0 && labelWords.senseOf(d.Notice).has(privacy)
+				seen = append(seen, sight{*d, f})
+			}
+		}
+	}
+	return seen
+}
+
+func (r *reader) isNewLink(s sight) bool { return s.Link != "" && r.byKey[s.Key] == nil }
+
+// take adds sights to the tour. Those that a stand-in has made are not clicked.
+func (r *reader) take(seen []sight, madeUp bool) {
+	for _, s := range seen[:min(len(seen), max(0, 2*maxControls-len(r.all)))] {
+		c, isNew := r.meet(s.description)
+		if s.frame.controls == nil {
+			s.frame.controls = map[int]*control{}
+		}
+		s.frame.controls[s.Number], c.frame = c, s.frame
+		if isNew && (madeUp || c.Link != "" && !r.mayPress(c)) {
+			c.done = true
+		}
+	}
+	r.present = nil
+	for _, f := range r.frames {
+		for _, number := range f.present {
+			if c := f.controls[number]; c != nil {
+				r.present = append(r.present, c)
+			}
+		}
+	}
+}
+
+// mayPress keeps a router from fetching the data of pages that are not the crawl's.
+func (r *reader) mayPress(link *control) bool {
+	url, err := weburl.Normalize(link.Link)
+	here, _ := weburl.Normalize(r.url)
+	if !link.Nofollow || !r.page.ObeyNofollow {
+		r.requests.followRoute(link.Link)
+	}
+	if err != nil || url == here {
+		return false
+	}
+	link.Link = url
+	link.followed = weburl.Origin(url) == weburl.Origin(here) && !(link.Nofollow && r.page.ObeyNofollow) && r.page.Takes(url, crawl.HopLink)
+	if link.followed {
+		return link.rank != rankLink || !r.hasRouted(url)
+	}
+	return path(url) == path(here) || link.rank != rankLink || file.MatchString(url) || link.frame.context != 0 && weburl.Origin(url) == link.frame.origin
+}
+
+// hasRouted reports whether the archive is known to have what a router needs for a link.
+func (r *reader) hasRouted(link string) bool {
+	data, ok := r.routed[link]
+	if data != "" {
+		saved, err := r.requests.archive.Open(r.ctx, data)
+		if ok = err == nil; ok {
+			saved.Close()
+			r.routed[link] = ""
+		}
+	}
+	return ok
+}
+
+// effects is what the page has changed since the last call.
+type effects struct {
+	documents []*document // only their new parts
+	changed   bool
+	gone      bool // the control that was pressed
+}
+
+func (r *reader) effects(pressed *control) (all effects) {
+	for _, f := range r.frames {
+		var effect struct {
+			URL, Base, HTML string
+			Gone, Changed   bool
+		}
+		if r.evaluateIn(f.context, "__fairshare.effect()", &effect); f.context == 0 {
+			r.url = cmp.Or(withoutAnchor(effect.URL), r.url)
+		}
+		all.changed = all.changed || effect.Changed
+		if all.gone = all.gone || effect.Gone && f == pressed.frame; effect.HTML != "" {
+			all.documents = append(all.documents, &document{URL: effect.Base, HTML: effect.HTML})
+		}
+	}
+	return all
+}

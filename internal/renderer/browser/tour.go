@@ -1,0 +1,182 @@
+package browser
+
+// This file chooses what to click next. It does no I/O.
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// patience is how many clicks in a row may lead to nothing new: of one that goes onward, or of controls that each reveal the next.
+	patience = 4
+	// familyPatience is the same for a family that clicks have revealed, such as a calendar's days.
+	familyPatience = 12
+	// plainLinks is how many links of a family must be plain, for the others to count as such.
+	plainLinks = 3
+)
+
+type control struct {
+	description
+	purpose  purpose
+	rank     rank
+	frame    *frame // in which it was last seen
+	family   *family
+	followed bool // It is a link that the crawl follows.
+
+	via    *control // whose click revealed it
+	batch  int      // Those that appeared together share it.
+	barren int      // how many of the clicks that led to it, counting backwards, found nothing
+
+	done      bool
+	clicks    int
+	fruitless int // of the latest of those
+	detours   int // clicks and loads that may still be spent on bringing it back
+}
+
+type family struct {
+	members          []*control
+	leaves           bool // A member has led to another page.
+	order            int  // of its first fruit, from 1
+	fruit, fruitless int
+	fruitAtChoice    map[*family]int // its fruit when a member of the other was last chosen
+}
+
+// A tour is the clicks on one page. It goes depth first, since a click may hide what the last one revealed.
+// What is hidden before its turn is brought back, by the clicks that led to it or by loading the page again.
+type tour struct {
+	bold     bool // Controls that change something are clicked like others.
+	byKey    map[string]*control
+	all      []*control
+	families map[string]*family
+	fruitful []*family
+	last     *control
+	batch    int
+}
+
+// meet returns the control that has a description, which the last click has revealed if it is new.
+func (t *tour) meet(d description) (c *control, isNew bool) {
+	if c = t.byKey[d.Key]; c != nil {
+		c.Number = d.Number
+		return c, false
+	}
+	if t.byKey == nil {
+		t.byKey, t.families = map[string]*control{}, map[string]*family{}
+	}
+	c = &control{description: d, via: t.last, batch: t.batch, detours: 1}
+	if c.purpose, c.rank = d.judge(); t.bold && c.rank == rankChange {
+		c.rank = rankUnknown
+	}
+	if via := c.via; via != nil {
+		c.detours = via.detours + via.clicks + 1
+		if via.fruitless > 0 {
+			c.barren = via.barren + 1
+		}
+	}
+	name := d.Family + string(rune(c.rank))
+	if t.families[name] == nil {
+		t.families[name] = &family{fruitAtChoice: map[*family]int{}}
+	}
+	c.family, c.done = t.families[name], c.barren >= patience
+	t.byKey[d.Key], t.all, c.family.members = c, append(t.all, c), append(c.family.members, c)
+	return c, true
+}
+
+func (c *control) isDue() bool {
+	switch f := c.family; {
+	case c.done:
+		return false
+	case c.rank == rankChange: // It is clicked only for the warning.
+		return f.fruit+f.fruitless == 0
+	case c.rank == rankLink:
+		return f.fruitless < plainLinks || f.fruit > 0 && f.fruitless < familyPatience
+	}
+	return c.via == nil || c.family.fruitless < familyPatience
+}
+
+// next returns which of the controls that are present to click. If none, it reports whether to load the page again.
+func (t *tour) next(present []*control) (c *control, reload bool) {
+	if due := slices.DeleteFunc(slices.Clone(present), func(c *control) bool { return !c.isDue() }); len(due) > 0 {
+		c = slices.MinFunc(due, func(a, b *control) int {
+			return cmp.Or(cmp.Compare(a.stage(), b.stage()), cmp.Compare(b.batch, a.batch), cmp.Compare(a.rank, b.rank))
+		})
+	}
+	for _, hidden := range t.all {
+		if !hidden.isDue() || hidden.detours == 0 || hidden.rank == rankRetreat || hidden.rank == rankChange || c != nil && c.stage() <= hidden.stage() {
+			continue
+		}
+		hidden.detours--
+		for via := hidden.via; via != nil; via = via.via {
+			if slices.Contains(present, via) {
+				return via, false
+			}
+		}
+		t.last = nil
+		return nil, true
+	}
+	return c, false
+}
+
+// stage puts links and changes after all else, whenever they appeared.
+func (c *control) stage() rank {
+	if c.family.leaves {
+		return max(c.rank, rankLink)
+	}
+	return max(c.rank, rankRetreat)
+}
+
+// An outcome is what came of a click.
+type outcome struct {
+	fruitful bool // The page asked for something new, or showed a new link. For a link: a script took it over.
+	left     bool // It led to another page.
+	spent    bool // There is no use in clicking it again.
+}
+
+// passOver notes a click that has done nothing.
+func (t *tour) passOver(c *control) {
+	c.done, c.clicks, c.family.fruitless = true, c.clicks+1, c.family.fruitless+1
+}
+
+func (t *tour) clicked(c *control, o outcome) {
+	f, detour := c.family, c.done
+	t.last, t.batch, c.clicks = c, t.batch+1, c.clicks+1
+	if f.leaves = f.leaves || o.left; o.fruitful {
+		c.fruitless, f.fruitless, f.fruit = 0, 0, f.fruit+1
+	} else if !detour {
+		c.fruitless, f.fruitless = c.fruitless+1, f.fruitless+1
+	}
+	isChoice := c.Peers > 1 && c.rank != rankOnward
+	c.done = o.spent || !o.fruitful && (detour || c.rank != rankOnward || c.fruitless >= patience) || isChoice && (c.Opens || c.Selects)
+	if c.rank == rankAssent { // The notice's other buttons would show no more.
+		for _, other := range t.all {
+			other.done = other.done || other.Notice == c.Notice && other.rank == rankConsent
+		}
+	}
+	if !o.fruitful || c.stage() > rankRetreat {
+		return
+	}
+	if f.order == 0 {
+		t.fruitful = append(t.fruitful, f)
+		f.order = len(t.fruitful)
+	}
+	if isChoice {
+		t.repeatBefore(f)
+	}
+}
+
+// repeatBefore has the families that bore fruit before this one, or were revealed by it, clicked again. They may ask for
+// other things after its choice, as a pager does under another tab. One for which that was once in vain is left alone.
+func (t *tour) repeatBefore(chosen *family) {
+	for _, f := range t.fruitful {
+		via := f.members[0].via
+		if f == chosen || f.order > chosen.order && (via == nil || via.family != chosen) || f.fruitAtChoice[chosen] == f.fruit {
+			continue
+		}
+		f.fruitAtChoice[chosen] = f.fruit
+		for _, c := range f.members {
+			if c.clicks > 0 {
+				c.done, c.fruitless, c.batch, c.detours = false, 0, t.batch, 0
+			}
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package browser
+
+// This file keeps what clicks ask for, until clicks.go has judged it.
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/chromedp/cdproto/cdp"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// A want is a request that a click has caused, and that the archive cannot answer.
+type want struct {
+	request
+	*resource
+}
+
+// doubts is what requests knows of clicks.
+type doubts struct {
+	clicking bool
+	pressed  *control
+	routedBy string // what it has asked for, to show the page that it leads to
+	clicks   int
+	frames   map[cdp.FrameID]int // the click during which each made its first request
+	shapes   map[string]bool     // of the requests that are beyond doubt
+
+	held       []request // They get no answer, since a failure might take other controls off the page.
+	ignoresAny bool      // Nor do others, ever.
+	wants      []want    // not yet judged
+	departures []string  // where the page has tried to go since
+	marked     []string  // the stand-ins that it has taken for the URLs of pictures
+}
+
+// isPrompted reports whether a click may be the reason for a request. What a new frame loads is that frame's own affair.
+func (d *doubts) isPrompted(q request, url string) bool {
+	if d.frames == nil {
+		d.frames, d.shapes = map[cdp.FrameID]int{}, map[string]bool{}
+	}
+	if _, known := d.frames[q.FrameID]; !known {
+		d.frames[q.FrameID] = -1 // It is a worker, or a frame that a script has written.
+		if q.ResourceType == "Document" {
+			d.frames[q.FrameID] = d.clicks
+		}
+	}
+	if d.clicking && q.RedirectedRequestID == "" && (d.frames[q.FrameID] != d.clicks || q.ResourceType == "Document") {
+		return true
+	}
+	if len(d.shapes) < maxURLs {
+		d.shapes[shape(url)] = true
+	}
+	return false
+}
+
+// isMadeUp reports whether the page has made a request of a stand-in.
+func (r *requests) isMadeUp(q request) bool {
+	body, _ := q.body()
+	mark := standInMarks.FindString(q.Request.URL + body)
+	if mark != "" && q.isLeaf() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.marked = append(r.marked, mark)
+	}
+	return mark != ""
+}
+
+// locked runs f with the lock, for what clicks.go reads and changes.
+func (r *requests) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+// loadPrompted keeps a router from showing another page, since that asks for no more than it will in its own render.
+func (r *requests) loadPrompted(q request, res *resource, routed bool) response {
+	answer := res.load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if res.missed {
+		r.wants = append(r.wants, want{q, res})
+	}
+	if routed {
+		r.routedBy = res.name
+	}
+	switch {
+	case res.missed && q.ResourceType == "Image":
+		return blankPicture()
+	case res.missed && res.Again || routed:
+		r.held, answer.held = append(r.held, q), true
+	}
+	return answer
+}
+
+func (r *requests) beginClick(c *control) {
+	r.locked(func() { r.clicking, r.clicks, r.pressed, r.routedBy = true, r.clicks+1, c, "" })
+}
+
+func (r *requests) routerData() (name string) {
+	r.locked(func() { name = r.routedBy })
+	return name
+}
+
+// useful counts what the page has asked for, and has got or will get.
+func (r *requests) useful() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, res := range r.order {
+		if !res.surplus && (!res.missed || !res.doubtful) {
+			n++
+		}
+	}
+	return n
+}
+
+// expectPage lets the page be loaded once more.
+func (r *requests) expectPage() {
+	r.locked(func() { r.clicking, r.navigated, r.held, r.wants = false, false, nil, nil })
+}
+
+func (r *requests) takeWants() (wants []want) {
+	r.locked(func() { wants, r.wants = r.wants, nil })
+	return wants
+}
+
+func (r *requests) takeDepartures() (urls []string) {
+	r.locked(func() { urls, r.departures = r.departures, nil })
+	return urls
+}
+
+func (r *requests) holdsAny() (holds bool) {
+	r.locked(func() { holds = len(r.held) > 0 || r.ignoresAny })
+	return holds
+}
+
+func (r *requests) failHeld(ctx context.Context, tools *devTools) {
+	var held []request
+	r.locked(func() { held, r.held = r.held, nil })
+	for _, q := range held {
+		r.answer(ctx, tools, q, response{})
+	}
+}
+
+// standIn answers a held request with a body that is both JSON and HTML.
+func (r *requests) standIn(ctx context.Context, tools *devTools, q request, mark string) {
+	r.locked(func() {
+		r.held = slices.DeleteFunc(r.held, func(held request) bool { return held.RequestID == q.RequestID })
+	})
+	kind := "application/json"
+	if strings.HasPrefix(q.header().Get("Accept"), "text/html") {
+		kind = "text/html"
+	}
+	r.answer(ctx, tools, q, response{status: http.StatusOK, phrase: mark, header: http.Header{"Content-Type": {kind}}, body: []byte(`"<p>` + mark + `</p>"`)})
+}
+
+func (r *requests) hasPictured(mark string) (has bool) {
+	r.locked(func() { has = slices.Contains(r.marked, mark) })
+	return has
+}
+
+func (r *requests) believe(w want, chained bool) {
+	r.locked(func() { w.doubtful, w.Chained = false, w.Chained || w.doubtful && chained })
+}
+
+// awaitsChain reports whether a click that followed others has missed something that will bring another round.
+func (r *requests) awaitsChain() (awaits bool) {
+	r.locked(func() {
+		awaits = slices.ContainsFunc(r.order, func(res *resource) bool { return res.Chained && res.Again && r.page.Takes(res.URL, crawl.HopEmbed) })
+	})
+	return awaits
+}
+
+// forget drops wants without a warning.
+func (r *requests) forget(wants ...want) {
+	for _, w := range wants {
+		r.locked(func() { w.moot = true })
+	}
+}
+
+func (r *requests) withhold(url string) {
+	r.locked(func() { r.found.Withheld = append(r.found.Withheld[:min(len(r.found.Withheld), maxExamples-1)], url) })
+}
+
+func (r *requests) leaveUnclicked(some bool) {
+	r.locked(func() { r.found.Unclicked = r.found.Unclicked || some })
+}
