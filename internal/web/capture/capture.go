@@ -172,6 +172,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 // Searchable reports whether x's body can have links.
 func Searchable(x *fetch.Exchange) bool { return links.Searchable(x.URL, contentType(x)) }
 
+// Streams reports whether Search reads x's body piece by piece, as it arrived.
+func Streams(x *fetch.Exchange) bool { return links.IsPDF(x.URL, contentType(x)) && !x.IsEncoded() }
+
 func contentType(x *fetch.Exchange) string {
 	return links.Sniff(strings.Join(slices.Collect(x.Headers("Content-Type")), ","), x.Start)
 }

@@ -75,6 +75,9 @@ func (x *Exchange) CodingBreaksOff() bool {
 	return x.framing.left == untilClose && x.decoded.unfinished
 }
 
+// IsEncoded reports whether the body has a content encoding.
+func (x *Exchange) IsEncoded() bool { return len(x.codings()) > 0 }
+
 // NeedsWindow reports whether decoding even a little of the body may take tens of megabytes.
 func (x *Exchange) NeedsWindow() bool { return largeWindows(x.codings()) > 0 }
 
@@ -88,7 +91,9 @@ func (x *Exchange) WithContent(limit int, use func()) bool {
 	if len(codings) == 0 {
 		expected = int(x.BodySize())
 	}
-	buffer := make([]byte, cmp.Or(expected, limit-1)+1)
+	room := cmp.Or(expected, limit-1) + 1
+	buffer := x.wire.storage.buffer(room)[:room]
+	defer x.wire.storage.release(buffer)
 	var size int
 	var err error
 	x.ReadContent(int64(len(buffer)), func(content io.Reader) { size, err = io.ReadFull(content, buffer) })

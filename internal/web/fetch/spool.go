@@ -14,8 +14,8 @@ import (
 // MemoryBytes is the most that a response holds in memory. A larger one lies in a file.
 const MemoryBytes = 512 << 10
 
-// smallBytes is enough for most responses. Buffers double from there to MemoryBytes.
-const smallBytes, bufferSizes = 64 << 10, 4
+// smallBytes is enough for most responses. Buffers double from there, and larger ones than 2 MiB are not kept.
+const smallBytes, bufferSizes = 64 << 10, 6
 
 // storage lends out the memory and the files that responses are kept in.
 type storage struct {
@@ -33,9 +33,12 @@ func newStorage(dir string) (*storage, error) {
 	return &storage{dir: dir}, nil
 }
 
-// buffer returns an empty one with room for size bytes, which are at most MemoryBytes.
+// buffer returns an empty one with room for size bytes.
 func (s *storage) buffer(size int) []byte {
 	class := bits.Len(uint(max(size-1, 0) / smallBytes))
+	if class >= bufferSizes {
+		return make([]byte, 0, size)
+	}
 	if buffer, ok := s.buffers[class].Get().(*[]byte); ok {
 		return *buffer
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/pdfcpu/pdfcpu/pkg/filter"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
@@ -42,12 +43,16 @@ type reader struct {
 	trailer types.Dict // nil unless the file is encrypted
 }
 
+var buffers = sync.Pool{New: func() any { return new([maxStreamBytes]byte) }}
+
 // Links calls yield with the target of each link to a URL or to another file, and reports whether it has found all.
 // It tells proceed of each piece of work, by its bytes, and stops once that reports false.
 func Links(file io.Reader, proceed func(steps int) bool, yield func(ref string)) (all bool) {
 	r := reader{yield: yield, proceed: proceed, allowance: maxDecodedBytes}
 	objects := bufio.NewScanner(file)
-	objects.Buffer(make([]byte, 64<<10), maxStreamBytes)
+	buffer := buffers.Get().(*[maxStreamBytes]byte)
+	defer buffers.Put(buffer)
+	objects.Buffer(buffer[:], maxStreamBytes)
 	objects.Split(newSplitter())
 	for objects.Scan() && proceed(len(objects.Bytes())) {
 		before, object, _ := bytes.Cut(objects.Bytes(), []byte("obj"))

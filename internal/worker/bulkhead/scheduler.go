@@ -29,9 +29,10 @@ type Scheduler struct {
 	perCrawl int // of those, for one crawl
 	spare    int // further steps, each in the place of one that has overrun
 	poller   *wait.Poller
+	unpolled atomic.Int64 // nanoseconds of turns since it last yielded to that
 
 	mu       sync.Mutex
-	running  int // goroutines
+	running  int // turns
 	overruns int
 	queues   []*Queue      // those with steps
 	clock    time.Duration // what the crawl that ran last had used
@@ -42,10 +43,16 @@ type Queue struct {
 	// The queues of one tenant that wait together get as much as a single queue. Empty means no tenant.
 	Tenant string
 
-	steps   []func()
+	steps   []step
 	running int
 	used    time.Duration
 	spent   atomic.Int64 // nanoseconds that its steps have run, without the credit that used forfeits
+}
+
+// A step waits for its turn. It is work for one of the scheduler's goroutines, or a seat whose own goroutine is to be woken.
+type step struct {
+	work    func(*Seat)
+	granted chan struct{}
 }
 
 // Spent is how long the queue's steps have run.
@@ -57,85 +64,82 @@ func NewScheduler(width, perCrawl, spare int, poller *wait.Poller) *Scheduler {
 	return &Scheduler{width: width, perCrawl: perCrawl, spare: spare, poller: poller}
 }
 
-// Submit runs step in its turn. The caller bounds how many it submits.
-func (s *Scheduler) Submit(q *Queue, step func()) {
+// Submit runs work in its turn. The caller bounds how much it submits.
+func (s *Scheduler) Submit(q *Queue, work func()) { s.SubmitSeated(q, func(*Seat) { work() }) }
+
+// SubmitSeated is Submit for work that may need more turns. It gets a seat that is taken, and need not leave it.
+func (s *Scheduler) SubmitSeated(q *Queue, work func(*Seat)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.add(q, step{work: work})
+	s.dispatch(nil)
+}
+
+func (s *Scheduler) add(q *Queue, next step) {
 	if len(q.steps) == 0 {
 		q.used = max(q.used, s.clock) // idleness earns no credit
 		s.queues = append(s.queues, q)
 	}
-	q.steps = append(q.steps, step)
-	if q.running < s.perCrawl {
-		s.addRunner()
-	}
+	q.steps = append(q.steps, next)
 }
 
-func (s *Scheduler) room() int { return s.width + min(s.overruns, s.spare) - s.running }
-
-func (s *Scheduler) addRunner() {
-	if s.room() > 0 {
-		s.running++
-		go s.run()
-	}
-}
+func (s *Scheduler) hasRoom() bool { return s.running < s.width+min(max(s.overruns, 0), s.spare) }
 
 // overrun counts a step that runs too long, and with -1 its end. The two may come in either order.
 func (s *Scheduler) overrun(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.overruns += n
-	s.addRunner()
+	s.dispatch(nil)
 }
 
-func (s *Scheduler) run() {
+// dispatch begins the turns for which there is room. It returns the first work in place of starting it, if there is a free seat to run it in.
+func (s *Scheduler) dispatch(free *Seat) (work func(*Seat)) {
+	for s.hasRoom() {
+		best := -1
+		for i, q := range s.queues {
+			if q.running < s.perCrawl && (best < 0 || q.used < s.queues[best].used) {
+				best = i
+			}
+		}
+		if best < 0 {
+			break
+		}
+		q := s.queues[best]
+		next := q.steps[0]
+		q.steps[0], q.steps = step{}, q.steps[1:]
+		if len(q.steps) == 0 {
+			s.queues = slices.Delete(s.queues, best, best+1)
+		}
+		s.running, q.running, s.clock = s.running+1, q.running+1, max(s.clock, q.used)
+		switch {
+		case next.granted != nil:
+			close(next.granted)
+		case free != nil && work == nil:
+			free.queue, work = q, next.work
+		default:
+			go s.run(s.Seat(q), next.work)
+		}
+	}
+	return work
+}
+
+func (s *Scheduler) run(seat *Seat, work func(*Seat)) {
 	pprof.SetGoroutineLabels(context.Background()) // it is not the work of the crawl that started it
-	began := time.Now()
-	for q, step := s.next(nil, 0); step != nil; {
-		start := time.Now()
-		watch := time.AfterFunc(overrunTime, func() { s.overrun(1) })
-		step()
-		if !watch.Stop() {
-			s.overrun(-1)
+	for work != nil {
+		seat.begin()
+		if work(seat); !seat.taken {
+			return
 		}
-		took := time.Since(start)
-		runtime.Gosched() // requests and replies come before the next page
-		if time.Since(began) > wait.PollInterval {
-			s.poller.Yield()
-		}
-		q, step = s.next(q, took)
+		work = seat.end(nil, seat)
 	}
 }
 
-// next charges for the step that has ended, and picks another. Without one, the
-// caller must return.
-func (s *Scheduler) next(last *Queue, took time.Duration) (*Queue, func()) {
+// isFull reports whether no core is left to see to the network.
+func (s *Scheduler) isFull() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if last != nil {
-		last.running--
-		last.used += took * time.Duration(1+s.siblings(last))
-		last.spent.Add(int64(took))
-	}
-	best := -1
-	for i, q := range s.queues {
-		if q.running < s.perCrawl && (best < 0 || q.used < s.queues[best].used) {
-			best = i
-		}
-	}
-	if best < 0 || s.room() < 0 && s.running > s.width {
-		s.running--
-		return nil, nil
-	}
-	q := s.queues[best]
-	step := q.steps[0]
-	q.steps[0], q.steps = nil, q.steps[1:]
-	if len(q.steps) == 0 {
-		s.queues = slices.Delete(s.queues, best, best+1)
-	}
-	q.running++
-	s.clock = max(s.clock, q.used)
-	return q, step
+	return s.running >= s.width
 }
 
 // siblings counts the other queues of q's tenant that are waiting.
@@ -152,26 +156,71 @@ func (s *Scheduler) siblings(q *Queue) (n int) {
 type Seat struct {
 	scheduler *Scheduler
 	queue     *Queue
+	taken     bool
 	began     time.Time
-	over      chan struct{}
+	watch     *time.Timer // for an overrun
 }
 
 // Seat returns a seat that is not taken. It can be taken and left many times.
 func (s *Scheduler) Seat(q *Queue) *Seat { return &Seat{scheduler: s, queue: q} }
 
-// Take waits for the queue's turn.
-func (s *Seat) Take() {
-	granted, over := make(chan struct{}), make(chan struct{})
-	s.scheduler.Submit(s.queue, func() {
-		close(granted)
-		<-over
-	})
-	<-granted
-	s.began, s.over = time.Now(), over
+// Take waits for the queue's turn, unless the seat has one.
+func (s *Seat) Take() { s.TakeOr(func() {}) }
+
+// TakeOr is Take, but calls beforeWaiting if it must wait.
+func (s *Seat) TakeOr(beforeWaiting func()) {
+	if s.taken {
+		return
+	}
+	granted := make(chan struct{})
+	s.scheduler.mu.Lock()
+	s.scheduler.add(s.queue, step{granted: granted})
+	s.scheduler.dispatch(nil)
+	s.scheduler.mu.Unlock()
+	if !wait.Closed(granted) {
+		beforeWaiting()
+		<-granted
+	}
+	s.begin()
 }
 
-// Leave lets the next step run.
-func (s *Seat) Leave() { close(s.over) }
+func (s *Seat) begin() {
+	if s.taken, s.began = true, time.Now(); s.scheduler.spare > 0 {
+		scheduler := s.scheduler
+		s.watch = time.AfterFunc(overrunTime, func() { scheduler.overrun(1) })
+	}
+}
+
+// Leave lets the next step run, if the seat is taken.
+func (s *Seat) Leave() {
+	if s.taken {
+		s.end(nil, nil)
+	}
+}
+
+// end charges for a turn, asks for another unless again is nil, and dispatches.
+func (s *Seat) end(again chan struct{}, free *Seat) (next func(*Seat)) {
+	scheduler, q, took := s.scheduler, s.queue, time.Since(s.began)
+	if s.taken = false; s.watch != nil && !s.watch.Stop() {
+		scheduler.overrun(-1)
+	}
+	if scheduler.isFull() {
+		runtime.Gosched() // requests and replies come before the next page
+		if scheduler.unpolled.Add(int64(took)) > int64(wait.PollInterval) {
+			scheduler.unpolled.Store(0)
+			scheduler.poller.Yield()
+		}
+	}
+	scheduler.mu.Lock()
+	defer scheduler.mu.Unlock()
+	scheduler.running, q.running = scheduler.running-1, q.running-1
+	q.used += took * time.Duration(1+scheduler.siblings(q))
+	q.spent.Add(int64(took))
+	if again != nil {
+		scheduler.add(q, step{granted: again})
+	}
+	return scheduler.dispatch(free)
+}
 
 // Pay charges for work that was done without the seat, because it also waits for the store. It returns in the queue's next turn.
 func (s *Seat) Pay(took time.Duration) {
@@ -184,9 +233,14 @@ func (s *Seat) Pay(took time.Duration) {
 
 // Yield lets the network go first, and other crawls too if the turn has lasted long enough.
 func (s *Seat) Yield() {
-	s.scheduler.poller.Yield()
-	if time.Since(s.began) > TurnTime {
-		s.Leave()
-		s.Take()
+	switch took := time.Since(s.began); {
+	case !s.taken:
+	case took > TurnTime:
+		again := make(chan struct{})
+		s.end(again, nil)
+		<-again
+		s.begin()
+	case took > wait.PollInterval && s.scheduler.isFull():
+		s.scheduler.poller.Yield()
 	}
 }

@@ -28,13 +28,14 @@ type response struct {
 	cookies cookies.List // that it set
 	base    string       // the crawl that has earlier
 	earlier index.Entry  // of its URL in the crawl's base; empty if there is none
-	slow    bool         // it has a goroutine of its own, and must take turns at the CPU itself
+	slow    bool         // it may need several turns at the CPU, and wait between them
 
 	signedOut bool          // it shows that the crawl's session has ended
 	processed chan struct{} // unless nil, it is closed once the page has been delivered or dropped
 
 	disk      *bulkhead.Allocation
 	memory    *memory.Charge
+	cpu       *bulkhead.Seat
 	workspace *bulkhead.Seat // nil unless it keeps one until it is delivered
 }
 
@@ -87,18 +88,18 @@ func (p *Pipeline) capture(r *response) {
 
 // queue has a response processed. An ordinary one is dealt with in a single turn.
 func (p *Pipeline) queue(r *response, units int32) {
-	p.submit(units, func() {
-		r.slow = p.isSlow(r) // even finding out has a cost
-		if !r.slow {
-			p.process(r)
-			return
+	process := p.asBacklog(units, func() {
+		if r.slow = p.isSlow(r); r.slow { // even finding out has a cost
+			if p.shared.cfg.Spill && p.memory.NearLimit() {
+				r.Spill()
+			}
+			r.memory.Resize(r.charge())
 		}
-		if p.shared.cfg.Spill && p.memory.NearLimit() {
-			r.Spill()
-		}
-		r.memory.Resize(r.charge())
-		process := p.asBacklog(units, func() { p.process(r) })
-		go process()
+		p.process(r)
+	})
+	p.shared.CPU.SubmitSeated(&p.cpu, func(seat *bulkhead.Seat) {
+		r.cpu = seat
+		process()
 	})
 }
 
@@ -138,6 +139,9 @@ func (p *Pipeline) process(r *response) {
 		}
 	}()
 	page := Page{Result: p.read(r, records)}
+	if r.terms.Spec.OnlyNew != nil || records.isLarge() { // These wait for the store.
+		r.cpu.Leave()
+	}
 	if r.terms.Spec.Scope.MindsDepth() {
 		page.Depth = r.task.Depth
 	}
@@ -153,9 +157,8 @@ func (p *Pipeline) process(r *response) {
 		return
 	}
 	if r.slow { // taking in its links is work too
-		cpu := p.cpuSeat()
-		cpu.Take()
-		defer cpu.Leave()
+		r.cpu.Take()
+		r.cpu.Yield()
 	}
 	p.deliver(page)
 }
@@ -246,6 +249,9 @@ func (p *Pipeline) readRobots(r *response, records io.Writer, from capture.Prove
 	if file.Rules != nil {
 		result.RobotsRules = file.Rules.Encode()
 	}
+	if r.slow {
+		r.cpu.Leave()
+	}
 	found, scope := capture.Found{Entry: file.Entry}, r.terms.Scope
 	switch {
 	case !r.task.Sitemaps:
@@ -266,11 +272,9 @@ func (p *Pipeline) recordRobots(r *response, records io.Writer, from capture.Pro
 		if r.NeedsWindow() {
 			class = heavy
 		}
-		defer p.takeWorkspace(class).Leave()
-		cpu := p.cpuSeat()
-		r.Pace(cpu.Yield)
-		cpu.Take()
-		defer cpu.Leave()
+		defer p.takeWorkspace(r, class).Leave()
+		r.Pace(r.cpu.Yield)
+		r.cpu.Take()
 	}
 	return capture.Robots(records, r.Exchange, from)
 }

@@ -160,7 +160,8 @@ func (r savedPages) search(ctx context.Context, id string, task *wire.Task, e *i
 	disk := r.shared.disk.Allocate(r.opts.Tenant, r.opts.Crawl)
 	defer disk.Release()
 
-	saved := &response{task: task, terms: r.terms, slow: true}
+	saved := &response{task: task, terms: r.terms, slow: true, cpu: r.cpuSeat()}
+	defer saved.cpu.Leave()
 	stream, err := r.open(id, e)
 	if err == nil {
 		saved.Exchange, err = r.shared.cfg.Fetcher.Load(task.Url, stream, func(size int64) error { return disk.Grow(ctx, size) })

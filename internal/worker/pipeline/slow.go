@@ -1,7 +1,7 @@
 package pipeline
 
 // A slow page is one that might take long to read, or much memory: it is large, or its
-// crawl has patterns or looks its links up. It gets a goroutine of its own, which takes short turns at the CPU.
+// crawl has patterns or looks its links up. It takes short turns at the CPU, and ends its turn before it waits for anything.
 // For each step that needs much memory it first takes a workspace, of which the worker
 // has a few for each size of page.
 
@@ -88,9 +88,9 @@ func classify(x *fetch.Exchange) (search, record sizeClass) {
 }
 
 // takeWorkspace waits for the memory that a step of the class needs.
-func (p *Pipeline) takeWorkspace(class sizeClass) *bulkhead.Seat {
+func (p *Pipeline) takeWorkspace(r *response, class sizeClass) *bulkhead.Seat {
 	seat := p.shared.workspaces[class].Seat(&p.workspace[class])
-	seat.Take()
+	seat.TakeOr(r.cpu.Leave)
 	return seat
 }
 
@@ -100,9 +100,10 @@ func (p *Pipeline) cpuSeat() *bulkhead.Seat { return p.shared.CPU.Seat(&p.cpu) }
 // the size of the page explains, so one crawl's patterns hold up no other crawl's pages.
 func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Provenance) (found capture.Found, err error) {
 	if from.Entry.Path == "" {
+		r.cpu.Leave()
 		from.Charset = p.retriedCharset(r, from.Entry)
 	}
-	cpu, scope := p.cpuSeat(), r.terms.Scope
+	cpu, scope := r.cpu, r.terms.Scope
 	r.Pace(cpu.Yield)
 	proceed := func() bool {
 		cpu.Yield()
@@ -110,32 +111,37 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 	}
 	step := func(class sizeClass, work func()) {
 		if class != small {
-			defer p.takeWorkspace(class).Leave()
+			defer p.takeWorkspace(r, class).Leave()
 		}
 		cpu.Take()
-		defer cpu.Leave()
+		cpu.Yield()
 		if err == nil && p.ctx.Err() == nil {
 			work()
 		}
 	}
 
 	var search, record sizeClass
-	charge := p.searchInTurn(func() crawl.Links {
+	charge := p.searchInTurn(r, func() crawl.Links {
 		step(small, func() { search, record = classify(r.Exchange) })
 		find := func() { found, err = capture.Search(r.Exchange, from, scope, proceed) }
 		if search == medium {
 			step(medium, func() {
-				if !r.WithContent(mediumBytes, find) {
+				if capture.Streams(r.Exchange) {
+					find()
+				} else if !r.WithContent(mediumBytes, find) {
 					search = heavy
 				}
 			})
 		}
 		if search == heavy && !scope.HasPatterns() && !r.terms.Spec.IsRetry() {
 			// Its links are as large as the document, so they keep the workspace until they are delivered.
-			r.workspace, search = p.takeWorkspace(heavy), small
+			r.workspace, search = p.takeWorkspace(r, heavy), small
 		}
 		if search != medium {
 			step(search, find)
+		}
+		if scope.HasPatterns() || r.terms.Spec.IsRetry() {
+			cpu.Leave()
 		}
 		if scope.HasPatterns() && len(found.Links) > 0 {
 			p.match(func(m crawl.Matcher, proceed func() bool) {
@@ -158,10 +164,17 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 
 // searchInTurn lets the crawl search a slow page on each core, but none while the links of
 // earlier pages still fill memory. It returns the charge for the new links.
-func (p *Pipeline) searchInTurn(search func() crawl.Links) *memory.Charge {
-	p.searching <- struct{}{}
+func (p *Pipeline) searchInTurn(r *response, search func() crawl.Links) *memory.Charge {
+	select {
+	case p.searching <- struct{}{}:
+	default:
+		r.cpu.Leave()
+		p.searching <- struct{}{}
+	}
 	defer func() { <-p.searching }()
-	for p.memory.Used(memory.Links) > maxLinkBytes && wait.Sleep(p.ctx, linksPoll) {
+	for p.memory.Used(memory.Links) > maxLinkBytes && p.ctx.Err() == nil {
+		r.cpu.Leave()
+		wait.Sleep(p.ctx, linksPoll)
 	}
 	return p.memory.Charge(memory.Links, int64(len(search())))
 }
