@@ -3,6 +3,8 @@ package links
 import (
 	"math"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
@@ -40,8 +42,12 @@ func (s *htmlScanner) names() crawl.Names {
 		return nil
 	}
 	var set NameSet
+	var seen [512]uint64 // Most values come many times.
 	for _, value := range s.named {
-		set.Add(value.in(s.text))
+		if hash := xxh3.Hash(value.in(s.text)); seen[hash%uint64(len(seen))] != hash {
+			seen[hash%uint64(len(seen))] = hash
+			set.Add(value.in(s.text))
+		}
 	}
 	return set.Names
 }

@@ -61,6 +61,7 @@ func (p *page) isErrorPage() bool {
 
 // addText reports whether a block is new, and whether one is new only in how it joins known words.
 func (t *Tracker) addText(p *page) (isNew, rearranged bool) {
+	t.marks.warm(p)
 	newBlock := false
 	for i, n := 0, p.marks.len(); i < n; i++ {
 		mark := p.marks.at(i)

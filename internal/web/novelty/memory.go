@@ -17,6 +17,7 @@ type markSet struct {
 	most       int      // for count
 	scatter    uint32   // is odd and random, since sites choose the keys
 	log        hashes
+	warmth     uint32 // means nothing, but keeps the compiler from dropping the reads of warm
 }
 
 const (
@@ -39,6 +40,17 @@ func markOf(key uint64) uint32 { return max(uint32(key)&^recurs, 2) }
 func (m *markSet) has(key uint64) bool {
 	mark := markOf(key)
 	return m.young != nil && *m.find(m.young, mark) != 0 || m.old != nil && *m.find(m.old, mark) != 0
+}
+
+// warm brings the slots of a page's text into the processor's cache. No read here waits for another, as those of add do.
+func (m *markSet) warm(p *page) {
+	for _, slots := range [][]uint32{m.young, m.old} {
+		shift, sum := bits.LeadingZeros32(uint32(len(slots)-1)), uint32(0)
+		for i := 0; i < p.marks.len() && slots != nil; i++ {
+			sum += slots[markOf(p.key(textKey, uint64(p.marks.at(i))))*m.scatter>>shift]
+		}
+		m.warmth = sum
+	}
 }
 
 // add reports whether the key is new.

@@ -2,7 +2,11 @@ package novelty
 
 // This file cuts text and URLs into pieces, and tells words from numbers and from noise. It knows no language.
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+)
 
 // The classes of bytes.
 const (
@@ -48,6 +52,33 @@ func pieceAt(text []byte, start int) (end int, has uint8) {
 	return end, has
 }
 
+const ones, tops = 0x0101010101010101, 0x8080808080808080
+
+// between returns the top bits of those among eight bytes that lie in a range of ASCII.
+func between(eight, first, last uint64) uint64 {
+	low := eight &^ tops
+	return (low + ones*(0x80-first)) &^ (low + ones*(0x7f-last)) &^ eight & tops
+}
+
+// wordAt takes the byte at start and the small letters that follow it, and returns their hashWord and their end.
+// It takes the first eight at once, since no processor can foresee where a word ends.
+func wordAt(text []byte, start int) (hash uint64, end int) {
+	if hash, end = foldByte(0, text[start]), start+1; start+8 <= cap(text) {
+		x := binary.BigEndian.Uint64(text[start : start+8])
+		n := min(bits.LeadingZeros64(^(between(x, 'a', 'z')|x)&(tops>>8))/8, len(text)-start)
+		x = (x | ones*0x20) >> (uint(64-8*n) & 63)
+		x = x&0x00ff00ff00ff00ff ^ x&0xff00ff00ff00ff00>>1
+		x = x&0x0000ffff0000ffff ^ x&0xffff0000ffff0000>>2
+		if hash, end = x&0xffffffff^x>>32<<28, start+n; n < 8 {
+			return hash, end
+		}
+	}
+	for ; end < len(text) && classes[text[end]]&(lower|wide) != 0; end++ {
+		hash = foldByte(hash, text[end])
+	}
+	return hash, end
+}
+
 func joinsDigits(text []byte, at int) bool {
 	return at > 0 && at+1 < len(text) && classes[text[at-1]]&classes[text[at+1]] == digit
 }
@@ -77,18 +108,25 @@ func isToken(piece []byte, has uint8) bool {
 	if len(piece) < minHexBytes || has&wide != 0 {
 		return false
 	}
+	if has&(upper|digit) == 0 && len(piece) <= maxWordLetters {
+		return false
+	}
 	turns := 0 // between letters and digits, or to a capital inside a word
-	for run, rest := nextRun(piece, letter|digit); len(run) > 0; run, rest = nextRun(rest, letter|digit) {
-		var in uint8
-		isHex := len(run) >= minHexBytes
-		for i, c := range run {
-			class := classes[c]
-			if i > 0 && class != classes[run[i-1]] && (i > 1 || class != lower || in != upper) {
+	for at := 0; at < len(piece); at++ {
+		var in, last, highest uint8
+		start := at
+		for ; at < len(piece) && classes[piece[at]]&(letter|digit) != 0; at++ {
+			class := classes[piece[at]]
+			if class != last {
 				turns++
 			}
-			in, isHex = in|class, isHex && (class == digit || c|0x20 <= 'f')
+			in, last, highest = in|class, class, max(highest, piece[at]|0x20)
 		}
-		mixed := in&digit != 0 && in != digit
+		run := piece[start:at]
+		if turns -= min(len(run), 1); len(run) > 1 && classes[run[0]] == upper && classes[run[1]] == lower {
+			turns--
+		}
+		isHex, mixed := len(run) >= minHexBytes && highest <= 'f', in&digit != 0 && in != digit
 		if len(run) > maxWordLetters || in == digit && len(run) > maxDigits || isHex && mixed && (turns > 1 || in&upper == 0) {
 			return true
 		}

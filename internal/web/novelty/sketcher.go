@@ -287,17 +287,12 @@ func (s *Sketcher) End(page Outline) Sketch {
 
 // hasDigitOrSlash looks at eight bytes at once. The slash comes just before the digits in ASCII.
 func hasDigitOrSlash(text []byte) bool {
-	const ones, tops = 0x0101010101010101, 0x8080808080808080
-	inRange := func(eight []byte) uint64 {
-		x := binary.LittleEndian.Uint64(eight)
-		low := x &^ tops
-		return (low + ones*(0x80-'/')) &^ (low + ones*(0x7f-'9')) &^ x
-	}
+	inRange := func(eight []byte) uint64 { return between(binary.LittleEndian.Uint64(eight), '/', '9') }
 	found := inRange(text[len(text)-8:])
 	for ; len(text) >= 8; text = text[8:] {
 		found |= inRange(text)
 	}
-	return found&tops != 0
+	return found != 0
 }
 
 // read takes a block apart.
@@ -312,13 +307,13 @@ func (s *Sketcher) read(text []byte) *block {
 			continue
 		}
 		// Most pieces are plain words, and are hashed on the way.
-		word := foldByte(0, text[at])
-		for at++; at < len(text) && classes[text[at]]&(lower|wide) != 0; at++ {
-			word = foldByte(word, text[at])
-		}
+		var word uint64
+		word, at = wordAt(text, at)
 		ended := at == len(text) || classes[text[at]]&^point == 0
 		if ended && at-start <= maxWordLetters && classes[text[start]]&letter != 0 {
-			s.addWord(word)
+			if s.addWord(word); at < len(text) && text[at] == ' ' {
+				at++
+			}
 			continue
 		}
 		end, has := pieceAt(text, start)
