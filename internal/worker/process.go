@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
@@ -22,7 +21,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Check(); err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(heapLimit(cfg.MemoryBytes))
+	tuneCollector(cfg.MemoryBytes)
 	lock, err := claimDir(cfg.Dir)
 	if err != nil {
 		return err

@@ -21,7 +21,9 @@ import (
 const (
 	// recordInterval is the least time between two objects, and so about how old shown counts are.
 	recordInterval = 100 * time.Millisecond
-	// awaitedInterval replaces it while a user waits, for the answer to a change or for a crawl to finish.
+	// gatherTime is how long the first change after a pause waits for others, since a worker's commits come in a burst.
+	gatherTime = 40 * time.Millisecond
+	// awaitedInterval replaces both while a user waits, for the answer to a change or for a crawl to finish.
 	awaitedInterval = 20 * time.Millisecond
 	// takeoverAfter is how long the other coordinators leave changes to the one that recorded last.
 	takeoverAfter = 500 * time.Millisecond
@@ -55,6 +57,7 @@ type recorder struct {
 	stale   int64               // objects from before this revision have secrets that were encrypted anew
 	pending map[string]kv.Entry // changes that are not witnessed, which are at most the ledger's keys
 	since   time.Time           // when the record last changed, or pending ceased to be empty
+	woken   time.Time           // the latter
 }
 
 func newRecorder(data kv.KV, objects objects, current record, revision int64) *recorder {
@@ -86,6 +89,9 @@ func (r *recorder) note(entries []kv.Entry) {
 		r.record = next
 		maps.DeleteFunc(r.pending, func(_ string, e kv.Entry) bool { return e.Revision <= next.Witnessed })
 	}
+	if wasIdle && len(r.pending) > 0 {
+		r.woken = time.Now()
+	}
 	restarts := advanced || wasIdle && len(r.pending) > 0
 	if restarts {
 		r.since = time.Now()
@@ -107,7 +113,7 @@ func (r *recorder) turn() time.Time {
 	case r.own == r.record.revision && r.awaited > r.record.Witnessed:
 		return r.triedAt.Add(awaitedInterval)
 	case r.own == r.record.revision || r.record.Witnessed == 0:
-		return r.triedAt.Add(recordInterval)
+		return later(r.triedAt.Add(recordInterval), r.woken.Add(gatherTime))
 	}
 	return later(r.triedAt.Add(recordInterval), r.since.Add(takeoverAfter))
 }

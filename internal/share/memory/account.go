@@ -5,7 +5,7 @@ import "slices"
 const (
 	// MaxPagesBytes is the most records and links that one crawl may hold, however much is free.
 	MaxPagesBytes = 40 << 20
-	// pageBytes is about the most that one page takes. Larger ones lie on disk.
+	// pageBytes is about the most that one page takes of a small worker. Larger ones lie on disk.
 	pageBytes = 1 << 20
 )
 

@@ -99,7 +99,7 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 		extent := pack.NewWriter(s.Names.Extent(h.crawl, 0))
 		pending.WriteExtent(extent)
 		if err = s.Store(h.ctx, h.crawl, extent, pending.Size(), func(w *pack.Writer) { write(w) }); err == nil {
-			result, err = s.Ship(h.ctx, h.crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
+			result, err = s.Commit(h.ctx, commit)
 		}
 	default:
 		result, err = s.Ship(h.ctx, h.crawl, pending.Size(), write)

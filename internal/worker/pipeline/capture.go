@@ -126,9 +126,12 @@ func (p *Pipeline) asBacklog(units int32, step func()) func() {
 	}
 }
 
+// A page whose records take no more than this part of a worker needs no upload of its own.
+const workerBytesPerPage = 512
+
 // process turns a response into a page, delivers that, and frees what the response held.
 func (p *Pipeline) process(r *response) {
-	records := &recordFile{dir: p.shared.cfg.SpoolDir}
+	records := &recordFile{dir: p.shared.cfg.SpoolDir, memoryBytes: min(max(p.shared.cfg.WorkerBytes/workerBytesPerPage, pack.LargeBytes), pack.SpanBytes)}
 	defer func() {
 		r.Close()
 		r.disk.Release() // only now, since its records take about as much

@@ -12,17 +12,18 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/scratch"
 )
 
-// A recordFile collects one response's records: in memory up to pack.LargeBytes, and beyond that in a file in dir
+// A recordFile collects one response's records: in memory up to a limit, and beyond that in a file in dir
 // that has no name. A large body that goes into its record as it is stays in the response's spool instead.
 type recordFile struct {
-	dir       string
-	memory    *bytes.Buffer
-	file      *os.File
-	toFile    *bufio.Writer
-	body      *io.SectionReader // unless nil, it belongs at bodyAt among the bytes in memory
-	bodyAt    int64
-	checksums pack.Splitter // of all the records, if they are large
-	entries   []byte
+	dir         string
+	memoryBytes int64
+	memory      *bytes.Buffer
+	file        *os.File
+	toFile      *bufio.Writer
+	body        *io.SectionReader // unless nil, it belongs at bodyAt among the bytes in memory
+	bodyAt      int64
+	checksums   pack.Splitter // of all the records, if they are large
+	entries     []byte
 }
 
 var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -31,7 +32,7 @@ func (r *recordFile) isLarge() bool { return r.file != nil || r.body != nil }
 
 // Splice implements warc.Splicer.
 func (r *recordFile) Splice(body *io.SectionReader) {
-	if at := int64(r.memory.Len()); !r.isLarge() && at+body.Size() > pack.LargeBytes {
+	if at := int64(r.memory.Len()); !r.isLarge() && at+body.Size() > r.memoryBytes {
 		r.body, r.bodyAt = body, at
 		r.checksums.Write(r.memory.Bytes())
 	}
@@ -47,7 +48,7 @@ func (r *recordFile) Write(p []byte) (int, error) {
 		r.memory.Write(p[ofBody:])
 		return r.checksums.Write(p)
 	case r.file != nil:
-	case r.memory.Len()+len(p) <= pack.LargeBytes:
+	case int64(r.memory.Len()+len(p)) <= r.memoryBytes:
 		return r.memory.Write(p)
 	default:
 		if err := r.spill(); err != nil {

@@ -7,7 +7,7 @@
 // Both steps cost about the same for one page as for a thousand. So all of a worker's crawls
 // commit at the same moments, once in each commit interval (schedule.go), and share one
 // object, a pack, and one call to the ledger. The ledger still decides each commit by itself.
-// Anything large travels alone, so that no other crawl waits for it.
+// Anything large travels alone, so that no other crawl waits for it (extents.go).
 //
 // The [Namer] names objects so that the garbage collector cannot take them before they are
 // committed. The [Repacker] later copies slow crawls' records out of the shared packs, so
@@ -16,7 +16,6 @@ package ship
 
 import (
 	"context"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -30,11 +29,12 @@ import (
 )
 
 const (
-	// linger is how long a pack stays open for the other crawls that commit at the same moment.
-	linger = 4 * time.Millisecond
-	// A pack takes no more crawls once it has this many bytes, or commits.
-	maxPackBytes   = 8 << 20
-	maxPackCommits = 256
+	// A pack stays open for the other crawls that commit at the same moment: for linger, and
+	// for crowdLinger more if a crowd has come by then, since hundreds take a while.
+	linger, crowdLinger, crowd = 4 * time.Millisecond, 40 * time.Millisecond, 16
+	// A pack takes no more crawls once it has this many bytes.
+	maxPackBytes   = 16 << 20
+	maxCallCommits = 256
 	// maxSharedPacks bounds the packs on their way. When the store or the ledger is
 	// slow, the next pack stays open longer, so they get fewer and larger calls.
 	maxSharedPacks = 4
@@ -64,7 +64,7 @@ type Shipper struct {
 	schedule schedule
 }
 
-// A shipment is one pack, and the one call that commits what is in it.
+// A shipment is one pack, and the calls that commit what is in it.
 type shipment struct {
 	ctx     context.Context // ends when nobody waits for it any more
 	cancel  context.CancelFunc
@@ -127,24 +127,10 @@ func (s *Shipper) Commit(ctx context.Context, commit *wire.Commit) (*wire.Commit
 	if err != nil {
 		return nil, err
 	}
-	return results[0], nil
-}
-
-// Upload stores one large page's file as an object of its own, for a later commit to name. The file
-// holds the records that checksums has seen, and then their entries. It fails only when ctx ends.
-func (s *Shipper) Upload(ctx context.Context, file io.ReaderAt, checksums *pack.Splitter, entries []byte) ([]*wire.Span, error) {
-	var name string
-	size := checksums.Size()
-	err := wait.Retry(ctx, nil, func() error {
-		name = s.Names.NameFor(TransferTime(size))
-		return s.store.Put(ctx, name, file, size+int64(len(entries)))
-	})
-	if err != nil {
-		return nil, err
+	if results[0].TooOld {
+		s.Names.UseHeadStart()
 	}
-	spans := pack.Split(name, 0, size, checksums.Checksums())
-	spans[len(spans)-1].Entries = &wire.Ref{Offset: size, Length: int64(len(entries)), Crc: pack.Checksum(0, entries)}
-	return spans, nil
+	return results[0], nil
 }
 
 // TransferTime is how long size bytes take over a poor link.
@@ -176,7 +162,7 @@ func (s *Shipper) newShipment() *shipment {
 // hasRoomFor lets each crawl in only once. A commit that was abandoned stays in its pack,
 // and the ledger would refuse the whole call if the crawl's next commit joined it there.
 func (sh *shipment) hasRoomFor(crawl string) bool {
-	return sh.pack.Size() < maxPackBytes && len(sh.commits) < maxPackCommits && !sh.crawls[crawl]
+	return sh.pack.Size() < maxPackBytes && !sh.crawls[crawl]
 }
 
 func (sh *shipment) add(crawl string, write WriteFunc) (index int) {
@@ -209,6 +195,12 @@ func (s *Shipper) closeLocked(sh *shipment) {
 
 func (s *Shipper) sendShared(sh *shipment, after time.Duration) {
 	wait.Sleep(sh.ctx, after)
+	s.mu.Lock()
+	crowded := s.open == sh && len(sh.crawls) >= crowd
+	s.mu.Unlock()
+	if crowded {
+		wait.Sleep(sh.ctx, crowdLinger)
+	}
 	if s.shared.Acquire(sh.ctx, 1) == nil {
 		defer s.shared.Release(1)
 	}
@@ -222,17 +214,26 @@ func (s *Shipper) sendShared(sh *shipment, after time.Duration) {
 func (s *Shipper) send(sh *shipment) {
 	defer close(sh.done)
 	defer sh.cancel()
-	if sh.err = s.upload(sh); sh.err != nil || len(sh.commits) == 0 {
-		return
+	if sh.err = s.upload(sh); sh.err == nil && len(sh.commits) > 0 {
+		sh.results, sh.err = s.commit(sh.ctx, sh.commits)
 	}
-	sent := time.Now()
-	sh.results, sh.err = s.ledger.Commit(sh.ctx, sh.commits)
-	if slices.ContainsFunc(sh.results, (*wire.CommitResult).GetTooOld) {
-		s.Names.UseHeadStart()
+}
+
+func (s *Shipper) commit(ctx context.Context, commits []*wire.Commit) (results []*wire.CommitResult, _ error) {
+	for some := range slices.Chunk(commits, maxCallCommits) {
+		sent := time.Now()
+		answers, err := s.ledger.Commit(ctx, some)
+		s.mu.Lock()
+		s.schedule.commits.answered(sent, time.Now())
+		s.mu.Unlock()
+		if err != nil {
+			return nil, err
+		}
+		if results = append(results, answers...); slices.ContainsFunc(answers, (*wire.CommitResult).GetTooOld) {
+			s.Names.UseHeadStart()
+		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.schedule.commits.answered(sent, time.Now())
+	return results, nil
 }
 
 // upload notes how long the store took beyond the time of the bytes, which fewer packs would not shorten.
