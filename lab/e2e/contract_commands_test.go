@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -181,8 +182,9 @@ func brokenDownloads(s shell) {
 		if err != nil || info.Size() < 1<<20 {
 			return nil // the garbage collector is at work here too
 		}
-		if data, err := os.ReadFile(path); err == nil {
-			data[len(data)/2]++
+		data, _ := os.ReadFile(path)
+		if at := bytes.Index(data, whole[len(whole)-1<<19:][:64]); at >= 0 { // in the middle of the last page
+			data[at]++
 			return errors.Join(os.Remove(path), os.WriteFile(path, data, 0o600))
 		}
 		return nil
