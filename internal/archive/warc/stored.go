@@ -8,8 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-
-	"github.com/klauspost/compress/flate"
 )
 
 const blockBytes, blockHeaderBytes = math.MaxUint16, 5
@@ -28,20 +26,14 @@ type Splicer interface {
 }
 
 // Store is Stream for a body that is compressed already. Its gzip member has the
-// headers compressed, and then the body as it is. A flush ends on a byte, so other blocks can follow.
+// headers compressed, and then the body as it is.
 func (w *Writer) Store(h *Header, digest Digest, head string, body Body) {
 	if w.out.err != nil {
 		return
 	}
-	if w.heads == nil {
-		w.heads, _ = flate.NewWriter(nil, flate.BestSpeed) // It fails only for an unknown level.
-	}
 	h.finish(int64(len(head))+body.Size(), digest)
 	h.text = append(h.text, head...)
-	w.out.Write(append(w.scrap[:0], ownHeader...))
-	w.heads.Reset(&w.out)
-	w.heads.Write(h.text) // The errors of out stick.
-	w.heads.Flush()
+	w.begin(h.text, false)
 
 	all := blocks{body.SectionReader}
 	if to, ok := w.out.to.(Splicer); ok {
@@ -51,14 +43,14 @@ func (w *Writer) Store(h *Header, digest Digest, head string, body Body) {
 	w.out.fail(body.Each(func(piece []byte) {
 		for crc = crc32.Update(crc, crc32.IEEETable, piece); len(piece) > 0; {
 			if at%blockBytes == 0 {
-				w.out.Write(all.appendHeader(w.scrap[:0], at))
+				w.out.Write(all.appendHeader(w.text[:0], at))
 			}
 			n := min(int64(len(piece)), blockBytes-at%blockBytes)
 			w.out.Write(piece[:n])
 			piece, at = piece[n:], at+n
 		}
 	}))
-	end := append(appendBlockHeader(w.scrap[:0], len(recordEnd), true), recordEnd...)
+	end := append(appendBlockHeader(w.text[:0], len(recordEnd), true), recordEnd...)
 	end = binary.LittleEndian.AppendUint32(end, crc32.Update(crc, crc32.IEEETable, end[blockHeaderBytes:]))
 	w.out.Write(binary.LittleEndian.AppendUint32(end, uint32(at)+uint32(len(h.text)+len(recordEnd))))
 }

@@ -3,7 +3,9 @@ package warc
 import (
 	"cmp"
 	"crypto/sha1"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 
 	"github.com/klauspost/compress/flate"
@@ -18,15 +20,17 @@ const (
 	shortBytes = 48 << 10
 	shortLevel = 3
 	longLevel  = 5
+
+	// Up to tinyBytes, most of the time would go into fetching a compressor's tables from memory.
+	tinyBytes = 2 << 10
 )
 
 // A Writer compresses records. It holds a megabyte or two, so reuse it. An error
 // sticks until Reset, and Flush reports it.
 type Writer struct {
 	out         counter
-	short, long *gzip.Writer  // made when first needed
-	heads       *flate.Writer // likewise, for Store
-	scrap       [32]byte
+	short, long *gzip.Writer // made when first needed
+	text        []byte
 }
 
 // A counter counts what is written through it, and keeps the first error.
@@ -73,12 +77,27 @@ func (w *Writer) compress(h *Header, blockBytes int64, rest func(see func([]byte
 	if w.out.err != nil {
 		return
 	}
+	if blockBytes <= tinyBytes {
+		w.text = append(w.text[:0], h.text...)
+		w.out.fail(rest(func(piece []byte) { w.text = append(w.text, piece...) }))
+		w.text = append(w.text, recordEnd...)
+		w.begin(w.text, true)
+		crc, size := crc32.ChecksumIEEE(w.text), uint32(len(w.text))
+		w.out.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.text[:0], crc), size))
+		return
+	}
 	member := w.compressor(blockBytes)
 	member.Reset(&w.out)
 	member.Write(h.text) // The errors of out stick.
 	w.out.fail(rest(func(piece []byte) { member.Write(piece) }))
-	member.Write(append(w.scrap[:0], recordEnd...))
+	member.Write(append(w.text[:0], recordEnd...))
 	w.out.fail(member.Close())
+}
+
+// begin writes the header of a gzip member, and a short text. That ends on a byte, so other blocks can follow unless it is final.
+func (w *Writer) begin(text []byte, final bool) {
+	w.out.Write([]byte(ownHeader))
+	w.out.fail(flate.StatelessDeflate(&w.out, text, final, nil))
 }
 
 // compressor returns the one for a block of this size.
