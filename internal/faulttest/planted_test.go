@@ -134,7 +134,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/coordinator/upkeep/holdings.go", "if !strings.HasPrefix(name, pack.Prefix) {", `if !strings.HasPrefix(name, "") {`),
 		},
 		"the commit does not wait for its extent": {
-			plant.Replace("internal/worker/ship/shipper.go", "cmp.Or(<-uploaded, err)", "cmp.Or(err)"),
+			plant.Replace("internal/worker/ship/extents.go", "cmp.Or(<-uploaded, err)", "cmp.Or(err)"),
 		},
 		"a file's first extents are taken for orphans": {
 			plant.Replace("internal/archive/orphans.go", "			use(spans)", "use(spans[1:])"),

@@ -222,7 +222,7 @@ func (p *Pipeline) finishWork() {
 // ShouldFlush reports whether the sink should store its pages at once, because their
 // memory will soon stop the crawl.
 func (p *Pipeline) ShouldFlush() bool {
-	return p.memory.Used(memory.Links) > maxLinkBytes/2 || p.memory.NearLimit()
+	return p.memory.Used(memory.Links) > maxLinkBytes*3/4 || p.memory.NearLimit()
 }
 
 // Reserve charges the crawl for records that its sink has made itself.

@@ -32,9 +32,9 @@ const (
 	// A pack stays open for the other crawls that commit at the same moment: for linger, and
 	// for crowdLinger more if a crowd has come by then, since hundreds take a while.
 	linger, crowdLinger, crowd = 4 * time.Millisecond, 40 * time.Millisecond, 16
-	// A pack takes no more crawls once it has this many bytes.
+	// A pack takes no more crawls once it has this many bytes, or commits.
 	maxPackBytes   = 16 << 20
-	maxCallCommits = 256
+	maxPackCommits = 512
 	// maxSharedPacks bounds the packs on their way. When the store or the ledger is
 	// slow, the next pack stays open longer, so they get fewer and larger calls.
 	maxSharedPacks = 4
@@ -64,7 +64,7 @@ type Shipper struct {
 	schedule schedule
 }
 
-// A shipment is one pack, and the calls that commit what is in it.
+// A shipment is one pack, and the one call that commits what is in it.
 type shipment struct {
 	ctx     context.Context // ends when nobody waits for it any more
 	cancel  context.CancelFunc
@@ -73,6 +73,7 @@ type shipment struct {
 	crawls  map[string]bool // those that have written to it
 	waiters int
 
+	stored  chan struct{} // closed once the pack is
 	done    chan struct{} // closed when results and err are set
 	results []*wire.CommitResult
 	err     error
@@ -102,7 +103,14 @@ func (s *Shipper) NextCommit() time.Time {
 // the commit may still take effect.
 func (s *Shipper) Ship(ctx context.Context, crawl string, size int64, write WriteFunc) (*wire.CommitResult, error) {
 	sh, index := s.add(crawl, size, write)
+	var stored chan struct{}
+	if index < 0 {
+		stored = sh.stored
+	}
 	select {
+	case <-stored:
+		s.abandon(sh)
+		return nil, nil
 	case <-sh.done:
 	case <-ctx.Done():
 		s.abandon(sh)
@@ -123,12 +131,9 @@ func (s *Shipper) Commit(ctx context.Context, commit *wire.Commit) (*wire.Commit
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	results, err := s.ledger.Commit(ctx, []*wire.Commit{commit})
+	results, err := s.commit(ctx, []*wire.Commit{commit})
 	if err != nil {
 		return nil, err
-	}
-	if results[0].TooOld {
-		s.Names.UseHeadStart()
 	}
 	return results[0], nil
 }
@@ -154,7 +159,7 @@ func (s *Shipper) add(crawl string, size int64, write WriteFunc) (*shipment, int
 }
 
 func (s *Shipper) newShipment() *shipment {
-	sh := &shipment{pack: pack.NewWriter(s.Names.Name()), crawls: map[string]bool{}, done: make(chan struct{})}
+	sh := &shipment{pack: pack.NewWriter(s.Names.Name()), crawls: map[string]bool{}, stored: make(chan struct{}), done: make(chan struct{})}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	return sh
 }
@@ -162,7 +167,7 @@ func (s *Shipper) newShipment() *shipment {
 // hasRoomFor lets each crawl in only once. A commit that was abandoned stays in its pack,
 // and the ledger would refuse the whole call if the crawl's next commit joined it there.
 func (sh *shipment) hasRoomFor(crawl string) bool {
-	return sh.pack.Size() < maxPackBytes && !sh.crawls[crawl]
+	return sh.pack.Size() < maxPackBytes && len(sh.commits) < maxPackCommits && !sh.crawls[crawl]
 }
 
 func (sh *shipment) add(crawl string, write WriteFunc) (index int) {
@@ -214,26 +219,25 @@ func (s *Shipper) sendShared(sh *shipment, after time.Duration) {
 func (s *Shipper) send(sh *shipment) {
 	defer close(sh.done)
 	defer sh.cancel()
-	if sh.err = s.upload(sh); sh.err == nil && len(sh.commits) > 0 {
-		sh.results, sh.err = s.commit(sh.ctx, sh.commits)
+	if sh.err = s.upload(sh); sh.err != nil {
+		return
 	}
+	if close(sh.stored); len(sh.commits) == 0 {
+		return
+	}
+	sent := time.Now()
+	sh.results, sh.err = s.commit(sh.ctx, sh.commits)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.schedule.commits.answered(sent, time.Now())
 }
 
-func (s *Shipper) commit(ctx context.Context, commits []*wire.Commit) (results []*wire.CommitResult, _ error) {
-	for some := range slices.Chunk(commits, maxCallCommits) {
-		sent := time.Now()
-		answers, err := s.ledger.Commit(ctx, some)
-		s.mu.Lock()
-		s.schedule.commits.answered(sent, time.Now())
-		s.mu.Unlock()
-		if err != nil {
-			return nil, err
-		}
-		if results = append(results, answers...); slices.ContainsFunc(answers, (*wire.CommitResult).GetTooOld) {
-			s.Names.UseHeadStart()
-		}
+func (s *Shipper) commit(ctx context.Context, commits []*wire.Commit) ([]*wire.CommitResult, error) {
+	results, err := s.ledger.Commit(ctx, commits)
+	if slices.ContainsFunc(results, (*wire.CommitResult).GetTooOld) {
+		s.Names.UseHeadStart()
 	}
-	return results, nil
+	return results, err
 }
 
 // upload notes how long the store took beyond the time of the bytes, which fewer packs would not shorten.
