@@ -70,7 +70,7 @@ func TestAListThatLacksAFileWhichTheStoreCannotWitnessEndsInAnError(t *testing.T
 			}
 			return fault
 		})
-		ok(l.Seal(ctx, &wire.SealRequest{Crawl: c.ID, Epoch: term.Epoch, Spans: 1, File: &wire.SealedFile{Object: "a.warc.gz", Length: 10, Crcs: []uint32{0}}}))
+		ok(l.Seal(ctx, &wire.SealRequest{Crawl: c.ID, Epoch: term.Epoch, Spans: 1, File: &wire.SealedFile{Object: "a.warc.gz", Length: 10, Sha1: []byte{1}, Crcs: []uint32{0}}}))
 		time.Sleep(5 * time.Minute)
 		if files, err := walk(); files == 0 && err == nil {
 			t.Error("the list ended without the file, and without an error")

@@ -18,6 +18,7 @@ func checksum(b []byte) uint32 { return pack.Checksum(0, b) }
 // several merges, on the core that also fetches.
 func appendBlock(data, plain []byte) []byte {
 	data = slices.Grow(data, s2.MaxEncodedLen(len(plain)))
+	//lint:ignore SA1019 Stored frontiers are in S2, so its successor would be a second format.
 	return data[:len(data)+len(s2.Encode(data[len(data):cap(data)], plain))]
 }
 
