@@ -48,7 +48,7 @@ func plantedBugs() map[string][]plant.Edit {
 				"if q.pages[digest(page.Url)] == page && page.Rounds > 0 { delete(q.pages, digest(page.Url)) } else if q.pages[digest(page.Url)] == page {"),
 		},
 		"a borrower reports before it has stored": {
-			{File: "internal/worker/ship/planted.go", New: "package ship\n func (s *Shipper) Add(crawl string, size int64, write WriteFunc) { s.add(crawl, size, write) }"},
+			{File: "internal/worker/ship/planted.go", New: "package ship\n func (s *Shipper) Add(crawl string, size int64, write WriteFunc) { s.add(crawl, size, nil, write) }"},
 			plant.Replace("internal/worker/hold/borrower.go", "_, err = s.Ship(b.ctx, b.crawl, size,", "s.Add(b.crawl, size,"),
 		},
 		"records are taken from a loan that has expired": {
@@ -134,7 +134,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/coordinator/upkeep/holdings.go", "if !strings.HasPrefix(name, pack.Prefix) {", `if !strings.HasPrefix(name, "") {`),
 		},
 		"the commit does not wait for its extent": {
-			plant.Replace("internal/worker/ship/extents.go", "cmp.Or(<-uploaded, err)", "cmp.Or(err)"),
+			plant.Replace("internal/worker/ship/shipper.go", "extent == nil || wait", "true || wait"),
 		},
 		"a file's first extents are taken for orphans": {
 			plant.Replace("internal/archive/orphans.go", "			use(spans)", "use(spans[1:])"),

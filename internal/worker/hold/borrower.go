@@ -235,7 +235,10 @@ func (b *borrower) store(pages []pipeline.Page) error {
 	if s := b.cfg.Shipper; b.fillsExtent(size) {
 		extent := pack.NewWriter(s.Names.Extent(b.crawl, 0))
 		spans := extent.Extent(records)
-		err = s.Store(b.ctx, b.crawl, extent, size-extent.Size(), func(w *pack.Writer) { batch.spans = w.Place(spans) })
+		_, err = s.ShipWith(b.ctx, extent, b.crawl, size-extent.Size(), func(w *pack.Writer) *wire.Commit {
+			batch.spans = w.Place(spans)
+			return nil
+		})
 	} else {
 		_, err = s.Ship(b.ctx, b.crawl, size, func(w *pack.Writer) *wire.Commit {
 			batch.spans = w.Records(records)

@@ -98,9 +98,7 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 	case h.fillsExtent(pending.RecordBytes()):
 		extent := pack.NewWriter(s.Names.Extent(h.crawl, 0))
 		pending.WriteExtent(extent)
-		if err = s.Store(h.ctx, h.crawl, extent, pending.Size(), func(w *pack.Writer) { write(w) }); err == nil {
-			result, err = s.Commit(h.ctx, commit)
-		}
+		result, err = s.ShipWith(h.ctx, extent, h.crawl, pending.Size(), write)
 	default:
 		result, err = s.Ship(h.ctx, h.crawl, pending.Size(), write)
 	}

@@ -1,7 +1,6 @@
 package ship
 
 import (
-	"cmp"
 	"context"
 	"io"
 
@@ -12,15 +11,32 @@ import (
 
 // A crawl's records travel in an extent if they are many. They are then never written again.
 
-// Store uploads an extent, and meanwhile has write add about size bytes to a pack. It returns when both are stored, and fails as Ship does.
-func (s *Shipper) Store(ctx context.Context, crawl string, extent *pack.Writer, size int64, write func(*pack.Writer)) error {
+// ShipWith is Ship for sections that name an extent, which it uploads meanwhile.
+func (s *Shipper) ShipWith(ctx context.Context, extent *pack.Writer, crawl string, size int64, write WriteFunc) (*wire.CommitResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	uploaded := make(chan error, 1)
-	go func() { uploaded <- wait.Retry(ctx, nil, func() error { return extent.Upload(ctx, s.store) }) }()
-	_, err := s.Ship(ctx, crawl, size, func(w *pack.Writer) *wire.Commit { write(w); return nil })
-	return cmp.Or(<-uploaded, err)
+	stored := make(chan struct{})
+	go func() {
+		if wait.Retry(ctx, nil, func() error { return extent.Upload(ctx, s.store) }) == nil {
+			close(stored)
+		}
+	}()
+	sh, index := s.add(crawl, size, stored, write)
+	result, err := s.await(ctx, sh, index)
+	if err != nil || result != nil {
+		return result, err
+	}
+	select {
+	case <-stored:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if index < 0 {
+		return nil, nil
+	}
+	// The ledger takes one call of a worker at a time, so this commit too waits for others.
+	return s.Ship(ctx, crawl, 0, func(*pack.Writer) *wire.Commit { return sh.commits[index] })
 }
 
 // StorePage stores the records of one large page, which checksums has seen, as an extent for a later commit to name. It fails only when ctx ends.

@@ -70,10 +70,10 @@ type shipment struct {
 	cancel  context.CancelFunc
 	pack    *pack.Writer
 	commits []*wire.Commit
+	extents []chan struct{} // for each: nil, or closed once the extent that it names is stored
 	crawls  map[string]bool // those that have written to it
 	waiters int
 
-	stored  chan struct{} // closed once the pack is
 	done    chan struct{} // closed when results and err are set
 	results []*wire.CommitResult
 	err     error
@@ -102,15 +102,13 @@ func (s *Shipper) NextCommit() time.Time {
 // the commit, if there is one, is decided. It fails only when ctx or the lease ends, and then
 // the commit may still take effect.
 func (s *Shipper) Ship(ctx context.Context, crawl string, size int64, write WriteFunc) (*wire.CommitResult, error) {
-	sh, index := s.add(crawl, size, write)
-	var stored chan struct{}
-	if index < 0 {
-		stored = sh.stored
-	}
+	sh, index := s.add(crawl, size, nil, write)
+	return s.await(ctx, sh, index)
+}
+
+// await returns the result of a shipment's commit, or nil if that was not sent.
+func (s *Shipper) await(ctx context.Context, sh *shipment, index int) (*wire.CommitResult, error) {
 	select {
-	case <-stored:
-		s.abandon(sh)
-		return nil, nil
 	case <-sh.done:
 	case <-ctx.Done():
 		s.abandon(sh)
@@ -119,7 +117,7 @@ func (s *Shipper) Ship(ctx context.Context, crawl string, size int64, write Writ
 	if sh.err != nil || index < 0 {
 		return nil, sh.err
 	}
-	if sh.results[index].Again {
+	if sh.results[index].GetAgain() {
 		return s.Commit(ctx, sh.commits[index])
 	}
 	return sh.results[index], nil
@@ -142,10 +140,10 @@ func (s *Shipper) Commit(ctx context.Context, commit *wire.Commit) (*wire.Commit
 func TransferTime(size int64) time.Duration { return time.Duration(size>>20) * time.Second }
 
 // add returns the shipment that write has written to, and the index of its commit there, or -1.
-func (s *Shipper) add(crawl string, size int64, write WriteFunc) (*shipment, int) {
+func (s *Shipper) add(crawl string, size int64, extent chan struct{}, write WriteFunc) (*shipment, int) {
 	if size > pack.LargeBytes {
 		sh := s.newShipment()
-		index := sh.add(crawl, write)
+		index := sh.add(crawl, extent, write)
 		go s.send(sh)
 		return sh, index
 	}
@@ -155,11 +153,11 @@ func (s *Shipper) add(crawl string, size int64, write WriteFunc) (*shipment, int
 		s.open = s.newShipment()
 		go s.sendShared(s.open, max(linger, s.schedule.holdBack(time.Now())))
 	}
-	return s.open, s.open.add(crawl, write)
+	return s.open, s.open.add(crawl, extent, write)
 }
 
 func (s *Shipper) newShipment() *shipment {
-	sh := &shipment{pack: pack.NewWriter(s.Names.Name()), crawls: map[string]bool{}, stored: make(chan struct{}), done: make(chan struct{})}
+	sh := &shipment{pack: pack.NewWriter(s.Names.Name()), crawls: map[string]bool{}, done: make(chan struct{})}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	return sh
 }
@@ -170,14 +168,14 @@ func (sh *shipment) hasRoomFor(crawl string) bool {
 	return sh.pack.Size() < maxPackBytes && len(sh.commits) < maxPackCommits && !sh.crawls[crawl]
 }
 
-func (sh *shipment) add(crawl string, write WriteFunc) (index int) {
+func (sh *shipment) add(crawl string, extent chan struct{}, write WriteFunc) (index int) {
 	sh.crawls[crawl] = true
 	commit := write(sh.pack)
 	sh.waiters++
 	if commit == nil {
 		return -1
 	}
-	sh.commits = append(sh.commits, commit)
+	sh.commits, sh.extents = append(sh.commits, commit), append(sh.extents, extent)
 	return len(sh.commits) - 1
 }
 
@@ -215,18 +213,30 @@ func (s *Shipper) sendShared(sh *shipment, after time.Duration) {
 	s.send(sh)
 }
 
-// send uploads, and only then commits.
+// send uploads, and only then commits. It waits for no extent, but leaves out the commit that needs it.
 func (s *Shipper) send(sh *shipment) {
 	defer close(sh.done)
 	defer sh.cancel()
 	if sh.err = s.upload(sh); sh.err != nil {
 		return
 	}
-	if close(sh.stored); len(sh.commits) == 0 {
+	var ready []*wire.Commit
+	var indexes []int
+	for i, extent := range sh.extents {
+		if extent == nil || wait.Closed(extent) {
+			ready, indexes = append(ready, sh.commits[i]), append(indexes, i)
+		}
+	}
+	if sh.results = make([]*wire.CommitResult, len(sh.commits)); len(ready) == 0 {
 		return
 	}
 	sent := time.Now()
-	sh.results, sh.err = s.commit(sh.ctx, sh.commits)
+	results, err := s.commit(sh.ctx, ready)
+	if sh.err = err; err == nil {
+		for i, index := range indexes {
+			sh.results[index] = results[i]
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.schedule.commits.answered(sent, time.Now())
