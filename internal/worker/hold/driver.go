@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -20,6 +21,7 @@ type driver struct {
 	ctx      context.Context // also names the crawl in profiles and in the evidence of a crash
 	stop     context.CancelCauseFunc
 	pipeline *pipeline.Pipeline
+	filled   time.Time // when it last had enough records for an extent; belongs to the goroutine that stores
 
 	wake  wait.Signal // for the goroutine that supplies visits
 	flush wait.Signal // for the one that stores: it should not wait for the commit interval
@@ -37,8 +39,15 @@ func (d *driver) openPipeline(opts pipeline.Options) {
 	d.pipeline = pipeline.New(d.ctx, d.cfg.Resources, opts)
 }
 
+// fillsExtent is called for each batch of records that is to be stored. A crawl that has
+// lately filled an extent needs less for the next, so that little of a fast one is ever copied.
 func (d *driver) fillsExtent(size int64) bool {
-	return size > cmp.Or(d.cfg.ExtentBytes, pack.LargeBytes)
+	const lately, fraction = 5 * time.Second, 4
+	least := cmp.Or(d.cfg.ExtentBytes, pack.LargeBytes)
+	if size > least {
+		d.filled = time.Now()
+	}
+	return size > least/fraction && time.Since(d.filled) < lately
 }
 
 // awaitFlush returns when it is time to store pages. It reports false if the driver has stopped.

@@ -76,6 +76,31 @@ func TestSmallCommitsShareAPackAndDoNotWaitForALargeOne(t *testing.T) {
 	})
 }
 
+func TestACommitWaitsForItsExtentAndNoOtherDoes(t *testing.T) {
+	for took, wantCalls := range map[time.Duration]int64{linger / 2: 1, time.Minute: 2} {
+		withShipper(t, func(t *testing.T, s *Shipper, ledger *fakeLedger, objects *storetest.Store) {
+			objects.SetHook(func(call storetest.Call) (f storetest.Fault) {
+				if pack.IsExtent(call.Name) {
+					f.Delay = took
+				}
+				return f
+			})
+			start, extent := time.Now(), pack.NewWriter(s.Names.Extent("fast", 0))
+			extent.Section([]byte("records"))
+			var crawls sync.WaitGroup
+			crawls.Go(func() {
+				if err := ship(t.Context(), s, "slow", 10); err != nil || time.Since(start) > linger {
+					t.Errorf("the other crawl, after %v: %v", time.Since(start), err)
+				}
+			})
+			result, err := s.ShipWith(t.Context(), extent, "fast", 0, func(*pack.Writer) *wire.Commit { return &wire.Commit{Crawl: "fast"} })
+			if crawls.Wait(); err != nil || result.Why != "fast" || time.Since(start) < took || ledger.calls.Load() != wantCalls {
+				t.Errorf("after %v and %d calls: %v, %v", time.Since(start), ledger.calls.Load(), result, err)
+			}
+		})
+	}
+}
+
 func TestNothingIsCommittedUntilTheStoreHasAcknowledgedIt(t *testing.T) {
 	withShipper(t, func(t *testing.T, s *Shipper, ledger *fakeLedger, objects *storetest.Store) {
 		objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected, Lands: true} })
