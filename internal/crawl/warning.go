@@ -71,12 +71,12 @@ func (c WarningCode) Advice() string {
 	case WarnNotRendered:
 		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages first. Or they were passed over for being like others that loaded nothing: crawl again with render set to all."
 	case WarnRenderIncomplete:
-		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, had too many controls, or needed files that did not come. Check the pages in replay."
+		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay."
 	case WarnNotCaptured:
 		return "These pages make requests that were not sent, such as WebSockets, or POSTs that might change something. What they would show from the answers is missing. " +
 			"If the site's owner says that its POSTs are harmless, crawl it again with posts set to all."
 	case WarnClickWithheld:
-		return "These pages have buttons or other controls whose requests were not sent, since they might change something at the site, as a vote does. " +
+		return "These pages have buttons or other controls whose requests were not sent, since they might change something at the site, as a vote does. Or they have too many to try. " +
 			"Try the example's controls in replay. If content is missing and they are all harmless, crawl again with clicks set to all."
 	case WarnURLFailed:
 		return "These URLs gave no response, or still a server error at their last try. The crawl log lists them. Retry the crawl later."

@@ -229,8 +229,7 @@ func (j *round) report(result browser.Result) {
 		}
 	}
 	j.Page.Rounds, j.Page.Uncaptured, j.Page.Earlier = j.Page.Rounds+1, len(result.Uncaptured) > 0, result.Earlier
-	j.Incomplete = j.Incomplete || result.Unclicked
-	j.Withheld = slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
+	j.Withheld = result.Unclicked || slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
 	if len(missing) > 0 && j.Page.Rounds >= maxRounds {
 		j.Incomplete, missing = true, nil
 	}

@@ -499,3 +499,14 @@ func TestALateFirstRequestOfAFrameOrWorkerIsNotTheNextPagesMiss(t *testing.T) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }
+
+func TestEachRouteIsLoadedAnewInAWarmWindow(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	for _, route := range []string{"", "#/a", "#/b", "#/b", ""} {
+		got, err := b.Render(t.Context(), Page{Crawl: "a", URL: home + route, Captured: captured}, scripted(`new Image().src = '/at' + location.hash.slice(1)`))
+		if want := home + "at" + strings.TrimPrefix(route, "#"); err != nil || len(got.Missed) != 1 || got.Missed[0].URL != want {
+			t.Errorf("missed %v, want %s: %v", got.Missed, want, err)
+		}
+	}
+}

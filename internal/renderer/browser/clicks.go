@@ -53,14 +53,14 @@ func (t *tab) click() {
 		case c == nil && !reload, c != nil && c.stage() > rankRetreat && r.awaitsChain: // The chain's last round will do the rest.
 			return
 		case clicks == maxClicks || !t.mayGoOn():
-			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.rank < rankRetreat }))
+			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() }))
 			return
 		case c != nil:
 			r.press(c)
 		case r.reloads < maxReloads:
 			r.startOver()
 		default:
-			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.rank < rankRetreat && c.detours == 0 }))
+			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.detours == 0 }))
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (r *reader) press(c *control) {
 	}
 	// If a router has led to another page, that gets its own render.
 	hasLeft := func() bool {
-		return c.followed && c.rank == rankLink && r.url != from || effects.gone && pageOf(r.url) != pageOf(from)
+		return c.followed && r.url != from || effects.gone && pageOf(r.url) != pageOf(from)
 	}
 	var seen []sight
 	if !hasLeft() && p != changesSite {
@@ -244,7 +244,7 @@ func (r *reader) settleWants(c *control, p purpose) (waits, misled bool) {
 			p = showsContent
 		}
 		for _, w := range wants {
-			used := r.useOf(c, w, marks[w.RequestID])
+			used := r.useOf(w, marks[w.RequestID])
 			misled = misled || used != ignored && w.isCall()
 			if least, ok := r.requests.proofOf(w, c, p); ok && used.reaches(least) && !(least == shown && w.isCall() && r.isReceipt(c, used)) {
 				r.requests.believe(w, c.clicks > 0 || c.via != nil)
@@ -276,14 +276,14 @@ func (r *reader) sendStandIns(wants []want, c *control, p purpose) map[fetch.Req
 	return marks
 }
 
-func (r *reader) useOf(c *control, w want, mark string) (most use) {
+func (r *reader) useOf(w want, mark string) (most use) {
 	if mark != "" && r.requests.hasPictured(mark) {
 		return shown
 	}
 	for _, f := range r.frames {
 		var used use
 		if mark != "" {
-			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.use(%q, %t)", mark, c.Peers <= 1 || len(words(c.Label)) == 0), &used)
+			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.use(%q)", mark), &used)
 		} else if !file.MatchString(w.URL) {
 			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.shows(%q) ? %q : ''", w.request.Request.URL, shown), &used)
 		}
@@ -298,7 +298,7 @@ func (r *reader) useOf(c *control, w want, mark string) (most use) {
 func (r *reader) isReceipt(c *control, used use) (usedUp bool) {
 	isChoice := c.Peers > 1 && len(words(c.Label)) > 0 // A pager has numbers.
 	if !c.Overlaid && (isChoice || used == pasted && c.Peers <= 1) {
-		r.evaluateIn(c.frame.context, "__fairshare.usedUp()", &usedUp)
+		r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.usedUp(%t)", isChoice), &usedUp)
 	}
 	return usedUp
 }

@@ -43,7 +43,7 @@ const (
 
 func (d description) judge() (purpose, rank) {
 	label, names, around := labelWords.senseOf(d.Label), codeWords.senseOf(d.Names), codeWords.senseOf(d.Around)
-	if len(words(d.Label)) > 5 || d.Link != "" && len([]rune(d.Label)) > 20 { // It is a headline, which may have any word.
+	if d.Selects || len(words(d.Label)) > 5 || d.Link != "" && len([]rune(d.Label)) > 20 { // It is a name or a headline, which may have any word.
 		label = 0
 	}
 	own := label | names

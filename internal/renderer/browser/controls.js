@@ -29,6 +29,9 @@
     const bait = document.body.appendChild(document.createElement("span"));
     bait.closest = bait.matches = (selector) => (Element.prototype.matches.call(bait, selector), selectors.push(selector), null);
     bait.classList.contains = (name) => (selectors.push("." + CSS.escape(name)), false);
+    bait.getAttribute = bait.hasAttribute = (name) => (name.startsWith("data-") && selectors.push(`[${CSS.escape(name)}]`), null);
+    const dataset = new Proxy({}, { get: (_, name) => void bait.getAttribute("data-" + String(name).replace(/[A-Z]/g, "-$&")) });
+    Object.defineProperty(bait, "dataset", { value: dataset });
     bait.click();
     bait.remove();
     return selectors.filter((selector) => /[.#[]/.test(selector)).slice(0, 100);
@@ -46,7 +49,7 @@
     const around = new Set([...found].flatMap((e) => lineage(parent(e), 30)));
     for (const e of all.filter((e) => !found.has(e) && listens(e))) {
       // One listener may serve a row of items, none of which looks like a control.
-      const row = e.children.length > 1 && [...e.children].every((child) => child.localName === e.firstElementChild.localName);
+      const row = e.localName !== "tr" && e.children.length > 1 && [...e.children].every((child) => child.localName === e.firstElementChild.localName);
       if (!around.has(e)) (row ? [...e.children] : [e]).forEach((item) => found.add(item));
     }
     return all.filter((e) => found.has(e) && isUsable(e)).flatMap((e) => (e.localName === "select" ? [...e.options].filter((o) => !o.disabled) : e));
@@ -75,7 +78,7 @@
     const notice = overlay ?? (window === top ? lineage(e, 3).findLast((a) => a.textContent.length < 600) : document.body);
     return {
       label: String(label(e)).slice(0, 80),
-      names: names(menu(e) ?? e),
+      names: menu(e) ? names(menu(e)).replace(/submit/gi, "") : names(e),
       around: lineage(parent(e), 3).map(names).join(" "),
       notice: notice ? names(notice) + " " + text(notice, 300) : "",
       link: address(e).slice(0, 4096),
@@ -92,15 +95,15 @@
   // What changes is kept until it is asked for, since the next click may take it away again.
   let changed = new Set();
   let stale = true;
-  const counters = new WeakSet();
-  tools.wasCounter = (e) => counters.has(e);
+  let counters = new WeakMap(); // the short texts that the last press has replaced
+  tools.isCount = (e, mark) => counters.get(e)?.replace(/\p{Nd}[\p{Nd}.,]*/u, mark) === e.textContent.replaceAll('"', "").trim();
   let grown = [];
   let replacedContent = false;
   const note = (records) => {
     for (const record of records) {
       stale = true;
       const [holder, was] = record.type === "characterData" ? [record.target.parentNode, record.oldValue] : [record.target, record.removedNodes[0]?.nodeValue];
-      if (holder && was?.length < 30 && /\p{Nd}/u.test(was)) counters.add(holder);
+      if (holder && was?.length < 80 && !counters.has(holder)) counters.set(holder, was.trim());
       if (/^(href|src|srcset|poster|data-src)$/.test(record.attributeName)) changed.add(record.target);
       replacedContent ||= [...record.removedNodes].some((node) => node instanceof Element && (node.textContent.length > 300 || is(node, "a,img") || first(node, "a,img")));
       for (const node of record.addedNodes) if (node instanceof Element) changed.add(node), grown.push(node);
@@ -144,7 +147,7 @@
     return { fresh, present: [...present.keys()] };
   };
 
-  const isItem = (e) => e && !is(e, "p,br,button,a:not([class])") && e.previousElementSibling && sort(e.previousElementSibling) === sort(e) && !first(e, ":scope > button:only-child");
+  const isItem = (e) => e && !is(e, "p,br,button,input,:has(input),a:not([class])") && e.previousElementSibling && sort(e.previousElementSibling) === sort(e) && !first(e, ":scope > button:only-child");
   const followsList = ({ previousElementSibling: e }) => e && !is(e, "nav,header") && (isItem(e) || isItem(e.lastElementChild));
   const bringIntoView = (e) => {
     const { y } = e.getBoundingClientRect();
@@ -156,6 +159,7 @@
   tools.press = (number) => {
     const e = (pressed = present.get(number));
     if (!e?.isConnected) return false;
+    counters = new WeakMap();
     [grown, replacedContent, itsFamily, endsList] = [[], false, family(e), lineage(e, 3).some(followsList)];
     if (!address(e)) bringIntoView(menu(e) ?? e);
     if (menu(e)) {

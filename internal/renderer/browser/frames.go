@@ -128,7 +128,7 @@ func (r *reader) mayPress(link *control) bool {
 	link.Link = url
 	link.followed = weburl.Origin(url) == weburl.Origin(here) && !(link.Nofollow && r.page.ObeyNofollow) && r.page.Takes(url, crawl.HopLink)
 	if link.followed {
-		return link.rank != rankLink || !r.hasRouted(url)
+		return !r.hasRouted(url)
 	}
 	return path(url) == path(here) || link.rank != rankLink || file.MatchString(url) || link.frame.context != 0 && weburl.Origin(url) == link.frame.origin
 }

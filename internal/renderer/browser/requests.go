@@ -191,7 +191,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		res.load = sync.OnceValue(func() response { return r.load(ctx, res) })
 		r.resources[key], r.order = res, append(r.order, res)
 	}
-	routed := prompted && q.isCall() && r.pressed.isRouted(url) && r.pressed.rank == rankLink
+	routed := prompted && q.isCall() && r.pressed.isRouted(url) && (r.pressed.rank == rankLink || url != r.pressed.Link)
 	res.Again = res.Again || !q.isLeaf() && !routed && q.header().Get("Next-Router-Prefetch") == "" // That leads only to further prefetches, other ones on each page.
 	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"

@@ -14,6 +14,7 @@
     if (depth === 4) return mark;
     const list = [anything(mark, depth + 1)];
     const value = new Proxy(list, {
+      has: (_, key) => key in list || (typeof key === "string" && !absent.test(key)),
       get(_, key) {
         if (key === Symbol.toPrimitive) return (hint) => (read(mark), hint === "number" ? 1 : mark);
         if (typeof key === "symbol" || key === "constructor") return list[key];
@@ -57,12 +58,12 @@
     Node.prototype.appendChild = new Proxy(Node.prototype.appendChild, { apply: (f, self, args) => Reflect.apply(f, self, args.map(asNode)) });
   };
 
-  // use says what has become of a stand-in. A word in a button or within a line is no content, nor is a lone button's new count.
+  // use says what has become of a stand-in. A word in a button or within a line is no content, nor is a new count.
   const { closest } = Element.prototype;
-  tools.use = (mark, isLone) => {
+  tools.use = (mark) => {
     const has = (e) => [...e.childNodes].some((node) => node.nodeValue?.includes(mark)) || (e.getAttribute("src") ?? e.getAttribute("href"))?.includes(mark);
     const holders = tools.elements(document).filter(has);
-    const isContent = (e) => !(tools.wasCounter(e) && isLone) && !closest.call(e, "button,output,[role=button],[role=status],[role=alert]") && !/^(span|b|i|em|strong|small|sup)$/.test((e.localName === "p" ? (e.parentElement ?? e) : e).localName);
+    const isContent = (e) => !tools.isCount(e, mark) && !closest.call(e, "button,output,[role=button],[role=status],[role=alert]") && !/^(span|b|i|em|strong|small|sup)$/.test((e.localName === "p" ? (e.parentElement ?? e) : e).localName);
     return holders.some(isContent) || uses.get(mark) === "listed" ? (data.has(mark) ? "shown" : "pasted") : (uses.get(mark) ?? "");
   };
 }

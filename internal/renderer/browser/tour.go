@@ -11,7 +11,7 @@ const (
 	// patience is how many clicks in a row may lead to nothing new: of one that goes onward, or of controls that each reveal the next.
 	patience = 4
 	// familyPatience is the same for a family that clicks have revealed, such as a calendar's days.
-	familyPatience = 12
+	familyPatience = 8
 	// plainLinks is how many links of a family must be plain, for the others to count as such.
 	plainLinks = 3
 )
@@ -117,6 +117,11 @@ func (t *tour) next(present []*control) (c *control, reload bool) {
 	return c, false
 }
 
+// mayMatter reports whether a control that is left unclicked is worth a warning.
+func (c *control) mayMatter() bool {
+	return c.rank < rankRetreat && (c.family.fruit > 0 || c.family.fruitless < patience)
+}
+
 // stage puts links and changes after all else, whenever they appeared.
 func (c *control) stage() rank {
 	if c.family.leaves {
@@ -147,7 +152,8 @@ func (t *tour) clicked(c *control, o outcome) {
 	}
 	isChoice := c.Peers > 1 && c.rank != rankOnward
 	c.done = o.spent || !o.fruitful && (detour || c.rank != rankOnward || c.fruitless >= patience) || isChoice && (c.Opens || c.Selects)
-	if c.rank == rankAssent { // The notice's other buttons would show no more.
+	c.done = c.done || c.clicks >= patience && codeWords.senseOf(c.Names).has(zoom) // Each level of a map has a screen of tiles.
+	if c.rank == rankAssent {                                                       // The notice's other buttons would show no more.
 		for _, other := range t.all {
 			other.done = other.done || other.Notice == c.Notice && other.rank == rankConsent
 		}

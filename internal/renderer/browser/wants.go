@@ -143,7 +143,7 @@ func (r *requests) failHeld(ctx context.Context, tools *devTools) {
 	}
 }
 
-// standIn answers a held request with a body that is both JSON and HTML.
+// standIn answers a held request with a body that is both JSON and HTML. Its escape keeps libraries from parsing it themselves.
 func (r *requests) standIn(ctx context.Context, tools *devTools, q request, mark string) {
 	r.locked(func() {
 		r.held = slices.DeleteFunc(r.held, func(held request) bool { return held.RequestID == q.RequestID })
@@ -152,7 +152,7 @@ func (r *requests) standIn(ctx context.Context, tools *devTools, q request, mark
 	if strings.HasPrefix(q.header().Get("Accept"), "text/html") {
 		kind = "text/html"
 	}
-	r.answer(ctx, tools, q, response{status: http.StatusOK, phrase: mark, header: http.Header{"Content-Type": {kind}}, body: []byte(`"<p>` + mark + `</p>"`)})
+	r.answer(ctx, tools, q, response{status: http.StatusOK, phrase: mark, header: http.Header{"Content-Type": {kind}}, body: []byte(`"<p>` + mark + `</p>\n"`)})
 }
 
 func (r *requests) hasPictured(mark string) (has bool) {

@@ -61,6 +61,10 @@ func (t *tab) open() {
 // prepare makes a blank window ready for the page.
 func (t *tab) prepare() {
 	second := t.page.Captured.Unix()
+	if !t.began.IsZero() && strings.Contains(t.page.URL, "#") { // or the last page might only be scrolled
+		do(t, t.session, page.Navigate, page.NavigateParams{URL: "about:blank", TransitionType: "link"})
+		t.advance(time.Millisecond)
+	}
 	if t.began.IsZero() {
 		t.began = time.Now()
 		do(t, t.session, page.Enable, page.EnableParams{})

@@ -9,7 +9,7 @@ import (
 )
 
 // A sense is what some words hint at.
-type sense uint8
+type sense uint16
 
 const (
 	onward  sense = 1 << iota // more of the same
@@ -18,6 +18,7 @@ const (
 	privacy                   // a notice that asks for consent
 	assent
 	retreat // closing, or going back
+	zoom
 	paging  // a parameter that names a part of a list
 	command // a parameter whose value says what to do
 )
@@ -81,7 +82,8 @@ var codeWords = newVocabulary(map[sense]string{
 	privacy: "cookie cookies consent cookieconsent gdpr cmp privacy onetrust didomi usercentrics",
 	assent:  "accept agree allow",
 	retreat: "close dismiss prev previous back reject decline deny",
-	paging:  "page paged pg offset start skip after before cursor since limit seite pagina",
+	paging:  "page paged pg offset start skip after before cursor since limit seite pagina strona stranka sida side sivu oldal sayfa halaman",
+	zoom:    "zoom",
 	command: "action act a do op cmd command task mode func method event e type",
 })
 
