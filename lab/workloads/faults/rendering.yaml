@@ -13,6 +13,8 @@ groups:
   - {name: spin, count: 1, attacker: true, site: {kind: spin, pages: 3}}
   - {name: hoard, count: 1, at: 5s, attacker: true, site: {kind: hoard, pages: 3}}
   - {name: scroll, count: 1, at: 10s, site: {kind: scroll, pages: 2}}
+  # These also need POSTs and clicks, and offer others that would change something.
+  - {name: asking, count: 4, until: 30s, site: {pages: 7..12, built: 1, posted: 1..2, clicked: 3, fresh: 2, links: 10, kb: 3, latency_ms: 20..100}, delay_ms: 10..200}
 
 faults:
   - {at: 4s, do: kill, target: renderer, for: 2s}
