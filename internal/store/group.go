@@ -20,9 +20,12 @@ type Group struct {
 }
 
 // NewGroup returns a Group whose calls end with ctx.
-func NewGroup(ctx context.Context) *Group {
+func NewGroup(ctx context.Context) *Group { return NewWideGroup(ctx, 0) }
+
+// NewWideGroup is NewGroup with room for at least so many calls at once.
+func NewWideGroup(ctx context.Context, calls int) *Group {
 	g := &Group{ctx: ctx}
-	g.calls.SetLimit(groupCalls)
+	g.calls.SetLimit(max(calls, groupCalls))
 	return g
 }
 

@@ -43,6 +43,7 @@ type Collector struct {
 
 	busy     sync.Mutex // guards the rest
 	trouble  wait.Reminder
+	calls    int // that may be open, if the store allows. Garbage grows with the workers, and so must this
 	held     *holdings
 	surveyed string // the name up to which this round has listed
 	unseen   int64  // the newest generation in which commits may have named objects before it began, or zero once that is listed
@@ -53,7 +54,8 @@ func NewCollector(cfg Config) *Collector {
 	return &Collector{cfg: cfg, pace: rate.NewLimiter(logsPerSecond, logsAtOnce)}
 }
 
-// Collect makes a pass.
+// Collect makes a pass. It leaves for the next one whatever it cannot do well before ctx's deadline, since a
+// collector that seems stuck is replaced by one that knows nothing yet, and would take longer still.
 func (c *Collector) Collect(ctx context.Context) error {
 	if !c.busy.TryLock() {
 		return errors.New("an earlier pass has not ended")
@@ -75,7 +77,13 @@ func (c *Collector) Collect(ctx context.Context) error {
 		return err
 	}
 	began := time.Now()
-	unread := c.readLogs(ctx)
+	leases, _ := c.cfg.Ledger.Leases()
+	c.calls = len(leases) / 2
+	ctx, cancel := withPartOfTime(ctx, 0.75)
+	defer cancel()
+	reads, cancel := withPartOfTime(ctx, 0.33)
+	defer cancel()
+	unread := c.readLogs(reads)
 	reading := time.Since(began)
 	deleted, err := c.deleteGarbage(ctx)
 	strays, unlisted := c.deleteStrays(ctx)
@@ -93,12 +101,23 @@ func (c *Collector) Collect(ctx context.Context) error {
 	return err
 }
 
+func withPartOfTime(ctx context.Context, part float64) (context.Context, context.CancelFunc) {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, time.Duration(part*float64(time.Until(deadline))))
+}
+
 func isDamage(err error) bool { return pack.IsDamage(err) }
 
 func (c *Collector) readLogs(ctx context.Context) error {
 	var mu sync.Mutex
-	reads := store.NewGroup(ctx)
+	reads := store.NewWideGroup(ctx, c.calls)
 	for _, h := range c.held.due() {
+		if ctx.Err() != nil {
+			break
+		}
 		reads.Go(func(ctx context.Context) error {
 			needed, unknown, err := c.needs(ctx, h.head)
 			if h.damaged = isDamage(err); h.damaged {
@@ -174,7 +193,7 @@ func (c *Collector) recall(ctx context.Context, h *holding, needed []string, unk
 
 func (c *Collector) deleteGarbage(ctx context.Context) (deleted int, _ error) {
 	doomed := c.held.doomed()
-	gone, deletes := make([]bool, len(doomed)), store.NewGroup(ctx)
+	gone, deletes := make([]bool, len(doomed)), store.NewWideGroup(ctx, c.calls)
 	for i := 0; i < len(doomed) && ctx.Err() == nil; i++ {
 		deletes.Go(func(ctx context.Context) error {
 			err := c.cfg.Store.Delete(ctx, doomed[i].name)
@@ -194,7 +213,7 @@ func (c *Collector) deleteGarbage(ctx context.Context) (deleted int, _ error) {
 
 // deleteStrays lists the next part of the store, and begins again with the oldest objects once it has reached the newest that it can judge.
 func (c *Collector) deleteStrays(ctx context.Context) (strays int, _ error) {
-	below, known, deletes, began := c.held.verified(), c.held.isKnown(), store.NewGroup(ctx), time.Now()
+	below, known, deletes, began := c.held.verified(), c.held.isKnown(), store.NewWideGroup(ctx, c.calls), time.Now()
 	listed, enough := 0, listedPerPass
 	if c.unseen > 0 {
 		enough = listedAtFirst

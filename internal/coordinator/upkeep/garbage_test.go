@@ -1,6 +1,9 @@
 package upkeep_test
 
 import (
+	"cmp"
+	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -113,4 +116,39 @@ func TestAnObjectThatOneCrawlLetsGoOfStaysForAnotherWhoseLogCannotBeRead(t *test
 			}
 		})
 	}
+}
+
+func TestACollectorThatIsFarBehindEndsEachPassInTimeAndCatchesUp(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{SealAge: 24 * time.Hour, Grace: time.Second}, func(w *world) {
+		w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+			if call.Op == storetest.Delete {
+				fault.Err = storetest.ErrInjected
+			}
+			return fault
+		})
+		slow := w.store.View(func(call storetest.Call) (fault storetest.Fault) {
+			if strings.HasPrefix(call.Name, pack.Prefix) {
+				fault.Delay = 10 * time.Second
+			}
+			return fault
+		})
+		collector := upkeep.NewCollector(upkeep.Config{
+			Ledger: w.ledger, Store: slow, Log: slog.New(slog.DiscardHandler), CheckStore: func(context.Context) error { return nil },
+		})
+		check(collector.Collect(w.ctx))
+		for range 600 {
+			w.submit("library", "").commit(0, wire.Ending_FINISH)
+		}
+		for passes := 0; ; passes++ {
+			time.Sleep(time.Minute)
+			ctx, cancel := context.WithTimeout(w.ctx, 2*time.Minute)
+			err := cmp.Or(collector.Collect(ctx), ctx.Err())
+			cancel()
+			if left, _ := w.objects(pack.Prefix); err != nil || passes == 10 {
+				w.Fatalf("pass %d leaves %d objects: %v", passes, len(left), err)
+			} else if len(left) == 0 {
+				break
+			}
+		}
+	})
 }
