@@ -147,7 +147,8 @@ func (s *story) readRobotsBefore(page span) bool {
 		return ok && read <= page.start
 	}
 	party := s.auditor.parties[page.ref.Host()]
-	return readBy(s) || party != nil && party.popular(page.start) && slices.ContainsFunc(party.crawls, readBy)
+	doubt := 2 * s.auditor.Log.ClockError // The page that made the host popular was timed by another server's clock.
+	return readBy(s) || party != nil && party.popular(page.start+doubt) && slices.ContainsFunc(party.crawls, readBy)
 }
 
 // checkRetryAfter allows a crawl's other connections a moment to hear of a 429, and
