@@ -50,7 +50,10 @@ func (t *tab) click() {
 	for clicks := 0; t.ctx.Err() == nil; clicks++ {
 		c, reload := r.next(r.present)
 		switch {
-		case c == nil && !reload, c != nil && c.stage() > rankRetreat && r.awaitsChain: // The chain's last round will do the rest.
+		case c == nil && !reload: // Some may have been out of reach.
+			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.clicks == 0 && c.family.fruit > 0 }))
+			return
+		case c != nil && c.stage() > rankRetreat && r.awaitsChain: // The chain's last round will do the rest.
 			return
 		case clicks == maxClicks || !t.mayGoOn():
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() }))
@@ -277,9 +280,7 @@ func (r *reader) sendStandIns(wants []want, c *control, p purpose) map[fetch.Req
 }
 
 func (r *reader) useOf(w want, mark string) (most use) {
-	if mark != "" && r.requests.hasPictured(mark) {
-		return shown
-	}
+	most = r.requests.useSeen(w.request, mark)
 	for _, f := range r.frames {
 		var used use
 		if mark != "" {

@@ -67,7 +67,9 @@
   const family = (e) => e.localName + lineage(parent(e), 3).map(sort) + Object.keys(e.dataset ?? {}).filter((name) => e.dataset[name] && !state.test(name)) + (menu(e)?.name || menu(e)?.id || (e.type === "radio" ? e.name : ""));
   const areAlike = (a, b) => !a.classList.length || !b.classList.length || [...a.classList].some((name) => [...b.classList].includes(name));
   const menu = (e) => (e.localName === "option" ? within(e, "select") : null);
-  const names = (e) => [e.localName, ...[...e.attributes].filter((a) => /^(id|class|rel|name|data-|on|@|x-on)/.test(a.name)).map((a) => a.name + " " + a.value.slice(0, 100))].join(" ");
+  // The methods that a handler calls, such as classList.add, say nothing of its purpose. Nor does a title among its data.
+  const code = ({ name, value }) => name + " " + (/^data-/.test(name) && / /.test(value) ? "" : value.slice(0, 100).replace(/\.\w+\(/g, " "));
+  const names = (e) => [e.localName, ...[...e.attributes].filter((a) => /^(id|class|rel|name|data-|on|@|x-on)/.test(a.name)).map(code)].join(" ");
   const isLarge = (e) => e && e.getBoundingClientRect().width >= 60 && e.getBoundingClientRect().height >= 40;
   const picture = (e) => (is(e, "img") ? e : first(e, "img"));
 
@@ -79,7 +81,7 @@
     return {
       label: String(label(e)).slice(0, 80),
       names: menu(e) ? names(menu(e)).replace(/submit/gi, "") : names(e),
-      around: lineage(parent(e), 3).map(names).join(" "),
+      around: lineage(parent(menu(e) ?? e), 3).map(names).join(" "),
       notice: notice ? names(notice) + " " + text(notice, 300) : "",
       link: address(e).slice(0, 4096),
       nofollow: /nofollow|none/i.test(e.rel + robots),

@@ -58,14 +58,13 @@ func senseOfURL(address string) (s sense) {
 	places := strings.Split(path, "/")
 	values, _ := url.ParseQuery(query)
 	for name := range values {
-		sense := codeWords.senseOf(name)
-		if s, places = s|sense&paging, append(places, name); sense.has(command) {
+		if places = append(places, name); codeWords.senseOf(name).has(command) {
 			places = append(places, values.Get(name))
 		}
 	}
 	for _, place := range places {
 		if place, _ = url.PathUnescape(place); len(words(place)) <= 3 {
-			s |= (codeWords.senseOf(place) | labelWords.senseOf(place)) & (change | onward)
+			s |= (codeWords.senseOf(place) | labelWords.senseOf(place)) & (change | onward | paging)
 		}
 	}
 	if (urlwords.ActionRule{SignedIn: true}).Matches([]byte(address)) {

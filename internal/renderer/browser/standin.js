@@ -12,7 +12,7 @@
   const standIns = new WeakMap();
   const anything = (mark, depth) => {
     if (depth === 4) return mark;
-    const list = [anything(mark, depth + 1)];
+    const list = Object.setPrototypeOf([anything(mark, depth + 1)], Object.create(Array.prototype)); // Frameworks would copy a plain one.
     const value = new Proxy(list, {
       has: (_, key) => key in list || (typeof key === "string" && !absent.test(key)),
       get(_, key) {

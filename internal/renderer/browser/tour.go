@@ -26,6 +26,7 @@ type control struct {
 
 	via    *control // whose click revealed it
 	batch  int      // Those that appeared together share it.
+	depth  int      // at least the clicks that led to it
 	barren int      // how many of the clicks that led to it, counting backwards, found nothing
 
 	done      bool
@@ -45,13 +46,13 @@ type family struct {
 // A tour is the clicks on one page. It goes depth first, since a click may hide what the last one revealed.
 // What is hidden before its turn is brought back, by the clicks that led to it or by loading the page again.
 type tour struct {
-	bold     bool // Controls that change something are clicked like others.
-	byKey    map[string]*control
-	all      []*control
-	families map[string]*family
-	fruitful []*family
-	last     *control
-	batch    int
+	bold         bool // Controls that change something are clicked like others.
+	byKey        map[string]*control
+	all          []*control
+	families     map[string]*family
+	fruitful     []*family
+	last, sought *control
+	batch        int
 }
 
 // meet returns the control that has a description, which the last click has revealed if it is new.
@@ -68,7 +69,11 @@ func (t *tour) meet(d description) (c *control, isNew bool) {
 		c.rank = rankUnknown
 	}
 	if via := c.via; via != nil {
-		c.detours = via.detours + via.clicks + 1
+		c.depth = via.depth + via.clicks
+		c.detours += c.depth
+		if via.Family == d.Family { // It may be the way back, which must wait until the other has gone to the end.
+			c.batch = via.batch
+		}
 		if via.fruitless > 0 {
 			c.barren = via.barren + 1
 		}
@@ -98,14 +103,14 @@ func (c *control) isDue() bool {
 func (t *tour) next(present []*control) (c *control, reload bool) {
 	if due := slices.DeleteFunc(slices.Clone(present), func(c *control) bool { return !c.isDue() }); len(due) > 0 {
 		c = slices.MinFunc(due, func(a, b *control) int {
-			return cmp.Or(cmp.Compare(a.stage(), b.stage()), cmp.Compare(b.batch, a.batch), cmp.Compare(a.rank, b.rank))
+			return cmp.Or(cmp.Compare(a.stage(), b.stage()), cmp.Compare(b.batch, a.batch), cmp.Compare(a.rank, b.rank), cmp.Compare(b.clicks, a.clicks))
 		})
 	}
 	for _, hidden := range t.all {
 		if !hidden.isDue() || hidden.detours == 0 || hidden.rank == rankRetreat || hidden.rank == rankChange || c != nil && c.stage() <= hidden.stage() {
 			continue
 		}
-		hidden.detours--
+		hidden.detours, t.sought = hidden.detours-1, hidden
 		for via := hidden.via; via != nil; via = via.via {
 			if slices.Contains(present, via) {
 				return via, false
@@ -113,6 +118,9 @@ func (t *tour) next(present []*control) (c *control, reload bool) {
 		}
 		t.last = nil
 		return nil, true
+	}
+	if c != nil && t.sought != nil && t.sought.detours > 0 { // Another was met on the way, which must then be gone anew.
+		t.sought.detours, t.sought = t.sought.depth+1, nil
 	}
 	return c, false
 }

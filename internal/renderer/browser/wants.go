@@ -29,6 +29,7 @@ type doubts struct {
 	shapes   map[string]bool     // of the requests that are beyond doubt
 
 	held       []request // They get no answer, since a failure might take other controls off the page.
+	blocked    []request // were held, and have failed since the page stood still
 	ignoresAny bool      // Nor do others, ever.
 	wants      []want    // not yet judged
 	departures []string  // where the page has tried to go since
@@ -137,7 +138,7 @@ func (r *requests) holdsAny() (holds bool) {
 
 func (r *requests) failHeld(ctx context.Context, tools *devTools) {
 	var held []request
-	r.locked(func() { held, r.held = r.held, nil })
+	r.locked(func() { held, r.held, r.blocked = r.held, nil, append(r.blocked, r.held...) })
 	for _, q := range held {
 		r.answer(ctx, tools, q, response{})
 	}
@@ -155,9 +156,17 @@ func (r *requests) standIn(ctx context.Context, tools *devTools, q request, mark
 	r.answer(ctx, tools, q, response{status: http.StatusOK, phrase: mark, header: http.Header{"Content-Type": {kind}}, body: []byte(`"<p>` + mark + `</p>\n"`)})
 }
 
-func (r *requests) hasPictured(mark string) (has bool) {
-	r.locked(func() { has = slices.Contains(r.marked, mark) })
-	return has
+// useSeen returns the use of an answer as far as requests show it. A page that stands still for one means to read it.
+func (r *requests) useSeen(q request, mark string) use {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case slices.Contains(r.marked, mark):
+		return shown
+	case slices.ContainsFunc(r.blocked, func(b request) bool { return b.RequestID == q.RequestID }):
+		return wasRead
+	}
+	return ignored
 }
 
 func (r *requests) believe(w want, chained bool) {
