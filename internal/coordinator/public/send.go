@@ -41,6 +41,9 @@ func (r *request) send(c *collection.Capture, l link) error {
 	if late.Stop(); err != nil {
 		return err
 	}
+	if saved.Status == http.StatusPartialContent {
+		header["Content-Range"] = saved.Header["Content-Range"]
+	}
 	copyFields(header, saved.Header, c.Secret)
 	status, location := saved.Status, saved.Header.Get("Location")
 	switch target, err := weburl.Resolve(c.URL, location); {
