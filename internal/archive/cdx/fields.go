@@ -36,10 +36,23 @@ func fieldsOf(line string) map[string]string {
 	return fields
 }
 
+// fieldOf returns one of fieldsOf, or for no name the whole line. It decodes only a line that needs it.
+func fieldOf(line, name string) string {
+	if name == "" {
+		return strings.TrimSuffix(line, "\n")
+	}
+	_, rest, found := strings.Cut(line, `"`+name+`": "`) // Within a value, the quotes would be escaped.
+	if value, _, _ := strings.Cut(rest, `"`); found && !strings.Contains(value, `\`) {
+		return value
+	}
+	return fieldsOf(line)[name]
+}
+
 type filter struct {
-	field   string // empty for the whole line
-	matches func(string) bool
-	invert  bool
+	field     string // empty for the whole line
+	matches   func(string) bool
+	invert    bool
+	isPattern bool
 }
 
 func parseFilter(text string) (f filter, err error) {
@@ -58,6 +71,7 @@ func parseFilter(text string) (f filter, err error) {
 	case "=":
 		f.matches = func(value string) bool { return value == text }
 	case "~":
+		f.isPattern = true
 		f.matches, err = matcherOf(text)
 	default:
 		f.matches = func(value string) bool { return strings.Contains(value, text) }
@@ -98,12 +112,7 @@ func (q Query) admits(line string) bool {
 	if timestamp < q.from[:min(len(q.from), len(timestamp))] || timestamp[:min(len(timestamp), len(q.to))] > q.to {
 		return false
 	}
-	if len(q.filters) == 0 {
-		return true
-	}
-	fields := fieldsOf(line)
-	fields[""] = strings.TrimSuffix(line, "\n")
-	return !slices.ContainsFunc(q.filters, func(f filter) bool { return f.matches(fields[f.field]) == f.invert })
+	return !slices.ContainsFunc(q.filters, func(f filter) bool { return f.matches(fieldOf(line, f.field)) == f.invert })
 }
 
 // format returns a line as the query wants it.

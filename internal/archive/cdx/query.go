@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -131,6 +132,11 @@ func (q Query) IsExact() bool { return q.match == "exact" }
 
 // HasFilters reports whether the client has chosen what each line costs.
 func (q Query) HasFilters() bool { return len(q.filters) > 0 }
+
+// HasPatterns reports whether a line may take milliseconds.
+func (q Query) HasPatterns() bool {
+	return slices.ContainsFunc(q.filters, func(f filter) bool { return f.isPattern })
+}
 
 // Keys returns the range of an index's keys that the query covers. A key is like "org,example,news)/path".
 func (q Query) Keys() (from, until string) {

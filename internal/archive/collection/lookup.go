@@ -135,7 +135,7 @@ func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter F
 // Lookup answers a query with the lines of the captures that a filter keeps. It reads no further than the answer needs, also from the middle of a URL's captures.
 func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line func(*Capture) string) (text []byte, _ error) {
 	p := usualPace()
-	if q.HasFilters() {
+	if q.HasPatterns() {
 		p = pace{0, filteredPerTurn}
 	}
 	err := r.read(ctx, func(parts []part) error {

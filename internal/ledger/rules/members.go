@@ -126,7 +126,9 @@ func (t *Tx) Reindex(c *wire.CollectionRecord, damaged string) {
 		return
 	}
 	for name := range t.collections.indexes[c.Id].tables {
-		t.delete(keyTable + c.Id + "/" + name)
+		if name == damaged || len(t.txn.Then) < KeysPerTxn { // The crawls of any others are struck as they are entered.
+			t.delete(keyTable + c.Id + "/" + name)
+		}
 	}
 	record := proto.CloneOf(t.collections.byID[c.Id])
 	record.ReindexBelow = aboveAllIDs + damaged // A step of an earlier round must not pass for one of this.
