@@ -101,6 +101,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 97 | [An answer that is not the page is asked for again](97-second-requests.md) |
 | 98 | [Whole films, and HTTP/2 only where it is needed](98-films-and-http2.md) |
 | 99 | [We still ask only for gzip](99-brotli-and-zstd.md) |
+| 104 | [A collection's index](104-a-collections-index.md) |
+| 105 | [The text of pages](105-the-text-of-pages.md) |
+| 106 | [Small downloads waited for polls](106-small-downloads.md) |
 | 110 | [Links to cite](110-links-to-cite.md) |
 | 111 | [What readers may cost](111-what-readers-cost.md) |
 | 112 | [Tokens and roles](112-tokens-and-roles.md) |
