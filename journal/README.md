@@ -104,6 +104,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 104 | [A collection's index](104-a-collections-index.md) |
 | 105 | [The text of pages](105-the-text-of-pages.md) |
 | 106 | [Small downloads waited for polls](106-small-downloads.md) |
+| 107 | [Only what is new](107-only-what-is-new.md) |
+| 108 | [Deleting and pruning runs](108-deleting-and-pruning-runs.md) |
+| 109 | [Runs give way, schedules change, and events wait in the store](109-runs-give-way.md) |
 | 110 | [Links to cite](110-links-to-cite.md) |
 | 111 | [What readers may cost](111-what-readers-cost.md) |
 | 112 | [Tokens and roles](112-tokens-and-roles.md) |

@@ -74,4 +74,4 @@ That fix was checked independently too. Its test fails with it undone. An `ident
 
 ## What stays open
 The refusal breaks the promise that no crawl is refused below `max_running` (`TestADeadReceiverKeepsNoCrawlFromStarting`, expected to fail). Checked independently, that test is refused for its events alone: with one fewer, the crawl is accepted.
-We kept the fix, since dropped events were gone for good, whereas a refusal says what is wrong and its tenant can end it. The queue in the store that would mend both has not been built.
+We kept the fix, since dropped events were gone for good, whereas a refusal says what is wrong and its tenant can end it. The queue in the store that mends both [came later](109-runs-give-way.md).

@@ -247,7 +247,7 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 				n.restart(pick(d, "c0", "w0", "w1"))
 				crashes++
 			}
-			if n.kv.Compact(); hours > 0 && time.Since(began)%(6*time.Hour) < every {
+			if n.kv.Compact(); hours > 0 && time.Since(time.Now().Truncate(6*time.Hour)) < every {
 				n.Logf("hour %.0f: %d MB are stored", time.Since(began).Hours(), n.storedBytes("")>>20)
 			}
 		}
