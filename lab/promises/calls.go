@@ -60,7 +60,11 @@ func (r *run) send(x exchange) *exchange {
 	if content == nil {
 		content = x.Body
 	}
-	request, err := http.NewRequestWithContext(ctx, x.Method, "http://"+r.apis()[x.At]+x.Path, bytes.NewReader(content))
+	address := r.apis()[x.At]
+	if x.Public {
+		address = strings.TrimSuffix(address, apiPort) + publicPort
+	}
+	request, err := http.NewRequestWithContext(ctx, x.Method, "http://"+address+x.Path, bytes.NewReader(content))
 	if err != nil {
 		r.history.note("no-verdict", "%v", err)
 		return &x

@@ -120,6 +120,9 @@ func (c *cluster) startAll() error {
 	}
 	for _, n := range c.coordinators {
 		n.argv = append([]string{"coordinator", "--listen", n.ip + apiPort, "--peers", strings.Join(peers, ","), "--max-running", strconv.Itoa(maxRunning)}, haste...)
+		if c.has("publishing") || c.has("watching") {
+			n.argv = append(n.argv, "--public-listen", n.ip+publicPort)
+		}
 		if c.has("webhooks") {
 			n.argv = append(n.argv, "--connect-to", hookHost+"="+siteIP+sitePort)
 		}

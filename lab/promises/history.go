@@ -71,8 +71,9 @@ type Call struct {
 	Group        int64 `json:",omitempty"` // shared by the copies of an order, and by the pages of a list
 	Replay       bool  `json:",omitempty"` // a copy that is sent on purpose after the order was answered
 	As           string
-	Token        int `json:",omitempty"` // which of the tenant's tokens
-	At           int // the coordinator
+	Token        int  `json:",omitempty"` // which of the tenant's tokens
+	At           int  // the coordinator
+	Public       bool `json:",omitempty"` // at its origin for readers
 	Method, Path string
 	Key          string            `json:",omitempty"`
 	Body         json.RawMessage   `json:",omitempty"`

@@ -37,6 +37,7 @@ var promises = map[int]string{
 	60: "exclusion-preview and activity", 89: "every kind of link", 92: "replay links", 104: "skips, outside_hosts and warcinfo",
 	106: "max_depth goes by the best way", 140: "a bad page ends its crawl", 141: "checks of cookies", 142: "a trap ends",
 	143: "a retry outlasts its crawl", 144: "no header is stored in the clear", 161: "the rests of the default politeness", 162: "embeds get short rests",
+	172: "a collection has each capture once", 173: "only what is new", 174: "what is kept replays", 175: "only what is published is served", 176: "blocks", 177: "roles",
 }
 
 // A read is one crawl in one answer.

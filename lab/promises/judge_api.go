@@ -45,7 +45,7 @@ func (j *judge) judgeAnswers() {
 				expected = expected || call.Status == 404 || call.Status == 409 || call.Status == 410
 			}
 			j.check(map[bool]int{true: 48, false: 20}[call.Status == 401], expected, "%v of %s got %d: %s", call, call.Path, call.Status, call.Text)
-			j.check(20, strings.HasPrefix(call.Type, "application/problem+json"), "%v of %s: %d is no problem document: %s", call, call.Path, call.Status, call.Text)
+			j.check(20, call.Public || strings.HasPrefix(call.Type, "application/problem+json"), "%v of %s: %d is no problem document: %s", call, call.Path, call.Status, call.Text)
 			j.check(20, call.Status != 503 && call.Status != 429 || call.RetryAfter != "", "%v of %s: %d without Retry-After: %s", call, call.Path, call.Status, call.Text)
 			j.check(20, !strings.Contains(call.Text, "damaged") || call.As == "damage", "%v of %s, though nothing was damaged: %s", call, call.Path, call.Text)
 		}

@@ -50,6 +50,10 @@ var scripts = []script{
 	{name: "orphan-retry", play: (*scene).orphanRetry},
 	{name: "secrets", play: (*scene).secrets},
 	{name: "news", play: (*scene).news},
+	{name: "collections", play: (*scene).collections},
+	{name: "watching", play: (*scene).watching},
+	{name: "publishing", play: (*scene).publishing},
+	{name: "roles", play: (*scene).roles},
 }
 
 // chain is a site of so many pages, from /p0, each of which links to the next.
