@@ -9,3 +9,4 @@ The design target had never had a clean audit. This is the next attempt, first o
 - Does the collapse remain on 32 cores that do nothing else? One such machine answers that.
 - One machine carries 5,500 pages a second with 1,000 workers. Does `real-target` hold 50,000, with the store's garbage flat, starts within 250 ms at p99, every share at 90%, and 2,500 orphans saving again within 5 s?
   At 500 pages for a CPU-second, with sites and tunnels beside them, that needs about 40 machines of eight cores.
+- The first such run left two questions. Does the mended collector keep the garbage flat, with its default settings? And are the missed shares and starts ours, or those of machines that were 86% busy? That takes a quarter more machines.
