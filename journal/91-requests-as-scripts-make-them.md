@@ -35,6 +35,7 @@ pywb and the viewer make different queries of one body: one drops empty values a
 
 **Revisits failed.** WARC names an original by URL and time. pywb then finds it by its digest, but in the viewer 9 of 18 kinds broke. Naming the original by pywb's URL would
 break a WARC that carries its originals, since those come without their requests. So the answer to a POST is always stored in full.
+One kind still broke: three GETs at once that redirect without a body. With a body, or stored in full, they replayed. So an embed's empty redirect is no revisit either.
 
 **pywb does not tell a remote index a POST's body.** It has that as `{alt_url}`, but escapes only `{url}`. `cdx.WithRequest` therefore reads the raw query.
 

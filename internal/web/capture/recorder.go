@@ -154,11 +154,15 @@ func isCompressed(x *fetch.Exchange) bool {
 
 // repeats reports whether a response can be replayed from its own head and an earlier one's body. Replay
 // tools take that body as it lies, so if only one of the two came in chunks, they would show the chunks' lengths.
-//
-// The answer to a POST is never a revisit. WARC names an original by its URL and time, which many POSTs share, and viewers then show another's.
 func repeats(e, earlier *index.Entry, payloadBytes int64) bool {
-	return e.Method == "" && earlier.Method == "" && e.Digest == earlier.Digest && e.Status == earlier.Status && e.Truncated == "" && earlier.Truncated == "" &&
+	return viewersResolve(e, payloadBytes) && e.Digest == earlier.Digest && e.Status == earlier.Status && e.Truncated == "" && earlier.Truncated == "" &&
 		(e.Bytes == payloadBytes) == (earlier.Bytes == payloadBytes)
+}
+
+// viewersResolve reports whether a revisit would replay. WARC names an original by its URL and time, which many POSTs
+// share. And ReplayWeb.page fails a page's requests for several revisits of empty redirects, which would save no room anyway.
+func viewersResolve(e *index.Entry, payloadBytes int64) bool {
+	return e.Method == "" && (payloadBytes > 0 || e.Status/100 != 3 || !crawl.Entry{Path: e.Hops}.IsEmbed())
 }
 
 // responseType adds an optional parameter for a truncated response. Without it,

@@ -29,7 +29,10 @@ type posting struct {
 
 func (s *posting) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/" {
-		fmt.Fprintf(w, `<!DOCTYPE html><script>for (const [url, type, body] of %s) fetch(url, {method: "POST", headers: {"Content-Type": type}, body})</script>`, must(json.Marshal(s.calls)))
+		fmt.Fprintf(w, `<!DOCTYPE html><img src="/empty"><script>for (const [url, type, body] of %s) fetch(url, {method: "POST", headers: {"Content-Type": type}, body})</script>`, must(json.Marshal(s.calls)))
+	} else if r.URL.Path == "/empty" {
+		w.Header().Set("Location", "/")
+		w.WriteHeader(http.StatusFound)
 	} else if r.Method == http.MethodPost {
 		request := r.RequestURI + string(must(io.ReadAll(r.Body)))
 		w.Header().Set("Content-Type", "application/octet-stream")
@@ -61,7 +64,7 @@ func TestPywbFindsEachPostsOwnAnswerInADeduplicatedCrawl(t *testing.T) {
 	request := localtest.Hasty("http://app.test/")
 	request.DedupAgainst = cluster.Await(t, must(library.CreateCrawl(t.Context(), request)).ID).ID
 	last := cluster.Await(t, must(library.CreateCrawl(t.Context(), request)).ID)
-	if total := must(library.Report(t.Context(), last.ID, 1, nil)).Total; total.Saved != int64(1+len(site.calls)) || total.Revisits != 1 {
+	if total := must(library.Report(t.Context(), last.ID, 1, nil)).Total; total.Saved != int64(2+len(site.calls)) || total.Revisits != 1 {
 		t.Errorf("only the page should be a revisit, and the report says %+v", total)
 	}
 	server.Close()
