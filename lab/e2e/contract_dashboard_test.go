@@ -85,8 +85,9 @@ func TestContractOfTheDashboard(t *testing.T) {
 	sees("236")
 	press("Download WARC")
 	archive := j.get("/warc").body
+	name := fmt.Sprintf("img-src-x-onerror-document-title-1-%.10s-%s.warc.gz", j.get("").text("created_at"), j.id)
 	eventually(t, "the browser has the archive", func() bool {
-		data, _ := os.ReadFile(filepath.Join(downloads, j.id+".warc.gz"))
+		data, _ := os.ReadFile(filepath.Join(downloads, name))
 		return bytes.Equal(data, archive)
 	})
 	press("Report")
