@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -344,15 +345,16 @@ func TestAJailCannotHideItsProcessesFromAnOrdinaryUser(t *testing.T) {
 		return
 	}
 	const held = 8 << 20
-	j := shellInJail(t, fmt.Sprintf(`held=$(printf %%%ds x); : >/tmp/scratch || exit; mv /proc /elsewhere; chmod 0 /tmp /`, held), 1<<20)
+	j := shellInJail(t, fmt.Sprintf(`held=$(printf %%%ds x); : >/tmp/scratch || exit; mv /proc /elsewhere; chmod 0 /tmp /`, held), Config{MemoryBytes: 1 << 20})
 	if memory := j.usage().memoryBytes; memory < held {
 		t.Errorf("it holds %d bytes, and is charged %d", held, memory)
 	}
 }
 
 // shellInJail returns once the commands have run. The shell then waits.
-func shellInJail(t *testing.T, commands string, scratchBytes int64) *jail {
-	j, err := startJail(allNamespaces, Config{Program: "/bin/sh", MemoryBytes: scratchBytes}, []string{"-c", commands + "; echo >&4; read -r _ <&3"})
+func shellInJail(t *testing.T, commands string, config Config) *jail {
+	config.Program = "/bin/sh"
+	j, err := startJail(allNamespaces, config, []string{"-c", commands + "; echo >&4; read -r _ <&3"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -365,18 +367,46 @@ func shellInJail(t *testing.T, commands string, scratchBytes int64) *jail {
 }
 
 // Only a cgroup would count memory that is in no process's address space. Perl stands in for a process that has left Chromium's sandbox.
+// To give the test one, compile it with go test -c, and run it alone under systemd-run --scope -p Delegate=yes.
 func TestAJailIsChargedForMemoryThatItHasNotMapped(t *testing.T) {
-	t.Parallel()
-	start(t, Config{}).Close()
+	long.AndWithRace(t)
+	folder, noCgroup := DivideCgroup()
+	start(t, Config{Cgroup: folder}).Close()
 	if _, err := os.Stat("/usr/bin/perl"); err != nil {
 		t.Skip(err)
 	}
 	const mebibytes = 64
 	script := fmt.Sprintf(`open F, ">&=", syscall(%d, $name = "hidden", 0) or die $!; for (1..%d) { syswrite F, "x" x 2**20 or die $! }`, unix.SYS_MEMFD_CREATE, mebibytes)
-	j := shellInJail(t, fmt.Sprintf(`exec perl -e '%s; open TOLD, ">&=4"; syswrite TOLD, "\n"; sleep'`, script), 1<<20)
+	j := shellInJail(t, fmt.Sprintf(`exec perl -e '%s; open TOLD, ">&=4"; syswrite TOLD, "\n"; sleep'`, script), Config{MemoryBytes: 1 << 30, Cgroup: folder})
 	var breach error
 	if memory := j.usage().memoryBytes; memory < mebibytes<<20 {
 		breach = fmt.Errorf("it holds %d MiB, and is charged %d", mebibytes, memory>>20)
 	}
-	knownbug.MayShow(t, "S5 (a jail's unmapped memory)", breach) // The jail's first process is this test, whose size varies.
+	if noCgroup != nil {
+		knownbug.MayShow(t, "S5 (a jail's unmapped memory)", breach) // The jail's first process is this test, whose size varies.
+		return
+	}
+	if breach != nil {
+		t.Error(breach)
+	}
+	if j.close(); read(string(j.group), "cgroup.type") != "" {
+		t.Error("its cgroup is left behind")
+	}
+	// Nothing watches these, so only the kernel can stop them.
+	for commands, memory := range map[string]int64{
+		`perl -e '` + script + `'`: mebibytes << 19,
+		fmt.Sprintf(`perl -e 'for (1..%d) { defined($child = fork) or last; sleep unless $child } exit !defined $child'`, maxThreads): 1 << 30,
+	} {
+		j, err := startJail(allNamespaces, Config{Program: "/bin/sh", MemoryBytes: memory, Cgroup: folder}, []string{"-c", commands + " && echo >&4"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := j.fromBrowser.Read(make([]byte, 1)); err == nil {
+			t.Errorf("this ran to its end: %s", commands)
+		}
+		if events := read(string(j.group), "memory.events") + read(string(j.group), "pids.events"); !regexp.MustCompile(`max [1-9]`).MatchString(events) {
+			t.Errorf("%s reached no bound:\n%s", commands, events)
+		}
+		j.close()
+	}
 }
