@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/chromedp/cdproto/cdp"
-	"github.com/chromedp/cdproto/fetch"
 	"github.com/chromedp/cdproto/page"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -26,8 +25,8 @@ const (
 var (
 	//go:embed controls.js
 	controlsScript string
-	//go:embed standin.js
-	standInScript string
+	//go:embed decoy.js
+	decoyScript string
 )
 
 // A reader clicks through one page.
@@ -39,7 +38,7 @@ type reader struct {
 	url         string // that the page shows
 	listed      int64  // the navigations that frames has followed
 	reloads     int
-	standIns    int
+	decoys      int
 	awaitsChain bool
 }
 
@@ -129,7 +128,7 @@ func (r *reader) press(c *control) {
 		}
 		seen = r.look()
 	}
-	standIns := r.standIns
+	decoys := r.decoys
 	isNew := slices.ContainsFunc(seen, r.isNewLink)
 	waits, misled := r.settleWants(c, p)
 	if misled {
@@ -147,12 +146,12 @@ func (r *reader) press(c *control) {
 	r.clicked(c, o)
 	r.take(seen, false)
 	r.awaitsChain = r.awaitsChain || waits && c.stage() == rankRetreat && r.requests.awaitsChain()
-	switch reloads := r.depart(p, from); {
+	switch reloads := r.depart(c, p, from); {
 	case reloads && p == showsContent && r.reloads < maxReloads:
 		r.reload()
 	case o.left:
 		r.goBack(from)
-	case r.standIns > standIns || p == changesSite:
+	case r.decoys > decoys || p == changesSite:
 		r.take(r.look(), misled || p == changesSite)
 	}
 }
@@ -208,7 +207,7 @@ func (r *reader) goBack(to string) {
 }
 
 // depart makes links of where a click has taken the page, or has tried to, and reports whether that is where it was.
-func (r *reader) depart(p purpose, from string) (reloads bool) {
+func (r *reader) depart(c *control, p purpose, from string) (reloads bool) {
 	if p != changesSite && pageOf(r.url) != pageOf(from) {
 		r.requests.follow(r.url)
 	}
@@ -217,89 +216,11 @@ func (r *reader) depart(p purpose, from string) (reloads bool) {
 		switch document, _ := crawl.SplitRoute(url); {
 		case document == here:
 			reloads = true
-		case r.page.maySendAll(document), p != changesSite && !senseOfURL(document).has(change) && (p == showsContent || path(document) == document || senseOfURL(document).has(paging)):
+		case r.page.maySendAll(document) || c.leadsToPage(p, document):
 			r.requests.follow(url)
-		default:
+		case r.page.Takes(document, crawl.HopLink):
 			r.requests.withhold(document)
 		}
 	}
 	return reloads
-}
-
-// settleWants judges what a click has made the page miss. It reports whether there was any, and whether the page has used a stand-in.
-func (r *reader) settleWants(c *control, p purpose) (waits, misled bool) {
-	// A page may first report a click, and only then fetch what it is to show.
-	for range patience {
-		wants := slices.DeleteFunc(r.requests.takeWants(), func(w want) bool {
-			isPage := c.followed && w.Name() == c.Link // The crawl fetches that in its turn.
-			if isPage {
-				r.requests.forget(w)
-			}
-			return isPage
-		})
-		if len(wants) == 0 {
-			break
-		}
-		waits = waits || slices.ContainsFunc(wants, func(w want) bool { return !w.isLeaf() })
-		marks := r.sendStandIns(wants, c, p)
-		from := r.url
-		if r.locate(); p == unknown && r.url != from {
-			p = showsContent
-		}
-		for _, w := range wants {
-			used := r.useOf(w, marks[w.RequestID])
-			misled = misled || used != ignored && w.isCall()
-			if least, ok := r.requests.proofOf(w, c, p); ok && used.reaches(least) && !(least == shown && w.isCall() && r.isReceipt(c, used)) {
-				r.requests.believe(w, c.clicks > 0 || c.via != nil)
-			}
-		}
-		if len(marks) > 0 && (misled || p != showsContent) {
-			r.requests.forget(r.requests.takeWants()...)
-			break
-		}
-	}
-	return waits, misled
-}
-
-func (r *reader) sendStandIns(wants []want, c *control, p purpose) map[fetch.RequestID]string {
-	marks := map[fetch.RequestID]string{}
-	for _, w := range wants {
-		if least, ok := r.requests.proofOf(w, c, p); !ok || least == ignored || !w.isCall() {
-			continue
-		}
-		r.standIns++
-		mark := fmt.Sprint(standInMark, r.standIns, "x")
-		marks[w.RequestID] = mark
-		r.evaluateIn(c.frame.context, "__fairshare.expectStandIns()", nil)
-		r.requests.standIn(r.ctx, r.tools, w.request, mark)
-	}
-	if len(marks) > 0 {
-		r.run(stepTime, stepTime)
-	}
-	return marks
-}
-
-func (r *reader) useOf(w want, mark string) (most use) {
-	most = r.requests.useSeen(w.request, mark)
-	for _, f := range r.frames {
-		var used use
-		if mark != "" {
-			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.use(%q)", mark), &used)
-		} else if !file.MatchString(w.URL) {
-			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.shows(%q) ? %q : ''", w.request.Request.URL, shown), &used)
-		}
-		if !most.reaches(used) {
-			most = used
-		}
-	}
-	return most
-}
-
-// isReceipt reports whether an answer has only taken the place of a choice, or, as it stands, of a button.
-func (r *reader) isReceipt(c *control, used use) (usedUp bool) {
-	isChoice := c.Peers > 1 && len(words(c.Label)) > 0 // A pager has numbers.
-	if !c.Overlaid && (isChoice || used == pasted && c.Peers <= 1) {
-		r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.usedUp(%t)", isChoice), &usedUp)
-	}
-	return usedUp
 }

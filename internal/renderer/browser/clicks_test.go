@@ -56,6 +56,7 @@ func TestClicksFetchContentAndWithholdAllElse(t *testing.T) {
 		{"an answer that is not read", `<button onclick="get('/x').then(() => out.textContent = 'Zot')">Qux</button>`, "", "x"},
 		{"a count", `<button onclick="get('/x').then(r => n.textContent = r.luku + ' zot')">Qux</button><p id=n>7 zot</p>`, "", "x"},
 		{"a ballot", `<div onclick="get('/x?' + event.target.name).then(r => this.innerHTML = r.tulos)"><button name=a>Qux</button><button name=b>Zot</button></div>`, "", "x?a x?b"},
+		{"a picture that counts", `<button onclick="get('/x').then(r => n.textContent = r.luku)"><img width=99 height=99></button><p id=n>7</p>`, "", "x"},
 		{"a pixel", `<b role=tab onclick="new Image().src = '/x.gif?1'">Qux</b>`, "", "x.gif?1"},
 		{"a question first", `<button onclick="confirm('?') && show('/x')">Qux</button>`, "", "x"},
 		{"a tab that votes", `<b role=tab onclick="show('/api/castVote')">Qux</b>`, "", "api/castVote"},

@@ -23,6 +23,9 @@
     },
   });
 
+  // Many sites hold their scripts back until the mouse first moves.
+  listen(window, "load", () => setTimeout(() => document.body?.dispatchEvent(new MouseEvent("mousemove", { bubbles: true }))));
+
   // A listener for the whole document asks whether what was clicked matches a selector. A click on nothing shows which.
   const delegated = () => {
     const selectors = [];
@@ -126,6 +129,7 @@
       selector = [marked, ...delegated()].join();
       [document, ...elements(document).map(tools.shadow).filter(Boolean)].forEach(observe);
       tools.onShadow = observe;
+      if (window === top) window.open = (url) => (/^http/.test(URL.parse(url, document.baseURI)) && url && location.assign(url), null); // The page will stay.
       robots = first(document.documentElement, "meta[name=robots i]")?.outerHTML ?? "";
     }
     if (!stale) return { same: true };

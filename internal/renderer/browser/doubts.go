@@ -2,7 +2,7 @@ package browser
 
 // A click reaches no site, but the crawl would fetch what it makes the page miss, and that could be a vote.
 // So such a miss is doubtful until it is shown to be content. Its answer is not to be had, but we can make one up, a
-// stand-in, and see what the page does with that: content is shown, and a receipt is hardly read.
+// decoy, and see what the page does with that: content is shown, and a receipt is hardly read.
 
 import (
 	"net/url"
@@ -15,10 +15,10 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// standInMark begins the word by which standin.js knows a stand-in.
-const standInMark = "fairsharestandin"
+// decoyMark begins the word by which decoy.js knows a decoy.
+const decoyMark = "fairsharedecoy"
 
-var standInMarks = regexp.MustCompile(standInMark + `\d{0,9}x?`)
+var decoyMarks = regexp.MustCompile(decoyMark + `\d{0,9}x?`)
 
 // A use is what a page did with an answer.
 type use string
@@ -26,6 +26,7 @@ type use string
 const (
 	ignored use = ""
 	wasRead use = "read"
+	counted use = "counted" // It has only taken the place of a number.
 	shown   use = "shown"
 	pasted  use = "pasted" // It is shown whatever it is, as a receipt would be too.
 )
@@ -104,7 +105,13 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 }
 
 func (u use) reaches(least use) bool {
-	return u == least || u == shown || u == pasted || least == ignored
+	return u == least || u == shown || u == pasted || least == ignored || u == counted && least == wasRead
+}
+
+// leadsToPage reports whether a control that goes to a URL is as good as a link. One with a headline is.
+func (c *control) leadsToPage(p purpose, address string) bool {
+	sense := senseOfURL(address)
+	return p != changesSite && !sense.has(change) && (p == showsContent || c.followed || sense.has(paging) || file.MatchString(address) || len(words(c.Label)) > 3 && path(address) == address)
 }
 
 // routerData matches what Next.js, Remix, SvelteKit, Nuxt, Gatsby and Qwik add to the URL of a page, to get its data.

@@ -67,14 +67,14 @@ func (r *requests) need(scripts []string) {
 }
 
 func (r *requests) link(url string, hop crawl.Hop) {
-	if link := (Link{url, hop}); !r.linked[link] && !strings.Contains(url, standInMark) && len(r.linked) < 5*maxURLs {
+	if link := (Link{url, hop}); !r.linked[link] && !strings.Contains(url, decoyMark) && len(r.linked) < 5*maxURLs {
 		r.linked[link], r.found.Links = true, append(r.found.Links, link)
 	}
 }
 
 func (r *requests) route(raw string) {
 	_, fragment, _ := strings.Cut(raw, "#")
-	if strings.IndexAny(fragment, "/!") != 0 || strings.Contains(raw, standInMark) {
+	if strings.IndexAny(fragment, "/!") != 0 || strings.Contains(raw, decoyMark) {
 		return
 	}
 	url, err := weburl.Normalize(raw)

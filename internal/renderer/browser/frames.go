@@ -82,7 +82,7 @@ func (r *reader) look() (seen []sight) {
 		}
 		f.present = found.Present[:max(0, slices.Index(found.Present[:], 0))]
 		for _, d := range found.Fresh {
-			if d != nil && !strings.Contains(d.Key, standInMark) {
+			if d != nil && !strings.Contains(d.Key, decoyMark) {
 				d.Key, d.Family, d.Overlaid = f.origin+d.Key, f.origin+d.Family, d.Overlaid || f.context != 0 && labelWords.senseOf(d.Notice).has(privacy)
 				seen = append(seen, sight{*d, f})
 			}
@@ -93,7 +93,7 @@ func (r *reader) look() (seen []sight) {
 
 func (r *reader) isNewLink(s sight) bool { return s.Link != "" && r.byKey[s.Key] == nil }
 
-// take adds sights to the tour. Those that a stand-in has made are not clicked.
+// take adds sights to the tour. Those that a decoy has made are not clicked.
 func (r *reader) take(seen []sight, madeUp bool) {
 	for _, s := range seen[:min(len(seen), max(0, 2*maxControls-len(r.all)))] {
 		c, isNew := r.meet(s.description)

@@ -371,7 +371,7 @@ func shellInJail(t *testing.T, commands string, config Config) *jail {
 func TestAJailIsChargedForMemoryThatItHasNotMapped(t *testing.T) {
 	long.AndWithRace(t)
 	folder, noCgroup := DivideCgroup()
-	start(t, Config{Cgroup: folder}).Close()
+	start(t, Config{Cgroup: folder, CPU: time.Hour}).Close()
 	if _, err := os.Stat("/usr/bin/perl"); err != nil {
 		t.Skip(err)
 	}

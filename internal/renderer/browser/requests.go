@@ -59,6 +59,7 @@ type resource struct {
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
 	doubtful   bool // Only clicks have asked for it, and nothing has shown it to be content.
+	refused    bool // It has failed to show that.
 	moot       bool // If it stays doubtful, it is worth no warning.
 	load       func() response
 }

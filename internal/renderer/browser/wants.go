@@ -33,7 +33,7 @@ type doubts struct {
 	ignoresAny bool      // Nor do others, ever.
 	wants      []want    // not yet judged
 	departures []string  // where the page has tried to go since
-	marked     []string  // the stand-ins that it has taken for the URLs of pictures
+	marked     []string  // the decoys that it has taken for the URLs of pictures
 }
 
 // isPrompted reports whether a click may be the reason for a request. What a new frame loads is that frame's own affair.
@@ -56,10 +56,10 @@ func (d *doubts) isPrompted(q request, url string) bool {
 	return false
 }
 
-// isMadeUp reports whether the page has made a request of a stand-in.
+// isMadeUp reports whether the page has made a request of a decoy.
 func (r *requests) isMadeUp(q request) bool {
 	body, _ := q.body()
-	mark := standInMarks.FindString(q.Request.URL + body)
+	mark := decoyMarks.FindString(q.Request.URL + body)
 	if mark != "" && q.isLeaf() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -144,8 +144,8 @@ func (r *requests) failHeld(ctx context.Context, tools *devTools) {
 	}
 }
 
-// standIn answers a held request with a body that is both JSON and HTML. Its escape keeps libraries from parsing it themselves.
-func (r *requests) standIn(ctx context.Context, tools *devTools, q request, mark string) {
+// decoy answers a held request with a body that is both JSON and HTML. Its escape keeps libraries from parsing it themselves.
+func (r *requests) decoy(ctx context.Context, tools *devTools, q request, mark string) {
 	r.locked(func() {
 		r.held = slices.DeleteFunc(r.held, func(held request) bool { return held.RequestID == q.RequestID })
 	})
@@ -169,8 +169,13 @@ func (r *requests) useSeen(q request, mark string) use {
 	return ignored
 }
 
-func (r *requests) believe(w want, chained bool) {
-	r.locked(func() { w.doubtful, w.Chained = false, w.Chained || w.doubtful && chained })
+// rule says whether a want is content. A refusal stands, since the page may try again while another control is clicked.
+func (r *requests) rule(w want, isContent, chained bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if w.refused = w.refused || !isContent; w.doubtful && !w.refused {
+		w.doubtful, w.Chained = false, chained
+	}
 }
 
 // awaitsChain reports whether a click that followed others has missed something that will bring another round.

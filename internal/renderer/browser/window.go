@@ -78,7 +78,7 @@ func (t *tab) prepare() {
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
 	additions := ""
 	if t.page.isClicked() {
-		additions = controlsScript + "," + standInScript
+		additions = controlsScript + "," + decoyScript
 	}
 	source := forgetLastPage + t.page.sessionScript() + fmt.Sprintf("(%s)(%d, %s)", pageScript, second, additions)
 	t.script = do(t, t.session, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: source}).Identifier

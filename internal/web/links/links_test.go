@@ -280,6 +280,9 @@ func TestPagesHaveTheSameScriptsIfOnlyNumbersAndStringsDiffer(t *testing.T) {
 		page + `<script type=application/json>{"more": true}</script>`:                            true,
 		strings.Replace(page, `["b"]`, `["b", "c"]`, 1):                                           false,
 		strings.Replace(page, "app", "map", 1):                                                    false,
+		page + "<button>":                                                                         false,
+		page + "<x-chart></x-chart>":                                                              false,
+		page + "<a hx-get=more>":                                                                  false,
 		page + "<div data-object=1>":                                                              false,
 		page + "<iframe src=chart.html></iframe>":                                                 false,
 	} {

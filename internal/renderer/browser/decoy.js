@@ -1,7 +1,7 @@
-// This runs in every frame before the page's own scripts. It sees what the page does with a stand-in, which is
+// This runs in every frame before the page's own scripts. It sees what the page does with a decoy, which is
 // an answer that we have made up (doubts.go). Each has a mark, which is its status text and is in its body.
 (tools) => {
-  const marks = /fairsharestandin\d+x/;
+  const marks = /fairsharedecoy\d+x/;
   const uses = new Map(); // by mark: "read" or "listed"
   const data = new Set(); // the marks of those that were taken for JSON
   const read = (mark) => uses.has(mark) || uses.set(mark, "read");
@@ -9,7 +9,7 @@
   // As JSON it is whatever the page takes it for: a list of one item, an object with any field, or a text.
   const receipt = /^(ok|success|status|code|message|msg|count|total|score|likes?|liked|votes?|voted|saved)$/i;
   const absent = /^(_|\$|@|(then|nodeType|nodeName|jquery|window|errors?)$)/;
-  const standIns = new WeakMap();
+  const decoys = new WeakMap();
   const anything = (mark, depth) => {
     if (depth === 4) return mark;
     const list = Object.setPrototypeOf([anything(mark, depth + 1)], Object.create(Array.prototype)); // Frameworks would copy a plain one.
@@ -28,7 +28,7 @@
         return /html/i.test(key) ? `<p>${mark}</p>` : list[0];
       },
     });
-    return standIns.set(value, mark), value;
+    return decoys.set(value, mark), value;
   };
   const revive = (value) => {
     const mark = typeof value === "string" && value.length < 50 && value.match(marks)?.[0];
@@ -52,18 +52,19 @@
   });
 
   // Libraries take what is no string for a node.
-  tools.expectStandIns = () => {
-    tools.expectStandIns = () => {};
-    const asNode = (value) => (standIns.has(value) ? new Text(standIns.get(value)) : value);
+  tools.expectDecoys = () => {
+    tools.expectDecoys = () => {};
+    const asNode = (value) => (decoys.has(value) ? new Text(decoys.get(value)) : value);
     Node.prototype.appendChild = new Proxy(Node.prototype.appendChild, { apply: (f, self, args) => Reflect.apply(f, self, args.map(asNode)) });
   };
 
-  // use says what has become of a stand-in. A word in a button or within a line is no content, nor is a new count.
+  // use says what has become of a decoy. A word in a button or within a line is no content, nor is a new count.
   const { closest } = Element.prototype;
   tools.use = (mark) => {
     const has = (e) => [...e.childNodes].some((node) => node.nodeValue?.includes(mark)) || (e.getAttribute("src") ?? e.getAttribute("href"))?.includes(mark);
     const holders = tools.elements(document).filter(has);
     const isContent = (e) => !tools.isCount(e, mark) && !closest.call(e, "button,output,[role=button],[role=status],[role=alert]") && !/^(span|b|i|em|strong|small|sup)$/.test((e.localName === "p" ? (e.parentElement ?? e) : e).localName);
+    if (holders.length === 1 && tools.isCount(holders[0], mark)) return "counted";
     return holders.some(isContent) || uses.get(mark) === "listed" ? (data.has(mark) ? "shown" : "pasted") : (uses.get(mark) ?? "");
   };
 }

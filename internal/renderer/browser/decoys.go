@@ -1,0 +1,90 @@
+package browser
+
+// This file puts what a click has asked for to the test that doubts.go sets.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/chromedp/cdproto/fetch"
+)
+
+// settleWants judges what a click has made the page miss. It reports whether there was any, and whether the page has used a decoy.
+func (r *reader) settleWants(c *control, p purpose) (waits, misled bool) {
+	// A page may first report a click, and only then fetch what it is to show.
+	for range patience {
+		wants := slices.DeleteFunc(r.requests.takeWants(), func(w want) bool {
+			isPage := c.followed && w.Name() == c.Link // The crawl fetches that in its turn.
+			if isPage {
+				r.requests.forget(w)
+			}
+			return isPage
+		})
+		if len(wants) == 0 {
+			break
+		}
+		waits = waits || slices.ContainsFunc(wants, func(w want) bool { return !w.isLeaf() })
+		marks := r.sendDecoys(wants, c, p)
+		from := r.url
+		if r.locate(); p == unknown && r.url != from {
+			p = showsContent
+		}
+		for _, w := range wants {
+			used := r.useOf(w, marks[w.RequestID])
+			misled = misled || used != ignored && w.isCall()
+			least, ok := r.requests.proofOf(w, c, p)
+			r.requests.rule(w, ok && used.reaches(least) && (least == ignored || !w.isCall() || !r.isReceipt(c, used, least)), c.clicks > 0 || c.via != nil)
+		}
+		if len(marks) > 0 && (misled || p != showsContent) {
+			r.requests.forget(r.requests.takeWants()...)
+			break
+		}
+	}
+	return waits, misled
+}
+
+func (r *reader) sendDecoys(wants []want, c *control, p purpose) map[fetch.RequestID]string {
+	marks := map[fetch.RequestID]string{}
+	for _, w := range wants {
+		if least, ok := r.requests.proofOf(w, c, p); !ok || least == ignored || !w.isCall() {
+			continue
+		}
+		r.decoys++
+		mark := fmt.Sprint(decoyMark, r.decoys, "x")
+		marks[w.RequestID] = mark
+		r.evaluateIn(c.frame.context, "__fairshare.expectDecoys()", nil)
+		r.requests.decoy(r.ctx, r.tools, w.request, mark)
+	}
+	if len(marks) > 0 {
+		r.run(stepTime, stepTime)
+	}
+	return marks
+}
+
+func (r *reader) useOf(w want, mark string) (most use) {
+	most = r.requests.useSeen(w.request, mark)
+	for _, f := range r.frames {
+		var used use
+		if mark != "" {
+			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.use(%q)", mark), &used)
+		} else if !file.MatchString(w.URL) {
+			r.evaluateIn(f.context, fmt.Sprintf("__fairshare.shows(%q) ? %q : ''", w.request.Request.URL, shown), &used)
+		}
+		if !most.reaches(used) {
+			most = used
+		}
+	}
+	return most
+}
+
+// isReceipt reports whether an answer has only changed a count, or has taken the place of a choice or, as it stands, of a button.
+func (r *reader) isReceipt(c *control, used, least use) (usedUp bool) {
+	if c.Opens || c.Selects || c.followed {
+		return false
+	}
+	isChoice := c.Peers > 1 && len(words(c.Label)) > 0 // A pager has numbers.
+	if !c.Overlaid && least == shown && (isChoice || used == pasted && c.Peers <= 1) {
+		r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.usedUp(%t)", isChoice), &usedUp)
+	}
+	return usedUp || used == counted
+}
