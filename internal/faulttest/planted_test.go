@@ -49,7 +49,7 @@ func plantedBugs() map[string][]plant.Edit {
 		},
 		"a borrower reports before it has stored": {
 			{File: "internal/worker/ship/planted.go", New: "package ship\n func (s *Shipper) Add(crawl string, size int64, write WriteFunc) { s.add(crawl, size, nil, write) }"},
-			plant.Replace("internal/worker/hold/borrower.go", "_, err = s.Ship(b.ctx, b.crawl, size,", "s.Add(b.crawl, size,"),
+			plant.Replace("internal/worker/hold/borrower.go", "_, err = s.Ship(b.ctx, b.crawl, 0,", "s.Add(b.crawl, 0,"),
 		},
 		"records are taken from a loan that has expired": {
 			plant.Replace("internal/partition/loan.go", "	l := p.loans[request.Loan]\n", `l := p.loans[request.Loan]

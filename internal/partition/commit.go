@@ -45,6 +45,8 @@ type written struct {
 	moved   spanList
 	shelves []*wire.Shelf // all, if it adds any
 	own     *Section
+
+	looseBytes int64 // of its extent's entries
 }
 
 // A Section is the records that a commit stored itself, and the span that they became.
@@ -151,16 +153,16 @@ func (c *PendingCommit) Prepare(ctx context.Context) (err error) {
 	return err
 }
 
-// Size is about how much Write adds to a pack.
-func (c *PendingCommit) Size() int64 { return c.changes.bytes + int64(len(c.data)) }
+// Size is about how much Write adds to a pack beside records.
+func (c *PendingCommit) Size() int64 { return c.looseBytes + int64(len(c.data)) }
 
-// RecordBytes is how much of that is records and their entries.
-func (c *PendingCommit) RecordBytes() int64 { return c.changes.bytes }
+// Records returns those that are yet to be stored.
+func (c *PendingCommit) Records() []pack.Run { return c.changes.records }
 
 // WriteExtent puts the records into an extent, so that Write adds only their entries to its pack.
 func (c *PendingCommit) WriteExtent(w *pack.Writer) {
 	c.changes.spans = append(c.changes.spans, w.Extent(c.changes.records)...)
-	c.changes.records, c.changes.bytes = nil, c.changes.bytes-w.Size()
+	c.changes.records, c.looseBytes = nil, c.changes.bytes-w.Size()
 }
 
 // Write adds the sections to a pack, and returns what to send to the ledger once

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
@@ -21,7 +22,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Check(); err != nil {
 		return err
 	}
-	tuneCollector(cfg.MemoryBytes)
+	debug.SetMemoryLimit(heapLimit(cfg.MemoryBytes))
 	lock, err := claimDir(cfg.Dir)
 	if err != nil {
 		return err
@@ -29,6 +30,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
+	go paceCollector(life)
 	evidence, err := keepEvidence(life, cfg)
 	if err != nil {
 		cfg.Log.Warn("if this worker dies, it will not know why", "error", err)

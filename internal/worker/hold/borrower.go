@@ -232,7 +232,7 @@ func (b *borrower) store(pages []pipeline.Page) error {
 	}
 	var batch storedPages
 	var err error
-	if s := b.cfg.Shipper; b.fillsExtent(size) {
+	if s := b.cfg.Shipper; b.fillsExtent(records) {
 		extent := pack.NewWriter(s.Names.Extent(b.crawl, 0))
 		spans := extent.Extent(records)
 		_, err = s.ShipWith(b.ctx, extent, b.crawl, size-extent.Size(), func(w *pack.Writer) *wire.Commit {
@@ -240,7 +240,7 @@ func (b *borrower) store(pages []pipeline.Page) error {
 			return nil
 		})
 	} else {
-		_, err = s.Ship(b.ctx, b.crawl, size, func(w *pack.Writer) *wire.Commit {
+		_, err = s.Ship(b.ctx, b.crawl, 0, func(w *pack.Writer) *wire.Commit {
 			batch.spans = w.Records(records)
 			return nil
 		})

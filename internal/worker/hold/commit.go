@@ -95,7 +95,7 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 	switch s := h.cfg.Shipper; {
 	case pending.OnlyReleases():
 		result, err = s.Commit(h.ctx, write(nil))
-	case h.fillsExtent(pending.RecordBytes()):
+	case h.fillsExtent(pending.Records()):
 		extent := pack.NewWriter(s.Names.Extent(h.crawl, 0))
 		pending.WriteExtent(extent)
 		result, err = s.ShipWith(h.ctx, extent, h.crawl, pending.Size(), write)

@@ -39,12 +39,16 @@ func (d *driver) openPipeline(opts pipeline.Options) {
 	d.pipeline = pipeline.New(d.ctx, d.cfg.Resources, opts)
 }
 
-// fillsExtent is called for each batch of records that is to be stored. A crawl that has
-// lately filled an extent needs less for the next, so that little of a fast one is ever copied.
-func (d *driver) fillsExtent(size int64) bool {
+// fillsExtent is called for each batch of records that is to be stored. One large page does not make a crawl
+// fast. One that has lately been so needs less for the next extent, so that little of it is ever copied.
+func (d *driver) fillsExtent(records []pack.Run) bool {
 	const lately, fraction = 5 * time.Second, 4
+	var size, largest int64
+	for _, run := range records {
+		size, largest = size+run.Size(), max(largest, run.Size())
+	}
 	least := cmp.Or(d.cfg.ExtentBytes, pack.LargeBytes)
-	if size > least {
+	if size > least && size-largest >= least/fraction {
 		d.filled = time.Now()
 	}
 	return size > least/fraction && time.Since(d.filled) < lately

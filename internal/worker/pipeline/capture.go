@@ -90,7 +90,7 @@ func (p *Pipeline) capture(r *response) {
 func (p *Pipeline) queue(r *response, units int32) {
 	process := p.asBacklog(units, func() {
 		if r.slow = p.isSlow(r); r.slow { // even finding out has a cost
-			if p.shared.cfg.Spill && p.memory.NearLimit() {
+			if p.shared.cfg.Spill && p.memory.NearLimit(0) {
 				r.Spill()
 			}
 			r.memory.Resize(r.charge())
@@ -296,7 +296,10 @@ func (p *Pipeline) attachRecords(page *Page, records *recordFile) (err error) {
 		page.Run = pack.Run{Records: bytes.Clone(records.memory.Bytes()), Entries: records.entries}
 	default:
 		// The file takes no memory, but charging for it bounds the crawl's use of the disk.
-		defer p.memory.Charge(memory.Records, min(records.checksums.Size(), memory.MaxPagesBytes/4)).Release()
+		charge := min(records.checksums.Size(), memory.MaxPagesBytes/4)
+		p.uploading.Add(charge)
+		defer p.uploading.Add(-charge)
+		defer p.memory.Charge(memory.Records, charge).Release()
 		defer p.memory.Charge(memory.Links, page.LinkBytes()).Release()
 		if page.Spans, err = p.opts.Sink.Upload(p.ctx, records, &records.checksums); err == nil {
 			page.Spans[len(page.Spans)-1].LooseEntries = records.entries

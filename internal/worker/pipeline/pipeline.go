@@ -109,6 +109,7 @@ type Pipeline struct {
 
 	backlog      backlog
 	searching    chan struct{} // holds a token for each slow page that is searched for links
+	uploading    atomic.Int64  // what is charged for large pages on their way to the store
 	firstRequest sync.Once
 	known        atomic.Pointer[collection.Known]
 	unreadAt     atomic.Int64   // when that last failed to find an original, in Unix nanoseconds
@@ -222,7 +223,7 @@ func (p *Pipeline) finishWork() {
 // ShouldFlush reports whether the sink should store its pages at once, because their
 // memory will soon stop the crawl.
 func (p *Pipeline) ShouldFlush() bool {
-	return p.memory.Used(memory.Links) > maxLinkBytes*3/4 || p.memory.NearLimit()
+	return p.memory.Used(memory.Links) > maxLinkBytes*3/4 || p.memory.NearLimit(min(p.uploading.Load(), memory.MaxPagesBytes/4))
 }
 
 // Reserve charges the crawl for records that its sink has made itself.

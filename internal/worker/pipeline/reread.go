@@ -73,7 +73,7 @@ func (p *Pipeline) reread(job *partition.Rereading) error {
 		return r.list(ctx)
 	}
 	var pages errgroup.Group
-	if pages.SetLimit(parallelRereads); p.memory.NearLimit() {
+	if pages.SetLimit(parallelRereads); p.memory.NearLimit(0) {
 		pages.SetLimit(1)
 	}
 	for i := range job.Pages {

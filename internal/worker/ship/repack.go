@@ -23,6 +23,8 @@ const (
 	// A crawl is slow while its archive grows by no more than this in a second.
 	// Faster ones would cost too much to copy, and are soon sealed.
 	slowCrawlBytes = 64 << 10
+	// maxKeptBytes is the most that is kept, however large the worker.
+	maxKeptBytes = 64 << 20
 	// repackTimeout bounds the upload. Nothing is lost if it fails.
 	repackTimeout = 30 * time.Second
 )
@@ -58,7 +60,7 @@ type keptRecords struct {
 
 // NewRepacker returns a repacker that keeps at most limitBytes of records in memory.
 func NewRepacker(limitBytes int64) *Repacker {
-	return &Repacker{limitBytes: limitBytes, halfFull: wait.NewSignal(), crawls: map[Mover]*keptRecords{}}
+	return &Repacker{limitBytes: min(limitBytes, maxKeptBytes), halfFull: wait.NewSignal(), crawls: map[Mover]*keptRecords{}}
 }
 
 // Size returns the bytes of records that the repacker holds.
@@ -72,7 +74,7 @@ func (r *Repacker) Size() int64 {
 func (r *Repacker) SetLimit(bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.limitBytes = bytes
+	r.limitBytes = min(bytes, maxKeptBytes)
 }
 
 func (k *keptRecords) slowUntil(t time.Time) bool {

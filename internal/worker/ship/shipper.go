@@ -98,7 +98,7 @@ func (s *Shipper) NextCommit() time.Time {
 	return s.schedule.next(time.Now(), s.ledger.AdvisedInterval())
 }
 
-// Ship has write add about size bytes to a pack. It returns when that pack is stored and
+// Ship has write add to a pack records too few for an extent, and about size other bytes. It returns when that pack is stored and
 // the commit, if there is one, is decided. It fails only when ctx or the lease ends, and then
 // the commit may still take effect.
 func (s *Shipper) Ship(ctx context.Context, crawl string, size int64, write WriteFunc) (*wire.CommitResult, error) {
