@@ -25,9 +25,10 @@ import (
 
 // Provenance is what a record says about how its URL came to be fetched.
 type Provenance struct {
-	Entry   crawl.Entry
-	Lease   string // PARTITION/TOKEN
-	Charset string // of the document that embeds it; see links.Document
+	Entry      crawl.Entry
+	Lease      string // PARTITION/TOKEN
+	Charset    string // of the document that embeds it; see links.Document
+	Unrendered bool   // likewise
 
 	// In a crawl that is signed in, Redact takes the secrets out of a response's head, and Storage is for a viewer: see package signin.
 	Redact  func(head string) string
@@ -122,7 +123,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	doc := links.Document{
 		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed, Inherited: p.Charset,
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
-		IsSeed: from.IsSeed(), Stream: x.ReadContent, Fetched: x.Began,
+		IsSeed: from.IsSeed(), Stream: x.ReadContent, Fetched: x.Began, Unrendered: p.Unrendered,
 	}
 	var checks *crawl.Scope
 	if !scope.HasPatterns() {

@@ -60,6 +60,8 @@ type Document struct {
 
 	// ObeyNofollow withholds the links, but not the embeds, of a document that asks crawlers not to follow them.
 	ObeyNofollow bool
+	// Unrendered says that no browser will run it, so that its Summary needs no Names.
+	Unrendered bool
 	// Proceed, unless nil, is called now and then during slow work. If it reports false, the search is cut short.
 	Proceed func() bool
 	// Reader, unless nil, is given the text of a document that is markup.
@@ -129,7 +131,9 @@ func (f *Finder) summarise() {
 		}
 	}
 	summary.NeedsBrowser = s.needsBrowser()
-	summary.Scripts, summary.Names = s.fingerprint(), s.names()
+	if summary.Scripts = s.fingerprint(); !f.doc.Unrendered {
+		summary.Names = s.names()
+	}
 }
 
 func (f *Finder) findInBody(format format) {

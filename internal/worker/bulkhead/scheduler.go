@@ -126,6 +126,7 @@ func (s *Scheduler) dispatch(free *Seat) (work func(*Seat)) {
 
 func (s *Scheduler) run(seat *Seat, work func(*Seat)) {
 	pprof.SetGoroutineLabels(context.Background()) // it is not the work of the crawl that started it
+	GrowStack()
 	for work != nil {
 		seat.begin()
 		if work(seat); !seat.taken {

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
@@ -64,6 +65,7 @@ func (p *Pipeline) run(v *visit) {
 	defer p.finishWork()
 	defer crash.Recover(p.opts.Sink.Crashed)
 	defer p.endVisit(v)
+	bulkhead.GrowStack()
 	for i, task := range v.lent.Tasks {
 		if i > 0 {
 			if v.detours == maxDetours || !p.rest(v, task) {
