@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha1"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -40,7 +43,7 @@ func TestContractOfDamage(t *testing.T) {
 	binary := program(t)
 	for what, clause := range map[string]func(shell, harm){
 		"its log": damagedLog, "its frontier": damagedFrontier, "unsealed pages": damagedPages, "sealed files": damagedFiles, "its record": damagedRecord,
-		"a worker's cache": damagedCache, "for good": damagedForGood,
+		"large pages": damagedExtents, "a worker's cache": damagedCache, "for good": damagedForGood,
 	} {
 		t.Run(what, func(t *testing.T) {
 			t.Parallel()
@@ -252,14 +255,67 @@ func damagedForGood(s shell, h harm) {
 	eventually(s.T, "nothing of it is left", func() bool { return len(objects(s.dir, "store/data"))+len(objects(s.dir, "store/warc/"+j.id)) == 0 })
 }
 
+// picture returns a body that lies in the store as it is.
+func picture() []byte {
+	body := make([]byte, 8<<10)
+	rand.Read(body)
+	return append([]byte("\x89PNG\r\n\x1a\n"), body...)
+}
+
+func generationOf(pack string) int { return must(strconv.Atoi(filepath.Base(filepath.Dir(pack)))) }
+
+// repacked waits until some bodies have been copied into packs that hold no log, and returns those. They are
+// named a minute ahead, which is 300 of an eager cluster's generations beyond one that was under way.
+func (s shell) repacked(bodies [][]byte, underWay int) (packs []string) {
+	for _, body := range bodies {
+		eventually(s.T, "a page is repacked", func() bool {
+			for _, path := range objects(s.dir, "store/data") {
+				if data, _ := os.ReadFile(path); generationOf(path) > underWay+250 && bytes.Contains(data, body[:1000]) {
+					packs = append(packs, path)
+					return true
+				}
+			}
+			return false
+		})
+	}
+	return slices.Compact(packs)
+}
+
+// damagedExtents harms large pages before they are sealed. Sealing does not read those, so whoever does must find out.
+func damagedExtents(s shell, h harm) {
+	u := s.eager()
+	site := broad(100, 0)
+	site["/1"], site["/2"] = noise(5<<20), noise(5<<20)
+	j := u.submit(s.web.site("extents.test", site), `"politeness": {"delay_ms": 300}`)
+	j.saves(10)
+	restore := s.damage(larger(objects(s.dir, "store/warc"), 5<<20), h)
+	j.patch(`{"politeness": {"delay_ms": 0, "connections": 4}}`)
+	j.until("finished")
+	j.rightOrRefused("/v1/crawls/"+j.id+"/warc", nil)
+	eventually(s.T, "its file is called damaged", func() bool {
+		return bytes.Contains(ask(j.API[0], j.token, "GET", "/wasapi/v1/webdata", "").body, []byte(`"damaged":["`+j.id))
+	})
+	j.get("").has(s.T, "warnings.#", 1, "warnings.0.code", "damaged")
+	restore()
+	j.finishes("extents.test", "/ "+numbered("/%d", 100), 0)
+	same(s.T, "sealed pages", len(j.sealed()), 101)
+}
+
 // damagedPages harms the packs with a running crawl's earliest pages. Its holder has no need to read them, but its sealer has.
 func damagedPages(s shell, h harm) {
 	u := s.eager()
 	site := broad(1000, 0)
-	site["/1"], site["/2"] = noise(2<<20), noise(2<<20)
+	pictures := [][]byte{picture(), picture()}
+	for i, body := range pictures {
+		site[fmt.Sprint("/", i+1)] = func(w http.ResponseWriter, _ *http.Request) { w.Write(body) }
+	}
 	j := u.submit(s.web.site("unsealed.test", site), `"politeness": {"delay_ms": 300}`)
+	j.saves(1)
+	underWay := generationOf(objects(s.dir, "store/data")[0])
 	j.saves(30)
-	restore := s.damage(larger(objects(s.dir, "store/data"), 2<<20), h)
+	packs := s.repacked(pictures, underWay)
+	j.saves(j.get("").number("progress.saved") + 10) // A commit has then named those packs.
+	restore := s.damage(packs, h)
 	j.patch(`{"politeness": {"delay_ms": 0, "connections": 4}}`)
 	eventually(s.T, "it stops", func() bool { return j.get("").text("state") != "running" })
 	s.neighbourThrives(u)
