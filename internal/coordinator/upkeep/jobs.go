@@ -23,7 +23,7 @@ const (
 	// sealSpans bounds the list of spans that each checkpoint repeats, and the
 	// store requests that a download costs.
 	sealSpans = 2000
-	// A fast crawl is not repacked, and keeps alive every pack that it shares. So after
+	// A fast crawl is not repacked, and its entries keep alive every pack that it shares. So after
 	// about earlyAge a file is sealed even if it has reached only 1/earlyFraction of its size.
 	earlyAge, earlyFraction = 2 * time.Minute, 10
 	// A crawl whose job has failed waits for its next, twice as long each time.

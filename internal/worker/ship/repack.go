@@ -32,7 +32,7 @@ const (
 // A Repacker moves slow crawls' records out of the shared packs in which they were committed.
 //
 // A slow crawl is sealed after half an hour. Its page or two would keep each shared
-// pack alive that long, with all that fast crawls have in it, and would cost a read
+// pack alive that long, with all that other crawls have in it, and would cost a read
 // each. So the holder keeps them in memory, and now and then stores them again, side
 // by side, in one pack for all its slow crawls. Their next commits say where.
 //
