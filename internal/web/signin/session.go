@@ -26,10 +26,11 @@ import (
 
 // A Session belongs to a crawl that has a session or headers. It is safe for concurrent use.
 type Session struct {
-	given crawl.Session
-	key   [64]byte
-	seal  cookies.Seal
-	sites map[string]*site
+	given   crawl.Session
+	key     [64]byte
+	seal    cookies.Seal
+	sites   map[string]*site
+	signsIn bool
 
 	standIns func() *standIns
 }
@@ -55,6 +56,11 @@ func New(spec *crawl.Spec, seeds []string, given int) *Session {
 	}{spec.Session, spec.Headers}) // They came as JSON.
 	s := &Session{given: *cmp.Or(spec.Session, new(crawl.Session)), key: sha512.Sum512(secrets), sites: map[string]*site{}}
 	s.seal, s.standIns = cookies.NewSeal(s.key), sync.OnceValue(s.makeStandIns)
+	s.signsIn = spec.HasSession()
+	for name := range spec.Headers {
+		name, _, _ = strings.Cut(strings.ToLower(name), "@") // It may be for one host.
+		s.signsIn = s.signsIn || name == "cookie" || name == "authorization"
+	}
 	at := func(host string) *site {
 		name := crawl.RegisteredDomain(host)
 		s.sites[name] = cmp.Or(s.sites[name], &site{credentials: map[string]bool{}})
@@ -97,6 +103,10 @@ func (s *site) add(c crawl.SessionCookie) {
 		s.credentials[c.Name] = true
 	}
 }
+
+// SignsIn reports whether the crawl has a session, or the header Cookie or Authorization. Only then are
+// the cookies that sites set secrets too. Any other crawl's responses are archived byte for byte.
+func (s *Session) SignsIn() bool { return s != nil && s.signsIn }
 
 // siteOf returns an empty site if the session has none for the URL.
 func (s *Session) siteOf(url string) *site {

@@ -74,6 +74,14 @@ func TestPagesGetStandInsWhichOnlyTheirOwnSiteGetsRevealed(t *testing.T) {
 	}
 }
 
+func TestOnlyCredentialsAmongHeadersMakeSitesCookiesSecret(t *testing.T) {
+	for name, want := range map[string]bool{"cookie": true, "Authorization@a.test": true, "Accept-Language": false} {
+		if New(&crawl.Spec{Headers: crawl.Headers{name: "a"}}, nil, 0).SignsIn() != want {
+			t.Errorf("%s: want %v", name, want)
+		}
+	}
+}
+
 func TestRecordsHaveNoSecrets(t *testing.T) {
 	head := "HTTP/1.1 200 OK\r\nset-cookie : a=SECRET; Path=/\r\nSet-Cookie: SECRET\nSet-Cookie: b=SECRET\r\nX-Auth-Token: SECRET\r\nETag: a=b\r\n\r\n"
 	if got := redact(strings.Replace(head, "b=SECRET", "b=SE\r\n CRET", 1)); strings.ReplaceAll(got, " ", "") != strings.NewReplacer("SECRET", crawl.Redacted, " ", "").Replace(head) {

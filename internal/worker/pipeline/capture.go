@@ -49,7 +49,7 @@ func (r *response) provenance() capture.Provenance {
 		Entry: entry, Lease: r.terms.Lease, Base: r.base, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
 		Unrendered: r.terms.Spec.Render == crawl.RenderOff,
 	}
-	if s := r.terms.Session; s != nil {
+	if s := r.terms.Session; s.SignsIn() {
 		from.Redact, from.Storage = s.Redactor(entry), s.Storage(r.URL)
 	}
 	return from

@@ -263,7 +263,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	if request.AnyCertificate = !spec.VerifiesTLS(); task.WithHeaders {
 		request.Headers = spec.Headers.At(weburl.Host(task.Url))
 	}
-	if s := v.terms.Session; s != nil {
+	if s := v.terms.Session; s.SignsIn() {
 		request.Cookie = cookies.ParsePairs(request.Cookie).With(cookies.ParsePairs(v.renewed.Header(time.Now(), task.Url))).String()
 		s.Sign(time.Now(), &request, !request.AsPage)
 	} else if own := request.Script.Header("Cookie"); own != "" {
@@ -298,7 +298,7 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	}
 	set := cookies.Parse(x.Began, x.URL, x.Headers("Set-Cookie"))
 	var signedOut bool
-	if s := v.terms.Session; s != nil {
+	if s := v.terms.Session; s.SignsIn() {
 		signedOut, set = !task.Robots && s.Ended(request, x, set), s.Seal(set)
 		v.renewed = v.renewed.With(x.Began, s.Renewed(x.URL, set))
 	}
