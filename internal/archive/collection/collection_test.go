@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -117,7 +118,11 @@ func (s *shelf) reader() *Reader {
 }
 
 func someShelves(t *testing.T, test func(*testing.T, *shelf, *Reader)) {
-	for seed := range uint64(3) {
+	seeds := uint64(1)
+	if long.Wanted() {
+		seeds = 3
+	}
+	for seed := range seeds {
 		s := newShelf(t, seed)
 		for i := range 40 {
 			s.add(1+s.IntN(3), 1+s.IntN(1+s.IntN(1+s.IntN(1500))), s.someURL)

@@ -176,7 +176,7 @@ func (l *library) act(names []string) {
 }
 
 func TestACollectionHasTheCapturesOfItsCrawlsAfterEveryChangeAndLeavesNoGarbage(t *testing.T) {
-	seeds := 2
+	seeds := 1
 	if long.Wanted() {
 		seeds = 6
 	}
