@@ -41,8 +41,9 @@ func TestClicksFetchContentAndWithholdAllElse(t *testing.T) {
 	t.Parallel()
 	b := start(t, Config{CPU: time.Minute})
 	for _, c := range []struct{ name, body, fetched, withheld string }{
-		{"more", `<script>let n = 0</script><button onclick="n < 3 && get('/l/' + ++n).then(r => out.insertAdjacentHTML('beforeend', '<p>' + r.rivi))">Qux</button>`, "l/1 l/2 l/3", ""},
+		{"more", `<script>let n = 0</script><button onclick="n < 3 && get('/l/' + ++n).then(r => out.insertAdjacentHTML('beforeend', r.rivit?.map(x => '<p>' + x)))">Qux</button>`, "l/1 l/2 l/3", ""},
 		{"two menus", `<form onchange="show('/r/' + a.value + b.value)"><select id=a><option>1<option>2</select><select id=b><option>3<option>4</select></form>`, "r/13 r/14 r/23 r/24", ""},
+		{"a slider", `<input type=range min=1 max=3 value=2 oninput="show('/y/' + value)">`, "y/1 y/2 y/3", ""},
 		{"a gallery", `<script>let n = 0</script><img id=i><button onclick="i.src = '/' + n++ % 3 + '.jpg'"></button>`, "0.jpg 1.jpg 2.jpg", ""},
 		{"the second answer to a notice, which reloads", `<dialog open id=d>Cookies<button onclick=d.remove()>Qux</button><button onclick="localStorage.a = 1; location.reload()">Zot</button></dialog>
 			<script>localStorage.a && get('/gated')</script>`, "gated", ""},
@@ -57,6 +58,7 @@ func TestClicksFetchContentAndWithholdAllElse(t *testing.T) {
 		{"a count", `<button onclick="get('/x').then(r => n.textContent = r.luku + ' zot')">Qux</button><p id=n>7 zot</p>`, "", "x"},
 		{"a ballot", `<div onclick="get('/x?' + event.target.name).then(r => this.innerHTML = r.tulos)"><button name=a>Qux</button><button name=b>Zot</button></div>`, "", "x?a x?b"},
 		{"a picture that counts", `<button onclick="get('/x').then(r => n.textContent = r.luku)"><img width=99 height=99></button><p id=n>7</p>`, "", "x"},
+		{"a word of thanks", `<button onclick="get('/x').then(r => out.textContent = r.kiitos)">Qux</button>`, "", "x"},
 		{"a pixel", `<b role=tab onclick="new Image().src = '/x.gif?1'">Qux</b>`, "", "x.gif?1"},
 		{"a question first", `<button onclick="confirm('?') && show('/x')">Qux</button>`, "", "x"},
 		{"a tab that votes", `<b role=tab onclick="show('/api/castVote')">Qux</b>`, "", "api/castVote"},

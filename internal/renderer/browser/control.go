@@ -60,7 +60,7 @@ func (d description) judge() (purpose, rank) {
 		return showsContent, rankAssent
 	case asksConsent && !own.has(retreat):
 		return showsContent, rankConsent
-	case !d.Opens && (own.has(change) || d.Answers && !d.Overlaid && !d.Selects && !(names|around).has(content|onward)):
+	case !d.Opens && (own.has(change) || d.Answers && !d.Overlaid && !d.Selects && !(names|around).has(content|onward) && !label.has(content)):
 		return changesSite, rankChange
 	case own.has(retreat):
 		return unknown, rankRetreat

@@ -39,7 +39,7 @@
     bait.remove();
     return selectors.filter((selector) => /[.#[]/.test(selector)).slice(0, 100);
   };
-  const marked = "a,button,summary,select,input:is([type=button],[type=submit],[type=image],[type=radio],[type=checkbox])," +
+  const marked = "a,button,summary,select,input:is([type=button],[type=submit],[type=image],[type=radio],[type=checkbox],[type=range])," +
     "[role=button],[role=tab],[role=option],[role^=menuitem],[role=radio],[role=switch],[role=link],[role=treeitem],[aria-expanded]";
   let selector, robots;
 
@@ -64,7 +64,7 @@
 
   // A link that leads nowhere is a button.
   const address = (e) => (e instanceof HTMLAnchorElement && /^http/.test(e.href) && !/^(#(?![!/].)|$)/.test(e.getAttribute("href")) ? e.href : "");
-  const label = (e) => e.ariaLabel || text(e.labels?.[0] ?? e, 80) || e.title || e.value || text(e.getRootNode().host ?? e, 80);
+  const label = (e) => e.ariaLabel || text(e.labels?.[0] ?? e, 80) || e.title || (e.type !== "range" && e.value) || text(e.getRootNode().host ?? e, 80);
   const state = /active|selected|current|open|checked|focus|hover|show|collapsed|loading|visible|^is-|^on$/i;
   const sort = (e) => (e.localName + "." + ([...e.classList].find((name) => !state.test(name)) ?? "")).replace(/\d+/g, "");
   const family = (e) => e.localName + lineage(parent(e), 3).map(sort) + Object.keys(e.dataset ?? {}).filter((name) => e.dataset[name] && !state.test(name)) + (menu(e)?.name || menu(e)?.id || (e.type === "radio" ? e.name : ""));
@@ -93,7 +93,7 @@
       selects: !!menu(e) && menu(e).form?.method !== "post",
       pictured: !!isLarge(picture(e)) || (!address(e) && lineage(e, 3).some((a) => a.textContent.length < 200 && first(a, "video,audio"))),
       overlaid: !!overlay,
-      answers: !!group && lineage(group, 2).some(asks),
+      answers: !!group && new Set(peers.map(label)).size === peers.length && lineage(group, 2).some(asks),
     };
   };
 
@@ -168,9 +168,11 @@
     counters = new WeakMap();
     [grown, replacedContent, itsFamily, endsList] = [[], false, family(e), lineage(e, 3).some(followsList)];
     if (!address(e)) bringIntoView(menu(e) ?? e);
-    if (menu(e)) {
-      e.selected = true;
-      for (const type of ["input", "change"]) menu(e).dispatchEvent(new Event(type, { bubbles: true, composed: true }));
+    if (menu(e) || e.type === "range") {
+      const { value } = e;
+      if (menu(e)) e.selected = true;
+      else if ((e.stepUp(), e.value === value)) e.value = e.min;
+      for (const type of ["input", "change"]) (menu(e) ?? e).dispatchEvent(new Event(type, { bubbles: true, composed: true }));
       return true;
     }
     let taken = true;

@@ -8,11 +8,14 @@
 
   // As JSON it is whatever the page takes it for: a list of one item, an object with any field, or a text.
   const receipt = /^(ok|success|status|code|message|msg|count|total|score|likes?|liked|votes?|voted|saved)$/i;
+  const prose = /te(x|ks)t|html|body|conten|t[ií]t(le|el|re|ul|ol)|caption|descri|summary|answer|transcript|detail|note/i;
+  const texts = new Set(); // the marks of those of which such a field was read, or any of an item's
   const absent = /^(_|\$|@|(then|nodeType|nodeName|jquery|window|errors?)$)/;
   const decoys = new WeakMap();
-  const anything = (mark, depth) => {
+  const anything = (mark, depth, isItem) => {
     if (depth === 4) return mark;
-    const list = Object.setPrototypeOf([anything(mark, depth + 1)], Object.create(Array.prototype)); // Frameworks would copy a plain one.
+    const list = Object.setPrototypeOf([anything(mark, depth + 1, true)], Object.create(Array.prototype)); // Frameworks would copy a plain one.
+    const field = anything(mark, depth + 1);
     const value = new Proxy(list, {
       has: (_, key) => key in list || (typeof key === "string" && !absent.test(key)),
       get(_, key) {
@@ -21,11 +24,13 @@
         if (absent.test(key)) return undefined;
         if (receipt.test(key) && depth < 2) return key === "status" ? "ok" : key === "code" ? 0 : 1;
         if (key === "map" || key === "forEach") uses.set(mark, "listed");
+        if (prose.test(key)) texts.add(mark);
         read(mark);
         if (key === "toString" || key === "toJSON") return () => mark;
         if (key in list && !/^(entries|values)$/.test(key)) return list[key];
         if (key in String.prototype && key !== "link") return mark[key].bind(mark);
-        return /html/i.test(key) ? `<p>${mark}</p>` : list[0];
+        if (isItem) texts.add(mark);
+        return /html/i.test(key) ? `<p>${mark}</p>` : field;
       },
     });
     return decoys.set(value, mark), value;
@@ -65,6 +70,7 @@
     const holders = tools.elements(document).filter(has);
     const isContent = (e) => !tools.isCount(e, mark) && !closest.call(e, "button,output,[role=button],[role=status],[role=alert]") && !/^(span|b|i|em|strong|small|sup)$/.test((e.localName === "p" ? (e.parentElement ?? e) : e).localName);
     if (holders.length === 1 && tools.isCount(holders[0], mark)) return "counted";
+    if (holders.length === 1 && isContent(holders[0]) && data.has(mark) && !texts.has(mark) && uses.get(mark) === "read" && !closest.call(holders[0], "a,li,td,[src]")) return "quoted";
     return holders.some(isContent) || uses.get(mark) === "listed" ? (data.has(mark) ? "shown" : "pasted") : (uses.get(mark) ?? "");
   };
 }

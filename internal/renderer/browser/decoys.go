@@ -5,6 +5,7 @@ package browser
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/chromedp/cdproto/fetch"
 )
@@ -33,7 +34,7 @@ func (r *reader) settleWants(c *control, p purpose) (waits, misled bool) {
 			used := r.useOf(w, marks[w.RequestID])
 			misled = misled || used != ignored && w.isCall()
 			least, ok := r.requests.proofOf(w, c, p)
-			r.requests.rule(w, ok && used.reaches(least) && (least == ignored || !w.isCall() || !r.isReceipt(c, used, least)), c.clicks > 0 || c.via != nil)
+			r.requests.rule(w, ok && used.reaches(least) && (least == ignored || !w.isCall() || !r.isReceipt(c, w.URL, used, least)), c.clicks > 0 || c.via != nil)
 		}
 		if len(marks) > 0 && (misled || p != showsContent) {
 			r.requests.forget(r.requests.takeWants()...)
@@ -77,8 +78,8 @@ func (r *reader) useOf(w want, mark string) (most use) {
 	return most
 }
 
-// isReceipt reports whether an answer has only changed a count, or has taken the place of a choice or, as it stands, of a button.
-func (r *reader) isReceipt(c *control, used, least use) (usedUp bool) {
+// isReceipt reports whether an answer has only changed a count or added a word, or has taken the place of a choice or, as it stands, of a button.
+func (r *reader) isReceipt(c *control, url string, used, least use) (usedUp bool) {
 	if c.Opens || c.Selects || c.followed {
 		return false
 	}
@@ -86,5 +87,6 @@ func (r *reader) isReceipt(c *control, used, least use) (usedUp bool) {
 	if !c.Overlaid && least == shown && (isChoice || used == pasted && c.Peers <= 1) {
 		r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.usedUp(%t)", isChoice), &usedUp)
 	}
-	return usedUp || used == counted
+	isNamedChoice := c.Peers > 1 && len([]rune(c.Label)) > 1 // Stars have a digit at most.
+	return usedUp || used == counted || used == quoted && least == shown && !isNamedChoice && !strings.HasSuffix(url, ".json")
 }

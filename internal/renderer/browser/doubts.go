@@ -27,6 +27,7 @@ const (
 	ignored use = ""
 	wasRead use = "read"
 	counted use = "counted" // It has only taken the place of a number.
+	quoted  use = "quoted"  // One field of it is shown, which may be a word of thanks.
 	shown   use = "shown"
 	pasted  use = "pasted" // It is shown whatever it is, as a receipt would be too.
 )
@@ -105,7 +106,7 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 }
 
 func (u use) reaches(least use) bool {
-	return u == least || u == shown || u == pasted || least == ignored || u == counted && least == wasRead
+	return u == least || u == shown || u == pasted || u == quoted || least == ignored || u == counted && least == wasRead
 }
 
 // leadsToPage reports whether a control that goes to a URL is as good as a link. One with a headline is.

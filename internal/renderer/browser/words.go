@@ -93,6 +93,9 @@ var labelWords = newVocabulary(map[sense]string{
 		következő daha sonraki ещё еще далее больше більше далі περισσότερα المزيد التالي עוד הבא بیشتر lainnya selanjutnya thêm
 		もっと さらに 次 続き 更多 下一 더보기 다음 เพิ่มเติม › » → ❯ > ⟩`,
 	content: `comments replies play kommentare abspielen commentaires comentarios reproducir comentários commenti riproduci reacties kommentarer
+		show read view listen watch anzeigen ansehen lesen weiterlesen anhören antworten afficher voir lire écouter réponses mostrar ver leer leyendo escuchar
+		respuestas ler ouvir respostas mostra leggi ascolta risposte toon bekijk lees visa läs vis näytä lue pokaż czytaj zobrazit mutasd göster показать читать
+		показати εμφάνιση عرض הצג tampilkan xem 表示 全文 コメント 查看 展开 显示 评论 보기 댓글
 		komentarze yorumlar комментарии التعليقات 再生 播放 재생 ▶ ► ⏵`,
 	change: `like vote upvote recommend follow subscribe unsubscribe save bookmark buy add-to delete remove send submit donate sign-out log-out logout
 		gefällt abstimmen empfehlen folgen abonnieren merken speichern kaufen warenkorb löschen melden senden abmelden spenden
