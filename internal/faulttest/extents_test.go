@@ -10,6 +10,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -48,6 +50,28 @@ func TestRecordsThatAreSealedWhereTheyLieOutlastDeletionsAndThinning(t *testing.
 	})
 }
 
+func TestAnExtentThatWasNeverCommittedGoesWhileItsCrawlRests(t *testing.T) {
+	const rest = 12 * time.Minute // A new leader looks for strays after ten.
+	onlyRest := func(r *run) {
+		u := r.users[0]
+		r.users, u.arrival, u.spec.Limits.MaxPages, u.site.latency = r.users[:1], time.Minute, nil, second
+		u.plan = []wish{{10 * second, func() { u.suspend(rest) }}}
+	}
+	forSeeds(t, 1, onlyRest, func(r *run, d *dice) {
+		r.useExtents(d)
+		r.sleep(2*time.Minute - r.now())
+		stray := pack.ExtentName(r.users[0].crawlID(), 1, "stray")
+		check(store.Write(r.ctx, r.objects.Store, stray, []byte("records")))
+		r.sleep(rest - r.now())
+		got, _ := try(r.cluster, r.users[0].status)
+		if _, err := store.Read(r.ctx, r.objects.Store, stray); err == nil || got.State != crawl.Suspended {
+			r.breach("the crawl is %s, and reading its stray extent gives %v", got.State, err)
+		}
+		r.awaitCrawls()
+		r.judgeExtents()
+	})
+}
+
 // judgeExtents wants each crawl's sealed files to make its archive, and no extent beside theirs once the crawl has retired.
 func (r *run) judgeExtents() {
 	if !r.hasFinished() {
@@ -59,9 +83,11 @@ func (r *run) judgeExtents() {
 	r.sleep(12 * time.Minute) // A new leader then looks for strays.
 	var needed []string
 	for _, u := range r.users {
-		objects, err := insist(r.cluster, u.compareFiles)
+		objects, err := try(r.cluster, u.compareFiles)
 		if needed = append(needed, objects...); err != nil {
 			r.breach("the files of %s cannot be read: %v", u.id, err)
+			r.finished = nil // The other judges would ask for ever.
+			return
 		}
 	}
 	if !slices.ContainsFunc(needed, pack.IsExtent) {
