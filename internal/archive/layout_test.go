@@ -197,6 +197,19 @@ func TestALostExtentCostsOnlyItsOwnRecords(t *testing.T) {
 	})
 }
 
+func TestAFileThatIsDiscardedLeavesTheStoreAsItWas(t *testing.T) {
+	forMixes(t, func(t *testing.T, m *mixed) {
+		for sealer := plainSealer(m); !pack.AllSealed(m.Head); m.sealNext(5000) {
+			before := m.names()
+			request, err := sealer.Seal(t.Context(), &wire.Job{Crawl: "c", Head: m.Head, FileBytes: 5000})
+			m.check(err)
+			if m.check(sealer.Discard(t.Context(), request.File)); !slices.Equal(m.names(), before) {
+				t.Fatalf("the store has %v, and had %v", m.names(), before)
+			}
+		}
+	})
+}
+
 func TestOnlyExtentsThatNoCommitCanNameAreOrphans(t *testing.T) {
 	forMixes(t, func(t *testing.T, m *mixed) {
 		old, recent := pack.ExtentName("c", 3, "lost"), pack.ExtentName("c", 25, "on-its-way")

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -147,6 +148,21 @@ func (s Sealer) writeFile(ctx context.Context, job *wire.Job, spans []*wire.Span
 		return nil, err
 	}
 	return &wire.SealRequest{Crawl: job.Crawl, Epoch: job.Epoch, Spans: int64(len(spans)), File: file}, nil
+}
+
+// Discard deletes all that Seal has stored for a file which the ledger has turned down.
+func (s Sealer) Discard(ctx context.Context, file *wire.SealedFile) (err error) {
+	names := []string{OwnObject(file)}
+	if file.Layout != nil {
+		names = append(names, file.Layout.Spans.Object, spareLayout(file))
+	}
+	if file.Index != nil {
+		names = append(names, index.Objects(file.Index)...)
+	}
+	for _, name := range names {
+		err = errors.Join(err, s.Store.Delete(ctx, name))
+	}
+	return err
 }
 
 func spanEnd(span *wire.Span) int64 { return span.Start + span.Ref.Length }

@@ -87,5 +87,5 @@ func (s *sealer) seal(ctx context.Context, sealer archive.Sealer, job *wire.Job)
 	if err != nil || !reply.Useless {
 		return err
 	}
-	return s.archive.Store.Delete(ctx, archive.OwnObject(request.File))
+	return sealer.Discard(ctx, request.File)
 }
