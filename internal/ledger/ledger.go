@@ -108,6 +108,7 @@ type Ledger struct {
 type witness interface {
 	StoreStalls() bool
 	StoreIsFull() bool
+	StoreHasFailed() bool
 	CheckInCharge() error
 	CheckEverywhere(ctx context.Context, group uint64, revision int64) error
 }
@@ -221,12 +222,19 @@ var ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store lac
 
 var errConvened = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 
-// CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening.
+// CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening. That ends only when the
+// store has the epoch's first snapshot, since no crawl can be shown before. If the store fails, it serves what it can.
 func (l *Ledger) CheckHealth(ctx context.Context) error {
 	if !l.mirror.IsAttached() {
 		return ErrUnavailable
 	}
-	return l.Sync(ctx)
+	if err := l.Sync(ctx); err != nil {
+		return err
+	}
+	if w := l.witness.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.HasWitnessed(1) }) {
+		return ErrUnavailable
+	}
+	return nil
 }
 
 // awaitShown is for an answer that would mislead without the witness. It waits until shown is true, or the

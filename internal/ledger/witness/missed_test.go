@@ -104,6 +104,36 @@ func TestACrawlThatFinishesBehindAnEpochsFirstSnapshotKeepsItsPlace(t *testing.T
 	})
 }
 
+func TestACoordinatorIsHealthyOnlyOnceItCanShowCrawlsOrTheStoreHasFailed(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 3)
+		awaitHealth := func(l *ledger.Ledger) {
+			for deadline := time.Now().Add(time.Minute); l.CheckHealth(s.ctx) != nil; time.Sleep(10 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					s.Fatal("a coordinator is never healthy")
+				}
+			}
+		}
+		s.restartAllWith(func(call storetest.Call) (fault storetest.Fault) {
+			if call.Op == storetest.Put && strings.Contains(call.Name, ".snapshot") {
+				fault.Delay = 5 * time.Second
+			}
+			return fault
+		})
+		for _, m := range s.members {
+			awaitHealth(m.Ledger)
+			if _, err := m.Crawl(s.ctx, h.id); err != nil {
+				s.Errorf("a healthy coordinator cannot show a crawl: %v", err)
+			}
+		}
+		s.restartAllWith(storeRefuses(".snapshot"))
+		for _, m := range s.members {
+			awaitHealth(m.Ledger)
+		}
+	})
+}
+
 func TestARestartedCoordinatorCountsACrawlOfAnEpochThatIsNotWitnessed(t *testing.T) {
 	simulate(t, func(s *set) {
 		s.allowOneToRun()

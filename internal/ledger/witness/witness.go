@@ -90,6 +90,7 @@ type Witness struct {
 	untold       sync.Map                  // see keepTelling
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
 	full         atomic.Bool               // the last try was refused for lack of room, and nothing has been witnessed since
+	failed       atomic.Bool               // some try has, in the attached group
 }
 
 // StoreStalls reports whether this coordinator has for a while been trying in vain to store changes.
@@ -101,6 +102,9 @@ func (w *Witness) StoreStalls() bool {
 // StoreIsFull reports whether the store refused this coordinator's last try to store changes for lack of room,
 // and no coordinator has succeeded since.
 func (w *Witness) StoreIsFull() bool { return w.full.Load() }
+
+// StoreHasFailed reports whether any of this coordinator's tries to store changes has failed since the coordinators convened.
+func (w *Witness) StoreHasFailed() bool { return w.failed.Load() }
 
 // New returns a Witness over cfg.KV.
 func New(cfg Config) *Witness {
@@ -146,6 +150,7 @@ func (w *Witness) Attach(ctx context.Context) (uint64, error) {
 	if err == nil && w.group.Swap(group) != group {
 		w.attachedAt = time.Now()
 		w.doubts.Store(0)
+		w.failed.Store(false)
 		if w.objects.coordinators = w.cfg.Coordinators; w.cfg.Convening().Overridden {
 			w.objects.coordinators = append(slices.Clone(w.cfg.Coordinators), anyOneSuffices)
 		}
@@ -215,6 +220,8 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 			if err == nil {
 				w.storingSince.Store(nil)
 				err = r.announce(ctx, current, to)
+			} else {
+				w.failed.Store(true)
 			}
 			if errors.Is(err, errClosed) && w.yield(ctx) != nil {
 				return kv.ErrSuperseded
