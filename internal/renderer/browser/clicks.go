@@ -52,7 +52,7 @@ func (t *tab) click() {
 		case c == nil && !reload: // Some may have been out of reach.
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.clicks == 0 && c.family.fruit > 0 }))
 			return
-		case c != nil && c.stage() > rankRetreat && r.awaitsChain: // The chain's last round will do the rest.
+		case c != nil && r.leavesToNextRound(c):
 			return
 		case clicks == maxClicks || !t.mayGoOn():
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() }))
@@ -65,6 +65,15 @@ func (t *tab) click() {
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.detours == 0 }))
 		}
 	}
+}
+
+// leavesToNextRound puts links off until a chain's last round. A change is clicked only for the warning, which a first round seldom gives.
+func (r *reader) leavesToNextRound(c *control) bool {
+	if c.rank == rankChange && len(r.page.Earlier) == 0 {
+		awaits, _ := r.requests.awaits()
+		return awaits
+	}
+	return c.stage() > rankRetreat && r.awaitsChain
 }
 
 // begin takes stock of a page that has just been loaded.
@@ -145,7 +154,9 @@ func (r *reader) press(c *control) {
 	}
 	r.clicked(c, o)
 	r.take(seen, false)
-	r.awaitsChain = r.awaitsChain || waits && c.stage() == rankRetreat && r.requests.awaitsChain()
+	if waits && c.stage() == rankRetreat {
+		_, r.awaitsChain = r.requests.awaits()
+	}
 	switch reloads := r.depart(c, p, from); {
 	case reloads && p == showsContent && r.reloads < maxReloads:
 		r.reload()

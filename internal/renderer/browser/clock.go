@@ -116,9 +116,9 @@ func (t *tab) idle() bool {
 // await waits for something that a page may also keep from ever happening. It gives up once that has cost a tenth of the page's CPU or time.
 func (t *tab) await(done func() bool) (happened bool) {
 	cpu := t.cpu.Load()
-	for spent := time.Duration(0); !done() && wait.Sleep(t.ctx, poll); {
+	for spent, pause := time.Duration(0), poll; !done() && wait.Sleep(t.ctx, pause); pause = min(2*pause, 4*poll) {
 		if t.requests.reading.Load() == 0 {
-			spent += poll
+			spent += pause
 		}
 		if spent > t.config.Time/10 || time.Duration(t.cpu.Load()-cpu) > t.config.CPU/10 {
 			return false

@@ -178,12 +178,16 @@ func (r *requests) rule(w want, isContent, chained bool) {
 	}
 }
 
-// awaitsChain reports whether a click that followed others has missed something that will bring another round.
-func (r *requests) awaitsChain() (awaits bool) {
-	r.locked(func() {
-		awaits = slices.ContainsFunc(r.order, func(res *resource) bool { return res.Chained && res.Again && r.page.Takes(res.URL, crawl.HopEmbed) })
-	})
-	return awaits
+// awaits reports whether the page has missed something that will bring another round, and whether a click that followed others has.
+func (r *requests) awaits() (some, chain bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, res := range r.order {
+		if res.missed && !res.doubtful && res.Again && (!some || res.Chained && !chain) && r.page.Takes(res.URL, crawl.HopEmbed) {
+			some, chain = true, res.Chained
+		}
+	}
+	return some, chain
 }
 
 // forget drops wants without a warning.
