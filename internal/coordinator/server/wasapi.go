@@ -217,7 +217,7 @@ func (s *Server) addChecksums(ctx context.Context, caller Caller, page *catalog.
 		summed := proto.CloneOf(f.CatalogFile)
 		page.Files[i].CatalogFile = summed
 		reads.Go(func() error {
-			summed.Md5, summed.Sha1, errs[i] = s.cfg.Exports.Checksums(ctx, caller.Tenant, archive.Folder(f.Crawl)+f.Name, func() (*archive.Reader, error) {
+			summed.Md5, summed.Sha1, errs[i] = s.cfg.Exports.Checksums(ctx, caller.Tenant, archive.Folder(f.Crawl)+f.Name, func(ctx context.Context) (*archive.Reader, error) {
 				_, content, err := s.openFile(ctx, caller, f.Crawl, f.Name)
 				return content, err
 			})
