@@ -12,6 +12,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
@@ -123,8 +124,8 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 	return files, changed, nil
 }
 
-// keptPrefix begins the names of the copies that are made while a crawl's files have so many bytes. Each thinning leaves
-// fewer, so a copy that arrives late is known to be too late. The rest of a name follows from the content, so two leaders make one object.
+// keptPrefix begins the names of the copies that are made while a crawl's files have so many bytes. Those never
+// grow, so a copy that arrives late is known to be too late. The rest of a name follows from the content, so two leaders make one object.
 func keptPrefix(crawl string, size int64) string {
 	return fmt.Sprintf("%skept-%d-", Folder(crawl), size)
 }
@@ -134,6 +135,11 @@ func isLateCopy(crawl, object string, size int64) bool {
 	var before int64
 	_, err := fmt.Sscanf(object, Folder(crawl)+"kept-%d-", &before)
 	return err == nil && before > size
+}
+
+// IsEarlyCopy reports whether an object was copied from these very files. The next thinning may choose its name, so it is never garbage.
+func IsEarlyCopy(crawl, object string, files []*wire.SealedFile) bool {
+	return strings.HasPrefix(object, Folder(crawl)+"kept-") && !isLateCopy(crawl, object, sizeOf(files))
 }
 
 func sizeOf(files []*wire.SealedFile) (size int64) {

@@ -141,7 +141,7 @@ type Thinning struct {
 	*Remains
 }
 
-// Thin makes those replacements. All else in the crawls' folders becomes garbage, apart from a mark of damage.
+// Thin makes those replacements. All else in the crawls' folders becomes garbage, apart from a mark of damage and early copies.
 func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 	return e.edit(ctx, func(c *change) error {
 		c.applied.Thinned = map[string]rules.Thinned{}
@@ -189,7 +189,9 @@ func (c *change) dropOthers(ctx context.Context, thinned ledger.Crawl) error {
 	for object, err := range c.Store.List(ctx, archive.Folder(thinned.ID), "") {
 		if err != nil {
 			return err
-		} else if !needed[object.Name] && object.Name != archive.DamageMark(thinned.ID) && !archive.IsListing(thinned.Files, object.Name) {
+		}
+		spared := object.Name == archive.DamageMark(thinned.ID) || archive.IsEarlyCopy(thinned.ID, object.Name, thinned.Files)
+		if !needed[object.Name] && !spared && !archive.IsListing(thinned.Files, object.Name) {
 			c.garbage = append(c.garbage, object.Name)
 		}
 		delete(needed, object.Name)

@@ -166,7 +166,7 @@ func (c *chain) check(settled bool) {
 			if bytes += size; visible {
 				continue
 			}
-			if stored := c.awaitCopies(id, size); found.Spec.Encrypted != "" || archive.IsWorthThinning(neededBytes[id], size) || stored > size {
+			if _, stored := c.objects(archive.Folder(id) + "kept-"); found.Spec.Encrypted != "" || archive.IsWorthThinning(neededBytes[id], size) || stored > size {
 				c.Errorf("%s is deleted. It has %d bytes, %d in the store, for %d, and the secrets %q", id, size, stored, neededBytes[id], found.Spec.Encrypted)
 			}
 		}

@@ -167,5 +167,5 @@ func (e *examiner) thin(ctx context.Context, ids []string, needs map[string]*cat
 	if len(all) == 0 {
 		return same, failure
 	}
-	return same, errors.Join(failure, e.retirer.inTurn(ctx, func() error { return e.retirer.editor.Thin(ctx, all) }))
+	return same, errors.Join(failure, e.retirer.thin(ctx, all))
 }

@@ -26,7 +26,7 @@ const (
 	// are removed at once, and again at the end, for uploads that were on their way. Later ones are strays (strays.go).
 	deletionLife = time.Hour
 
-	// recheckAfter is how long after a crawl's retirement its files are looked at again,
+	// recheckAfter is how long after a crawl's retirement or thinning its files are looked at again,
 	// if an upload that nobody waits for may have been on its way.
 	recheckAfter = 30 * time.Second
 
@@ -46,14 +46,8 @@ type retirer struct {
 	editing  *semaphore.Weighted
 	review   review
 	began    time.Time
-	rechecks map[string]recheck // by crawl; belongs to keepCatalog
-	purged   map[string]bool    // deleted crawls whose objects this term has removed; belongs to purge
-}
-
-// A recheck is a second look at a retired crawl's folder, for a file that landed late and is no part of it.
-type recheck struct {
-	files []*wire.SealedFile
-	due   time.Time
+	rechecks map[string]time.Time // when to look in a crawl's folder for files that have landed late; goes with the editor
+	purged   map[string]bool      // deleted crawls whose objects this term has removed; belongs to purge
 }
 
 func newRetirer(cfg Config, jobs *jobs) *retirer {
@@ -61,7 +55,7 @@ func newRetirer(cfg Config, jobs *jobs) *retirer {
 		Catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store},
 		Term:    cfg.Term, Shape: *cmp.Or(cfg.Shape, new(catalog.DefaultShape())), Grace: cfg.Grace, CheckStore: cfg.CheckStore,
 	}
-	return &retirer{cfg: cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]recheck{}}
+	return &retirer{cfg: cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]time.Time{}}
 }
 
 // keepCatalog makes the changes of the catalog that are due.
@@ -130,23 +124,39 @@ func (r *retirer) retire(ctx context.Context) error {
 		// What became of the jobs of earlier terms is not known.
 		ids[i] = c.Head.Partition
 		if _, done := slices.BinarySearch(tidied, ids[i]); !done || r.jobs.failedLately(ids[i]) || c.Record.Created <= r.began.UnixNano() {
-			r.rechecks[ids[i]] = recheck{c.Files, time.Now().Add(recheckAfter)}
+			r.rechecks[ids[i]] = time.Now().Add(recheckAfter)
 		}
 	}
 	return errors.Join(failure, r.cfg.Term.Retire(ctx, ids))
 }
 
-// removeLateFiles deletes the files that landed after their crawl was retired.
-func (r *retirer) removeLateFiles(ctx context.Context) error {
-	due := maps.Clone(r.rechecks)
-	maps.DeleteFunc(due, func(_ string, s recheck) bool { return time.Now().Before(s.due) })
-	done, err := forEach(ctx, r.cfg, r.editor.AwaitWitness, due, func(ctx context.Context, id string, s recheck) error {
-		return r.deleteOrphans(ctx, id, s.files)
+// thin replaces the files of kept crawls. A deposed leader may be making other copies of them.
+func (r *retirer) thin(ctx context.Context, all []catalog.Thinning) error {
+	return r.inTurn(ctx, func() error {
+		for _, t := range all {
+			r.rechecks[t.Crawl.ID] = time.Now().Add(r.cfg.Grace + recheckAfter) // Readers may still use the files that are replaced.
+		}
+		return r.editor.Thin(ctx, all)
 	})
-	for _, id := range done {
-		delete(r.rechecks, id)
+}
+
+// removeLateFiles deletes the files that landed after their crawl was retired or thinned.
+func (r *retirer) removeLateFiles(ctx context.Context) (failure error) {
+	due := maps.Clone(r.rechecks)
+	maps.DeleteFunc(due, func(_ string, at time.Time) bool { return time.Now().Before(at) })
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(due)), 64) {
+		files, unread := r.editor.StoredFiles(ctx, ids)
+		done, err := forEach(ctx, r.cfg, r.editor.AwaitWitness, files, r.deleteOrphans)
+		for _, id := range ids {
+			if _, stored := files[id]; slices.Contains(done, id) || !stored && (unread == nil || isDamage(unread)) {
+				delete(r.rechecks, id)
+			}
+		}
+		if failure = cmp.Or(failure, unread, err); err != nil && len(done) == 0 {
+			break
+		}
 	}
-	return err
+	return failure
 }
 
 // purge removes the files of deleted crawls. That needs no room in the store, and so does not wait for the catalog.

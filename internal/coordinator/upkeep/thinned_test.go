@@ -1,11 +1,16 @@
 package upkeep_test
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
@@ -135,6 +140,43 @@ func TestADeposedLeaderLeavesNoCopyOfAThinnedCrawl(t *testing.T) {
 		}
 		if stored := w.awaitCopies(first.id, records[0].Length); stored != records[0].Length {
 			w.Errorf("%d bytes stay for a record of %d", stored, records[0].Length)
+		}
+		w.read(records[0])
+	})
+}
+
+// A collection's run is thinned once whether or not any of its files is worth it.
+func TestAThinningThatChangesNoFileDoomsNoCopyThatTheNextOneUses(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: 90 * time.Second}, func(w *world) {
+		w.indexed = true
+		first := w.submit("library", "")
+		first.commit(0, wire.Ending_KEEP)
+		first.commit(0, wire.Ending_KEEP)
+		first.commit(0, wire.Ending_FINISH)
+		records := w.recordsOf(first.id)
+		slices.SortFunc(records, func(a, b index.Place) int { return cmp.Compare(a.Length, b.Length) })
+		var users []string
+		for _, record := range records {
+			users = append(users, w.finishRevisit(first.id, record).id)
+		}
+		time.Sleep(time.Minute)
+		check(w.delete(w.catalog, first.id))
+		time.Sleep(time.Minute)
+
+		kept, needed := must(w.catalog.Needed(w.ctx, "", first.id)), new(archive.Runs)
+		needed.Add(records[0])
+		_, _, err := archive.Thin(w.ctx, w.store, catalog.Manifest(kept), needed) // by a deposed leader
+		editor := catalog.Editor{
+			Catalog: w.catalog, Term: must(w.ledger.Lead(w.ctx, "leader")), Shape: catalog.DefaultShape(), CheckStore: func(context.Context) error { return nil },
+		}
+		check(errors.Join(err, editor.Thin(w.ctx, []catalog.Thinning{{Crawl: kept, Files: kept.Files, Remains: new(catalog.Remains)}})))
+		w.elect()
+		for _, id := range users[1:] {
+			check(w.delete(w.catalog, id))
+		}
+		time.Sleep(5 * time.Minute)
+		if _, stored := w.objects(archive.Folder(first.id)); stored != records[0].Length {
+			w.Fatalf("%d bytes stay for a record of %d", stored, records[0].Length)
 		}
 		w.read(records[0])
 	})
