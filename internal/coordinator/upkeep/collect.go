@@ -157,7 +157,7 @@ func (c *Collector) needs(ctx context.Context, head *wire.Head) (needed []string
 			unknown, err = append(unknown, generations{shelf.OldestGeneration, shelf.NewestGeneration}), failure
 		}
 		for _, span := range spans {
-			needed = append(needed, span.Ref.Object)
+			needed = pack.AppendObjects(needed, span)
 		}
 	}
 	return needed, unknown, err

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -46,5 +47,21 @@ func TestObjectsOnAShelfAreKeptEvenIfItCannotBeRead(t *testing.T) {
 				t.Errorf("readable %v: marking: %v; the table: %v; the stray: %v", readable, err, tableErr, strayErr)
 			}
 		})
+	}
+}
+
+func TestAShelvedExtentKeepsThePackWithItsEntries(t *testing.T) {
+	s, entries, w := storetest.New(), pack.Name(2, "entries"), pack.NewWriter(pack.Name(3, "log"))
+	span := &wire.Span{Ref: &wire.Ref{Object: pack.ExtentName("c", 1, "x"), Length: 9}, Entries: &wire.Ref{Object: entries, Length: 1}}
+	entry := &wire.LogEntry{Sequence: 1, GapSpans: []*wire.Span{span}}
+	pack.Shelve(w, entry, 1)
+	encoded, _ := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
+	head := &wire.Head{SealedBytes: 9, Gaps: []*wire.Gap{{Length: 9}}, Position: &wire.Position{Sequence: 1, Log: []*wire.Ref{w.Section(encoded)}}}
+	if err := w.Upload(t.Context(), s); err != nil {
+		t.Fatal(err)
+	}
+	needed, _, err := NewCollector(Config{Store: s}).needs(t.Context(), head)
+	if !slices.Contains(needed, entries) || entry.Shelves[0].NewestGeneration != 2 {
+		t.Errorf("the shelf %v needs %v: %v", entry.Shelves[0], needed, err)
 	}
 }

@@ -27,8 +27,7 @@ func Shelve(w *Writer, checkpoint *wire.LogEntry, size int) (shelved bool) {
 		encoded, _ := proto.Marshal(&wire.LogEntry{GapSpans: spans[:n]}) // names of objects are UTF-8
 		shelf := &wire.Shelf{Ref: w.Section(encoded), Start: spans[0].Start, End: spans[n-1].Start + spans[n-1].Ref.Length, OldestGeneration: math.MaxInt64}
 		for _, span := range spans[:n] {
-			shelf.OldestGeneration = min(shelf.OldestGeneration, Generation(span.Ref.Object))
-			shelf.NewestGeneration = max(shelf.NewestGeneration, Generation(span.Ref.Object))
+			cover(shelf, AppendObjects(nil, span))
 		}
 		checkpoint.Shelves, checkpoint.GapSpans = append(slices.Clip(checkpoint.Shelves), shelf), spans[n:]
 	}
@@ -94,11 +93,16 @@ func readShelf(ctx context.Context, s store.Store, shelf *wire.Shelf) (*wire.Log
 func ShelveObjects(object string, names []string) ([]byte, *wire.Shelf) {
 	data, _ := proto.Marshal(&wire.LogEntry{Objects: names}) // they are UTF-8
 	shelf := &wire.Shelf{Ref: &wire.Ref{Object: object, Length: int64(len(data)), Crc: Checksum(0, data)}, OldestGeneration: math.MaxInt64}
+	cover(shelf, names)
+	return data, shelf
+}
+
+// cover widens a shelf's generations to those of some objects.
+func cover(shelf *wire.Shelf, names []string) {
 	for _, name := range names {
 		shelf.OldestGeneration = min(shelf.OldestGeneration, Generation(name))
 		shelf.NewestGeneration = max(shelf.NewestGeneration, Generation(name))
 	}
-	return data, shelf
 }
 
 // ObjectsOn returns the names on some shelves of objects.
