@@ -24,8 +24,6 @@ func oneBusyCrawl(pages int, latency time.Duration) func(*run) {
 
 func TestAnElectionCutsNoRequestOfAHolderOrABorrower(t *testing.T) {
 	forSeeds(t, seeds(t)/2, oneBusyCrawl(60, 4*second), func(r *run, d *dice) {
-		r.upkeep.Grace = time.Minute // Otherwise the collector can overtake a commit that waits, and the holder starts again.
-		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
 		r.sleep(d.between(24*second, 25*second))
 		began := r.now()
 		r.during("an election outlasts the short lease", func() {

@@ -5,21 +5,27 @@ import (
 	"time"
 )
 
-func TestACrawlSavesAgainWithinThreeSecondsOfLosingItsHolderWithTheLeader(t *testing.T) {
-	loseHolder(t, func(r *run) {
-		r.sleep(20 * ms) // A write that was on its way would otherwise land after the election, and count as a sign of life.
-		r.lead()
-		r.endure(700*ms, cutLedger(everyone))
-		r.lead("c1")
-	})
+func loseLeader(r *run) {
+	r.lead()
+	r.endure(700*ms, cutLedger(everyone))
+	r.lead("c1")
+}
+
+// The holder's last write may land after the election, and then counts as a sign of life.
+func TestACrawlSavesAgainWithinFiveSecondsOfLosingItsHolderWithTheLeader(t *testing.T) {
+	loseHolder(t, 5*second, loseLeader)
+}
+
+func TestACrawlSavesAgainWithinThreeSecondsOfLosingItsHolderJustBeforeTheLeader(t *testing.T) {
+	loseHolder(t, 3*second, func(r *run) { r.sleep(20 * ms); loseLeader(r) })
 }
 
 func TestACrawlSavesAgainWithinThreeSecondsOfLosingItsHolder(t *testing.T) {
-	loseHolder(t, func(*run) {})
+	loseHolder(t, 3*second, func(*run) {})
 }
 
 // loseHolder kills the holder of a steady crawl, and times the first rise of its count after that.
-func loseHolder(t *testing.T, meanwhile func(*run)) {
+func loseHolder(t *testing.T, within time.Duration, meanwhile func(*run)) {
 	oneSteadyCrawl := func(r *run) {
 		r.users = r.users[:1]
 		u := r.users[0]
@@ -35,18 +41,16 @@ func loseHolder(t *testing.T, meanwhile func(*run)) {
 			u.locked(func() { n = u.seen.Saved })
 			return n
 		}
-		r.upkeep.Grace = time.Minute // Otherwise the collector can overtake the first commit, which then has to be made again.
-		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
 		r.sleep(d.between(10*second, 11*second))
 		r.during("its holder is lost", func() {
 			lost, lostAt := r.holderOf(u), r.now()
 			r.process(lost).kill()
 			meanwhile(r)
-			r.sleep(lostAt + second - r.now()) // for a commit that was on its way; the lease lasts longer
+			r.sleep(lostAt + within/3 - r.now()) // for a commit that was on its way; the lease lasts longer
 			for before := saved(); saved() == before && r.now() <= lostAt+time.Minute; {
 				r.sleep(50 * ms)
 			}
-			if took := r.now() - lostAt; took > 3*second {
+			if took := r.now() - lostAt; took > within {
 				r.breach("the crawl saved again after %v", took)
 			}
 			r.start(lost)

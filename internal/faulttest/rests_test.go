@@ -158,10 +158,8 @@ func TestALongDelayHoldsThroughCrashesAndSuspensions(t *testing.T) {
 		"it is suspended for longer":  {func(r *run, _ *dice) { r.users[0].suspend(delay - 60*second) }, 25 * second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			forSeeds(t, 1, timidCrawl(20*second, delay), func(r *run, d *dice) {
-				r.upkeep.Grace = time.Minute // Otherwise the collector can overtake a commit, which costs the crawl one more holder.
-				r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
-				r.sleep(95*second - r.now())
+			forSeeds(t, 1, timidCrawl(0, delay), func(r *run, d *dice) {
+				r.sleep(75 * second)
 				r.during(name, func() { strike.do(r, d) })
 				r.awaitCrawls()
 				if log := r.web.requests(); len(log) != 2 || log[1].start < log[0].end+delay || log[1].start > log[0].end+delay+strike.costs {

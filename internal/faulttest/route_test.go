@@ -171,8 +171,6 @@ func TestCrawlOfADeadSeedEndsOnAnIdleCluster(t *testing.T) {
 	// The cluster is new, or has had one crawl.
 	atMostOneCrawl := func(r *run) { r.users = r.users[1 : 1+r.seed%2] }
 	forSeeds(t, seeds(t)/4, atMostOneCrawl, func(r *run, d *dice) {
-		r.upkeep.Grace = time.Minute // Otherwise the collector can overtake a commit, and a crawl that is loaded again has used less patience.
-		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
 		r.awaitCrawls()
 		r.sleep(3 * second)
 		u := r.submitDead(d, 0, pick(d, 1, 3))

@@ -136,8 +136,7 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 		r.users = append(r.users, other)
 	}
 	forSeeds(t, seeds(t)/4, twoCrawls, func(r *run, d *dice) {
-		r.restartWorkers(64 << 20) // with room for copies of both logs
-		r.sleep(20 * second)
+		r.awaitSpill(r.users[0])
 		// Only an answer to another worker shows that the fault is the holder's.
 		for r.holderOf(r.users[0]) == r.holderOf(r.users[1]) {
 			r.users[1].suspend(second)

@@ -17,6 +17,8 @@ const (
 	renewalsPerTry = 8
 	// A commit costs more CPU than a polite crawl's page.
 	starvedInterval = 4 * time.Second
+	// An object is committed within about commitTime of being named, unless something is wrong.
+	commitTime = time.Second
 )
 
 // Assignments are the crawls that a worker holds, as far as renewals concern them.
@@ -37,6 +39,8 @@ type renewal struct {
 	ttl    time.Duration // the longest that the worker may rely on, if the reply grants it
 	reply  *wire.RenewReply
 	err    error
+
+	generationSince time.Time // at the earliest; zero if that is not known
 }
 
 // leeway is safe, as the leader counts from when it saw the renewal, which is after it was sent.
@@ -52,9 +56,14 @@ func (s *Session) RenewNow() { s.renewNow.Raise() }
 func (s *Session) RenewedAt() time.Time { return s.latest.Load().sent }
 
 // Generation returns the generation in which new objects are named, and the least time for which one is current.
+// Near the end of one that is the next, or a collector without grace would overtake commits that are not late.
 func (s *Session) Generation() (current int64, length time.Duration) {
-	reply := s.latest.Load().reply
-	return reply.Generation, time.Duration(reply.GenerationMs) * time.Millisecond
+	r := s.latest.Load()
+	current, length = r.reply.Generation, time.Duration(r.reply.GenerationMs)*time.Millisecond
+	if time.Since(r.generationSince) > length-commitTime {
+		current++
+	}
+	return current, length
 }
 
 // AdvisedInterval returns the time between a crawl's commits that the ledger says it can afford, and the worker's CPU too.
@@ -151,8 +160,11 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 
 // extend applies a renewal that is later than any before it.
 func (s *Session) extend(r renewal, held Assignments) {
-	r.reply.Generation = max(r.reply.Generation, s.latest.Load().reply.Generation) // coordinators may lag
-	earlier := s.latest.Swap(&r)
+	earlier := s.latest.Load()
+	if r.generationSince = earlier.sent; r.reply.Generation <= earlier.reply.Generation { // coordinators may lag
+		r.reply.Generation, r.generationSince = earlier.reply.Generation, earlier.generationSince
+	}
+	s.latest.Store(&r)
 	// A restored ledger cannot tell whether the lease had expired, and the gate had given its hosts to others.
 	formerEnded := time.Now().Add(-time.Duration(r.reply.FormerEndedMs) * time.Millisecond)
 	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(s.permit.Leeway().Open) {

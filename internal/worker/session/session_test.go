@@ -32,7 +32,7 @@ type fakeCoordinator struct {
 
 func (f fakeCoordinator) Renew(ctx context.Context, _ *wire.RenewRequest) (*wire.RenewReply, error) {
 	wait.Sleep(ctx, f.latency)
-	return &wire.RenewReply{TtlMs: ttl.Milliseconds(), Expired: f.expired.Load(), LeaderAddress: "c0:2"}, ctx.Err()
+	return &wire.RenewReply{TtlMs: ttl.Milliseconds(), Expired: f.expired.Load(), LeaderAddress: "c0:2", Generation: generationAt(time.Now()), GenerationMs: 5000}, ctx.Err()
 }
 
 func (f fakeCoordinator) Commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
@@ -213,6 +213,21 @@ func TestWorkerWaitsForItsClustersStore(t *testing.T) {
 		time.AfterFunc(20*time.Second, func() { _ = store.Write(t.Context(), objects, store.OwnerPrefix+"ours", nil) })
 		if err := r.client.AwaitStore(r.Context(), objects); err != nil || time.Since(began) < 20*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func generationAt(t time.Time) int64 { return t.Add(1230*time.Millisecond).Unix() / 5 }
+
+func TestANewNameOutlastsAPromptCommitAndNoMore(t *testing.T) {
+	withSession(t, [3]time.Duration{}, func(t *testing.T, r *rig) {
+		for i := range 400 {
+			time.Sleep(70 * time.Millisecond)
+			got, _ := r.Generation()
+			committed := time.Now().Add(commitTime)
+			if got < generationAt(committed) || i > 100 && got > generationAt(committed.Add(timing.RenewEvery)) {
+				t.Fatalf("step %d: generation %d for a commit in %d", i, got, generationAt(committed))
+			}
 		}
 	})
 }
