@@ -24,7 +24,10 @@ A call must say that it reads, and nothing in it may say otherwise (`crawl/post`
 - It also took any name that ends in a word for content, and so `ApplaudStory`. Without a verb that reads, every word must now be known.
 - `from` or `start` alone may be a transfer or a timing, so they count only beside a size.
 
-This goes by names, so it can be wrong: a site that counts visits at `/x` with `{"page": 3}` is taken for a pager.
+Names alone were not enough. Of 27 POSTs that were written to count, like, bookmark or fill a cart under innocent names, 23 were sent: `{"page": 3}` to `/x` passed for a pager, and `/carts/7/items` for a list.
+More words would have mended only those. So a POST without a verb or a query must now also have its answer used. After a click the decoy shows that.
+While a page loads, a decoy would lead it on to ask for nonsense, and holding the request would meet its timeouts. It gets a *tripwire* instead, which throws when its content is touched, much as the missing answer would have.
+Two of the 27 are still sent, `get_and_bump` and `/page-load`, since a verb is believed. So is a counter that reads its answer as text. A worker's POST without a verb is no longer sent, since nothing of ours runs there.
 
 ## The viewers
 We crawled a site with 19 kinds of request, three of each, and checked in ReplayWeb.page 2.5.3 that each got its own answer. 18 kinds did.

@@ -80,6 +80,10 @@ const others = `/graphql {"query": "mutation { a }"}
 	/api/search {"q": "a", "email": "a@b.test"}
 	/news/_delete_by_query {"query": {}}
 	/api/listen
+	/api/poll/results {"poll": 3, "answerId": 2}
+	/api/carts/7/items {"sku": 3}
+	/api/me/favorites/items {"id": 3}
+	/wp-json/wordpress-popular-posts/v1/popular-posts wpp_id=3&sampling=0
 	/api/list {"delete": true}
 	/log/search {"q": "a"}
 	/wp-admin/admin-ajax.php action=mark_as_read&page=1
@@ -91,13 +95,13 @@ const others = `/graphql {"query": "mutation { a }"}
 func TestOnlyWhatPlainlyReadsIsTakenForARead(t *testing.T) {
 	for want, lines := range map[bool]string{true: reading, false: others} {
 		for line := range strings.Lines(lines) {
-			if call(line).Reads() != want {
+			if call(line).Judge() != MayChange != want {
 				t.Errorf("%s: want %v", strings.TrimSpace(line), want)
 			}
 		}
 	}
 	c := call(`/search {"q": "a"}`)
-	if c.Header.Set("X-HTTP-Method-Override", "DELETE"); c.Reads() || !c.IsDisguised() {
+	if c.Header.Set("X-HTTP-Method-Override", "DELETE"); c.Judge() != MayChange || !c.IsDisguised() {
 		t.Error("a DELETE passed for a read")
 	}
 }
@@ -134,8 +138,8 @@ func FuzzNoBodyHidesAMutationOrMakesALargeQuery(f *testing.F) {
 				t.Errorf("as %s it makes a query that is too long", kind)
 			}
 			c := Call{URL: "https://a.test/" + path, Header: http.Header{"Content-Type": {kind}}, Body: body}
-			c.Reads()
-			if c.Body = "[" + body + `, {"query": "mutation { a }"}]`; json.Valid([]byte(body)) && c.Reads() {
+			c.Judge()
+			if c.Body = "[" + body + `, {"query": "mutation { a }"}]`; json.Valid([]byte(body)) && c.Judge() != MayChange {
 				t.Errorf("as %s it hides a mutation", kind)
 			}
 		}

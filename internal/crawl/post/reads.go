@@ -40,25 +40,37 @@ func (e *evidence) add(other evidence) {
 	e.verb, e.filled = e.verb || other.verb, e.filled || other.filled
 }
 
-// Reads reports whether the call, as a POST, plainly only reads.
-func (c Call) Reads() bool {
+// A Verdict is what a POST says of itself. A greater one is safer.
+type Verdict uint8
+
+// The verdicts.
+const (
+	MayChange   Verdict = iota
+	SeemsToRead         // It only names content or a page of that, as a counter of views might too.
+	Reads               // It has a query's text, or a verb that reads.
+)
+
+// Judge takes the call for a POST.
+func (c Call) Judge() Verdict {
 	var batch []json.RawMessage
-	if json.Unmarshal([]byte(c.Body), &batch) != nil || len(batch) == 0 {
-		return c.reads()
+	if json.Unmarshal([]byte(c.Body), &batch) == nil && len(batch) > maxBatch {
+		return MayChange
 	}
-	return len(batch) <= maxBatch && c.reads() && !slices.ContainsFunc(batch, func(one json.RawMessage) bool {
+	least := c.judge()
+	for _, one := range batch {
 		c.Body = string(one)
-		return !c.reads()
-	})
+		least = min(least, c.judge())
+	}
+	return least
 }
 
 // maxBatch bounds the calls in one body, each of which must read.
 const maxBatch = 100
 
-func (c Call) reads() bool {
+func (c Call) judge() Verdict {
 	fields, ok := c.fields()
 	if !ok || c.IsDisguised() {
-		return false
+		return MayChange
 	}
 	path, query, _ := strings.Cut(weburl.RequestURI(c.URL), "?")
 	fields = append(fields, formFields(query)...)
@@ -77,7 +89,13 @@ func (c Call) reads() bool {
 			all.add(judgeField(f))
 		}
 	}
-	return all.reads && !all.changes && (!all.filled || all.verb)
+	switch {
+	case !all.reads || all.changes || all.filled && !all.verb:
+		return MayChange
+	case all.verb || text.reads:
+		return Reads
+	}
+	return SeemsToRead
 }
 
 // IsDisguised reports whether the call asks for a change whatever its method is: it names another method, or has a mutation in its URL.
@@ -168,6 +186,8 @@ func judgePath(path string) (e evidence) {
 		e.add(said)
 		isLast = false
 	}
+	// In WordPress's API a POST to a noun adds to it. That is how a common plugin counts views.
+	e.reads = e.reads && (e.verb || !strings.Contains(path, "/wp-json/"))
 	return e
 }
 

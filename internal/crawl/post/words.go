@@ -54,14 +54,15 @@ var vocabulary = func() map[string]sense {
 			creer voter guardar enviar eliminar borrar crear agregar votar actualizar salvar apagar excluir adicionar salva invia elimina aggiungi vota
 			opslaan verwijderen toevoegen stemmen spara radera zapisz usun dodaj`,
 		acts: `vote like dislike follow favorite favourite bookmark react rate share flag report reply join track tracking log record count counter hit ping beacon
-			collect analytics telemetry metrics impression click clicks seen consent cart basket sign view views viewed pageview progress alert alerts history`,
+			collect analytics telemetry metrics impression click clicks seen consent cart basket sign view views viewed pageview progress alert alerts history
+			likes bookmarks favorites favourites wishlist carts bag orders newsletter hits visits warenkorb panier carrito carrinho carrello koszyk kosik zaehler compteur contador licznik`,
 		commandField: "action act method op operation operationname cmd command task do func function fn procedure intent eventtarget aktion accion",
 		pageField:    "page paged pageno pagenum pagenumber pageindex currentpage nextpage pagesize perpage postsperpage hitsperpage offset skip seite pagina strona sida",
 		startField:   "from start first after",
 		sizeField:    "size limit count rows length take",
 		cursorField:  "cursor nextcursor endcursor pagetoken nextpagetoken continuation searchafter",
 		searchField:  "q search searchterm searchtext keyword keywords",
-		writtenField: "message comment body text title choice option optionid answer rating amount quantity qty kommentar commentaire comentario nachricht mensaje",
+		writtenField: "message comment body text title choice option optionid answer answerid rating amount quantity qty kommentar commentaire comentario nachricht mensaje",
 		sentField:    "email mail password passwd pwd phone vote like liked reaction card event eventname events refreshtoken granttype",
 	} {
 		for word := range strings.FieldsSeq(list) {

@@ -73,13 +73,12 @@ func (p Page) details(q request, url string) (_ crawl.Details, ok bool) {
 	if p.Posts == "" || !q.isCall() {
 		return "", isGet
 	}
-	call := post.Call{URL: url, Header: q.header()}
-	call.Page, _ = crawl.SplitRoute(p.URL)
+	call := p.call(q, url)
 	if isGet {
 		changes := call.IsDisguised() || urlwords.ActionRule{}.Matches([]byte(url))
 		return crawl.Details("").With(crawl.ScriptHeaders, scriptHeaders(call.Header, false)), !changes || p.mayChange(call)
 	}
-	if call.Body, ok = q.body(); !ok || method != http.MethodPost || p.Posts == crawl.PostsNone || !call.Reads() && !p.mayChange(call) {
+	if call.Body, ok = q.body(); !ok || method != http.MethodPost || p.Posts == crawl.PostsNone || call.Judge() == post.MayChange && !p.mayChange(call) {
 		return "", false
 	}
 	contentType, body := post.Repeatable(call.Header.Get("Content-Type"), call.Body)
@@ -87,6 +86,11 @@ func (p Page) details(q request, url string) (_ crawl.Details, ok bool) {
 		call.Header.Set("Content-Type", contentType)
 	}
 	return crawl.Details("").With(crawl.Method, method).With(crawl.Body, body).With(crawl.ScriptHeaders, scriptHeaders(call.Header, true)), true
+}
+
+func (p Page) call(q request, url string) post.Call {
+	document, _ := crawl.SplitRoute(p.URL)
+	return post.Call{URL: url, Page: document, Header: q.header()}
 }
 
 // mayChange is false for another site's frame, which could otherwise act there in the user's name.

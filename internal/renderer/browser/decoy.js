@@ -45,6 +45,7 @@
     const part = property?.get ? "get" : "value";
     if (property) Object.defineProperty(owner, name, { [part]: new Proxy(property[part], { apply: (f, self, args) => after(Reflect.apply(f, self, args), self) }) });
   };
+  tools.wrap = wrap;
   const reading = (value, { statusText }) => (marks.test(statusText) && read(statusText), value);
   wrap(JSON, "parse", revive);
   wrap(Response.prototype, "json", (promise, { statusText }) => (marks.test(statusText) ? promise.then(revive) : promise));

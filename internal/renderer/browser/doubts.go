@@ -87,7 +87,11 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 	case p == changesSite:
 		return "", false
 	case w.request.Request.Method == "POST":
-		_, reads := Page{URL: r.page.URL, Posts: crawl.PostsReads}.details(w.request, address)
+		careful := Page{URL: r.page.URL, Posts: crawl.PostsReads}
+		_, reads := careful.details(w.request, address)
+		if careful.seemsToRead(w.request, address) {
+			return wasRead, reads
+		}
 		return ignored, reads
 	case file.MatchString(address):
 		return ignored, true

@@ -58,9 +58,10 @@ type resource struct {
 	repeats    int
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
-	doubtful   bool // Only clicks have asked for it, and nothing has shown it to be content.
-	refused    bool // It has failed to show that.
-	moot       bool // If it stays doubtful, it is worth no warning.
+	doubtful   bool   // Only clicks have asked for it, and nothing has shown it to be content.
+	refused    bool   // It has failed to show that.
+	moot       bool   // If it stays doubtful, it is worth no warning.
+	wire       string // the mark of its tripwire, if it must pass one
 	load       func() response
 }
 
@@ -104,6 +105,7 @@ type requests struct {
 	variants  map[string]int // by path
 	linked    map[Link]bool
 	routes    map[string]bool
+	tripped   map[string]bool // by the marks of the tripwires that were laid
 	found     Result
 	doubts
 }
@@ -111,7 +113,7 @@ type requests struct {
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
 		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16),
-		resources: map[string]*resource{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{},
+		resources: map[string]*resource{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
 }
 
@@ -189,6 +191,9 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			r.variants[path(url)]++
 			res.surplus = r.variants[path(url)] > maxVariants
 		}
+		if !prompted && r.page.seemsToRead(q, url) {
+			res.wire = wireOf(url, details)
+		}
 		res.load = sync.OnceValue(func() response { return r.load(ctx, res) })
 		r.resources[key], r.order = res, append(r.order, res)
 	}
@@ -230,6 +235,8 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 		defer r.mu.Unlock()
 		if res.missed = true; !res.Again && IsPicture(res.URL) {
 			answer = blankPicture()
+		} else if res.wire != "" {
+			answer = r.tripwire(res.wire)
 		}
 	case err != nil && !errors.Is(err, ErrRefused):
 		r.stop(fmt.Errorf("reading %s: %w", res.URL, err))
@@ -291,8 +298,12 @@ func (r *requests) distinct() int {
 func (r *requests) cannotCapture(method, url string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.found.noteUncaptured(method, url)
+}
+
+func (r *Result) noteUncaptured(method, url string) {
 	example := fmt.Sprintf("%.20s %.200s", method, url)
-	if len(r.found.Uncaptured) < maxExamples && !slices.Contains(r.found.Uncaptured, example) {
-		r.found.Uncaptured = append(r.found.Uncaptured, example)
+	if len(r.Uncaptured) < maxExamples && !slices.Contains(r.Uncaptured, example) {
+		r.Uncaptured = append(r.Uncaptured, example)
 	}
 }

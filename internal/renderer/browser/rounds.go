@@ -90,6 +90,10 @@ func (r *requests) result() Result {
 		if !res.missed {
 			continue
 		}
+		if res.wire != "" && !r.tripped[res.wire] {
+			result.noteUncaptured("POST", res.URL)
+			continue
+		}
 		if res.doubtful {
 			if !res.moot && len(result.Withheld) < maxExamples {
 				result.Withheld = append(result.Withheld, res.URL)

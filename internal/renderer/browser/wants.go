@@ -64,6 +64,8 @@ func (r *requests) isMadeUp(q request) bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.marked = append(r.marked, mark)
+	} else if mark != "" {
+		r.trip(body)
 	}
 	return mark != ""
 }

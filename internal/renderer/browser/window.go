@@ -78,7 +78,10 @@ func (t *tab) prepare() {
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
 	additions := ""
 	if t.page.isClicked() {
-		additions = controlsScript + "," + decoyScript
+		additions = controlsScript + ","
+	}
+	if t.page.isClicked() || t.page.Posts != "" {
+		additions += decoyScript + "," + tripwireScript
 	}
 	source := forgetLastPage + t.page.sessionScript() + fmt.Sprintf("(%s)(%d, %s)", pageScript, second, additions)
 	t.script = do(t, t.session, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: source}).Identifier

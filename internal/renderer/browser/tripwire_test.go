@@ -1,0 +1,38 @@
+package browser
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func TestAPostThatOnlySeemsToReadIsSentIfThePageUsesItsAnswer(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{CPU: time.Minute})
+	const tools = `const post = page => fetch('/x', {method: 'POST', body: JSON.stringify({page})}), json = page => post(page).then(r => r.json()),
+		xhr = (responseType, use) => { const x = new XMLHttpRequest; x.open('POST', '/x'); x.responseType = responseType; x.onload = () => use(x.response); x.send('{"page": 3}') };`
+	for _, c := range []struct {
+		name, script string
+		sent         int
+	}{
+		{"a counter", `post(3)`, 0},
+		{"a counter that shows its count", `json(3).then(r => r.success && add(r.views))`, 0},
+		{"a library that parses every answer", `xhr('', JSON.parse)`, 0},
+		{"a counter of clicks", `add('<button onclick=post(3)>More</button>')`, 0},
+		{"a list", `json(3).then(r => r.success && add(r.rivit.map(String)))`, 1},
+		{"a list that checks a code first", `xhr('json', r => r.code === 200 && add(r.rivit))`, 1},
+		{"a part of a page", `xhr('', add)`, 1},
+		{"three pages at once", `[1, 2, 3].map(n => json(n).then(r => add([...r])))`, 3},
+		{"a list that takes any text for a page", `const next = n => post(n).then(r => r.text()).then(() => next(n + 1)); next(1)`, 2},
+		{"a pager", `add('<button onclick="json(3).then(r => document.body.append(r.html))">Qux</button>')`, 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			page := Page{Crawl: "a", URL: home, Captured: captured, Posts: crawl.PostsReads, Clicks: crawl.ClicksSafe, Takes: func(string, crawl.Hop) bool { return true }}
+			result, err := b.Render(t.Context(), page, scripted(tools+c.script))
+			if warned := len(result.Uncaptured)+len(result.Withheld) > 0; err != nil || len(result.Missed) != c.sent || warned != (c.sent == 0) {
+				t.Errorf("sent %v, want %d; warned: %t; %v", result.Missed, c.sent, warned, err)
+			}
+		})
+	}
+}
