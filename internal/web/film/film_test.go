@@ -57,6 +57,7 @@ var manifests = map[string]struct {
 		want: "a?7 v", summary: Summary{Variables: "token=7"}},
 	"segments": {body: "#EXTM3U\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-DEFINE:IMPORT=\"at\"\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXT-X-MAP:URI=\"i\"\n#EXTINF:4,\n{$at}/1",
 		want: "k i x/1"},
+	"reports":   {body: "#EXTM3U\n#EXTINF:4,\n1\n#EXT-X-RENDITION-REPORT:URI=\"v?token=8\",LAST-MSN=1", want: "1", summary: Summary{Live: true}},
 	"a licence": {body: "#EXTM3U\n#EXT-X-KEY:URI=\"skd://k\",KEYFORMAT=\"com.apple.streamingkeydelivery\"\n#EXTINF:4,\n1", want: "1", summary: Summary{Live: true, Protected: true}},
 }
 

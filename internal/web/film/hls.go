@@ -46,6 +46,8 @@ func (l *lister) listPlaylist(playlist []byte) {
 			continue
 		case !strings.HasPrefix(line, "#EXT-X-"):
 			continue
+		case strings.HasPrefix(line, "#EXT-X-RENDITION-REPORT"): // The first playlist has named that, and a live stream may give it a new URL each time.
+			continue
 		}
 		values := map[string]string{}
 		for _, match := range attribute.FindAllStringSubmatch(line, -1) {
