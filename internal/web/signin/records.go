@@ -13,6 +13,8 @@ import (
 var (
 	setCookie  = regexp.MustCompile(`(?i)(\nset-cookie2?[ \t]*:\s*?(?:[^=;\r\n]*=)?)(?:[^;\r\n]|\r?\n[ \t])*`)
 	credential = regexp.MustCompile(`(?i)(\n(?:x-|set-)?(?:authorization|(?:access|auth|refresh|session)-?(?:token|id))[ \t]*:[ \t]*)[^\r\n]*`)
+	// An ownField is one that a site has made up. It may repeat any secret, and no replay depends on it.
+	ownField = regexp.MustCompile(`(?i)\n(?:x-[\w-]*|[\w-]*(?:token|key|session|auth)[\w-]*)[ \t]*:[^\r\n]*`)
 )
 
 // Redactor returns what takes the secrets out of the head of a request's response, or out of its redirect's target.
@@ -20,7 +22,9 @@ var (
 func (s *Session) Redactor(e crawl.Entry) func(string) string {
 	sent := e.URL + e.Details.Get(crawl.Body)
 	if reveal := s.standIns().revealAt(e.URL); reveal == nil || reveal(sent) == sent {
-		return redact
+		return func(text string) string {
+			return ownField.ReplaceAllStringFunc(redact(text), s.standIns().hide.Replace)
+		}
 	}
 	return func(text string) string { return s.standIns().hide.Replace(redact(text)) }
 }

@@ -87,6 +87,10 @@ func TestRecordsHaveNoSecrets(t *testing.T) {
 	if got := redact(strings.Replace(head, "b=SECRET", "b=SE\r\n CRET", 1)); strings.ReplaceAll(got, " ", "") != strings.NewReplacer("SECRET", crawl.Redacted, " ", "").Replace(head) {
 		t.Errorf("got %q", got)
 	}
+	repeated := "HTTP/1.1 200 OK\r\nX-Debug: sid=HIDDEN-1\r\nApi-Key: HIDDENwords\r\n\r\n"
+	if got := testSession().Redactor(crawl.Entry{URL: "https://news.test/a"})(repeated); strings.Contains(got, "HIDDEN") || len(got) != len(repeated) {
+		t.Errorf("got %q", got)
+	}
 	stored := strings.ReplaceAll(testSession().Storage("https://news.test/a"), `\`, "")
 	claims := base64.RawURLEncoding.EncodeToString([]byte(`{"exp":1900000000,"sub":"[redacted]"}`))
 	if strings.Contains(stored, "HIDDEN") || !strings.Contains(stored, "subscriber") || strings.Contains(stored, "Ann") || strings.Contains(stored, "draft") || !strings.Contains(stored, `"paid":true`) || !strings.Contains(stored, claims) {

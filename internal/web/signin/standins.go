@@ -46,7 +46,9 @@ func (s *Session) makeStandIns() *standIns {
 	}
 	made := &standIns{reveal: map[string]*strings.Replacer{}, stored: map[string]string{}}
 	for _, c := range s.given.Cookies {
-		if !c.HTTPOnly {
+		if c.HTTPOnly { // No page has it, so none can have it revealed.
+			findSecrets(c.Name, c.Value, func(secret string) { all[secret] = s.standIn(secret) })
+		} else {
 			note(strings.TrimPrefix(c.Domain, "."), c.Name, c.Value)
 		}
 	}
