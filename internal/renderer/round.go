@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -175,6 +177,11 @@ func (j *round) await(missing []string) {
 	j.Page.Missed, j.Missing = missing[first:], int32(len(missing))
 }
 
+// series is the same for the pages of a list. Each may link only to the next, while a script runs ahead.
+func series(url string) string {
+	return weburl.Origin(url) + strings.Join(strings.FieldsFunc(weburl.RequestURI(url)+" ", unicode.IsDigit), "0")
+}
+
 // report puts into the reply what the browser has found, as far as that is in scope and not known.
 func (j *round) report(result browser.Result) {
 	var fresh, tooDeep crawl.LinksBuilder
@@ -193,6 +200,12 @@ func (j *round) report(result browser.Result) {
 		}
 		return skip == ""
 	}
+	linked := map[string]bool{}
+	for _, link := range slices.AppendSeq(slices.Clip(result.Links), maps.Keys(j.known)) {
+		if link.Hop == crawl.HopLink {
+			linked[series(link.URL)] = true
+		}
+	}
 	var missing []string
 	maxRounds := int32(browser.MaxRounds)
 	for _, miss := range result.Missed {
@@ -201,7 +214,7 @@ func (j *round) report(result browser.Result) {
 			hop = links.PrefetchHop([]byte(miss.URL))
 		}
 		// A site may answer a script with a part of a page, and a crawl has one answer for each URL.
-		if page := (browser.Link{URL: miss.URL, Hop: crawl.HopLink}); miss.Details != "" && miss.Name() == miss.URL && (j.known[page] || slices.Contains(result.Links, page)) {
+		if miss.Details != "" && miss.Name() == miss.URL && linked[series(miss.URL)] {
 			miss.Details = ""
 		}
 		if add(browser.Link{URL: miss.URL, Hop: hop}, miss.Details) && miss.Again {

@@ -92,6 +92,23 @@ func TestOnlyACrawlThatMaySendsChangesAndOnlyToItsSeeds(t *testing.T) {
 	must(library.CreateCrawl(t.Context(), request))
 }
 
+func TestPagesOfAListAreSavedWholeThoughAScriptAsksFirst(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Header.Get("X-Requested-With") != "":
+			fmt.Fprint(w, `<li>A part`)
+		case r.RequestURI == "/":
+			fmt.Fprint(w, `<!DOCTYPE html><a href="/list?page=2">2</a><script>fetch("/list?page=3", {headers: {"X-Requested-With": "XMLHttpRequest"}})</script>`)
+		case r.RequestURI == "/list?page=3":
+			fmt.Fprint(w, `<!DOCTYPE html><img src="/whole.png">`)
+		}
+	})
+	web.Finished(t, localtest.Hasty("http://a.test/"))
+	if got := web.take("GET"); !slices.Contains(got, "GET a.test/whole.png") {
+		t.Errorf("it fetched %q", got)
+	}
+}
+
 func TestARetryHasAFailedPostMadeAgainByItsPage(t *testing.T) {
 	var well atomic.Bool
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
