@@ -87,6 +87,7 @@ func (s *Session) UnmarshalJSON(data []byte) error {
 type savedCookie struct {
 	SessionCookie
 	URL                    string
+	Key                    string  // tough-cookie's Name
 	HostOnly               *bool   // browsers' extensions
 	ExpirationDate, Expiry float64 // those, and Selenium
 }
@@ -160,17 +161,17 @@ func decodeSession(file []byte) (saved savedSession, err error) {
 // parseCookiesTxt reads Netscape's format, which curl and wget write.
 func parseCookiesTxt(text string) (cookies []savedCookie, _ error) {
 	number := 0
-	for line := range strings.Lines(text) {
+	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)) {
 		number++
-		line, httpOnly := strings.CutPrefix(strings.TrimRight(line, "\r\n"), "#HttpOnly_")
+		line, httpOnly := strings.CutPrefix(strings.TrimSpace(line), "#HttpOnly_")
 		if line == "" || line[0] == '#' {
 			continue
 		}
-		f := append(strings.SplitN(line, "\t", 7), "") // An empty value may have lost its tab.
-		if len(f) < 7 {
+		f := append(strings.SplitN(line, "\t", 7), "")                                        // An empty value may have lost its tab.
+		if len(f) < 7 || !slices.Contains([]string{"true", "false"}, strings.ToLower(f[1])) { // A table from a browser's tools has other columns.
 			return nil, fmt.Errorf("it is neither JSON nor a cookies.txt: line %d lacks the seven fields of one", number)
 		}
-		expires, _ := strconv.ParseInt(f[4], 10, 64) // Some tools leave it empty for never.
+		expires, _ := strconv.ParseInt(strings.Split(f[4], ".")[0], 10, 64) // Some tools leave it empty for never.
 		cookies = append(cookies, savedCookie{HostOnly: new(!strings.EqualFold(f[1], "true")), SessionCookie: SessionCookie{
 			Domain: f[0], Path: f[2], Secure: strings.EqualFold(f[3], "true"), Expires: float64(expires), Name: f[5], Value: f[6], HTTPOnly: httpOnly,
 		}})
@@ -180,13 +181,14 @@ func parseCookiesTxt(text string) (cookies []savedCookie, _ error) {
 
 func (saved savedCookie) normalize() (SessionCookie, error) {
 	c := saved.SessionCookie
+	c.Name = cmp.Or(c.Name, saved.Key)
 	name, wide := strings.CutPrefix(c.Domain, ".")
 	if name != "" {
 		saved.URL = "https://" + name + "/"
 	}
 	url, err := weburl.Normalize(saved.URL)
 	switch {
-	case err != nil:
+	case err != nil || strings.Contains(name, "/"):
 		return c, errors.New("has no valid domain")
 	case strings.Contains(c.Name, "=") || strings.ContainsFunc(c.Name+c.Value, func(r rune) bool { return r < ' ' || r == 0x7f || r == ';' }):
 		return c, errors.New("has a character that no cookie may have")

@@ -58,3 +58,17 @@ func FuzzASessionThatWasReadCanBeSentAndReadAgain(f *testing.F) {
 		}
 	})
 }
+
+func TestUntidyCookiesAreReadRightOrRefused(t *testing.T) {
+	want := SessionCookie{Name: "sid", Value: "b", Domain: "a.test", Path: "/", Expires: 9}
+	for file, readable := range map[string]bool{
+		"# a\r \ra.test\tFALSE\t/\tFALSE\t9.0\tsid\tb\t\r":                 true,
+		`[{"key": "sid", "value": "b", "domain": "a.test", "expires": 9}]`: true,
+		"sid\tb\ta.test\t/\tSession\t4\t✓":                                 false,
+		`[{"name": "sid", "value": "b", "domain": "https://a.test"}]`:      false,
+	} {
+		if s, err := ParseSession([]byte(file)); (err == nil) != readable || readable && s.Cookies[0] != want {
+			t.Errorf("%q: got %+v, %v", file, s, err)
+		}
+	}
+}
