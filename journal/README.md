@@ -111,6 +111,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 111 | [What readers may cost](111-what-readers-cost.md) |
 | 112 | [Tokens and roles](112-tokens-and-roles.md) |
 | 113 | [The dashboard in its users' words](113-the-dashboard-in-its-users-words.md) |
+| 114 | [The design target, again](114-the-design-target-again.md) |
+| 115 | [A late copy, and a new holder's quick probes](115-a-late-copy-and-quick-probes.md) |
 
 ## Bugs
 Each file says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost. What remains of some is in the [known issues](../docs/known-issues.md).
