@@ -203,11 +203,14 @@ func (m *machine) takeSome() {
 		}
 		items := m.take(host, 1+m.random.IntN(20))
 		m.takeRescued(m.rescues)
-		for _, item := range items {
-			m.checkNext(item)
-			m.taken = append(m.taken, item)
-			m.isTaken[item.URL] = true
-		}
+		m.noteTaken(items)
+	}
+}
+
+func (m *machine) noteTaken(items []Item) {
+	for _, item := range items {
+		m.checkNext(item)
+		m.taken, m.isTaken[item.URL] = append(m.taken, item), true
 	}
 }
 
@@ -241,9 +244,11 @@ func (m *machine) postponeSome() {
 		for _, item := range items {
 			delete(m.isTaken, item.URL)
 		}
-		if taken, _ := m.Take(host, 1); len(taken) > 0 && p.Wait > 0 {
+		taken, _ := m.Take(host, 1)
+		if len(taken) > 0 && p.Wait > 0 {
 			m.t.Fatalf("%s is postponed, and gives %s", host, taken[0].URL)
 		}
+		m.noteTaken(taken) // A host that need not wait may be back already.
 	}
 }
 
