@@ -13,7 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// EachEntry calls see with each entry in the index of a complete archive, without what only a log needs.
+// EachEntry calls see with each entry in the index of a complete archive.
 func (x *Index) EachEntry(ctx context.Context, m Manifest, see func(*index.Entry) error) error {
 	if !pack.AllSealed(m.Head) {
 		return errors.New("the archive is not complete")
@@ -24,7 +24,7 @@ func (x *Index) EachEntry(ctx context.Context, m Manifest, see func(*index.Entry
 	if err != nil {
 		return err
 	}
-	for row, err := range index.Each(v.Rows(ctx, index.ByURL)) {
+	for row, err := range index.Each(v.Rows(ctx, index.ByOffset)) {
 		if err == nil {
 			err = see(new(index.Decode(row.Value)))
 		}

@@ -50,9 +50,10 @@ type outlet struct {
 	scripted               bool
 
 	articles, edition int
-	broken            map[string]int // statuses, by path
-	closed            bool           // every page is a notice of maintenance
-	asked             map[string]int // by path
+	broken            map[string]int       // statuses, by path
+	special           map[string][2]string // types and bodies, by path
+	closed            bool                 // every page is a notice of maintenance
+	asked             map[string]int       // by path
 }
 
 func (o *outlet) url(path string) string { return "http://" + o.host + path }
@@ -67,6 +68,8 @@ func (o *outlet) page(path string) (contentType, body string) {
 	switch {
 	case o.closed:
 		return "text/html", "We are back soon."
+	case o.special[path][0] != "":
+		return o.special[path][0], o.special[path][1]
 	case path == "/robots.txt":
 		return "text/plain", "Sitemap: " + o.url("/latest")
 	case path == "/latest":

@@ -116,7 +116,7 @@ func isContent(mime string) bool {
 // IsGood reports whether a finished crawl has the whole response, and that is a success or a redirect that will not change.
 func (c *Capture) IsGood() bool {
 	return c.Finished && c.Truncated == "" && !c.IsRobots() &&
-		(c.Status/100 == 2 || c.Status == http.StatusMovedPermanently || c.Status == http.StatusPermanentRedirect)
+		(c.Status/100 == 2 || c.Status == http.StatusMovedPermanently || c.Status == http.StatusPermanentRedirect || c.Kind == index.KindAlias)
 }
 
 // Original returns the capture that a response is most likely a repeat of: the latest of its size, or else of its status.
@@ -148,8 +148,9 @@ func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, e
 }
 
 // IsLastPage reports whether an entry of a member is a page, or a redirect to one, that no later capture can stand for.
+// A record keeps only the first way to its URL, so a document that is embedded may be an article that is linked too.
 func (r *Reader) IsLastPage(ctx context.Context, m *wire.Member, e *index.Entry) (bool, error) {
-	if e.IsEmbed() || e.IsRobots() || e.IsError() {
+	if e.IsEmbed() && !isDocument(e) || e.IsRobots() || e.IsError() {
 		return false, nil
 	}
 	seen := 0
@@ -157,12 +158,16 @@ func (r *Reader) IsLastPage(ctx context.Context, m *wire.Member, e *index.Entry)
 		if seen++; err != nil || seen > maxLookedAt {
 			return true, err
 		}
-		later := c.Name() == e.Name() && c.Time.After(e.Time) && !c.IsEmbed() && c.Secret == m.Secret
+		later := c.Name() == e.Name() && c.Time.After(e.Time) && (!c.IsEmbed() || e.IsEmbed() && c.MIME == e.MIME && !c.Deleted) && c.Secret == m.Secret
 		if later && (c.IsGood() && c.Status/100 == 2 || c.Status/100 == 3 && e.Status/100 == 3) {
 			return false, nil
 		}
 	}
 	return true, nil
+}
+
+func isDocument(e *index.Entry) bool {
+	return e.IsPage() || strings.HasSuffix(strings.ToLower(e.MIME), "pdf")
 }
 
 // Mended returns the capture by which a later run has made up for an embed that was saved with an error. Its page should be replayed with that.

@@ -57,16 +57,19 @@ type Entry struct {
 	BodyDigest string `json:"-"`
 	Query      string `json:"-"`
 	OddQuery   string `json:"-"`
+
+	// Kind is what neither the status nor the type tells, if anything. Entries from before format 8 have none.
+	Kind string `json:"-"`
 }
 
 // usualTexts is how many texts every entry stores. Few entries have the later ones, and the others need not grow.
 const usualTexts = 10
 
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([7]*int64, [18]*string) {
+func (e *Entry) fields() ([7]*int64, [19]*string) {
 	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
 		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset, &e.Routes,
-			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery}
+			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery, &e.Kind}
 }
 
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.
@@ -74,6 +77,12 @@ const HopRobots = "P"
 
 // DetailLive marks the sample of a live stream, which no retry could complete.
 const DetailLive = "live"
+
+// The kinds of response.
+const (
+	KindList  = "list"  // a feed or a sitemap, by its text
+	KindAlias = "alias" // a redirect of our own, from another name of a saved page
+)
 
 // IsRobots reports whether the URL was fetched as a robots.txt, and so is in no count.
 func (e *Entry) IsRobots() bool { return strings.HasSuffix(e.Hops, HopRobots) }

@@ -44,7 +44,7 @@ type Found struct {
 	Links   crawl.Links
 	TooDeep crawl.LinksBuilder   // the first of those that max_depth leaves out
 	Skips   map[crawl.Skip]int64 // nil if there are none
-	Entry   index.Entry          // for the archive's index. Search finds its title, and Record the rest
+	Entry   index.Entry          // for the archive's index. Search finds its title and kind, and Record the rest
 
 	Outside  []string            // the origins of the first links to other hosts that are out of scope
 	Warnings []crawl.WarningCode // of what this response leaves missing
@@ -151,6 +151,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	found := s.end()
 	found.Entry.Title, found.NeedsBrowser, found.Scripts, found.Names = summary.Title, summary.NeedsBrowser, summary.Scripts, summary.Names
 	found.Charset = summary.Charset
+	if summary.IsList {
+		found.Entry.Kind = index.KindList
+	}
 	if target == "" && scope.JudgesContent() {
 		s.sketch(x, doc, from, &found)
 	}
@@ -204,7 +207,7 @@ func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool
 // Record writes x's request and response records to w, and completes found's entry.
 func Record(w io.Writer, x *fetch.Exchange, p Provenance, found *Found) (err error) {
 	r := recorders.Get().(*recorder)
-	found.Entry, err = r.exchange(w, x, p, found.Entry.Title, false)
+	found.Entry, err = r.exchange(w, x, p, found.Entry, false)
 	recorders.Put(r)
 	if found.needsSketch {
 		found.Sketch = novelty.OfFile(found.Entry.Digest)
@@ -258,7 +261,7 @@ type RobotsFile struct {
 // reads the response as section 2.3.1 of RFC 9309 says.
 func Robots(w io.Writer, x *fetch.Exchange, p Provenance) (RobotsFile, error) {
 	r := recorders.Get().(*recorder)
-	entry, err := r.exchange(w, x, p, "", true)
+	entry, err := r.exchange(w, x, p, index.Entry{}, true)
 	recorders.Put(r)
 	if err != nil {
 		return RobotsFile{}, err

@@ -31,7 +31,7 @@ func newRecorder() recorder {
 }
 
 // exchange writes a request record and then its response or revisit record, and returns their entry.
-func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title string, isRobots bool) (index.Entry, error) {
+func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, searched index.Entry, isRobots bool) (index.Entry, error) {
 	head, oddLine := warc.MendStatusLine(x.Head())
 	if p.Redact != nil {
 		head = p.Redact(head)
@@ -42,7 +42,7 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	}
 	e := p.entry(x.URL, x.Began)
 	e.DurationMS, e.Status, e.Bytes = x.Duration.Milliseconds(), int64(x.Status), x.BodySize()
-	e.Digest, e.Truncated, e.Title = payloadDigest.String(), x.Truncated, title
+	e.Digest, e.Truncated, e.Title, e.Kind = payloadDigest.String(), x.Truncated, searched.Title, searched.Kind
 	for contentType := range x.Headers("Content-Type") {
 		e.SetType(contentType)
 		break
@@ -89,7 +89,8 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 		p.keepForRetry(h, &e)
 	}
 	h.AddInt(warc.FieldDuration, x.Duration.Milliseconds())
-	h.Add(warc.FieldTitle, title)
+	h.Add(warc.FieldTitle, e.Title)
+	h.Add(warc.FieldKind, e.Kind)
 	if oddLine != "" {
 		h.Add(warc.FieldStatusLine, strconv.QuoteToASCII(oddLine[:min(len(oddLine), maxDetailBytes)]))
 	}

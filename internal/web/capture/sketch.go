@@ -73,7 +73,7 @@ func (s *searcher) sketch(x *fetch.Exchange, doc links.Document, from crawl.Entr
 func Alias(w io.Writer, p Provenance, original string, at time.Time) (index.Entry, error) {
 	r := recorders.Get().(*recorder)
 	e, empty := p.entry(p.Entry.URL, at), warc.Digest(sha1.Sum(nil))
-	e.Status, e.Digest = http.StatusFound, empty.String()
+	e.Status, e.Digest, e.Kind = http.StatusFound, empty.String(), index.KindAlias
 
 	r.writer.Reset(w)
 	h := &r.header
@@ -82,6 +82,7 @@ func Alias(w io.Writer, p Provenance, original string, at time.Time) (index.Entr
 	h.AddDigest("WARC-Payload-Digest", empty)
 	h.Add("Content-Type", "application/http; msgtype=response")
 	p.addTo(h)
+	h.Add(warc.FieldKind, e.Kind)
 	h.Add(fieldAliasOf, original)
 	r.writer.Write(h, []byte("HTTP/1.1 302 Found\r\nLocation: "+original+"\r\n"+fieldAliasOf+": "+original+"\r\nContent-Length: 0\r\n\r\n"))
 	e.Length = r.writer.Size()

@@ -159,7 +159,7 @@ func embedsAmong(all crawl.Links) crawl.Links {
 // isList reports whether a capture is that of a feed or a sitemap, or of a redirect that leads to one or to nothing that the collection has.
 func (s *sifter) isList(c *collection.Capture, way crawl.Entry) bool {
 	redirects := c.Status/100 == 3
-	if strings.HasSuffix(way.Path, "RRRR") { // It may be a circle.
+	if c.Kind == index.KindList || strings.HasSuffix(way.Path, "RRRR") { // Redirects may go in a circle.
 		return true
 	} else if sure, maybe := links.IsList(way.URL, c.MIME); !redirects && (sure || !maybe || !mayHaveLinks(&c.Entry)) {
 		return sure

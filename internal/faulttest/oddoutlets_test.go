@@ -1,0 +1,47 @@
+package faulttest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+)
+
+func TestAFeedIsAlwaysFetchedWhateverItsType(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		for _, contentType := range []string{"text/html", "text/plain", "application/octet-stream"} {
+			o := n.open(outlet{special: map[string][2]string{"/feed/": {contentType, `<?xml version="1.0"?><rss><channel></channel></rss>`}}})
+			n.crawl(o, onlyNew)
+			n.edit(func() { o.special, o.articles = nil, 1 })
+			n.crawl(o, onlyNew)
+			n.wantAsked(o, "/story/1")
+		}
+	})
+}
+
+func TestALaterRunDoesNotFetchAnArticleByItsAlias(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", `<a href=/story/1>1</a><a href=/story/1?utm_source=top>1</a>`}}})
+		n.crawl(o, onlyNew)
+		n.crawl(o, onlyNew)
+		n.wantAsked(o, "")
+	})
+}
+
+func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
+	for _, contentType := range []string{"text/html", "application/pdf"} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.open(outlet{special: map[string][2]string{
+				"/":       {"text/html", "<iframe src=/report></iframe>" + strings.Repeat("<p>Read our <a href=/report>report</a>, which is new.", 50)},
+				"/report": {contentType, `<img src="/chart.jpg">`},
+			}})
+			n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "* * * * *", "keep_days": 0.001, "crawl": {"seeds": [%q], "collection": "news", %s}}`, o.url("/"), onlyNew), nil)
+			var first []string
+			n.await("the first run has ended", func() bool { first = n.captures(o.url("/")); return len(first) > 0 })
+			n.edit(func() { delete(o.special, "/") })
+			n.await("it is pruned", func() bool { return n.captures(o.url("/"))[0] > first[0] })
+			n.replay(o, first[0], "/report")
+		})
+	}
+}
