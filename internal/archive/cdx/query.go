@@ -5,6 +5,7 @@ package cdx
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -15,7 +16,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-const maxLines = 10_000
+// One Selection has at most maxLines, and usualLines if the client has named no limit.
+const maxLines, usualLines = 10_000, 1000
 
 // Params are a query as its client sends it.
 type Params struct {
@@ -28,7 +30,7 @@ type Params struct {
 	Filters []string `query:"filter,explode" maxItems:"16" doc:"FIELD:TEXT keeps the lines whose field contains the text, =FIELD:TEXT those where it is the text, and ~FIELD:PATTERN those where it begins with a match. A ! in front keeps the others."`
 	Fields  string   `query:"fl" maxLength:"200" doc:"Only these fields, separated by commas."`
 	Output  string   `query:"output" enum:"cdxj,json" doc:"With json, each line is one object."`
-	Limit   int      `query:"limit" minimum:"1" default:"1000" doc:"At most 10,000 lines are given, and about 4 MiB."`
+	Limit   int      `query:"limit" minimum:"1" doc:"A collection gives all lines by default. For a crawl, or with closest, the default is 1,000, and the most is 10,000 or about 4 MiB."`
 }
 
 // WithRequest mends a raw query of the form request=REQUEST?url=URL&..., in which a POST's REQUEST takes the place of its URL.
@@ -67,12 +69,17 @@ type Query struct {
 	filters  []filter
 	fields   []string // nil for all
 	asJSON   bool
-	limit    int
+	limit    int // of one Selection
+
+	// These are for an answer in several parts: see walks.go.
+	wanted int    // lines, in this part and the later ones
+	resume string // the key at which this part begins, unless it is the first
 }
 
 // Query checks what the tags cannot. It fails with a *ParamError.
 func (p Params) Query() (Query, error) {
-	q := Query{from: p.From, to: p.To, reverse: p.Sort == "reverse", asJSON: p.Output == "json", limit: min(p.Limit, maxLines)}
+	q := Query{from: p.From, to: p.To, reverse: p.Sort == "reverse", asJSON: p.Output == "json"}
+	q.limit, q.wanted = min(cmp.Or(p.Limit, usualLines), maxLines), cmp.Or(p.Limit, math.MaxInt)
 	if p.URL == "" {
 		return q, blame("url", "say which URL to look up")
 	}

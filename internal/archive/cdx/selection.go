@@ -29,7 +29,8 @@ type Selection struct {
 	kept  []Capture
 	bytes int
 
-	admitted, admittedBytes int // also of those that are no longer kept
+	admitted, admittedBytes int    // also of those that are no longer kept
+	stoppedAt               string // the first key that a walk did not need
 }
 
 // Add takes captures in the order of their keys. It reports false once no later one can be in the answer.

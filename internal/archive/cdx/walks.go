@@ -1,6 +1,7 @@
 package cdx
 
 import (
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -23,6 +24,10 @@ func (q Query) Walks() []Walk {
 		from, until = prefix+q.from[:min(len(q.from), digits)], prefix+q.to[:min(len(q.to), digits)]+"~"
 	}
 	switch {
+	case q.resume != "" && q.reverse:
+		return []Walk{{from, q.resume + "\x00", true, true}}
+	case q.resume != "":
+		return []Walk{{q.resume, until, false, true}}
 	case q.closest.IsZero():
 		return []Walk{{from, until, q.reverse, true}}
 	case !q.IsExact():
@@ -40,9 +45,25 @@ func (q Query) Walks() []Walk {
 // Begin comes before a walk's captures are kept. What it returns is given each key in turn, and reports whether the answer needs no more of them.
 func (s *Selection) Begin(w Walk) (enough func(key string) bool) {
 	lines, bytes, last := s.admitted, s.admittedBytes, ""
+	mostLines, mostBytes := s.Query.limit, MaxBytes
+	if q := &s.Query; q.closest.IsZero() { // A part ends early, so that it has room for all the captures of its last key.
+		q.limit, mostLines, mostBytes = q.wanted, min(q.wanted, usualLines), MaxBytes/4
+	}
 	return func(key string) bool {
-		full := w.ranked && key != last && (s.admitted-lines >= s.Query.limit || s.admittedBytes-bytes >= MaxBytes)
-		last = key
+		full := w.ranked && key != last && (s.admitted-lines >= mostLines || s.admittedBytes-bytes >= mostBytes)
+		if last = key; full {
+			s.stoppedAt = key
+		}
 		return full
 	}
 }
+
+// Rest returns the query for the next part of the answer, if there is one.
+func (s *Selection) Rest() (_ Query, more bool) {
+	rest := s.Query
+	rest.wanted, rest.resume = rest.wanted-s.admitted, strings.Clone(s.stoppedAt)
+	return rest, rest.closest.IsZero() && rest.wanted > 0 && rest.resume != ""
+}
+
+// IsRest reports whether the query is for a later part of an answer.
+func (q Query) IsRest() bool { return q.resume != "" }

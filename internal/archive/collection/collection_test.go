@@ -141,6 +141,33 @@ func line(c *Capture) string {
 
 func open(c *Capture) (bool, error) { return !c.Secret, nil }
 
+// lookUp returns all the parts of an answer.
+func (s *shelf) lookUp(r *Reader, q cdx.Query, filter Filter) (all []byte) {
+	for rest := &q; rest != nil; {
+		text, next, err := r.Lookup(s.ctx, *rest, filter, line)
+		all, rest = append(all, must(text, err)...), next
+	}
+	return all
+}
+
+func TestALookupWithoutALimitGivesEveryCaptureOnce(t *testing.T) {
+	s := newShelf(t, 1)
+	for range 3 {
+		s.add(1, 4000, func() string { return "http://news.test/" })
+	}
+	var want []string
+	for _, c := range s.captures {
+		want = append(want, line(&c))
+	}
+	slices.Sort(want)
+	for _, order := range []string{"", "reverse"} {
+		text := s.lookUp(s.reader(), must(cdx.Params{URL: "news.test", Sort: order}.Query()), nil)
+		if got := slices.Sorted(strings.Lines(string(text))); !slices.Equal(got, want) {
+			t.Errorf("sort=%s gives %d lines for %d captures", order, len(got), len(want))
+		}
+	}
+}
+
 func TestALookupGivesWhatReadingEveryCaptureWould(t *testing.T) {
 	someShelves(t, func(t *testing.T, s *shelf, r *Reader) {
 		stamp := func() string {
@@ -150,7 +177,7 @@ func TestALookupGivesWhatReadingEveryCaptureWould(t *testing.T) {
 		for range 150 {
 			params := cdx.Params{
 				URL: s.someURL(), Match: pick(s, "", "", "", "", "", "prefix", "host", "domain"), From: pick(s, "", stamp()), To: pick(s, "", stamp()), Closest: stamp(),
-				Sort: pick(s, "", "reverse"), Limit: pick(s, 1, 2, 7, 100, 1000), Filters: pick(s, nil, nil, nil, []string{"=status:404"}),
+				Sort: pick(s, "", "reverse"), Limit: pick(s, 1, 2, 7, 100, 1000, 2500), Filters: pick(s, nil, nil, nil, []string{"=status:404"}),
 			}
 			want := cdx.Selection{Query: must(params.Query())}
 			from, until := want.Query.Keys()
@@ -159,7 +186,7 @@ func TestALookupGivesWhatReadingEveryCaptureWould(t *testing.T) {
 					want.Keep(cdx.Capture{Line: line(&c), Time: c.Time, Offset: c.Offset})
 				}
 			}
-			if got := must(r.Lookup(s.ctx, want.Query, open, line)); string(got) != string(want.Text()) {
+			if got := s.lookUp(r, want.Query, open); string(got) != string(want.Text()) {
 				t.Fatalf("%+v gives\n%.1000s\nand not\n%.1000s", params, got, want.Text())
 			}
 		}
@@ -229,7 +256,7 @@ func TestOneCaptureOfAFrontPageCostsNoMoreThanOneOfAnArticle(t *testing.T) {
 	for name, params := range map[string]cdx.Params{"oldest": {}, "newest": {Sort: "reverse"}, "nearest": {Closest: "2027"}, "first of a year": {From: "2027"}} {
 		params.URL, params.Limit = front, 1
 		before := s.store.Stats()
-		text := must(s.reader().Lookup(s.ctx, must(params.Query()), nil, line))
+		text := s.lookUp(s.reader(), must(params.Query()), nil)
 		if read := s.store.Stats().GetBytes - before.GetBytes; read > s.tables[0].Root.Offset/20 || len(text) == 0 {
 			t.Errorf("the %s took %d bytes of %d: %s", name, read, s.tables[0].Root.Offset, cmp.Or(string(text), "none"))
 		}

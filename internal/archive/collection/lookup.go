@@ -133,13 +133,17 @@ func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter F
 }
 
 // Lookup answers a query with the lines of the captures that a filter keeps. It reads no further than the answer needs, also from the middle of a URL's captures.
-func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line func(*Capture) string) (text []byte, _ error) {
+// A long answer comes in parts: unless rest is nil, it is the query for the next.
+func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line func(*Capture) string) (text []byte, rest *cdx.Query, _ error) {
 	p := usualPace()
 	if q.HasPatterns() {
 		p = pace{0, filteredPerTurn}
+	} else if q.IsRest() {
+		p.free = 0
 	}
+	var selection cdx.Selection
 	err := r.read(ctx, func(parts []part) error {
-		selection := cdx.Selection{Query: q}
+		selection = cdx.Selection{Query: q}
 		for _, walk := range q.Walks() {
 			enough := selection.Begin(walk)
 			err := r.scan(ctx, parts, span{walk.From, walk.Until, walk.Backward}, p, func(row index.Row) (bool, error) {
@@ -160,5 +164,8 @@ func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line fu
 		text = selection.Text()
 		return nil
 	})
-	return text, err
+	if next, more := selection.Rest(); more && err == nil {
+		rest = &next
+	}
+	return text, rest, err
 }

@@ -22,7 +22,7 @@ func placesFor(l link, target *url.URL) int64 {
 		if url := asked.Get("url"); cmp.Or(asked.Get("matchType"), "exact") == "exact" && !strings.Contains(url, "*") {
 			lineBytes = 800 + 4*len(url)
 		}
-		return int64(1 + min(min(max(limitOf(asked), 0), 1<<20)*lineBytes, 3*cdx.MaxBytes)>>20)
+		return int64(1 + min(min(max(cmp.Or(limitOf(asked), 1000), 0), 1<<20)*lineBytes, 3*cdx.MaxBytes)>>20)
 	case front, dates:
 		return 4
 	}
@@ -34,12 +34,12 @@ func parametersOf(target *url.URL) url.Values {
 }
 
 func limitOf(query url.Values) int {
-	limit, _ := strconv.Atoi(cmp.Or(query.Get("limit"), "1000"))
+	limit, _ := strconv.Atoi(query.Get("limit"))
 	return limit
 }
 
 // serveLines is pywb's CDX server. Its lines name no file, so pywb asks for each capture by its time and URL.
-func (r *request) serveLines(ctx context.Context) error {
+func (r *request) serveLines() error {
 	asked := parametersOf(r.URL)
 	params := cdx.Params{
 		URL: asked.Get("url"), Match: asked.Get("matchType"), From: asked.Get("from"), To: asked.Get("to"), Closest: asked.Get("closest"),
@@ -58,16 +58,24 @@ func (r *request) serveLines(ctx context.Context) error {
 	if err != nil {
 		return badRequest(err.Error())
 	}
-	text, err := r.captures.Lookup(ctx, query, r.isListed, func(c *collection.Capture) string {
+	r.reply.Header().Set("Content-Type", cmp.Or(map[string]string{"json": "text/x-ndjson"}[params.Output], "text/x-cdxj"))
+	r.reply.Header().Set("X-Content-Type-Options", "nosniff")
+	for rest := &query; rest != nil && err == nil; {
+		rest, err = r.servePart(*rest)
+	}
+	return err
+}
+
+func (r *request) servePart(query cdx.Query) (*cdx.Query, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	text, rest, err := r.captures.Lookup(ctx, query, r.isListed, func(c *collection.Capture) string {
 		resolved := c.Entry
 		resolved.Original = ""
 		return export.CDXJLine(c.Key, &resolved, "")
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = r.reply.Write(text)
 	}
-	r.reply.Header().Set("Content-Type", cmp.Or(map[string]string{"json": "text/x-ndjson"}[params.Output], "text/x-cdxj"))
-	r.reply.Header().Set("X-Content-Type-Options", "nosniff")
-	_, err = r.reply.Write(text)
-	return err
+	return rest, err
 }

@@ -148,7 +148,7 @@ func (r *request) serveLink(l link) (err error) {
 	case front:
 		return r.showFront(ctx)
 	case lines:
-		return r.serveLines(ctx)
+		return r.serveLines()
 	case dates:
 		return r.showDates(ctx, l)
 	case timeMap:

@@ -49,24 +49,32 @@ type collectionCDXInput struct {
 }
 
 func (s *Server) lookUpInCollection(ctx context.Context, caller Caller, in *collectionCDXInput) (*huma.StreamResponse, error) {
-	lines, err := s.LookUpInCollection(ctx, caller, in.CollectionPath, in.Params)
-	s.limiters.of(caller.Tenant, reads).charge(callsPerLookup + len(lines)/bytesPerCall)
-	return cdxReply(in.Params, lines), err
-}
-
-// LookUpInCollection returns the lines of one of the caller's collections that a query asks for.
-func (s *Server) LookUpInCollection(ctx context.Context, caller Caller, path CollectionPath, params cdx.Params) ([]byte, error) {
-	c, err := s.collection(ctx, caller, path)
+	c, err := s.collection(ctx, caller, in.CollectionPath)
 	if err != nil {
 		return nil, err
 	}
-	query, err := cdxQuery(params)
+	query, err := cdxQuery(in.Params)
 	if err != nil {
 		return nil, err
 	}
-	return s.Captures(c).Lookup(ctx, query, nil, func(c *collection.Capture) string {
-		return export.CDXJLine(c.Key, &c.Entry, s.filename(c.Crawl, &c.Entry))
-	})
+	captures := s.Captures(c)
+	lookUp := func(ctx context.Context, query cdx.Query) ([]byte, *cdx.Query, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		lines, rest, err := captures.Lookup(ctx, query, nil, func(c *collection.Capture) string {
+			return export.CDXJLine(c.Key, &c.Entry, s.filename(c.Crawl, &c.Entry))
+		})
+		s.limiters.of(caller.Tenant, reads).charge(callsPerLookup + len(lines)/bytesPerCall)
+		return lines, rest, err
+	}
+	lines, rest, err := lookUp(ctx, query)
+	return stream(func(w http.ResponseWriter, r *http.Request) {
+		for writeLines(w, in.Params, lines) == nil && rest != nil {
+			if lines, rest, err = lookUp(r.Context(), *rest); err != nil {
+				panic(http.ErrAbortHandler) // or the part would pass for the whole
+			}
+		}
+	}), err
 }
 
 type pagesInput struct {

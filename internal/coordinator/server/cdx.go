@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -46,7 +47,9 @@ func (s *Server) lookUp(ctx context.Context, caller Caller, in *cdxInput) (*huma
 		name = s.readersNames(c.ID)
 	}
 	lines, err := s.cfg.Exports.Lookup(ctx, c, query, name)
-	return cdxReply(in.Params, lines), err
+	return stream(func(w http.ResponseWriter, _ *http.Request) {
+		_ = writeLines(w, in.Params, lines) // it fails only if the client has gone
+	}), err
 }
 
 func cdxQuery(params cdx.Params) (cdx.Query, error) {
@@ -57,12 +60,12 @@ func cdxQuery(params cdx.Params) (cdx.Query, error) {
 	return query, err
 }
 
-func cdxReply(params cdx.Params, lines []byte) *huma.StreamResponse {
-	return stream(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", cdxjType)
-		if params.Output == "json" {
-			w.Header().Set("Content-Type", jsonLinesType)
-		}
-		_, _ = w.Write(lines) // it fails only if the client has gone
-	})
+func writeLines(w http.ResponseWriter, params cdx.Params, lines []byte) error {
+	w.Header().Set("Content-Type", cdxjType)
+	if params.Output == "json" {
+		w.Header().Set("Content-Type", jsonLinesType)
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
+	_, err := w.Write(lines)
+	return err
 }

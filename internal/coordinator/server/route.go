@@ -152,7 +152,7 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			admitted.pay = s.limiters.of(caller.Tenant, uploadWork).meter(r.Context())
 			defer admitted.leave()
 			defer func() { limiter.charge((bodyBytes(r) + w.(*replyWriter).jsonBytes) / bytesPerCall) }()
-			if rt.kind() == uploads || rt.download {
+			if rt.kind() == uploads || rt.download || rt.basic {
 				defer s.cutOnRecall(r, rt, arrived)()
 			}
 			if rt.upload == nil && bodyBytes(r) > smallBodyBytes {
