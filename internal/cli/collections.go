@@ -135,7 +135,7 @@ func (l *linker) to(timestamp, url string) string {
 	if l.publicURL == nil {
 		return url
 	}
-	return *l.publicURL + "/" + timestamp + "/" + url
+	return *l.publicURL + "/" + timestamp + "/" + api.InLink(url)
 }
 
 func capturesCommand() *cobra.Command {

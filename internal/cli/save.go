@@ -92,7 +92,7 @@ func linksTo(ctx context.Context, c *client.Client, saved api.Crawl) (links []st
 		} else if capture.URL == "" || capture.Status >= "400" {
 			outcome = &failure{fmt.Errorf("%s was not served, and has no link", seed), exitIncomplete, "The warnings above say why."}
 		} else {
-			links = append(links, *collection.PublicURL+"/"+capture.Timestamp+"/"+capture.URL)
+			links = append(links, *collection.PublicURL+"/"+capture.Timestamp+"/"+api.InLink(capture.URL))
 		}
 	}
 	return links, outcome

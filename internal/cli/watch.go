@@ -23,7 +23,7 @@ const (
 func watchCommand() *cobra.Command {
 	var job crawlJob
 	var request api.ScheduleRequest
-	var every time.Duration
+	var interval string
 	cmd := &cobra.Command{
 		Use: "watch URL... --collection NAME", Short: "Save what is new on some pages, again and again",
 		Long: `Make a schedule that saves what is new on some pages.
@@ -37,11 +37,15 @@ the next run is due and 15 minutes have passed. The next one carries on.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.DurationVar(&every, "every", 15*time.Minute, "minutes that divide an hour, or hours that divide a day")
+	flags.StringVar(&interval, "every", "15m", "a `duration`: minutes that divide an hour, hours that divide a day, or 1d")
 	flags.Var(optional[float64]{&request.KeepDays, "days", parseDays}, "keep-days", keepDaysUsage)
 	job.addRequestFlags(cmd)
 	required(cmd, "collection")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, seeds []string) (_ api.Schedule, err error) {
+		every, _ := time.ParseDuration(interval) // cronEvery refuses zero.
+		if interval == "1d" {
+			every = 24 * time.Hour
+		}
 		if request.Cron, err = cronEvery(every); err != nil {
 			return api.Schedule{}, err
 		}

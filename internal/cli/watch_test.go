@@ -18,7 +18,7 @@ func TestAWatchIsAScheduleThatCanBeChangedAndPaused(t *testing.T) {
 	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
 	sh.run(2, "watch", "http://a.test/")
 	sh.run(2, "watch", "http://a.test/", "--collection", "news", "--every", "7m")
-	made, _ := sh.run(0, "watch", "http://a.test/", "--collection", "news", "--every", "24h", "--keep-days", "30")
+	made, _ := sh.run(0, "watch", "http://a.test/", "--collection", "news", "--every", "1d", "--keep-days", "30")
 	id := strings.Fields(made)[1]
 	sh.run(0, "schedule", "pause", id)
 	sh.run(0, "schedule", "set", id, "http://b.test/", "--keep-days", "none")

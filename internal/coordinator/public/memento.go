@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -25,7 +26,7 @@ const (
 )
 
 // inLink escapes what would end a URL in a Link header.
-func inLink(url string) string { return index.Printable(url, `<>"`) }
+func inLink(url string) string { return index.Printable(api.InLink(url), `<>"`) }
 
 func (r *request) mementoURL(c *collection.Capture) string {
 	return r.home() + "/" + stampOf(c.Time) + "/" + inLink(c.URL)

@@ -113,7 +113,7 @@ func (r *request) listingOf(c *collection.Capture) listing {
 	home := pathOf(r.tenant, r.name)
 	return listing{
 		URL: c.URL, Title: c.Title, Status: c.Status, Date: c.Time.Format(time.DateTime) + " UTC",
-		Link: home + "/" + stampOf(c.Time) + "/" + c.URL, Dates: home + "/*/" + c.URL,
+		Link: home + "/" + stampOf(c.Time) + "/" + inLink(c.URL), Dates: home + "/*/" + inLink(c.URL),
 	}
 }
 
@@ -172,9 +172,9 @@ func (r *request) showDates(ctx context.Context, l link) error {
 
 // showFrame has the status of an archived error, as RFC 7089 asks.
 func (r *request) showFrame(c *collection.Capture) error {
-	data := fields{"Capture": r.listingOf(c), "Loader": "", "Plain": pathOf(r.tenant, r.name) + "/" + stampOf(c.Time) + "id_/" + c.URL}
+	data := fields{"Capture": r.listingOf(c), "Loader": "", "Plain": pathOf(r.tenant, r.name) + "/" + stampOf(c.Time) + "id_/" + inLink(c.URL)}
 	if loader := r.loaderURL(); loader != "" {
-		data["Loader"] = loader + "#" + stampOf(c.Time) + "/" + c.URL
+		data["Loader"] = loader + "#" + stampOf(c.Time) + "/" + inLink(c.URL)
 	}
 	if c.Status >= http.StatusBadRequest {
 		return r.showOfCollection(int(c.Status), "frame", data)

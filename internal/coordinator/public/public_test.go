@@ -234,6 +234,16 @@ func TestACaptureIsServedAsItWasButCanActOnNothing(t *testing.T) {
 	}
 }
 
+func TestALinkEscapesAStrayPercentSign(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	l.save("news", frontPage+"50%-off") // Go's server answers that with 400, which is a capture like any other.
+	link := get(t, 302, p+"/"+frontPage+"50%25-off").Header.Get("Location")
+	if get(t, 400, link).Header.Get("Memento-Datetime") == "" {
+		t.Errorf("%s leads to no capture", link)
+	}
+}
+
 func TestOnlyWhatIsPublishedIsServed(t *testing.T) {
 	l := open(t)
 	other := l.neighbour("other")

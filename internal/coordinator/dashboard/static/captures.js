@@ -28,7 +28,7 @@ const openElsewhere = (url) => open(url, "_blank", "noopener,noreferrer");
 
 export const view = async (me, id, capture) => openElsewhere((await replayLink(me, id, capture)).url);
 
-const citation = ({ public_url }, { timestamp, url }) => `${public_url}/${timestamp}/${url}`;
+const citation = ({ public_url }, { timestamp, url }) => `${public_url}/${timestamp}/${url.replace(/^[^?]*/, (start) => start.replace(/%(?![\da-f]{2})/gi, "%25"))}`; // as api.InLink
 const citationField = (collection, capture) => copyField("Link to cite", citation(collection, capture), "Anyone can open it, for as long as the collection is published and the page is not blocked.");
 
 // captureActions views a capture, and cites it if its collection is published.
