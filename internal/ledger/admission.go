@@ -50,6 +50,11 @@ func (l *Ledger) SubmitListed(ctx context.Context, tenant, by string, spec crawl
 	return c, err
 }
 
+// CrawlOfKey returns the id of the crawl that an idempotency key has made, or "", as this coordinator has it now.
+func (l *Ledger) CrawlOfKey(tenant, key string) string {
+	return view(l, func(s *rules.State) string { return s.MadeBy(requestDigest(tenant, key)) })
+}
+
 // ErrKeyOfDeleted is the ErrNoCrawl of a repeated submission.
 var ErrKeyOfDeleted = fmt.Errorf("%w: this Idempotency-Key made a crawl that has since been deleted; use a new key for a new one", ErrNoCrawl)
 

@@ -34,6 +34,11 @@ func (l *Ledger) CreateSchedule(ctx context.Context, tenant string, spec crawl.S
 	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
 }
 
+// ScheduleOfKey is CrawlOfKey for CreateSchedule.
+func (l *Ledger) ScheduleOfKey(tenant, key string) string {
+	return l.CrawlOfKey("schedule/"+tenant, key)
+}
+
 // EditSchedule is rules.Tx.EditSchedule. It may call edit more than once, with the spec's secrets decrypted.
 func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.ScheduleEdit) (Schedule, error) {
 	err := l.update(ctx, l.control, func(t *rules.Tx) error {

@@ -132,8 +132,12 @@ func (s *Server) CreateCrawl(ctx context.Context, caller Caller, spec crawl.Spec
 		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Tenant, caller.Name, spec, list, idempotencyKey)
 		return err
 	})
-	if errors.Is(err, ledger.ErrRetired) {
-		if c, err = s.cfg.Catalog.Crawl(ctx, c.ID); errors.Is(err, ledger.ErrNoCrawl) {
+	if err == nil || Status(err) == http.StatusServiceUnavailable {
+		return s.answer(c, err)
+	}
+	// The crawl of a repeated key may have retired, or its spec may no longer pass, as when its base has been deleted.
+	if id := cmp.Or(c.ID, s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey)); id != "" {
+		if c, err = s.cfg.Catalog.Crawl(ctx, id); errors.Is(err, ledger.ErrNoCrawl) {
 			err = ledger.ErrKeyOfDeleted
 		}
 	}

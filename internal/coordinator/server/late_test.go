@@ -1,6 +1,9 @@
 package server_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestAKeyMakesNoSecondCrawlAfterTheFirstIsDeleted(t *testing.T) {
 	_, operator := start(t)
@@ -33,4 +36,17 @@ func TestALateCopyOfAnOperatorsOrderUndoesNothing(t *testing.T) {
 	operator.want(204, "DELETE"+host, "", key, "e")
 	operator.want(200, "PUT"+host, `{"delay_ms": 1, "connections": 1}`, key, "f")
 	operator.want(200, "GET"+host, "").has(t, `{"delay_ms": 2}`)
+}
+
+func TestARepeatedKeyFindsWhatItMadeAlthoughItsBaseHasBeenDeleted(t *testing.T) {
+	_, operator := start(t)
+	for call, format := range map[string]string{"POST /v1/crawls": "%s", "POST /v1/schedules": `{"cron": "0 0 1 1 *", "crawl": %s}`} {
+		base := operator.want(201, "POST /v1/crawls", endless).json["id"]
+		operator.want(200, fmt.Sprint("POST /v1/crawls/", base, "/cancel"), "")
+		body := fmt.Sprintf(format, fmt.Sprintf(`{"seeds": ["http://a.test/"], "dedup_against": %q}`, base))
+		made := operator.want(201, call, body, "Idempotency-Key", "k").json["id"]
+		operator.want(204, fmt.Sprint("DELETE /v1/crawls/", base), "")
+		operator.want(201, call, body, "Idempotency-Key", "k").has(t, fmt.Sprintf(`{"id": %q}`, made))
+		operator.want(422, call, body, "Idempotency-Key", "another")
+	}
 }

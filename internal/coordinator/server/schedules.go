@@ -64,6 +64,9 @@ func (s *Server) CreateSchedule(ctx context.Context, caller Caller, r api.Schedu
 			return err
 		})
 	}
+	if id := s.cfg.Ledger.ScheduleOfKey(caller.Tenant, idempotencyKey); err != nil && id != "" { // as in CreateCrawl
+		schedule, err = s.cfg.Ledger.Schedule(ctx, id)
+	}
 	if err != nil {
 		return api.Schedule{}, blameCrawl(err)
 	}

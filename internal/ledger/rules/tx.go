@@ -154,8 +154,11 @@ func (t *Tx) earlierRequest(digest string) string {
 	if digest != "" {
 		t.depend(keyRequest + digest)
 	}
-	return t.requests[digest].GetCrawl()
+	return t.MadeBy(digest)
 }
+
+// MadeBy returns the id of what a request has made, or "".
+func (s *State) MadeBy(digest string) string { return s.requests[digest].GetCrawl() }
 
 func (t *Tx) noteRequest(digest, tenant, id string) {
 	if digest != "" {
