@@ -28,6 +28,7 @@ Names alone were not enough. Of 27 POSTs that were written to count, like, bookm
 More words would have mended only those. So a POST without a verb or a query must now also have its answer used. After a click the decoy shows that.
 While a page loads, a decoy would lead it on to ask for nonsense, and holding the request would meet its timeouts. It gets a *tripwire* instead, which throws when its content is touched, much as the missing answer would have.
 Two of the 27 are still sent, `get_and_bump` and `/page-load`, since a verb is believed. So is a counter that reads its answer as text. A worker's POST without a verb is no longer sent, since nothing of ours runs there.
+A GET whose last segment or command names a change gets a tripwire too. There even a count trips it, since `/views/3` more often reads one than raises it.
 
 ## The viewers
 We crawled a site with 19 kinds of request, three of each, and checked in ReplayWeb.page 2.5.3 that each got its own answer. 18 kinds did.

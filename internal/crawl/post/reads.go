@@ -98,6 +98,19 @@ func (c Call) judge() Verdict {
 	return SeemsToRead
 }
 
+// NamesAChange reports whether a GET's URL ends in a short command such as mark-read or counter.php, or has one in its query.
+func (c Call) NamesAChange() bool {
+	path, query, _ := strings.Cut(weburl.RequestURI(c.URL), "?")
+	path = strings.TrimRight(path, "/0123456789")
+	name, extension, _ := strings.Cut(path[strings.LastIndex(path, "/")+1:], ".")
+	if !slices.Contains([]string{"", "php", "asp", "aspx", "ashx", "jsp", "cgi", "do"}, extension) {
+		return false
+	}
+	return len(wordsOf(name)) <= 3 && judgeCommand(name).changes || slices.ContainsFunc(formFields(query), func(f field) bool {
+		return senseOf(short(f.name)).has(commandField) && judgeCommand(f.value).changes
+	})
+}
+
 // IsDisguised reports whether the call asks for a change whatever its method is: it names another method, or has a mutation in its URL.
 func (c Call) IsDisguised() bool {
 	_, query, _ := strings.Cut(c.URL, "?")

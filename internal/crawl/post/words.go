@@ -54,7 +54,7 @@ var vocabulary = func() map[string]sense {
 			creer voter guardar enviar eliminar borrar crear agregar votar actualizar salvar apagar excluir adicionar salva invia elimina aggiungi vota
 			opslaan verwijderen toevoegen stemmen spara radera zapisz usun dodaj`,
 		acts: `vote like dislike follow favorite favourite bookmark react rate share flag report reply join track tracking log record count counter hit ping beacon
-			collect analytics telemetry metrics impression click clicks seen consent cart basket sign view views viewed pageview progress alert alerts history
+			collect analytics telemetry metrics impression click clicks seen consent cart basket sign view views viewed pageview postviews progress alert alerts history
 			likes bookmarks favorites favourites wishlist carts bag orders newsletter hits visits warenkorb panier carrito carrinho carrello koszyk kosik zaehler compteur contador licznik`,
 		commandField: "action act method op operation operationname cmd command task do func function fn procedure intent eventtarget aktion accion",
 		pageField:    "page paged pageno pagenum pagenumber pageindex currentpage nextpage pagesize perpage postsperpage hitsperpage offset skip seite pagina strona sida",

@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
@@ -91,7 +92,7 @@ func (r *requests) result() Result {
 			continue
 		}
 		if res.wire != "" && !r.tripped[res.wire] {
-			result.noteUncaptured("POST", res.URL)
+			result.noteUncaptured(cmp.Or(res.Details.Get(crawl.Method), "GET"), res.URL)
 			continue
 		}
 		if res.doubtful {

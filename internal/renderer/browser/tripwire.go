@@ -2,6 +2,7 @@ package browser
 
 // A pager and a counter of views may both post {"page": 3}, but only the pager wants the answer. So while the archive
 // lacks a POST that only seems to read, the page gets a tripwire for it: an answer that tells us if it is used (tripwire.js).
+// So it does for a GET whose name speaks of a change.
 // Unlike a decoy it gives the page nothing to go on with, so it can be had while the page is loading.
 
 import (
@@ -18,19 +19,22 @@ import (
 //go:embed tripwire.js
 var tripwireScript string
 
-// seemsToRead reports whether a request is a POST that is sent only if the page uses its answer.
+// seemsToRead reports whether a request is sent only if the page uses its answer.
 func (p Page) seemsToRead(q request, url string) bool {
-	if q.Request.Method != http.MethodPost {
+	if p.Posts == "" || !q.isCall() {
 		return false
 	}
 	call := p.call(q, url)
+	if q.Request.Method != http.MethodPost {
+		return call.NamesAChange() && !routerData.MatchString(url) && !p.mayChange(call)
+	}
 	call.Body, _ = q.body()
 	return call.Judge() == post.SeemsToRead && !p.mayChange(call)
 }
 
-// wireOf returns a POST's mark. Those that differ only in their numbers share one.
+// wireOf returns a request's mark. Those that differ only in their numbers share one.
 func wireOf(url string, details crawl.Details) string {
-	return fmt.Sprint(decoyMark, "-", crc32.ChecksumIEEE([]byte(names.ReplaceAllString(url+" "+details.Get(crawl.Body), "*"))))
+	return fmt.Sprint(decoyMark, "-", details.Get(crawl.Method), crc32.ChecksumIEEE([]byte(names.ReplaceAllString(url+" "+details.Get(crawl.Body), "*"))))
 }
 
 // tripwire fails for all but the first of a mark, or a list that takes any text for a page would ask for page after page.

@@ -6,7 +6,7 @@
   const parsed = new Set();
   const trip = (mark) => send(urls.get(mark), { method: "POST", mode: "no-cors", body: mark }).catch(() => {});
 
-  // A receipt says no more than that all went well, and a new count. Whoever asks for anything else fails, as without an answer.
+  // A POST's receipt says no more than that all went well, and a new count. Whoever asks for anything else fails, as without an answer.
   const receipt = /^(ok|success|message|msg|count|total|views|hits|likes|liked|votes|voted|saved)$/i;
   const absent = /^(__|\$|@|(then|errors?)$)/;
   const arm = (mark) => {
@@ -16,7 +16,7 @@
     };
     const get = (plain, key) => {
       if (key === Symbol.iterator || key === Symbol.toPrimitive) return want();
-      return typeof key === "symbol" || key === "constructor" || absent.test(key) ? plain[key] : receipt.test(key) || want();
+      return typeof key === "symbol" || key === "constructor" || absent.test(key) ? plain[key] : (mark.includes("POST") && receipt.test(key)) || want();
     };
     parsed.add(mark);
     return new Proxy({}, { get, has: want, ownKeys: want });

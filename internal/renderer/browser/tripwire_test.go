@@ -7,7 +7,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-func TestAPostThatOnlySeemsToReadIsSentIfThePageUsesItsAnswer(t *testing.T) {
+func TestARequestThatOnlySeemsToReadIsSentIfThePageUsesItsAnswer(t *testing.T) {
 	t.Parallel()
 	b := start(t, Config{CPU: time.Minute})
 	const tools = `const post = page => fetch('/x', {method: 'POST', body: JSON.stringify({page})}), json = page => post(page).then(r => r.json()),
@@ -20,6 +20,9 @@ func TestAPostThatOnlySeemsToReadIsSentIfThePageUsesItsAnswer(t *testing.T) {
 		{"a counter that shows its count", `json(3).then(r => r.success && add(r.views))`, 0},
 		{"a library that parses every answer", `xhr('', JSON.parse)`, 0},
 		{"a counter of clicks", `add('<button onclick=post(3)>More</button>')`, 0},
+		{"a counter by GET", `get('/ajax.php?action=postviews&id=3')`, 0},
+		{"a count by GET", `get('/views/3').then(r => add(r.views))`, 1},
+		{"any other GET", `fetch('/a-vote-on-the-harbour'); fetch('/vote.json')`, 2},
 		{"a list", `json(3).then(r => r.success && add(r.rivit.map(String)))`, 1},
 		{"a list that checks a code first", `xhr('json', r => r.code === 200 && add(r.rivit))`, 1},
 		{"a part of a page", `xhr('', add)`, 1},
