@@ -75,7 +75,7 @@ func (p Page) details(q request, url string) (_ crawl.Details, ok bool) {
 	}
 	call := p.call(q, url)
 	if isGet {
-		changes := call.IsDisguised() || urlwords.ActionRule{}.Matches([]byte(url))
+		changes := call.IsDisguised() || p.isAction(url)
 		return crawl.Details("").With(crawl.ScriptHeaders, scriptHeaders(call.Header, false)), !changes || p.mayChange(call)
 	}
 	if call.Body, ok = q.body(); !ok || method != http.MethodPost || p.Posts == crawl.PostsNone || call.Judge() == post.MayChange && !p.mayChange(call) {
@@ -86,6 +86,16 @@ func (p Page) details(q request, url string) (_ crawl.Details, ok bool) {
 		call.Header.Set("Content-Type", contentType)
 	}
 	return crawl.Details("").With(crawl.Method, method).With(crawl.Body, body).With(crawl.ScriptHeaders, scriptHeaders(call.Header, true)), true
+}
+
+var endsSession = regexp.MustCompile(`(?i)/(sessions?|tokens?)/(destroy|delete|end|revoke)/?$`)
+
+// isAction is stricter in a crawl that is signed in, since an application may sign out when a round lacks its user's data.
+// A file that is only named so, such as logout.html, is still fetched.
+func (p Page) isAction(url string) bool {
+	program := path(url)
+	signedIn := p.Session.SignsIn() && !strings.Contains(program[strings.LastIndex(program, "/"):], ".")
+	return urlwords.ActionRule{SignedIn: signedIn}.Matches([]byte(url)) || signedIn && endsSession.MatchString(program)
 }
 
 func (p Page) call(q request, url string) post.Call {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
 func TestARequestThatOnlySeemsToReadIsSentIfThePageUsesItsAnswer(t *testing.T) {
@@ -37,5 +38,14 @@ func TestARequestThatOnlySeemsToReadIsSentIfThePageUsesItsAnswer(t *testing.T) {
 				t.Errorf("sent %v, want %d; warned: %t; %v", result.Missed, c.sent, warned, err)
 			}
 		})
+	}
+}
+
+func TestAPageThatLacksItsDataCannotEndTheSession(t *testing.T) {
+	t.Parallel()
+	page := Page{URL: home, Captured: captured, Posts: crawl.PostsReads, Session: signin.New(&crawl.Spec{Session: new(crawl.Session)}, []string{home}, 1)}
+	result, err := start(t, Config{CPU: time.Minute}).Render(t.Context(), page, scripted(`get('/me').catch(() => ['/api/logout', '/session/destroy', '/de/logout.json'].map(u => get(u).then(r => r.next)))`))
+	if err != nil || len(result.Missed) != 2 || result.Missed[1].URL != home+"de/logout.json" {
+		t.Errorf("sent %v; %v", result.Missed, err)
 	}
 }
