@@ -90,7 +90,7 @@ func (c WarningCode) Advice() string {
 	case WarnHeadersNotSent:
 		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and these differ by www. Give a seed under each name."
 	case WarnSessionEnded:
-		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again."
+		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again."
 	case WarnTruncated:
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."

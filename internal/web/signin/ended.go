@@ -13,9 +13,11 @@ import (
 )
 
 // Ended reports whether the exchange of a signed request shows that the site no longer takes the session:
-// it asks for credentials, sends a page's visitor to sign in, or deletes a credential, or one has expired.
+// it asks for credentials, sends a page's visitor to sign in, or deletes a credential, or one has expired. A session that never began counts too.
 func (s *Session) Ended(r fetch.Request, x *fetch.Exchange, set cookies.List) bool {
-	if !r.Secret {
+	if r.AsPage && x.Status/100 == 2 && s.passesBy(r.URL) {
+		return true
+	} else if !r.Secret {
 		return false
 	}
 	site := s.siteOf(r.URL)
@@ -34,5 +36,21 @@ func (s *Session) Ended(r fetch.Request, x *fetch.Exchange, set cookies.List) bo
 	return slices.ContainsFunc(site.cookies, func(c *wire.Cookie) bool {
 		return c.ExpiresUnix <= x.Began.Unix() && matters(c) && (!c.HostOnly || c.Domain == weburl.Host(r.URL)) &&
 			!strings.Contains("; "+r.Cookie, "; "+c.Name+"=")
+	})
+}
+
+// passesBy reports whether a page gets nothing of a session that was meant for it, since that
+// was saved at another site than any seed's, under the host's other name, or for https alone.
+func (s *Session) passesBy(url string) bool {
+	own := s.siteOf(url)
+	if len(s.given.Cookies)+len(s.given.Origins) == 0 || !own.hasSeed || own.hasStorage || !own.trusts(url) {
+		return false
+	} else if len(own.cookies) == 0 {
+		return !s.isOfUse
+	}
+	host := weburl.Host(url)
+	return !slices.ContainsFunc(own.cookies, func(c *wire.Cookie) bool {
+		isTwins := c.Domain == "www."+host || c.HostOnly && host == "www."+c.Domain
+		return !isTwins && (!c.Secure || strings.HasPrefix(url, "https:"))
 	})
 }

@@ -31,6 +31,7 @@ type Session struct {
 	seal    cookies.Seal
 	sites   map[string]*site
 	signsIn bool
+	isOfUse bool // to the site of some seed, or to what that may embed
 
 	standIns func() *standIns
 }
@@ -75,6 +76,9 @@ func New(spec *crawl.Spec, seeds []string, given int) *Session {
 	}
 	for _, c := range s.given.Cookies {
 		at(strings.TrimPrefix(c.Domain, ".")).add(c)
+	}
+	for _, site := range s.sites {
+		s.isOfUse = s.isOfUse || len(site.forEmbeds) > 0 || site.hasSeed && site.hasStorage
 	}
 	return s
 }

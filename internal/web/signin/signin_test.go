@@ -137,3 +137,16 @@ func TestTheEndOfASessionIsNoticed(t *testing.T) {
 		x.Close()
 	}
 }
+
+func TestASessionThatItsSeedDoesNotGetIsNoticed(t *testing.T) {
+	for cookie, want := range map[crawl.SessionCookie]bool{
+		{Domain: "other.test"}: true, {Domain: "www.news.test"}: true, {Domain: "news.test", Secure: true}: true,
+		{Domain: "news.test"}: false, {Domain: "api.news.test"}: false, {Domain: "other.test", SameSite: "None"}: false,
+	} {
+		const seed = "http://news.test/"
+		s := New(&crawl.Spec{Session: &crawl.Session{Cookies: []crawl.SessionCookie{cookie}}}, []string{seed}, 1)
+		if s.Ended(signed(s, seed, "", false), &fetch.Exchange{Status: 200}, nil) != want {
+			t.Errorf("%+v: want %v", cookie, want)
+		}
+	}
+}
