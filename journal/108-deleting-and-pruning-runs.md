@@ -31,6 +31,15 @@ A pruned run with a page that stays keeps all its embeds, since an archive knows
 `FAIRSHARE_TEST_LONG=1 FAIRSHARE_WATCH="OUTLETS HOURS" go test ./internal/faulttest -run OutletsAreWatched -v -timeout 0` runs the real nodes on a simulated clock: every 15 minutes, with `keep_days` 1 and the default politeness and limits.
 An article has 36 images, and the shared style sheet changes every other day. In two rounds of five, a worker or the coordinator is killed as the runs begin. At the end, every article and every front page that is left is replayed with its embeds.
 
+| outlets | hours | code | runs | crashes | articles | requests for each, beside five a run | front pages left | articles missing, twice or incomplete |
+|---|---|---|---|---|---|---|---|---|
+| 40 | 168 | 9dfd5a2 | 27,149 | 294 | 5,883 | 37.8 | 3,865 | 0 |
+| 200 | about 103 | bfaada9, with the fix of 1a21eb6 | 83,090 | 159 | 18,747 | 37.7 | 19,461 | 0 |
+
+Each ran once, on three shared cores. Runs are counted as requests for front pages. Four runs in five found nothing new, so with the runs' own requests an article cost about 60.
+**200 outlets for a whole week have not been shown.** We ended that run's loop after 53 minutes, for lack of time, and then ran all its checks. Two earlier starts were given up:
+the store in memory looked at every object for each listing, and we then cut the outlets from 30 listed articles and 40 shared images to 15 and 8.
+
 ## What we had missed, and what is left
 - A run that only fetched an image which had failed under an earlier article has no page of its own that stays, so pruning dropped the image. The head now says whether a crawl has taken up leftovers.
 - A pruned run with pages keeps a key in the ledger, which counts as 128 bytes of its tenant's 256 MiB. 200 outlets with 20 articles a day fill that in about 17 months. The mark should move to the catalog.
