@@ -51,3 +51,6 @@ Afterwards each of the 41 articles had one capture, and their 2,959 URLs replaye
 - We took an article for whole once its failed image had been fetched. Its link still showed the error, since that was the nearest capture. A public link to an embed's error now gives the next good capture.
   A tool that reads the records themselves, by the tenant's `/cdx`, still finds the error first.
 - All simulations passed while the first real run skipped nothing. It used the operator's token, and workers know no tenant for the operator's crawls. A collection that is not found counts as empty, which hid it.
+- We took a feed's type and links for enough to know it by. One served as HTML, or one of a vague type that was empty at first, was never fetched again. An alias looked like any 302, so the next run fetched its article a second time.
+  Reading every skipped page would have told, at the cost that we rejected above. Records and entries now have a kind, `list` or `alias`.
+- We took an embed for no page. A report that a front page both framed and linked is recorded as an embed, and `keep_days` dropped it. A site's own frames, and PDFs, now stay like pages.
