@@ -33,6 +33,26 @@ func TestAFileThatLandsLongAfterItsCrawlWasDeletedIsDeleted(t *testing.T) {
 	})
 }
 
+func TestAFileThatLandsJustAfterItsCrawlWasDeletedGoesWithinAMinute(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
+		awaitFiles := func(some bool) {
+			for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Second) {
+				if left, _ := w.objects(archive.Prefix); len(left) > 0 == some {
+					return
+				} else if time.Now().After(deadline) {
+					w.Fatalf("the store has %v", left)
+				}
+			}
+		}
+		h := w.finish("library", "")
+		awaitFiles(true)
+		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, h.id))))
+		awaitFiles(false)
+		check(store.Write(w.ctx, w.store, archive.Folder(h.id)+h.id+"-000000000000000-late.warc.gz", nil))
+		awaitFiles(false)
+	})
+}
+
 func TestOldTombstonesGoAndNoneCostsACrawlThatExistsItsFiles(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
 		restored, lost := w.finish("library", ""), w.finish("library", "")

@@ -23,7 +23,7 @@ import (
 
 const (
 	// deletionLife is how long the ledger remembers a deletion. The crawl's objects
-	// are removed at once, and again at the end, for uploads that were on their way. Later ones are strays (strays.go).
+	// are removed at once, and again after recheckAfter and at the end, for uploads that were on their way. Later ones are strays (strays.go).
 	deletionLife = time.Hour
 
 	// recheckAfter is how long after a crawl's retirement or thinning its files are looked at again,
@@ -47,7 +47,15 @@ type retirer struct {
 	review   review
 	began    time.Time
 	rechecks map[string]time.Time // when to look in a crawl's folder for files that have landed late; goes with the editor
-	purged   map[string]bool      // deleted crawls whose objects this term has removed; belongs to purge
+	purged   map[string]purged    // deleted crawls whose objects this term has removed; belongs to purge
+}
+
+// purged says when this term first removed a deleted crawl's objects, and when it last began to.
+type purged struct{ first, last time.Time }
+
+func (p purged) isDue(now time.Time) bool {
+	again := p.first.Add(recheckAfter)
+	return p.first.IsZero() || p.last.Before(again) && !now.Before(again)
 }
 
 func newRetirer(cfg Config, jobs *jobs) *retirer {
@@ -55,7 +63,7 @@ func newRetirer(cfg Config, jobs *jobs) *retirer {
 		Catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store},
 		Term:    cfg.Term, Shape: *cmp.Or(cfg.Shape, new(catalog.DefaultShape())), Grace: cfg.Grace, CheckStore: cfg.CheckStore,
 	}
-	return &retirer{cfg: cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]time.Time{}}
+	return &retirer{cfg: cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]time.Time{}, purged: map[string]purged{}}
 }
 
 // keepCatalog makes the changes of the catalog that are due.
@@ -166,14 +174,9 @@ func (r *retirer) purge(ctx context.Context) error {
 	for id, d := range deletions {
 		expired[id] = now.Sub(time.Unix(0, d.At)) > deletionLife && d.Removed
 	}
-	due, purged := map[string]*wire.Deletion{}, map[string]bool{}
-	for id, d := range deletions {
-		if r.purged[id] && !expired[id] {
-			purged[id] = true
-		} else {
-			due[id] = d
-		}
-	}
+	maps.DeleteFunc(r.purged, func(id string, _ purged) bool { return deletions[id] == nil })
+	due := maps.Clone(deletions)
+	maps.DeleteFunc(due, func(id string, _ *wire.Deletion) bool { return !expired[id] && !r.purged[id].isDue(now) })
 	done, err := forEach(ctx, r.cfg, r.awaitWitnessUnlessFull, due, func(ctx context.Context, id string, d *wire.Deletion) error {
 		err := r.deleteFolder(ctx, id)
 		if err == nil && expired[id] {
@@ -183,12 +186,11 @@ func (r *retirer) purge(ctx context.Context) error {
 	})
 	var forget []string
 	for _, id := range done {
-		purged[id] = true
+		r.purged[id] = purged{cmp.Or(r.purged[id].first, time.Now()), now}
 		if expired[id] {
 			forget = append(forget, id)
 		}
 	}
-	r.purged = purged
 	return errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget))
 }
 
