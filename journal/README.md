@@ -245,6 +245,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | tests 4 | [A burst of callers was taken for a flood of strangers](bug-tests-4-a-burst-of-callers.md) |
 | tests 5 | [A browser that was slow to start was charged for the whole machine](bug-tests-5-a-browser-charged-for-the-machine.md) |
 | tests 6 | [A late request counted for the next page, and a page's clock ran away](bug-tests-6-two-races-of-a-render.md) |
+| tests 7 | [A healthy coordinator said 503, an index outlived its crawl, and a repeated key was refused](bug-tests-7-what-repeated-runs-found.md) |
 | tests 20 | [The README's tests ran out of time on two cores](bug-tests-20-ten-minutes-on-two-cores.md) |
 | web 1 | [A host such as `my-blog-.example.org` was said not to exist](bug-web-1-hyphens-in-names.md) |
 | web 2 | [The fix of W6 weakened the connections that verify their peer](bug-web-2-weak-certificates.md) |
