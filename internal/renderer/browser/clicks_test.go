@@ -59,6 +59,7 @@ func TestClicksFetchContentAndWithholdAllElse(t *testing.T) {
 		{"a ballot", `<div onclick="get('/x?' + event.target.name).then(r => this.innerHTML = r.tulos)"><button name=a>Qux</button><button name=b>Zot</button></div>`, "", "x?a x?b"},
 		{"a picture that counts", `<button onclick="get('/x').then(r => n.textContent = r.luku)"><img width=99 height=99></button><p id=n>7</p>`, "", "x"},
 		{"a word of thanks", `<button onclick="get('/x').then(r => out.textContent = r.kiitos)">Qux</button>`, "", "x"},
+		{"thanks as HTML", `<button class=comments onclick="fetch('/x').then(r => r.text()).then(t => out.innerHTML = t)">Qux</button>`, "", "x"},
 		{"a pixel", `<b role=tab onclick="new Image().src = '/x.gif?1'">Qux</b>`, "", "x.gif?1"},
 		{"a question first", `<button onclick="confirm('?') && show('/x')">Qux</button>`, "", "x"},
 		{"a tab that votes", `<b role=tab onclick="show('/api/castVote')">Qux</b>`, "", "api/castVote"},

@@ -41,6 +41,8 @@ const (
 	rankChange
 )
 
+func (d description) isTab() bool { return d.Opens && d.Peers > 1 }
+
 func (d description) judge() (purpose, rank) {
 	label, names, around := labelWords.senseOf(d.Label), codeWords.senseOf(d.Names), codeWords.senseOf(d.Around)
 	if d.Selects || len(words(d.Label)) > 5 || d.Link != "" && len([]rune(d.Label)) > 20 { // It is a name or a headline, which may have any word.
@@ -60,7 +62,7 @@ func (d description) judge() (purpose, rank) {
 		return showsContent, rankAssent
 	case asksConsent && !own.has(retreat):
 		return showsContent, rankConsent
-	case !d.Opens && (own.has(change) || d.Answers && !d.Overlaid && !d.Selects && !(names|around).has(content|onward) && !label.has(content)):
+	case !d.isTab() && (own.has(change) || d.Answers && !d.Overlaid && !d.Selects && !(names|around).has(content|onward) && !label.has(content)):
 		return changesSite, rankChange
 	case own.has(retreat):
 		return unknown, rankRetreat
@@ -68,7 +70,7 @@ func (d description) judge() (purpose, rank) {
 		return unknown, rankUnknown
 	case own.has(onward):
 		return showsContent, rankOnward
-	case d.Opens || d.Selects || d.Pictured || own.has(content):
+	case d.Opens || d.Selects || d.Pictured || label.has(content): // A name may be only that of the part in which it lies.
 		return showsContent, rankContent
 	}
 	return unknown, rankUnknown

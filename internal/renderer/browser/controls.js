@@ -93,7 +93,7 @@
       selects: !!menu(e) && menu(e).form?.method !== "post",
       pictured: !!isLarge(picture(e)) || (!address(e) && lineage(e, 3).some((a) => a.textContent.length < 200 && first(a, "video,audio"))),
       overlaid: !!overlay,
-      answers: !!group && new Set(peers.map(label)).size === peers.length && lineage(group, 2).some(asks),
+      answers: lineage(e, 3).some((a) => !is(e, "input") && first(a, "[type=radio]") && asks(a)) || !!group && new Set(peers.map(label)).size === peers.length && lineage(group, 2).some(asks),
     };
   };
 
@@ -203,8 +203,12 @@
     return { url: document.URL, base: document.baseURI, html: html && robots + html, gone: !pressed?.isConnected, changed: stale };
   };
 
-  // usedUp reports whether the control and its like have given way to an answer, and nothing else has. So do a ballot's buttons, but not a list's.
-  tools.usedUp = (isChoice) => !replacedContent && (isChoice || !endsList) && !(pressed.isConnected ? isUsable(pressed) : find().some((e) => family(e) === itsFamily && grown.some((part) => part.contains(e))));
+  // usedUp reports whether a choice has given way to its answer, as a ballot does. For a lone control, it reports
+  // whether its answer stands apart: it neither goes on with a list nor takes the place of content.
+  tools.usedUp = (isChoice) => {
+    const remains = () => (pressed.isConnected ? isUsable(pressed) : find().some((e) => family(e) === itsFamily && grown.some((part) => part.contains(e))));
+    return !replacedContent && !(isChoice ? remains() : endsList);
+  };
 
   // shows reports whether a reader can see an image or a frame with this URL.
   tools.shows = (url) => elements(document).some((e) => (e.currentSrc || e.src)?.split?.("#")[0] === url && isLarge(e));

@@ -29,7 +29,7 @@
         if (key === "toString" || key === "toJSON") return () => mark;
         if (key in list && !/^(entries|values)$/.test(key)) return list[key];
         if (key in String.prototype && key !== "link") return mark[key].bind(mark);
-        if (isItem) texts.add(mark);
+        if (isItem && !/^(key|ref|type|props)$/.test(key)) texts.add(mark); // Preact asks any child for those.
         return /html/i.test(key) ? `<p>${mark}</p>` : field;
       },
     });
@@ -72,6 +72,7 @@
     const isContent = (e) => !tools.isCount(e, mark) && !closest.call(e, "button,output,[role=button],[role=status],[role=alert]") && !/^(span|b|i|em|strong|small|sup)$/.test((e.localName === "p" ? (e.parentElement ?? e) : e).localName);
     if (holders.length === 1 && tools.isCount(holders[0], mark)) return "counted";
     if (holders.length === 1 && isContent(holders[0]) && data.has(mark) && !texts.has(mark) && uses.get(mark) === "read" && !closest.call(holders[0], "a,li,td,[src]")) return "quoted";
+    if (!holders.length && uses.has(mark) && !data.has(mark)) return "taken";
     return holders.some(isContent) || uses.get(mark) === "listed" ? (data.has(mark) ? "shown" : "pasted") : (uses.get(mark) ?? "");
   };
 }

@@ -78,13 +78,14 @@ func (r *reader) useOf(w want, mark string) (most use) {
 	return most
 }
 
-// isReceipt reports whether an answer has only changed a count or added a word, or has taken the place of a choice or, as it stands, of a button.
+// isReceipt reports whether an answer has only changed a count, has taken the place of a choice, or may be a word of thanks.
 func (r *reader) isReceipt(c *control, url string, used, least use) (usedUp bool) {
 	if c.Opens || c.Selects || c.followed {
 		return false
 	}
 	isChoice := c.Peers > 1 && len(words(c.Label)) > 0 // A pager has numbers.
-	if !c.Overlaid && least == shown && (isChoice || used == pasted && c.Peers <= 1) {
+	onlySaysMore := used == taken && c.rank == rankOnward && c.Peers <= 1 && !senseOfURL(url).has(paging|onward) && !routerData.MatchString(url)
+	if onlySaysMore || !c.Overlaid && least == shown && (isChoice || used == pasted && c.Peers <= 1) {
 		r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.usedUp(%t)", isChoice), &usedUp)
 	}
 	isNamedChoice := c.Peers > 1 && len([]rune(c.Label)) > 1 // Stars have a digit at most.

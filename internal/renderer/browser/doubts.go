@@ -28,6 +28,7 @@ const (
 	wasRead use = "read"
 	counted use = "counted" // It has only taken the place of a number.
 	quoted  use = "quoted"  // One field of it is shown, which may be a word of thanks.
+	taken   use = "taken"   // as text, of which nothing is seen again
 	shown   use = "shown"
 	pasted  use = "pasted" // It is shown whatever it is, as a receipt would be too.
 )
@@ -97,8 +98,8 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 		return ignored, true
 	case w.ResourceType == "Image" || w.ResourceType == "Document" && !sense.has(change):
 		return shown, true
-	case sense.has(change) && !familiar:
-		return "", false
+	case sense.has(change) && !familiar: // A tab may show a file about votes.
+		return shown, c.isTab() && strings.HasSuffix(address, ".json")
 	case c.isRouted(address), !w.Again && w.isCall() && routerData.MatchString(address):
 		return ignored, true
 	case !w.isCall():
@@ -110,13 +111,13 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 }
 
 func (u use) reaches(least use) bool {
-	return u == least || u == shown || u == pasted || u == quoted || least == ignored || u == counted && least == wasRead
+	return u == least || u == shown || u == pasted || u == quoted || least == ignored || (u == counted || u == taken) && least == wasRead
 }
 
-// leadsToPage reports whether a control that goes to a URL is as good as a link. One with a headline is.
+// leadsToPage reports whether a control that goes to a URL is as good as a link. A headline in a list is.
 func (c *control) leadsToPage(p purpose, address string) bool {
 	sense := senseOfURL(address)
-	return p != changesSite && !sense.has(change) && (p == showsContent || c.followed || sense.has(paging) || file.MatchString(address) || len(words(c.Label)) > 3 && path(address) == address)
+	return p != changesSite && !sense.has(change) && (p == showsContent || c.followed || sense.has(paging) || file.MatchString(address) || c.Peers > 1 && len(words(c.Label)) > 3 && path(address) == address)
 }
 
 // routerData matches what Next.js, Remix, SvelteKit, Nuxt, Gatsby and Qwik add to the URL of a page, to get its data.

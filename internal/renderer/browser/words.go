@@ -74,9 +74,9 @@ func words(text string) []string {
 
 var codeWords = newVocabulary(map[sense]string{
 	onward: "more loadmore showmore next older",
-	content: `tab tabs pager pagination paging accordion collapse expand gallery lightbox carousel slider slideshow swiper thumb thumbnail
+	content: `tab tabs pager pagination paging accordion collapse expand gallery lightbox carousel slider slideshow swiper thumbnail
 		play player comments replies filter filters`,
-	change: `vote upvote downvote voting ballot like unlike dislike clap applaud kudos reaction rate recommend favorite favourite fav bookmark
+	change: `vote upvote downvote voting ballot like unlike dislike clap applaud kudos thumb-up thumbs-up thumb-down thumbs-down reaction rate recommend favorite favourite fav bookmark
 		follow unfollow subscribe unsubscribe signup register rsvp cart basket wishlist buy checkout donate reserve
 		add save delete remove destroy flag abuse submit send increment logout signout log-out sign-out`,
 	privacy: "cookie cookies consent cookieconsent gdpr cmp privacy onetrust didomi usercentrics",

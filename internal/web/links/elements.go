@@ -223,7 +223,7 @@ func isControl(name []byte) bool {
 
 // fingerprint is Summary.Scripts.
 func (s *htmlScanner) fingerprint() uint64 {
-	if s.scripts == 0 {
+	if s.scripts == 0 && !s.hasHandler {
 		return 0
 	}
 	sum := s.scripts

@@ -72,6 +72,7 @@ type htmlScanner struct {
 	hasRoot    bool
 	hasSheet   bool
 	inNoscript bool
+	hasHandler bool // a script in an attribute
 	hasScript  bool
 	hasContent bool
 	hasMount   bool     // an empty div with an id, which is where a script puts a map or an application
@@ -321,6 +322,7 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 		if !isLazy {
 			t.set(name, value)
 			isLazy = hasPrefixFold(name, "on")
+			s.hasHandler = s.hasHandler || isLazy && hasWord(name, "onclick", "onchange", "oninput", "ontoggle", "onload")
 		}
 		if isLazy || isDirective(name) {
 			s.cue(name)

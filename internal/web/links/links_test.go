@@ -293,7 +293,7 @@ func TestPagesHaveTheSameScriptsIfOnlyNumbersAndStringsDiffer(t *testing.T) {
 	if scripts(page+"<p data-a=1>") != scripts(page+"<p data-a=2><p data-a=3>") {
 		t.Error("it matters how often a data attribute is used, or with which value")
 	}
-	if scripts("<p data-a=1>None") != 0 || scripts("<iframe src=chart.html>") == 0 {
+	if scripts("<p data-a=1>None") != 0 || scripts("<iframe src=chart.html>") == 0 || scripts("<b onclick=go()>") == 0 {
 		t.Error("only a page without scripts and frames has nothing to run")
 	}
 }
