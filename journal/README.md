@@ -98,6 +98,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 90 | [The short rests, checked independently](90-politeness-checked.md) |
 | 91 | [Requests as scripts make them](91-requests-as-scripts-make-them.md) |
 | 92 | [Pages get stand-ins for a session's secrets](92-stand-ins-for-a-session.md) |
+| 94 | [Click everything, and fetch only what proves to be content](94-clicks-without-a-network.md) |
+| 95 | [A warm window, frames on demand, and a cgroup for each jail](95-a-warm-window.md) |
 | 97 | [An answer that is not the page is asked for again](97-second-requests.md) |
 | 98 | [Whole films, and HTTP/2 only where it is needed](98-films-and-http2.md) |
 | 99 | [We still ask only for gzip](99-brotli-and-zstd.md) |
