@@ -249,6 +249,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | tests 6 | [A late request counted for the next page, and a page's clock ran away](bug-tests-6-two-races-of-a-render.md) |
 | tests 7 | [A healthy coordinator said 503, an index outlived its crawl, and a repeated key was refused](bug-tests-7-what-repeated-runs-found.md) |
 | tests 20 | [The README's tests ran out of time on two cores](bug-tests-20-ten-minutes-on-two-cores.md) |
+| tests 30 | [Fault tests that had become looser, and a copy that could be lost](bug-tests-30-fault-tests-that-had-become-looser.md) |
 | web 1 | [A host such as `my-blog-.example.org` was said not to exist](bug-web-1-hyphens-in-names.md) |
 | web 2 | [The fix of W6 weakened the connections that verify their peer](bug-web-2-weak-certificates.md) |
 | worker 1 | [A crawl that had left a worker without a route still rested its hosts](bug-worker-1-rest-from-a-blind-worker.md) |
