@@ -103,6 +103,10 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 97 | [An answer that is not the page is asked for again](97-second-requests.md) |
 | 98 | [Whole films, and HTTP/2 only where it is needed](98-films-and-http2.md) |
 | 99 | [We still ask only for gzip](99-brotli-and-zstd.md) |
+| 100 | [Fast crawls and large files are sealed where they lie](100-sealed-where-it-lies.md) |
+| 101 | [The CPU of a real URL](101-the-cpu-of-a-real-url.md) |
+| 102 | [Fewer uploads on a large worker](102-fewer-uploads.md) |
+| 103 | [Equal payloads within a crawl are still stored twice](103-equal-payloads.md) |
 | 104 | [A collection's index](104-a-collections-index.md) |
 | 105 | [The text of pages](105-the-text-of-pages.md) |
 | 106 | [Small downloads waited for polls](106-small-downloads.md) |
