@@ -3,7 +3,7 @@
 **Healthy, but 503 for every crawl.** Two clauses of `TestContractOfConvening` got a 503 once each, just after the coordinators had convened. The first guess was that a change could not be confirmed while one coordinator lagged. That was wrong.
 Ten clusters on five cores, each convening in a loop, got a 503 after 9 of 314 convenings, and every one was `errUnwitnessed`. No crawl can be shown until the store has the epoch's first snapshot, and readers wait only 0.9 s for that.
 But `/healthz` said 200 as soon as the epoch was open, and the guide gives that as the sign that a restore is done. It now waits for the snapshot, unless the store has failed a try. In the same loop, none of 394 convenings was then followed by a 503.
-Waiting for a list of crawls in the tests would have hidden the same 503 from nobody else. A coordinator that restarts alone is still healthy at once, and can answer 503 for a crawl if the store is slow just then.
+Having only the tests wait for longer would have left that 503 to operators. A coordinator that restarts alone is still healthy at once, and can answer 503 for a crawl if the store is slow just then.
 
 **An index outlived its crawl.** `TestNoRevisitLosesItsOriginalAmidDeletionsAndFaults` once found an `.index.0` in a deleted crawl's folder. The crawl had been deleted while it was sealed, and the index landed after the purge.
 The ledger told the worker that the file was useless, but the worker deleted only the file's own object. The rest waited an hour for the second purge. With every such upload delayed by 4 s, 12 of 40 seeds left an index.

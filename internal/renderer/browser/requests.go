@@ -184,7 +184,8 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			return empty(0)
 		}
 		res = &resource{Miss: Miss{URL: url, Details: details}, key: key, doubtful: true}
-		if res.name = cmp.Or(r.earlier[key], res.Name()); details.Get(crawl.Method) == "" {
+		own := res.Name()
+		if res.name = cmp.Or(r.earlier[key], own); details.Get(crawl.Method) == "" {
 			res.URL = res.name
 		}
 		if !q.isLeaf() {
@@ -194,7 +195,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		if !prompted && r.page.seemsToRead(q, url) {
 			res.wire = wireOf(url, details)
 		}
-		res.load = sync.OnceValue(func() response { return r.load(ctx, res) })
+		res.load = sync.OnceValue(func() response { return r.load(ctx, res, own) })
 		r.resources[key], r.order = res, append(r.order, res)
 	}
 	routed := prompted && q.isCall() && r.pressed.isRouted(url) && (r.pressed.rank == rankLink || url != r.pressed.Link)
@@ -211,7 +212,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	return res.load
 }
 
-func (r *requests) load(ctx context.Context, res *resource) (answer response) {
+func (r *requests) load(ctx context.Context, res *resource, own string) (answer response) {
 	r.reading.Add(1)
 	defer r.reading.Add(-1)
 	r.readers <- struct{}{}
@@ -220,7 +221,7 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 		return answer
 	}
 	saved, err := r.archive.Open(ctx, res.name)
-	if own := res.Name(); own != res.name && errors.Is(err, ErrMissing) {
+	if own != res.name && errors.Is(err, ErrMissing) {
 		saved, err = r.archive.Open(ctx, own)
 	}
 	if err == nil {
