@@ -5,6 +5,7 @@ package main
 // These scripts are a library's: it gathers crawls, watches an outlet, publishes, and hands out tokens.
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -105,6 +106,7 @@ func (s *scene) watching() {
 		return reply{status: 200, headers: "Content-Type: image/png\r\n", body: v.path}
 	})
 	sent, kept := map[string]string{}, map[string][]string{} // each URL's payload, and what must replay of each run
+	hasLogo := ""                                            // the run that fetched it. Once that is deleted, no crawl of the collection has it
 	for run := 0; run < 6 && !s.closing.Load(); run++ {
 		news := []string{}
 		if run == 0 || s.IntN(4) > 0 {
@@ -112,11 +114,12 @@ func (s *scene) watching() {
 			news = append(news, site+"/article"+n, site+"/picture"+n)
 		}
 		fetched := append([]string{site + "/"}, news...)
-		if run == 0 {
+		if hasLogo == "" {
 			fetched = append(fetched, site+"/logo")
 		}
 		id := s.submit(173, spec(fields{"collection": name, "only_new": fields{}, "dedup_against": "collection"}, site+"/"))
 		_, pages := s.finish(173, id, fetched...)
+		hasLogo = cmp.Or(hasLogo, id)
 		for u, rec := range pages {
 			sent[u] = s.web.sent(rec.Nonce).Payload
 		}
@@ -125,7 +128,9 @@ func (s *scene) watching() {
 			listed := numbered(site+"/article", int(latest.Load())+1)[max(latest.Load()-2, 0):]
 			if !slices.ContainsFunc(kept[old], func(u string) bool { return slices.Contains(listed, u) }) {
 				s.remove(174, "/v1/crawls/"+old)
-				delete(kept, old)
+				if delete(kept, old); old == hasLogo {
+					hasLogo = ""
+				}
 			}
 		}
 		kept[id] = append(news, site+"/", site+"/logo")
