@@ -21,6 +21,7 @@ type tag struct {
 
 	interesting bool // it has any of them
 	selfClosing bool
+	changes     bool // see namesChange
 	isMedia     bool // it shows a picture, a film, a sound or a frame
 }
 
@@ -79,6 +80,12 @@ func (t *tag) set(name []byte, value span) {
 	}
 }
 
+// namesChange matches the attributes by which Rails, Turbo and others have a link sent with a method that changes the site.
+// Other values do not count, since plug-ins name their own functions in data-method.
+func namesChange(name, value []byte) bool {
+	return (equalFold(name, "data-method") || equalFold(name, "data-turbo-method")) && hasWord(value, "post", "put", "patch", "delete")
+}
+
 // anyHref returns href, or else its older form in SVG.
 func (t *tag) anyHref() span {
 	if t.href.present() {
@@ -91,7 +98,9 @@ func (t *tag) anyHref() span {
 func (s *htmlScanner) element(name []byte, t *tag) {
 	switch string(name) {
 	case "a", "area":
-		s.add(t.anyHref(), linkURL)
+		if !t.changes {
+			s.add(t.anyHref(), linkURL)
+		}
 		s.frames.hasLinks = s.frames.hasLinks || !s.inFallback
 		s.showContent()
 	case "img", "source", "iframe", "frame", "embed", "audio", "video", "track", "bgsound":

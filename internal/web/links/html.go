@@ -330,6 +330,7 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 		if !isLazy {
 			continue
 		}
+		t.changes = t.changes || namesChange(name, value.in(text))
 		if _, followed := lazySyntax(name, value.in(text), true); followed && t.firstLazy == 0 {
 			t.firstLazy, t.interesting = start, true
 		}

@@ -35,6 +35,14 @@ func TestLinksBeyondWhatIsKeptAreFoundOnceUnderALateBase(t *testing.T) {
 	}
 }
 
+func TestLinksWhoseMethodChangesTheSiteAreNotFollowed(t *testing.T) {
+	const page = `<a href=no data-turbo-method=post><a DATA-METHOD="Delete" data-x=y href=no><area data-method=put href=no>
+		<a href=no data-method=patch><a href=a data-turbo-method=GET><a href=b data-method><a href=c data-method=zoom><a href=d>`
+	if got, want := find("text/html", page), "L:a L:b L:c L:d"; got != want {
+		t.Errorf("found %q, want %q", got, want)
+	}
+}
+
 func htmlExamples() [][2]string {
 	return [][2]string{
 		// What is followed.
