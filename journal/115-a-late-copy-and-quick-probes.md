@@ -18,3 +18,6 @@ We first went by whether the host had answered this holder. That also slowed hos
 ## The judge of commits
 The fault tests' judge raised a false alarm in about one run of 350, when a new epoch overtook a commit that was still open. It now lets such a commit have landed before the epoch.
 That allows slightly more orders than before. It was checked independently, and still catches the planted bug of unfenced commits.
+
+## Half a pack
+`TestContractOfDamage/unsealed_pages/halved` failed once, since a page that it meant to damage was sealed. By our reading, that page lay in the half of its pack that was left. The cut now always reaches the pages that are judged.

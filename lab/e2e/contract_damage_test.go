@@ -262,6 +262,19 @@ func picture() []byte {
 	return append([]byte("\x89PNG\r\n\x1a\n"), body...)
 }
 
+// reaching has a harm that shortens an object go on into the first of some bodies. One in the part that is left would be sound.
+func reaching(bodies [][]byte, h harm) harm {
+	return func(object, other []byte) []byte {
+		harmed := h(object, other)
+		for _, body := range bodies {
+			if at := bytes.Index(harmed, body[:1000]); at >= 0 && bytes.HasPrefix(object, harmed) && len(harmed) < len(object) {
+				harmed = harmed[:at+1000]
+			}
+		}
+		return harmed
+	}
+}
+
 func generationOf(pack string) int { return must(strconv.Atoi(filepath.Base(filepath.Dir(pack)))) }
 
 // repacked waits until some bodies have been copied into packs that hold no log, and returns those. They are
@@ -315,7 +328,7 @@ func damagedPages(s shell, h harm) {
 	j.saves(30)
 	packs := s.repacked(pictures, underWay)
 	j.saves(j.get("").number("progress.saved") + 10) // A commit has then named those packs.
-	restore := s.damage(packs, h)
+	restore := s.damage(packs, reaching(pictures, h))
 	j.patch(`{"politeness": {"delay_ms": 0, "connections": 4}}`)
 	eventually(s.T, "it stops", func() bool { return j.get("").text("state") != "running" })
 	s.neighbourThrives(u)
