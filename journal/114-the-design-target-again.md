@@ -22,6 +22,8 @@ The last run lost and doubled nothing. But its worst share was 43%, over a hundr
 - One machine carries 5,500 pages a second with 1,000 workers. Does `real-target` hold 50,000, with the store's garbage flat, starts within 250 ms at p99, every share at 90%, and 2,500 orphans saving again within 5 s?
   At 500 pages for a CPU-second, with sites and tunnels beside them, that needs about 40 machines of eight cores.
 - The first such run left two questions. Does the mended collector keep the garbage flat, with its default settings? And are the missed shares and starts ours, or those of machines that were 86% busy? That takes a quarter more machines.
+- Does format 8 lose nothing when machines lose their power and their unsynced writes, and when disks are slow and clocks jump? A killed process keeps the page cache, and one machine has one clock. `lab/check-fleet.sh` needs seven small machines.
+- Does a crawl of 20 million seeds keep 3,500 pages a second on real disks and Ceph, beside the ordinary day? One machine cannot carry Ceph and that day together. About ten machines of eight cores can.
 
 ## What they answered
 [The report](../lab/reports/design-target.md) has the figures.
