@@ -477,6 +477,7 @@ type Position struct {
 	CountsLate    bool           `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"` // it commits links before it has counted them in discovered
 	Needs         []*Need        `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                             // archive.Needs
 	Mends         bool           `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                            // some of its embeds may belong to pages of earlier crawls
+	Import        *Import        `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"`                           // only in a crawl that imports files, and so fetches no page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +680,360 @@ func (x *Position) GetMends() bool {
 	return false
 }
 
+func (x *Position) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
+// Import is how far a crawl has got with the files that it imports.
+type Import struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`    // an ImportList that has pages
+	Files         int64                  `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"` // zero until they are known
+	Taken         int64                  `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"` // so many of the first are open or done
+	Open          []*ImportFile          `protobuf:"bytes,4,rep,name=open,proto3" json:"open,omitempty"`    // a few that are stored and are being indexed. The list is out of date about them
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"` // of all files, as far as that is known
+	DoneBytes     int64                  `protobuf:"varint,6,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`
+	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`       // all that it keeps in the store, apart from its index
+	ArrivingBytes int64                  `protobuf:"varint,8,opt,name=arriving_bytes,json=arrivingBytes,proto3" json:"arriving_bytes,omitempty"` // of the file that is being fetched
+	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`                                   // with its WASAPI server, for which it was paused
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_head_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Import) GetList() *Ref {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *Import) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Import) GetTaken() int64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *Import) GetOpen() []*ImportFile {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *Import) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Import) GetDoneBytes() int64 {
+	if x != nil {
+		return x.DoneBytes
+	}
+	return 0
+}
+
+func (x *Import) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Import) GetArrivingBytes() int64 {
+	if x != nil {
+		return x.ArrivingBytes
+	}
+	return 0
+}
+
+func (x *Import) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+// ImportList is a page of files, or says where the pages lie.
+type ImportList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pages         []*Ref                 `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"`
+	Files         []*ImportFile          `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportList) Reset() {
+	*x = ImportList{}
+	mi := &file_head_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportList) ProtoMessage() {}
+
+func (x *ImportList) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportList.ProtoReflect.Descriptor instead.
+func (*ImportList) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ImportList) GetPages() []*Ref {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *ImportList) GetFiles() []*ImportFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type ImportFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Locations     []string               `protobuf:"bytes,4,rep,name=locations,proto3" json:"locations,omitempty"`                                                                           // until it is stored
+	Checksums     map[string]string      `protobuf:"bytes,5,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // likewise
+	Pieces        *Ref                   `protobuf:"bytes,6,opt,name=pieces,proto3" json:"pieces,omitempty"`                                                                                 // a LogEntry with a span for each of its objects, once it is stored
+	Sha256        []byte                 `protobuf:"bytes,7,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Captures      int64                  `protobuf:"varint,8,opt,name=captures,proto3" json:"captures,omitempty"`
+	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"` // the first
+	Cursor        *ImportCursor          `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportFile) Reset() {
+	*x = ImportFile{}
+	mi := &file_head_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportFile) ProtoMessage() {}
+
+func (x *ImportFile) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
+func (*ImportFile) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ImportFile) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ImportFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ImportFile) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ImportFile) GetLocations() []string {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
+}
+
+func (x *ImportFile) GetChecksums() map[string]string {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *ImportFile) GetPieces() *Ref {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *ImportFile) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *ImportFile) GetCaptures() int64 {
+	if x != nil {
+		return x.Captures
+	}
+	return 0
+}
+
+func (x *ImportFile) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *ImportFile) GetCursor() *ImportCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// ImportCursor is where the indexing of a file goes on.
+type ImportCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Part          int64                  `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`         // among the WARC files of a WACZ
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`     // in that, from which it can be read
+	Records       int64                  `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`   // to pass over from there
+	Unpacked      int64                  `protobuf:"varint,4,opt,name=unpacked,proto3" json:"unpacked,omitempty"` // bytes, up to the offset
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportCursor) Reset() {
+	*x = ImportCursor{}
+	mi := &file_head_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportCursor) ProtoMessage() {}
+
+func (x *ImportCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportCursor.ProtoReflect.Descriptor instead.
+func (*ImportCursor) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ImportCursor) GetPart() int64 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ImportCursor) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ImportCursor) GetRecords() int64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *ImportCursor) GetUnpacked() int64 {
+	if x != nil {
+		return x.Unpacked
+	}
+	return 0
+}
+
 // Need is the records of one crawl that another relies on. Each run of them is its distance from the last run's end in the WARC, and its length.
 type Need struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -691,7 +1046,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +1058,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +1071,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Need) GetCrawl() string {
@@ -751,7 +1106,7 @@ type LastRequest struct {
 
 func (x *LastRequest) Reset() {
 	*x = LastRequest{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1118,7 @@ func (x *LastRequest) String() string {
 func (*LastRequest) ProtoMessage() {}
 
 func (x *LastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1131,7 @@ func (x *LastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
 func (*LastRequest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LastRequest) GetEndedUnixMs() int64 {
@@ -803,7 +1158,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +1170,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +1183,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Added) GetObjects() []string {
@@ -850,7 +1205,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1217,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1230,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -911,7 +1266,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1278,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1291,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -973,7 +1328,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1340,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1353,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Warning) GetCode() string {
@@ -1040,7 +1395,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1407,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1420,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -1103,7 +1458,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1470,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1483,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -1271,7 +1626,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1638,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1651,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -1379,7 +1734,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1746,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1759,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -1428,7 +1783,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1795,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1808,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -1514,7 +1869,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1881,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1894,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -1602,7 +1957,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1969,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1982,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -1668,7 +2023,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +2035,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +2048,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -1813,7 +2168,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2180,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2193,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -1874,7 +2229,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2241,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2254,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1939,7 +2294,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2306,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2319,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Cookie) GetName() string {
@@ -2029,7 +2384,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2396,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2409,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -2096,7 +2451,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2463,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2476,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Control) GetUrl() string {
@@ -2157,7 +2512,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2524,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2537,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -2279,7 +2634,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2646,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2659,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -2415,7 +2770,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2782,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2795,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2491,7 +2846,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2858,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2871,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -2572,7 +2927,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2939,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2952,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2710,7 +3065,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +3077,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +3090,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -2769,7 +3124,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +3136,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +3149,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2815,7 +3170,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +3182,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +3195,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2871,7 +3226,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3238,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3251,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2945,7 +3300,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3312,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3325,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Owner) GetTenant() string {
@@ -3002,7 +3357,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3369,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3382,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -3103,7 +3458,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xf4\a\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xa0\b\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -3134,7 +3489,8 @@ const file_head_proto_rawDesc = "" +
 	"\vcounts_late\x18G \x01(\bR\n" +
 	"countsLate\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +
-	"\x05mends\x18y \x01(\bR\x05mends\x1a8\n" +
+	"\x05mends\x18y \x01(\bR\x05mends\x12*\n" +
+	"\x06import\x18\x82\x01 \x01(\v2\x11.fairshare.ImportR\x06import\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3142,7 +3498,43 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x9c\x02\n" +
+	"\x06Import\x12\"\n" +
+	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
+	"\x05taken\x18\x03 \x01(\x03R\x05taken\x12)\n" +
+	"\x04open\x18\x04 \x03(\v2\x15.fairshare.ImportFileR\x04open\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"done_bytes\x18\x06 \x01(\x03R\tdoneBytes\x12!\n" +
+	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12%\n" +
+	"\x0earriving_bytes\x18\b \x01(\x03R\rarrivingBytes\x12\x18\n" +
+	"\aproblem\x18\t \x01(\tR\aproblem\"_\n" +
+	"\n" +
+	"ImportList\x12$\n" +
+	"\x05pages\x18\x01 \x03(\v2\x0e.fairshare.RefR\x05pages\x12+\n" +
+	"\x05files\x18\x02 \x03(\v2\x15.fairshare.ImportFileR\x05files\"\x93\x03\n" +
+	"\n" +
+	"ImportFile\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1c\n" +
+	"\tlocations\x18\x04 \x03(\tR\tlocations\x12B\n" +
+	"\tchecksums\x18\x05 \x03(\v2$.fairshare.ImportFile.ChecksumsEntryR\tchecksums\x12&\n" +
+	"\x06pieces\x18\x06 \x01(\v2\x0e.fairshare.RefR\x06pieces\x12\x16\n" +
+	"\x06sha256\x18\a \x01(\fR\x06sha256\x12\x1a\n" +
+	"\bcaptures\x18\b \x01(\x03R\bcaptures\x12\x18\n" +
+	"\aproblem\x18\t \x01(\tR\aproblem\x12/\n" +
+	"\x06cursor\x18\n" +
+	" \x01(\v2\x17.fairshare.ImportCursorR\x06cursor\x1a<\n" +
+	"\x0eChecksumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\fImportCursor\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\x03R\x04part\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\x03R\arecords\x12\x1a\n" +
+	"\bunpacked\x18\x04 \x01(\x03R\bunpacked\"R\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06embeds\x18\x02 \x03(\x03R\x06embeds\x12\x1c\n" +
@@ -3379,7 +3771,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -3387,94 +3779,107 @@ var file_head_proto_goTypes = []any{
 	(*Gap)(nil),          // 3: fairshare.Gap
 	(*Losses)(nil),       // 4: fairshare.Losses
 	(*Position)(nil),     // 5: fairshare.Position
-	(*Need)(nil),         // 6: fairshare.Need
-	(*LastRequest)(nil),  // 7: fairshare.LastRequest
-	(*Added)(nil),        // 8: fairshare.Added
-	(*OutsideHost)(nil),  // 9: fairshare.OutsideHost
-	(*SeedListRef)(nil),  // 10: fairshare.SeedListRef
-	(*Warning)(nil),      // 11: fairshare.Warning
-	(*Log)(nil),          // 12: fairshare.Log
-	(*LogEntry)(nil),     // 13: fairshare.LogEntry
-	(*Sweep)(nil),        // 14: fairshare.Sweep
-	(*HeldLinks)(nil),    // 15: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 16: fairshare.HeldPage
-	(*Renders)(nil),      // 17: fairshare.Renders
-	(*SpilledPages)(nil), // 18: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 19: fairshare.RenderPage
-	(*Redirects)(nil),    // 20: fairshare.Redirects
-	(*SiteCookies)(nil),  // 21: fairshare.SiteCookies
-	(*Cookie)(nil),       // 22: fairshare.Cookie
-	(*HostHistory)(nil),  // 23: fairshare.HostHistory
-	(*Control)(nil),      // 24: fairshare.Control
-	(*Tries)(nil),        // 25: fairshare.Tries
-	(*Trouble)(nil),      // 26: fairshare.Trouble
-	(*Span)(nil),         // 27: fairshare.Span
-	(*RobotsRules)(nil),  // 28: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 29: fairshare.SealedFile
-	(*Layout)(nil),       // 30: fairshare.Layout
-	(*Volume)(nil),       // 31: fairshare.Volume
-	(*Digests)(nil),      // 32: fairshare.Digests
-	(*Manifest)(nil),     // 33: fairshare.Manifest
-	(*Owner)(nil),        // 34: fairshare.Owner
-	(*Shelf)(nil),        // 35: fairshare.Shelf
-	nil,                  // 36: fairshare.Position.SkipsEntry
-	nil,                  // 37: fairshare.Position.TriesEntry
-	nil,                  // 38: fairshare.HostHistory.TroublesEntry
-	nil,                  // 39: fairshare.HostHistory.TriesEntry
+	(*Import)(nil),       // 6: fairshare.Import
+	(*ImportList)(nil),   // 7: fairshare.ImportList
+	(*ImportFile)(nil),   // 8: fairshare.ImportFile
+	(*ImportCursor)(nil), // 9: fairshare.ImportCursor
+	(*Need)(nil),         // 10: fairshare.Need
+	(*LastRequest)(nil),  // 11: fairshare.LastRequest
+	(*Added)(nil),        // 12: fairshare.Added
+	(*OutsideHost)(nil),  // 13: fairshare.OutsideHost
+	(*SeedListRef)(nil),  // 14: fairshare.SeedListRef
+	(*Warning)(nil),      // 15: fairshare.Warning
+	(*Log)(nil),          // 16: fairshare.Log
+	(*LogEntry)(nil),     // 17: fairshare.LogEntry
+	(*Sweep)(nil),        // 18: fairshare.Sweep
+	(*HeldLinks)(nil),    // 19: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 20: fairshare.HeldPage
+	(*Renders)(nil),      // 21: fairshare.Renders
+	(*SpilledPages)(nil), // 22: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 23: fairshare.RenderPage
+	(*Redirects)(nil),    // 24: fairshare.Redirects
+	(*SiteCookies)(nil),  // 25: fairshare.SiteCookies
+	(*Cookie)(nil),       // 26: fairshare.Cookie
+	(*HostHistory)(nil),  // 27: fairshare.HostHistory
+	(*Control)(nil),      // 28: fairshare.Control
+	(*Tries)(nil),        // 29: fairshare.Tries
+	(*Trouble)(nil),      // 30: fairshare.Trouble
+	(*Span)(nil),         // 31: fairshare.Span
+	(*RobotsRules)(nil),  // 32: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 33: fairshare.SealedFile
+	(*Layout)(nil),       // 34: fairshare.Layout
+	(*Volume)(nil),       // 35: fairshare.Volume
+	(*Digests)(nil),      // 36: fairshare.Digests
+	(*Manifest)(nil),     // 37: fairshare.Manifest
+	(*Owner)(nil),        // 38: fairshare.Owner
+	(*Shelf)(nil),        // 39: fairshare.Shelf
+	nil,                  // 40: fairshare.Position.SkipsEntry
+	nil,                  // 41: fairshare.Position.TriesEntry
+	nil,                  // 42: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 43: fairshare.HostHistory.TroublesEntry
+	nil,                  // 44: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	36, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	40, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	8,  // 6: fairshare.Position.added:type_name -> fairshare.Added
-	37, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	11, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
-	7,  // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	9,  // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	6,  // 11: fairshare.Position.needs:type_name -> fairshare.Need
-	13, // 12: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	35, // 13: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	27, // 14: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	28, // 15: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	27, // 16: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	27, // 17: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	35, // 18: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	23, // 19: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	21, // 20: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	20, // 21: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	17, // 22: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	15, // 23: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	14, // 24: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	16, // 25: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	19, // 26: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	18, // 27: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 28: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	22, // 29: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	38, // 30: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	39, // 31: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	24, // 32: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 33: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 34: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 35: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 36: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	32, // 37: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 38: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	30, // 39: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	1,  // 40: fairshare.Layout.spans:type_name -> fairshare.Ref
-	29, // 41: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 42: fairshare.Manifest.head:type_name -> fairshare.Head
-	29, // 43: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 44: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	26, // 45: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	25, // 46: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 6: fairshare.Position.added:type_name -> fairshare.Added
+	41, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	15, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
+	11, // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	13, // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	10, // 11: fairshare.Position.needs:type_name -> fairshare.Need
+	6,  // 12: fairshare.Position.import:type_name -> fairshare.Import
+	1,  // 13: fairshare.Import.list:type_name -> fairshare.Ref
+	8,  // 14: fairshare.Import.open:type_name -> fairshare.ImportFile
+	1,  // 15: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	8,  // 16: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	42, // 17: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	1,  // 18: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	9,  // 19: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	17, // 20: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	39, // 21: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	31, // 22: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	32, // 23: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	31, // 24: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	31, // 25: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	39, // 26: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	27, // 27: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	25, // 28: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	24, // 29: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	21, // 30: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	19, // 31: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	18, // 32: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	20, // 33: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	23, // 34: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	22, // 35: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 36: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	26, // 37: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	43, // 38: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	44, // 39: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	28, // 40: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 41: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 42: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 43: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 44: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	36, // 45: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 46: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	34, // 47: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	1,  // 48: fairshare.Layout.spans:type_name -> fairshare.Ref
+	33, // 49: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 50: fairshare.Manifest.head:type_name -> fairshare.Head
+	33, // 51: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 52: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	30, // 53: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	29, // 54: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -3488,7 +3893,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
