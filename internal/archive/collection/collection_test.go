@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -286,6 +287,33 @@ func TestALookupWaitsForSealingRatherThanHoldTooManyEntries(t *testing.T) {
 			t.Errorf("after %d manifests it found %+v", calls, found)
 		}
 	})
+}
+
+// Which table fails first depends on where a scan goes on, and on what the cache has by then.
+func TestALookupHasTheIndexMadeAgainHoweverManyTablesAreDamaged(t *testing.T) {
+	for seed := range uint64(200) {
+		s := newShelf(t, seed)
+		for i := range 1 + s.IntN(12) {
+			s.tables = append(s.tables, &wire.CollectionTable{Name: fmt.Sprint(i)})
+		}
+		r, overtaken := s.reader(), s.IntN(2) == 0
+		r.source = func(_ context.Context, damaged string) (*wire.CollectionManifest, error) {
+			if damaged != "" { // A merge may just have taken that one, so that the others stay.
+				s.tables = slices.DeleteFunc(s.tables, func(t *wire.CollectionTable) bool { return t.Name == damaged || !overtaken })
+				overtaken = false
+			}
+			return &wire.CollectionManifest{Tables: s.tables}, nil
+		}
+		err := r.read(s.ctx, func(parts []part) error {
+			if len(parts) == 0 {
+				return nil
+			}
+			return unread{&DamagedTable{pick(s, parts...).(tablePart).Name, pack.ErrDamaged}}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
 
 func FuzzNoCursorBreaksASearch(f *testing.F) {

@@ -21,8 +21,8 @@ import (
 
 const (
 	parallelReads = 32
-	// readTries lets a lookup find a manifest out of date, then a table damaged, and still be answered.
-	readTries = 4
+	// readTries bounds the failures of a lookup, apart from the first of each table. Any number of those may be damaged, and take turns to fail.
+	readTries, maxSuspects = 4, 100
 	// reopenAfter is for a crawl that was not sealed yet, or could not be read.
 	reopenAfter = 10 * time.Second
 	// maxParts bounds a lookup's memory. Merging keeps them far fewer, unless thousands of crawls have just been moved.
@@ -66,8 +66,8 @@ func (u unread) Unwrap() error { return ErrUnreadable }
 
 // read calls look with the collection's parts, and again with later ones if one of them fails.
 func (r *Reader) read(ctx context.Context, look func([]part) error) (err error) {
-	var suspect, damaged string // A table that is missing once has most likely been merged.
-	for try := range readTries {
+	var suspects []string // A table that is missing once has most likely been merged.
+	for try, damaged := 0, ""; try < readTries+min(len(suspects), maxSuspects); try++ {
 		var parts []part
 		if parts, err = r.open(ctx, try, damaged); err == nil {
 			err = look(parts)
@@ -76,10 +76,10 @@ func (r *Reader) read(ctx context.Context, look func([]part) error) (err error) 
 		if !ok || ctx.Err() != nil {
 			break
 		}
-		if table, ok := errors.AsType[*DamagedTable](failure.cause); ok && table.Name == suspect {
-			damaged = suspect
+		if table, ok := errors.AsType[*DamagedTable](failure.cause); ok && slices.Contains(suspects, table.Name) {
+			damaged = table.Name
 		} else if damaged = ""; ok {
-			suspect = table.Name
+			suspects = append(suspects, table.Name)
 		}
 	}
 	return err
