@@ -31,14 +31,24 @@ func TestANamedTokenEndsAtOnceEverywhereAndLeavesNoHeir(t *testing.T) {
 				c.clients[1].SetFaults(ledgertest.Faults{WatchDelay: 800 * time.Millisecond})
 				c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
 				end(c, token.Id)
-				if _, _, err := c.ledgers[2].CreateToken(c.ctx, &wire.TokenRecord{Tenant: "library"}, token, ""); !errors.Is(err, ledger.ErrNoToken) {
-					c.Errorf("a call that was under way: %v", err)
+				// Two lags in a row can outlast a call, which is then answered neither way.
+				wantNoToken := func(what string, call func() (*wire.TokenRecord, error)) {
+					_, err := call()
+					for began := time.Now(); errors.Is(err, ledger.ErrUnavailable) && time.Since(began) < time.Minute; _, err = call() {
+						time.Sleep(time.Millisecond)
+					}
+					if !errors.Is(err, ledger.ErrNoToken) {
+						c.Errorf("%s: %v", what, err)
+					}
 				}
-				if _, err := c.ledgers[1].Authenticate(c.ctx, secret); !errors.Is(err, ledger.ErrNoToken) {
-					c.Errorf("the token: %v", err)
-				}
-				if _, err := c.ledgers[1].Token(c.ctx, "library", token.Id); !errors.Is(err, ledger.ErrNoToken) {
-					c.Errorf("its links: %v", err)
+				wantNoToken("a call that was under way", func() (*wire.TokenRecord, error) {
+					heir, _, err := c.ledgers[2].CreateToken(c.ctx, &wire.TokenRecord{Tenant: "library"}, token, "")
+					return heir, err
+				})
+				wantNoToken("the token", func() (*wire.TokenRecord, error) { return c.ledgers[1].Authenticate(c.ctx, secret) })
+				wantNoToken("its links", func() (*wire.TokenRecord, error) { return c.ledgers[1].Token(c.ctx, "library", token.Id) })
+				if all := must(c.ledgers[0].Tokens(c.ctx, "library")); slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.Id != token.Id }) {
+					c.Errorf("it has an heir: %v", all)
 				}
 			})
 		})
