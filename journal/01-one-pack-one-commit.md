@@ -118,3 +118,47 @@ A partition of 300 URLs, resumed after 250, holds 61 KB
   the next. A section over 1 MiB is uploaded by itself.
 - **A snapshot in every pack**, the first row of the last table, is what our first design suggested. At 3,000 pages it would write five
   times as much state as archive.
+
+## Bugs that were found later
+
+### S3: two large downloads stopped other tenants' crawls on the worker
+
+**How it showed.** Two crawls each had 2 GiB of a file that went on trickling. Another tenant's crawl then stood still at its first file of over 4 MiB.
+
+**Cause.** The two responses had the disk's only overdrafts, and also counted as using all of it.
+
+**Fix.** An overdraft takes no room from the others, and a tenant gets only one. However full the disk is, a crawl may have its part of half of it, divided first among tenants.
+A crawl's first large response has the crawl's quarter to itself, so that several of the default size cannot block each other.
+
+A response still waits if it is larger than its part while two other tenants hold the overdrafts. That part is 1 GiB unless the disk is full.
+
+**Test.** `TestDownloadsThatNeverEndKeepNoOtherTenantsWaiting` in `internal/worker/bulkhead`.
+
+**Cost.** Large responses can take more of the disk than the 4 GiB: a few GiB when many tenants fill it, beside the two overdrafts.
+
+It was checked independently, by reading for ways in which responses could wait for each other while both overdrafts are taken. Nothing more was found.
+
+### e2e 2: a crawl's new loan evicted a download of its old one
+
+**How it showed.** `TestContractOfLongDownloads/on other workers` saw a file asked for twice. In a short form of that test, 10 runs of 30 had a download aborted after about 34 s, although no other crawl ran.
+
+**The cause.** The leader ended a loan, and granted it to the same worker again while the first loan's downloads were still open. The slicer then had two flows of one crawl.
+The new one had no slot, so it counted as starving, and a request of the old one was evicted for it. The download began again on another worker.
+
+**The fix.** A flow loses a request only while a flow of another crawl waits (`Slicer.otherCrawlWaits`). None of 30 runs then had an abort.
+
+**What shows it.** `TestACrawlsNewLoanEvictsNoDownloadOfItsOldOne`.
+
+**The cost** is none.
+
+### H11: a page larger than the free disk was fetched again without end
+
+**How it showed.** A response that did not fit on its worker's disk was asked for again every 5 s, for ever, and filled the disk each time.
+
+**Cause.** Such a failure is the worker's and spends no try, and nothing else counted it.
+
+**Fix.** The waits double up to five minutes, and their count is in the log. Once they add up to `host_patience_s`, the URL fails, with a warning. Until then the crawl's `limit` is `disk_full`.
+
+**Test.** `TestAPageThatNoDiskHoldsIsAskedForEverMoreRarelyAndThenFails` in `internal/partition`.
+
+**Cost.** If every worker's disk stays full for longer than that, large pages fail, and need a retry.

@@ -218,7 +218,7 @@ This is from the code, not from a run of that size. It has some 750 deletes and 
 passes, so slow passes lengthened the grace, which left more garbage. Generations now keep their own time.
 
 ### What an independent review found
-Someone else read these changes against sealing, downloads, the floor, takeovers and lost answers, and found no way to lose a page. They found two other things.
+An independent review read these changes against sealing, downloads, the floor, takeovers and lost answers, and found no way to lose a page. They found two other things.
 
 - **The seeded tests hardly collected near a copy.** Each of 24 storms moved 10 to 110 spans, but a copy is named a minute ahead, and most crawls were
   sealed by then. A collector that ignored moves survived 176 runs. Crawls that last for minutes did not show it either, since their next checkpoint came
@@ -266,3 +266,162 @@ Meanwhile the crawl has the warning `damaged`, and does not leave the ledger. Th
   4% of a worker's memory that this may use was full.
 - A repacked object lives until all its crawls are sealed, so slow crawls' pages can still be there twice for `--seal-age`.
 - A release from before this change does not know of moved spans, and [lost pages](21-security-and-versions.md#a-later-fix-nodes-whose-formats-differ-refuse-each-other) beside a newer one. They now refuse each other.
+
+## Bugs that were found later
+
+### L6: one damaged page put all the sound ones out of reach
+
+**How it showed.** One bit was flipped in a pack. Nothing after it was sealed, the download broke before it, and at 50,000 spans the crawl stopped and blamed its speed.
+
+**The fix.** [Sealing](02-packs-and-sealing.md) leaves a gap and goes on, the crawl has the warning `damaged`, and it heals once the object is restored. The plain download must still break, or it would pass for whole.
+So `/warc?skip_damaged=true` now gives every sound record, also from a sealed file that has rotted, with a `metadata` record for each hole. It finds records by the index alone, since a page could forge a record's beginning.
+
+**Tests.** `TestSealingPassesOverDamageAndReturnsToItOnceItIsRestored` and `TestDamageCostsADownloadOnlyThePagesThatAreDamaged`.
+
+**Any number of gaps.** Sealing used to stop at a crawl's 101st damaged place, to keep its head small, and in the end so did the crawl. Now only the first 100 gaps name their object, and each further one takes about 13 bytes
+(`TestSealingPassesOverAnyNumberOfGaps`). Every gap holds a span, so the limit of 50,000 unsealed spans bounds a head at some 650 KB; losing every other span of an ordinary backlog adds 13 KB.
+Gaps that swallow the sound pages between them would have kept heads smaller, but those pages out of WASAPI.
+
+**What stays.** A crawl that has 50,000 damaged spans waits until some are restored, and its status says so (`TestACrawlGoesOnWithAnyNumberOfDamagedSpans`, expected to fail). And while a crawl's log cannot be read, all packs of its time are kept. Any of them may have its pages, so deleting them would turn damage that can be repaired into loss. They do not grow, and go when the crawl is restored or deleted (`TestAnUnreadableLogKeepsNoPackOfAnotherCrawl`, expected to fail).
+
+**The cost.** Such a download reads everything twice, and waits up to 5 s at each gap that sealing has found, and half a minute at other holes. A crawl with many gaps has larger commits, and a key in the ledger for each file between them.
+
+**Checked independently,** with 300 damaged places and with a lost log. The log took all sealed pages out of this download too. Now only what is unsealed is a hole (`TestTheSealedPagesOfACrawlWhoseLogIsLostCanBeDownloaded`).
+
+**Why the limit of 50,000 stays.** To leave damaged spans out of the count is one line. But each must be remembered to heal, in the holder's memory and in every checkpoint, which garbage collection reads too. We measured that:
+
+| damaged spans | holder's memory | each checkpoint |
+|---|---|---|
+| 50,000 | 14 MiB | 3 MiB, 32 ms |
+| 500,000 | 141 MiB | 32 MiB, 309 ms |
+
+A worker has 512 MiB for all its crawls, and a head grows with its gaps too. A store that keeps losing one crawl's packs would then let that crawl take down its neighbours, whereas the promises allow a crawl to wait for damage to its own stored state.
+Sealing is due at 2,000 spans, so it takes 25 such backlogs, all lost, to reach the limit, or one that has grown that far while sealing stood still.
+The holder now needs [a tenth of that memory](#h3-half-an-hour-of-ordinary-crawling-took-a-worker-beyond-its-memory), but checkpoints and heads are as large as they were, so the limit stays.
+
+#### We tried to lift the limit
+Packs have no index, so each span must be written down somewhere. But it need not be in memory. We had the holder write each 10,000 spans of gaps once, as a *shelf*, and forget them.
+A checkpoint named only the shelves. The collector read them one at a time, and the sealer, the index and downloads read those that they needed. That took about 150 lines and a new field in the log.
+The crawl then went on, and every span could still be found. We gave it backlogs of 2,000 spans:
+
+| damaged spans | in the holder's memory | each checkpoint | the head, if whole backlogs are lost | the head, if every other span is |
+|---|---|---|---|---|
+| 50,000 | 10,000 | 0.6 MB | 0.4 KB | 0.6 MB |
+| 500,000 | 10,000 | 0.6 MB | 4 KB | 6.5 MB |
+| 1,000,000 | 10,000 | 0.6 MB | 7 KB | 13 MB |
+
+It failed in two ways, and was not kept.
+
+- **The limit also bounds the head.** Scattered damage makes a gap for each span, and every commit writes the whole head to the ledger that all crawls share. At about 1.6 million gaps it would exceed a transaction.
+  So the crawl would still have to wait, at 50,000 gaps. The other way is to let gaps swallow sound pages, which WASAPI would then leave out.
+- **A shelf lies in the very store that is losing objects.** Today the holder writes the whole list again at each checkpoint, so a lost copy costs nothing. We deleted one shelf, and no checkpoint brought it back.
+  Its 10,000 spans could then not heal even if their packs were restored. And the collector would have had to keep every crawl's packs of that time, for good.
+
+So it turned a wait, which loses nothing, into a way to lose pages.
+
+### H5: sealing began again for ever on a store whose reads are uneven
+
+**How it showed.** Four reads in five took 150 ms. A finished crawl with 700 spans was never sealed: each job ended after a minute, and the next began from the start.
+
+**The cause.** One quick read made `store.Yielding` take all others for a queue, for the life of the process, so it made one read at a time. A job's time ignored the number of reads.
+A file of over 16 MiB is read while it is uploaded, so many slow reads would also have stalled the upload.
+
+**The fix.** A job ends only when it has read nothing for a minute. After two failures in a row the leader asks for smaller files, down to 8 MiB, which are read before their upload begins. They grow back with each success.
+If a quarter of its calls stay slow for 90 s, `Yielding` takes that speed as usual for a quarter of an hour. We first tried the mean in place of the quickest call, but a node's own queue raised that, and urgent calls waited longer.
+
+**Tests.** `TestAJobEndsOnlyIfItStandsStill`, `TestFilesShrinkWhileSealingKeepsFailingAndGrowBack`, `TestASafeFileDoesNotJoinManyReadsToALargeRecord` and `TestYieldingKeepsUpWithAStoreThatIsOnlyUneven`.
+
+**The cost.** A few smaller files after an outage of the store. On a store that stays overloaded for minutes, upkeep takes a larger part than before.
+
+**Checked independently,** by review, and by undoing the watchdog, the shrinking and the learning in turn, each of which fails its test.
+
+### H3: half an hour of ordinary crawling took a worker beyond its memory
+
+**How it showed.** A worker of 256 MiB ran 350 crawls with default settings, of the 352 that it admits. Each had a site of its own, and saved a page a second.
+The worker passed 256 MiB after 18 minutes, and peaked at 349 after 31, when the crawls were first sealed. The workloads of [the earlier fix](15-the-frontier.md#h3-ordinary-crawls-took-a-worker-beyond-its-memory) had lasted for minutes.
+
+**Cause.** A holder remembers each unsealed span, since every checkpoint repeats them. A polite crawl gets one with each commit, and so has 1,800 when it is sealed.
+As messages they took 273 bytes each, or nearly all of the 512 KiB that a worker reckons for a crawl, and no budget counted them. The limit of 50,000 held for each crawl, but nothing bounded the sum.
+
+**Fix.**
+
+- The holder keeps its spans in a compact encoding, of about 27 bytes each, which is never stored or sent (`partition/spans.go`).
+  It decodes them only for a checkpoint, and when some have been sealed. The copies that repacking makes wait in a second list until the next checkpoint.
+- They count in `frontier.Pool`, so frontiers make room for them.
+- If sealing stands still until they take half of that pool, crawls with over 4,000 spans wait, and show the limit `sealing`. Sealing is due at 2,000, so that stops no crawl whose sealing keeps up.
+
+With this fix and that for [a crowd of frontiers](15-the-frontier.md#h3-ordinary-crawls-took-a-worker-beyond-its-memory), the same workload peaked at 223 MiB in 33 minutes. The two runs were made side by side, and we did not run either fix alone.
+
+**Tests.** `TestUnsealedSpansTakeLittleMemoryAndCountInThePool` and `TestCrawlsWaitForSealingOnceAllTheirSpansTakeTooMuchMemory` fail without the fix.
+`TestASpanListGivesBackEveryFieldOfItsSpans` also fails if a span gets a field that the encoding lacks. `TestACommitThatIsAnsweredLateLeavesNoChargeForSpans` guards the pool's count.
+
+**Cost.** Each checkpoint decodes the list, and other commits no longer copy it. Neither was timed. No format changed.
+
+**A bug of this fix.** Damaged spans counted among the 4,000. Sealing cannot take those away, so a crawl with more of them waited for as long as its neighbours' spans filled half of the pool, where it had gone on up to 50,000.
+They no longer count there: `TestDamagedSpansDoNotMakeACrawlWaitBecauseOfOthersSpans`. They are still charged to the pool, and only the limit of 50,000 for each crawl bounds them.
+
+**Checked independently.** That found the bug above, and no lost or doubled page. A checkpoint applies the same copies in the same order as a reader of the log, so it names the same packs as before.
+About 550 runs of the fault tests with new seeds found no breach, 25 of them with minutes of repacking, and the workload `faults` passed. The planted bug in which a checkpoint forgets the copies is the same mistake in the new code, and was caught after four runs.
+Frontiers make room for spans only out of what they have beyond their fair parts, so the two together can exceed the pool (`TestFrontiersAndSpansTogetherKeepWithinThePool`, expected to fail). The half-hour workload was not repeated.
+The fix for damaged spans was checked by reading, and by repeating its test, which found nothing.
+
+### store 5: upkeep had to learn twice that a store is uneven
+
+**How it showed.** `TestYieldingKeepsUpWithAStoreThatIsOnlyUneven` failed in 7 of 201 runs, with about 1,850 calls where it wants 4,800.
+Its dice are seeded, but Go's scheduler decides which call gets which throw.
+
+**The cause.** `store.Yielding` spares a store for 90 s before it takes slow calls for usual, and it learnt that for reads and deletes apart.
+If one kind had its first quick call only late in those 90 s, or after them, its other calls looked slow from then on. Both kinds then waited for another 90 s.
+
+**The fix.** Both kinds count their calls over the same 90 s. If one shows that the store is uneven, the other takes its own mean for usual.
+They are still timed apart. The old test is unchanged.
+
+**What shows it.** `TestWhatReadsHaveTaughtOfAnUnevenStoreHoldsForDeletes` failed in every run without the fix, with the same count.
+
+**The cost.** On an uneven store, the kind of call that is even is judged by its mean for a quarter of an hour, and not by its quickest.
+
+**Checked independently.** All five tests of `Yielding` passed 1,000 times, and over 360 times with `-race -cpu 1`. In eleven simulated floods of 40 minutes, the queue of a congested store was about as long as before the fix, or up to about two thirds longer at times where deletes were slow or uneven. With and without the fix, a flood that lasts is learnt as usual: ten nodes raise the wait from 0.15 s to between 0.6 and 1 s, and thirty to over 3 s.
+
+#### What stayed open
+This has been [mended](79-five-more-bounds.md#a-lasting-flood-at-the-store) since.
+
+**A flood that lasts is learnt as usual** (`TestYieldingDoesNotTakeALastingFloodForUsual`, expected to fail). Ten nodes flood a store that serves 100 calls a second.
+An urgent call waits for 0.5 s after five minutes, 1.1 s after fourteen, and 1.4 s after forty. The bound is 0.3 s, which holds in the first minute.
+A node that is down to one call cannot tell the others' queue from a store that has become slower. It learns that wait and sends more, and the others then learn the longer one.
+
+Two fixes were built, and neither was kept.
+
+| a node learns a longer time | the wait after 40 minutes | what else |
+|---|---|---|
+| only once the last has expired | 0.63 s, though under 0.3 s after 5, 8 and 14 minutes | A store that slowed to 150 ms, and then to 400 ms, got 812 deletes in the next five minutes in place of 11,838. That is [H10](03-garbage-and-retention.md#h10-garbage-collection-could-stop-on-a-busy-store) again |
+| also earlier, if nine calls in ten are slow | 0.63 s | It was not tried on that store |
+
+The nodes' quarters of an hour do not end together, so each learns anew from the queue that the others keep up. A fix needs them to spare the store at the same time, which the leader would have to arrange.
+
+**Checked independently.** The test showed the bug in 100 runs of 100, each time with a wait of 1.431 s. The older test that shares `flood` keeps its minute and its bounds.
+
+### tests 1: a seal went on calling the store after a read had failed
+
+**How it showed.** In one of 500 new seeds of `TestOutageEvictsNobodyAndEndsWithoutAStorm`, a worker made 260 calls to the store in one second. The bound is 120.
+
+**The cause.** `draft.read` in `internal/archive/seal.go` started a read for every remaining span, although the first failure had ended their context.
+
+**The fix.** A read whose context has ended is not made.
+
+**Which test shows it.** `TestASealStopsReadingOnceAReadHasFailed`, which counted 640 reads without the fix.
+
+**The cost** is none.
+
+### review 3: the warning of damage named no object
+
+**How it showed.** Only a crawl's first 100 gaps name their object, which keeps its head small, and the warning `damaged` had the first gap's as its example.
+Once the operator had restored those, the warning stayed, and its example was empty.
+
+**The fix.** If a try to seal a gap fails while no gap has a name, it reports the damaged object, and the ledger notes that in the gap (`nameGap` in `ledger/rules/output.go`).
+The warning takes the first gap that has a name. Until that try, which comes within about a minute, the example says so.
+
+**Test.** `TestAnObjectIsNamedForAsLongAsAnyIsDamaged` in `coordinator/upkeep`.
+
+**The cost.** One more write of the head for each such name.
+
+**Checked independently,** by review of late and repeated requests, and by undoing the fix, which fails the test.

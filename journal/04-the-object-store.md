@@ -66,7 +66,7 @@ in 2 s, and `TestAFailingStoreIsNotStormed` counted 232 requests for 200 calls, 
 A rack lost under load later showed a gap. The pause used up the budget, no gateway had been overtaken, and
 so a third of the orphans' first reads waited on the dead one: recovery p99 was 18.7 s. A hedge is now free once
 another gateway has answered while the call's own stayed silent, which a pause cannot cause
-([the run](../lab/reports/01-first-check.md)).
+(`git show a22cef2:lab/reports/01-first-check.md`).
 
 **A limit.** Making a *new bucket* just after a Ceph host had died did not finish: the first PUT
 failed after 19 s, while writes to an existing bucket went on. The test suite, which makes a
@@ -103,7 +103,7 @@ costs two syncs, and 0.5 / 0.7 ms of CPU at 16 / 256 KiB (`go test ./internal/st
 The tests check which syncs are made; they do not cut the power.
 
 ## A stall of 45 s that was not ours
-[On separate VMs](../lab/reports/02-second-check.md), three network cuts of 8 s, with 5 s between them, stopped almost all saving for 45 s. Each of the three
+On separate VMs (`git show a22cef2:lab/reports/02-second-check.md`), three network cuts of 8 s, with 5 s between them, stopped almost all saving for 45 s. Each of the three
 racks had a coordinator, four workers and a Ceph host. We suspected our own connections, waiting on TCP's back-off, and the disk guard.
 
 Rack B lost power for 3.6 s. Six seconds after it was back, rack A was cut off, then A again, and then C.
@@ -130,3 +130,90 @@ Ours is back within a second of the plain one, and in the last row both got almo
 the kernel still answers, and we did not reproduce all of the 45 s. Ceph's own logs of that run were not kept.
 
 We changed nothing. The stall was the store's, and no page was lost in it. Saving is only as available as the store.
+
+## Bugs that were found later
+
+### L3: whatever answered as the store was believed
+
+**How it showed.** An S3 server that started without its volume got a new bucket, and the pages that were committed to it were lost. So were pages that a web server
+answered with 200, and pages under a bare mount point. A plain 404 made crawls look damaged or deleted. With one wrong gateway of three, the collector deleted another cluster's packs.
+
+**The cause.** A node looked for the cluster's claim once, at one gateway. Any node made a missing bucket at any time, and a folder made its temporary directory before it looked.
+
+**The fix.** A node binds its store to its cluster (`store.Bind`). A gateway must then serve the claim before its first call, for each new connection, after any failure, and after each answer that
+nothing else checks: stored, missing, full, or a listing. A proof for each connection is not enough, since a proxy keeps its connections while the store behind it changes.
+A folder looks for the claim in every call. Only a new cluster makes a bucket or a folder, after checking that its gateways lead to one store.
+A coordinator that starts asks every gateway, and refuses if one has another cluster's claim.
+
+Two more were found on the way. The free room of a bare mount point was taken for the store's capacity.
+A 204 in answer to a read crashed the node.
+
+**Tests.** `internal/store/proof_test.go`, of which `TestS3BelievesOnlyTheBucketThatItsClusterHasClaimed` runs on Ceph. `TestAMemberOnAnEmptyDiskDoesNotClaimABareMountPoint` shows that a coordinator which joins leaves nothing there.
+`TestNothingIsLostToWhateverAnswersInTheStoresPlace` runs seeded clusters through the real S3 client among such faults.
+A whole cluster was also switched for ten seconds to a second Ceph, first without its bucket and then with another cluster in it. Nothing was counted meanwhile, and neither cluster lost a page.
+
+**The cost.** One read of an empty object after each upload, page of a listing, and "not found", and one on a connection of its own for each new connection. On a small Ceph an upload of 256 KiB took 7.1 and 9.2 ms, against 5.9 and 6.3 ms. No format changed.
+An upload that is under way when its gateway is replaced, or the first behind a proxy that keeps its connections, can leave one object in the other store. It is not counted, and is sent again (`TestNoUploadLandsInAStoreThatAProxyHasJustTurnedTo`, expected to fail).
+A copy of the store bears the same claim, so nothing tells it from the original.
+
+**Checked independently,** with TLS, a bucket's own host name, 300 calls at once, and stores that differ from Ceph. The first three held. These did not, and are mended:
+
+| what went wrong | now | test |
+|---|---|---|
+| A store that marks only some answers with `X-Amz-Request-Id` was locked out for good. So was one that marks none, once another had been in its place | A mark is due only where the gateway has given one, and each new proof learns that afresh | `TestAGatewayThatMarksFewAnswersIsUsedAndIsToldFromAnImpostor`, `TestAnotherStoresMarksDoNotLockOutOurs` |
+| In place of a store without marks, a web server's empty 200 counted as "stored" | An unmarked claim must have the `ETag` and time that it had, or the gateway must deny an object again | the first of those |
+| A proxy's "quota exceeded" was an outage, and not a full store | A refused upload needs no mark, since a proof follows | `TestAProxyMaySayThatTheStoreIsFull` |
+| Behind a proxy, a deletion at another store counted as done, so a deleted crawl's objects could stay | A proof follows each deletion but the collector's, which lists its objects again | `TestADeletionAtAnotherStoreDoesNotCountAsDone` |
+
+That costs one more small read for such a deletion, and one after each failure of a gateway.
+
+**Why an upload can still land behind a proxy.** The proxy chooses a store when it has the request, so only a condition in that very request could stop it, and a `PUT` can depend on no other object.
+We tried a proof before each upload. The test then passes, but fails as before once the proxy turns between the proof and the upload, which on a busy cluster it does for some. It costs each commit one more read, and was not kept.
+To delete the stray object is worse: the proxy may have turned back, and the deletion then takes the copy that counts. Uploads in parts would keep the bytes out, since only our store knows the upload's id.
+But they take four calls in place of two for each commit, and the first of them can still leave an unfinished upload there, so we did not build that.
+
+### H11: a worker whose clock is far off stalled its crawls on S3
+
+**How it showed.** S3 refuses every request of a machine whose clock is 15 minutes off. Such a worker kept its crawls, and saved nothing.
+
+**The fix** was made with [the health report](25-one-health-report.md): the leader takes the crawls of a worker whose store fails while the others' does not. The worker's log now also names the clock as the reason.
+
+**Test.** `TestCrawlsLeaveAWorkerWhoseClockTheStoreRefuses`.
+
+**A new bucket just after a Ceph host has died** is still something that Ceph may not make until it has recovered. Only a new cluster asks for one now ([L3](#l3-whatever-answered-as-the-store-was-believed)),
+before it has accepted any crawl. It logs "waiting for the store, to claim it", and tries again until that succeeds.
+
+**The cost.** None.
+
+**Checked independently.** A gateway that was killed goes on watching Ceph's control objects for 30 s, and a new bucket waits for it. So the first test on a restarted Ceph timed out, in two tries of two.
+`scripts/ceph.sh start` now waits until the old gateway is forgotten. `.ci/run` was not exposed, since each of its Cephs is new.
+
+### store 4: a writer failed if it lost the race to make the bucket
+
+**How it showed.** CI failed in `TestALongListingSurvivesDeletingAsItGoes/s3`, with `BucketAlreadyExists`. Sixteen writers begin there on a bucket that does not exist yet.
+The same start, repeated on Ceph, failed 2 times in 750. The coordinators of a new cluster race in the same way, and one that lost logged a warning and waited a second.
+
+**The cause.** Each writer that finds no bucket makes it. The client expected the loser to hear of success, or `BucketAlreadyOwnedByYou`.
+Ceph now and then says `BucketAlreadyExists`, which otherwise means that the bucket is a stranger's. Amazon can say `OperationAborted`.
+
+**The fix.** After any conflict the writer repeats its upload, and that decides. A stranger's bucket refuses it with `AccessDenied`. If the bucket is not there yet, the call is tried again like any that met a passing fault.
+
+**What shows it.** `TestAWriterThatLosesTheRaceToMakeTheBucketWritesToIt`.
+
+**The cost** is none.
+
+**Checked independently,** by review, and by undoing the fix, which fails the test. It was not run on Ceph again.
+
+### S7: every local user could read a folder store
+
+**How it showed.** If `--data` existed before `fairshare up`, the archives of all tenants in it were readable by anyone on the machine.
+
+**The cause.** The folder store made directories with mode 0755 and files with 0644, and relied on a private parent.
+
+**The fix.** It makes its root with 0700, and all below with 0750 and 0640. An operator who makes the root can so let one group read, for backups. `up` closes the store that an older release left open.
+
+**Test.** `TestOtherLocalUsersCannotReadAFolder`.
+
+**The cost.** A renderer or a backup that runs as another user must now be in the folder's group.
+
+**Checked independently,** by review, and by giving the folder its old modes, which fails the test.

@@ -148,3 +148,79 @@ etcd judges a whole batch against one state, and a lane parted only transactions
 
 Having the deletion write the other's key too would have mended that pair, and left the trap for the next rule. So the lane now leaves for the next batch any transaction that both reads what the batch writes and writes what it reads.
 No cycle can close without such a one, so a batch always has the effect of some order. Leaving out every reader of a written key would do too, but would make harmless pairs conflict.
+
+## Bugs that were found later
+
+### H2: a transaction that was too large was repeated for ever
+
+**How it showed.** Two crawls with a megabyte of patterns each stopped every tenant's queue, a worker's commits, or admission. Nothing was logged.
+Lists of patterns have since been bounded at 64 KiB, but 128 crawls with one such list each still made a commit of 8.4 MB, and the
+records that an older release accepted were still there.
+
+**Cause.** Every change of state wrote the whole spec again, transactions were cut by their number of crawls, and etcd's refusal was taken for passing trouble.
+
+**Fix.** A spec of over 4 KiB has a key of its own, `spec/CRAWL`, which is written only when it changes. An old record moves its spec there at its next change.
+Every decision on many crawls stops once it has written 1 MiB (`Tx.Full`), and leaves the rest to the next. A lane sends a larger transaction alone, and etcd
+accepts enough for the largest old records. Anything beyond that is logged and refused with 422, and is not repeated. Specs no longer spend six bytes on `<`, `>` and `&`.
+
+**Tests.** `TestAChangeOfStateDoesNotRewriteACrawlsPatterns`, `TestHugeRecordsOfAnOlderReleaseBlockNothing` and `TestAChangeThatIsTooLargeIsRefusedAndNotRepeated`
+in `internal/ledger`, and `TestALargeTransactionTravelsAlone` in `ledger/kv`.
+
+**Cost.** One more kind of key. Old records are read as they are.
+
+**Checked independently.** The diff was read for decisions that could still exceed a transaction, and none was found.
+
+### H8: a ledger that was full once never took a write again
+
+**How it showed.** At etcd's quota every write got 503, also those that would have made room. Nothing was logged, and a restart did not help.
+
+**Cause.** etcd stores an alarm in its database, and nothing lifted it. Each tenant's bytes were bounded, but not their sum, nor the operator's.
+
+**Fix.** etcd has no quota any more, and a member lifts any stored alarm before it serves. The ledger counts its own bytes instead. From 2 GiB on it refuses, with 429, new crawls and schedules
+of whoever has more than an equal part, and from 4 GiB on everyone's. Commits, cancels, deletions and retirement always go on, so room comes back by itself.
+
+**Tests.** `TestALedgerThatWasOnceFullTakesWritesAgain` in `ledger/member`, and `TestANearlyFullLedgerRefusesNewCrawlsUntilThereIsRoom` in `ledger/rules`. The real 4 GiB were not filled.
+
+**Cost.** Eight bytes of memory for each key.
+
+**Checked independently.** Both tests failed with their fixes taken out.
+
+### S2: renaming one crawl filled every coordinator's memory
+
+**How it showed.** Each `PATCH` of a few bytes wrote a record of 6 MB again, and raft keeps its last 5,000 entries in memory, whatever their size. A coordinator passed 2 GiB in 12 s.
+
+**Fix.** It was mended by 6dab2e5. A list of patterns may take 64 KiB, a tenant pays for the bytes that its changes write, and a large write counts as one entry of the log for each 32 KiB.
+Since [H2](#h2-a-transaction-that-was-too-large-was-repeated-for-ever), a suspend or a resume does not write a large spec at all.
+
+**Tests.** `TestLargeWritesPushEarlierOnesOutOfTheLog` in `ledger/member`, and `TestAChangeOfStateDoesNotRewriteACrawlsPatterns`.
+
+**Cost.** Longer lists of patterns get 422.
+
+### S4: a tenant that edited its own crawls stopped others' commits
+
+**How it showed.** While one tenant renamed six running crawls without pause, another's crawls on the same worker saved nothing for 25 s.
+The same edits could hold up others' admission, the queue, and the adoption of a dead worker's crawls.
+
+**Cause.** Those are decided many crawls at a time, in one transaction that depends on the head of each. One head that kept changing failed all of it, again and again.
+
+**Fix.** After two conflicts, each crawl gets a transaction of its own (`ledger/contention.go`). A commit that meets four more is handed back
+with `again`, so that the others' answer does not wait, and its worker sends it alone. In admission, a tenant whose batch meets conflicts gets a line of its own until that is empty.
+
+**Tests.** `TestACrawlThatIsEditedWithoutPauseHoldsUpNoOthersCommit` and `TestACrawlThatIsEditedWithoutPauseHoldsUpNoOthersStart` in `internal/ledger`,
+and `TestACommitThatIsHandedBackIsSentAgainAlone` in `worker/ship`.
+
+**Cost.** Nothing without conflicts. Beside such a tenant a commit takes about 100 ms longer. `CommitResult` has a new field.
+
+**Checked independently.** The diff was read, and the resend's test failed with the resend taken out.
+
+### ledger 6: more crawls were shown as running than max_running allows
+
+**How it showed.** The check of the promises saw seven of a tenant's crawls running where two may, while the witness was behind. The sites never saw too many.
+
+**Cause.** A crawl gave up its place when it finished in the ledger, but is shown as running until the store has witnessed that.
+
+**Fix.** It keeps its place until then (`State.hiddenStops`), with its tenant and in the cluster.
+
+**Test.** `TestACrawlKeepsItsPlaceUntilItIsShownAsFinished`.
+
+**Cost.** A queued crawl starts one upload of the witness later.

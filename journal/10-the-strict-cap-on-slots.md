@@ -286,7 +286,7 @@ So a window holds 90% while a crawl stands still for less than about 25 s of it.
 - With `FAIRSHARE_SEEDS=4`, two other checks missed at c386fa6: 0.950 in five minutes as before, and 0.843 in the 30 s just after two crawls turn into tarpits.
 
 ## Who pays for idle slots
-[An independent check](../lab/reports/03-following-the-guide.md) found shares of 63% to 81% on calm clusters of small workers (`lab run tight`), and 88.7% in `tides`.
+An independent check (`git show a22cef2:lab/reports/03-following-the-guide.md`) found shares of 63% to 81% on calm clusters of small workers (`lab run tight`), and 88.7% in `tides`.
 In both, most slots are owed to polite crawls that can use hardly more. The simulation gave the same figures once it had the lab's kind of site:
 
     FAIRSHARE_SEEDS=8 go test ./internal/share -v -run 'SlowCrawlsDoNot|TinyWorkers|OwedMost'

@@ -14,7 +14,7 @@ The first two rows are from the digests in `fairshare crawl --browser off -o x.c
 
 So most sites gain nothing, and those that copy their pictures or pages for each language gain half. Against that:
 - Borrowers write records, and only the holder could know all of a crawl's digests. A giant has too many for its memory.
-- A revisit may name only a record that is committed and has been [read and found sound](bug-store-1-revisits-of-lost-originals.md), which is a request to the store for each.
+- A revisit may name only a record that is committed and has been [read and found sound](39-revisits-and-retries.md#store-1-a-revisit-could-name-an-original-that-was-already-lost), which is a request to the store for each.
 - Our revisits name their own URL. Lookups, downloads with originals and thinning rely on that.
 - One of WASAPI's files would no longer replay by itself.
 

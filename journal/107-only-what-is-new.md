@@ -1,4 +1,4 @@
-# Only what is new
+# 107. Only what is new
 
 ## The problem
 At 2d4cedb, an outlet that lists 30 articles and adds one cost 1,155 requests and 86 MB in each run of a schedule. 40 requests and 2.8 MB would do.

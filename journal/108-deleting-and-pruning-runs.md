@@ -1,4 +1,4 @@
-# Deleting and pruning runs
+# 108. Deleting and pruning runs
 
 ## The problem
 A run with `only_new` replays from the embeds of earlier runs, and one that is deduplicated against its collection from their originals. Deletion knew only chains, in which a crawl has one base.
@@ -37,7 +37,7 @@ An article has 36 images, and the shared style sheet changes every other day. In
 | 200 | about 103 | bfaada9, with the fix of 1a21eb6 | 83,090 | 159 | 18,747 | 37.7 | 19,461 | 0 |
 
 Each ran once, on three shared cores. Runs are counted as requests for front pages. Four runs in five found nothing new, so with the runs' own requests an article cost about 60.
-**200 outlets for a whole week have not been shown.** We ended that run's loop after 53 minutes, for lack of time, and then ran all its checks. Two earlier starts were given up:
+**200 outlets for a whole week have not been shown.** We ended that run's loop after 53 minutes, and then ran all its checks. Two earlier starts were given up:
 the store in memory looked at every object for each listing, and we then cut the outlets from 30 listed articles and 40 shared images to 15 and 8.
 
 ## What we had missed, and what is left

@@ -1,4 +1,4 @@
-# Runs give way, schedules change, and events wait in the store
+# 109. Runs give way, schedules change, and events wait in the store
 
 ## Urgent crawls
 With 200 schedules and a `max_running` of 100, half of the runs waited for the other half, and a breaking page would have joined that queue.
@@ -20,6 +20,6 @@ Without a collection, a run that saved less than half as much as its base does n
 The first version forgot that size whenever a run was made. Only a test of several runs in a row showed it.
 
 ## A dead receiver (H11)
-200 watches make about 40,000 events a day, so a dead receiver would have stopped them within three days. Dropping events had been [rejected before](bug-H11-webhooks.md).
+200 watches make about 40,000 events a day, so a dead receiver would have stopped them within three days. Dropping events had been [rejected before](40-schedules-and-webhooks.md#h11-a-webhook-that-always-refused-one-event-got-no-later-ones).
 The leader now moves the middle of a webhook's queue to the store, 512 events at a time, and brings a batch back when fewer than 1,024 are before it. The courier is unchanged, and the ledger keeps about 2,000 events of a webhook.
 The price is that events which a receiver always refuses count among those 1,024. A batch that the store loses holds up the later events until it is restored or the webhook is deleted. No real cluster was driven to 100,000 events.

@@ -1,7 +1,7 @@
 # 110. Links to cite
 
 ## The problem
-A state library's work could not be done here: the longest link lasted 12 hours, and pywb showed a token to its visitors.
+A library could not publish its archive: the longest link lasted 12 hours, and pywb showed a token to its visitors.
 A link to cite must replay a page with its scripts, for a collection of any size. Those scripts are a stranger's, and any tenant can
 archive a page that it wrote itself. We write no rewriter, and both viewers are under the GPL or the AGPL, so we ship neither.
 

@@ -1,7 +1,7 @@
-# Tokens and roles
+# 112. Tokens and roles
 
 ## The problem
-Doing a state library's work showed that a tenant's one token went to students, scripts and preservation systems alike, and that any of them could delete every crawl.
+A trial of what a state library would do showed that a tenant's one token would go to students, scripts and preservation systems alike, and that any of them could delete every crawl.
 Once collections could be published, any of them could also have published in the library's name.
 
 ## Where a role is checked

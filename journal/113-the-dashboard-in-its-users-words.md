@@ -1,4 +1,4 @@
-# The dashboard in its users' words
+# 113. The dashboard in its users' words
 
 ## The problem
 Tried as a new user would, the dashboard gave an error in milliseconds under a field in seconds, advised changing fields that no form had, and took a pasted URL for a regular expression.

@@ -1,4 +1,4 @@
-# The design target, again
+# 114. The design target, again
 
 The design target had never had a clean audit. This is the next attempt, first on one machine and then on many.
 

@@ -1,4 +1,4 @@
-# A late copy, and a new holder's quick probes
+# 115. A late copy, and a new holder's quick probes
 
 ## Two leaders thin one crawl
 A test of deleting failed by chance: a thinned crawl had its 339 bytes in the store twice. By our reading, a deposed leader's copy had landed after its successor had listed the folder. Nothing would ever have deleted it.

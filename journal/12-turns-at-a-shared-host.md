@@ -39,7 +39,7 @@ The alternative, not built, is to keep a connection idle until a crawl that is b
 
 **With `--seed 2` that workload fails**, before and after, at 42 and 44%. Most of that is the audit's mistake. One crawl there has the most connections and another the
 shortest delay, so the host carries more than any one crawl's demand, and the audit scales everybody's due up with it. A crawl that made all 48 requests that its own
-delay allows is said to have got 56%. The audit [has since been mended](../lab/reports/04-one-machine.md), and gives a run with that seed 88.6%. Some of it is real: the worst crawl, with a delay of 115 ms, reaches only 80% of its own limit, since
+delay allows is said to have got 56%. The audit has since been mended (`git show a22cef2:lab/reports/04-one-machine.md`), and gives a run with that seed 88.6%. Some of it is real: the worst crawl, with a delay of 115 ms, reaches only 80% of its own limit, since
 each time it is ready it waits for a connection.
 
 ## A stretch of 26
@@ -65,7 +65,7 @@ For a thousand such crawls, on simulated time:
 The price is that a newcomer waits for a longer turn to end, but only where messages are slow. `thousand` was not run again for this fix.
 
 ## Unequal delays
-The [last check](../lab/reports/04-one-machine.md) ran `shared-host --seed 8113`, and it **failed**. At a host with two connections, a crawl of weight 3 with a delay of 67 ms made
+The last check (`git show a22cef2:lab/reports/04-one-machine.md`) ran `shared-host --seed 8113`, and it **failed**. At a host with two connections, a crawl of weight 3 with a delay of 67 ms made
 1,218 requests in 80 s, which is 74% of its due, and one of weight 2 with 22 ms made 1,598. The gate never left a connection idle, so the bolder crawl took it
 just before the other was ready.
 

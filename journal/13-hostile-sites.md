@@ -127,3 +127,53 @@ now shows 99.1% in 5 minutes, at 31,000 URLs a second. That run ends at 11 milli
   neighbours are stopped for moments too.
 - The floor is measured, not proved. Each crawl with patterns may still hold one page's links, up to 16 MiB, while it matches them.
 - A page that is larger than the free room on a disk which still takes 8 MiB is tried there again and again.
+
+## Bugs that were found later
+
+### H4: a site killed a worker with its certificates, or with a page of 16 KB
+
+**Certificates.** A chain of 240 KB can take 10 MiB once parsed. The cache of TLS sessions kept 1,024 of them for ever, and idle and open connections held theirs too. All three were bounded in entries.
+
+Sessions are now kept encoded, up to 16 KiB each and 8 MiB in all. Idle connections are bounded by the memory that they hold. A connection whose handshake exceeds 64 KiB, or whose parsed chain exceeds 256 KiB, is *heavy*:
+it is given up, and made again once the worker has no other such. It is never kept. So any certificate is still accepted, and a site that keeps the place delays only other heavy ones, which spend no tries on that.
+The tests are `TestLargeCertificatesAreAcceptedButNotKept` and `TestOneConnectionAtATimeHasVeryLargeCertificates`.
+
+**The page** was gzip, and held one URL of 16 MiB whose bytes its charset lacked. Decoding and escaping made that fourteen times as long, in several copies, before anything looked at its length.
+
+A reference is now cut at 16 KiB before it is decoded, and still counts as too long. A style or a `srcset` that needs decoding is cut at 4 MiB, and no decoded text exceeds 16 MiB.
+`TestNoDocumentSwellsWhileItIsSearched` allows 32 MiB for a document.
+
+**A robots.txt in brotli or zstd** can ask for windows of tens of MiB, and was read in a workspace for 3 MiB. It now takes a heavy one (`TestARobotsFileThatMayNeedMuchMemoryWaitsForIt`).
+
+**The cost.** A heavy site gets two handshakes for each request.
+
+**Checked independently.** The tests of certificates and of references fail without their bounds. By reading, neither a resumed session nor a renegotiation gets round them.
+
+### S6: a costly site halved its neighbours' slot-time
+
+**Robots rules.** A file of 500 KB of wildcard rules takes a fifth of a second over one long URL. That ran under the partition's lock and outside the crawl's turns at the CPU, for up to 256 URLs in a call.
+
+Rules now say how much work a URL can be, and spend the same 2 ms for each visit as exclusions do. If that is not enough, the host waits, without its turn, until `CheckExclusions` has matched its pages in the crawl's own turns.
+It keeps its rules meanwhile, so that a full cache cannot make it fetch them for ever, and a crawl whose waiting hosts keep more than 1 MiB begins no visits.
+The test is `TestCostlyRobotsRulesAreMatchedOutsideLendAndStillHold`.
+
+**Links such as `//@@@…@1^`** took the URL library 2.5 ms each, and were refused before anything counted them. The search now yields by the bytes of all references (`TestAPageOfBrokenLinksStillLetsItsCallerStopIt`),
+and `weburl` reads credentials itself, in one pass (`TestAnOddAuthorityCostsFewAllocations`). An international name of over 254 characters, which DNS could not hold, is refused before it is encoded.
+
+**The cost.** A host with a very large robots.txt waits for a turn at the CPU before its visits. Ordinary files are matched at once, as before.
+
+**Checked independently.** The test of rules fails without the fix. By reading, a host that is dropped while it waits gives back its rules' bytes.
+
+### W5: a robots.txt that broke off allowed what it forbade
+
+**How it showed.** After a stall or a broken chunk, the lines that had arrived were kept for a day as the whole file. A tenant that must obey robots.txt could bring that about with a short `fetch_timeout_ms`.
+So could a header such as `If-Modified-Since`, since a 304 allows everything.
+
+**The fix.** Any cut but that at 512 KiB is trouble for robots.txt, whoever's limit it was: the host's pages wait, and the file is asked for again. Headers that begin with `If-` are left out of its request.
+A file without a length, which ends with its connection, cannot be told from a whole one, unless it is compressed. Then its coding must have ended too.
+
+**Tests.** `TestABodyThatBreaksOffIsNoAnswer` and `TestACrawlsConditionsDoNotHideRobotsRules`.
+
+**The cost.** A crawl whose time limit is too short for a site's robots.txt gets nothing of that site, and a warning.
+
+**Checked independently.** A crawl cannot set `Range` or `Accept-Encoding` to hide rules. But a 404 or a redirect whose body broke off had become trouble too, so a site with a faulty error page was never crawled. Their heads say all, and count again.

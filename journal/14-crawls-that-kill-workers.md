@@ -195,7 +195,7 @@ Kills from outside still cost no crawl a moment of waiting or of a cell. On real
 The poisons with evidence still cost two workers each.
 
 ### The loser: catching slow killers without evidence
-In c611052, removed in 6ab5311, points faded only while other workers were dying too. That stopped a crawl which kills every 10 s after 17 to 20 deaths; otherwise it costs 58 in every ten minutes.
+In c611052†, removed in 6ab5311†, points faded only while other workers were dying too. That stopped a crawl which kills every 10 s after 17 to 20 deaths; otherwise it costs 58 in every ten minutes.
 But when an innocent crawl's holder was killed every 6 s, it and its neighbours spent 28 s of the ten minutes in cells. The ledger cannot tell the two apart, and our fault test allows kills from outside no such cost.
 So a crawl that needs more than 5 s to kill is still caught only by evidence, which memory that grows so slowly does leave.
 
@@ -203,3 +203,13 @@ So a crawl that needs more than 5 s to kill is still caught only by evidence, wh
 - **Random waits keep an innocent crawl from dying with a culprit's container again.** Our simulation let the other cells survive that death, so it seemed that nothing was needed at all. With that mended, innocent crawls
   that waited as long as the culprit returned in step with it, and did nothing for 332 s. Running repeated trials one at a time needs no chance.
 - **One at a time is enough.** Each return of the culprit still killed up to three first trials, which joined the line: 63 s in about one run of twenty. A repeated trial now takes all four cells.
+
+## A bug that was found later
+
+### ledger 3: a report that accused one crawl twice was repeated for ever
+
+**How it showed.** Found by reading; no worker is known to send one. The transaction wrote the crawl's keys twice, which etcd refuses, together with the rest of its batch.
+
+**Fix.** Each crawl is taken once. **Test.** `TestACrawlThatIsNamedTwiceGetsOneStrike`. It costs nothing.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -102,4 +102,4 @@ had fallen to 10,400 by the end, with the disk saturated and 1.6 million URLs st
 
 ## A later fix: a holder that may not lend calls nobody
 A holder calls a borrower when it has a visit that it cannot start. While the ledger was away its lease lapsed, so it could start none and lend none either. Each borrower came, got nothing, and was called
-again at once, which cost 200 calls a second. [An independent check](../lab/reports/09-independent-check.md) found that in 5 of 100 seeds of `TestOutageEvictsNobodyAndEndsWithoutAStorm`. The holder now calls only while it may make requests, and 200 seeds pass.
+again at once, which cost 200 calls a second. An independent check (`git show a22cef2:lab/reports/09-independent-check.md`) found that in 5 of 100 seeds of `TestOutageEvictsNobodyAndEndsWithoutAStorm`. The holder now calls only while it may make requests, and 200 seeds pass.

@@ -153,7 +153,7 @@ We tried these variants of it, and did not keep them:
 We expected to halve the time, and got a quarter off.
 
 ### The detour reversed
-We deleted the encoder in 40b930b, and went back to level 3 up to 48 KiB and level 5 above. It was a risk of the worst kind, an archive that cannot be read, taken to
+We deleted the encoder in 40b930b†, and went back to level 3 up to 48 KiB and level 5 above. It was a risk of the worst kind, an archive that cannot be read, taken to
 improve a figure on our own synthetic page. Most real sites send their pages compressed already.
 
 For a whole cluster, going back cost 17% in `lab run cost`, and nothing that could be measured in `real-html`. For records, digests and links alone it does show on real text.
@@ -345,7 +345,7 @@ Workers took 17% to 48% more CPU than at f72ae09. We ran both side by side under
 | `shared-and-giant` | 905 → 1,458 | About half is calls to the gate. Turns used to be lengthened to cover their waits for slots, and now there are none, so a shared host changes hands more often. Compression is a fifth |
 | `thousand --scale 0.05` | 12,066 → 11,054 | Less, although compression rose. A third of either is Go's scheduler and its monitor thread |
 
-So waking up is still the largest cost of a worker with little to do, and we removed two timers (2b79e92). The gate's agent woke ten times a second and now wakes once. Memory was checked twenty times a second,
+So waking up is still the largest cost of a worker with little to do, and we removed two timers (2b79e92†). The gate's agent woke ten times a second and now wakes once. Memory was checked twenty times a second,
 and now when it could have reached the alarm at 2 GiB a second. We did not measure their gain apart.
 
 Afterwards, on a VM that lost 1.5 cores to its host, one run each, f72ae09 → now:
@@ -359,3 +359,5 @@ Afterwards, on a VM that lost 1.5 cores to its host, one run each, f72ae09 → n
 
 **The aim of no more CPU is missed** wherever pages arrive uncompressed. No other level of the library wins it back. In `bench`, level 4 saved 4% of the workers' CPU, but it cost 5% more in `cost`.
 Level 2 saved 7%, and leaves no margin on real text. Level 1 for records under 4 KiB saved nothing.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

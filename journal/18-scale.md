@@ -161,7 +161,7 @@ of one crawl in 9,701. [The results](../lab/reports/first-results.md#on-separate
 ### The machines
 A run at a tenth of the size said that we would need 170 cores, tunnels included, and Ceph a terabyte for three copies. We planned 110
 small machines and could have 26, later 33, of eight cores and 24 GB of disk each. So most machines had Ceph, sites and workers together,
-and Ceph kept **one copy**. No Ceph host was lost in these runs; [other runs](../lab/reports/05-separate-vms.md) do that.
+and Ceph kept **one copy**. No Ceph host was lost in these runs; other runs (`git show a22cef2:lab/reports/05-separate-vms.md`) do that.
 
 The last run's list for [`lab/fleet.sh`](../lab/fleet.sh) had three `coordinator` machines, 24 with `ceph`, `sites 2` and 31 or 32
 `workers`, and four with 62 or 63 `workers` in rack `d`. On each of them, and on one more:
@@ -184,7 +184,7 @@ The ordinary day had three copies, `--gc-grace 30s`, and three coordinator machi
 | seed 24 | 52,300; Ceph filled after the crawling | **Ours:** the collector deleted about 190 objects a second, of 800 | Below |
 | | one request overlapped another | **Ours:** a reset is sent once | Below |
 | | lists took 1.3 s | **Ours:** they read retired crawls from the store | [Coordinators recall them](03-garbage-and-retention.md#a-later-fix-lists-without-the-store) |
-| | 173 crawls never finished | The workload asked two minutes of one host in each minute | Smaller sites, [checked independently](../lab/reports/04-one-machine.md) |
+| | 173 crawls never finished | The workload asked two minutes of one host in each minute | Smaller sites, checked independently (`git show a22cef2:lab/reports/04-one-machine.md`) |
 | seed 25 | 1,273 shares under 90% | Machines 89% busy. Each request came 60 ms late on average, and 110 to 140 on the two worst | More machines, the worst left out, workers at the usual priority: 35 ms |
 | seed 26 | one share of 49% | **Ours, and open:** turns at the favourite host | Below |
 
@@ -227,7 +227,7 @@ After the [new slicer](31-slots-as-a-mean.md) and the [witness](24-the-store-wit
 `ps` then showed 8,000 to 12,000 threads waiting in `renameat2`. The folder store moved each file from a temporary directory into place, and Linux takes one lock for the whole file system when a rename changes directories.
 With hundreds of threads waiting for a core, that lock passes on only as fast as its next holder gets one. f72ae09 has the same queue, of up to 3,261 threads. It hurts more now, because answers wait for the witness, whose uploads stood in it.
 
-Temporary files now lie in 32 directories, and are linked into place (58a5acc). That takes only the lock of the directory that they go to. In the one run that we sampled afterwards, no queue showed.
+Temporary files now lie in 32 directories, and are linked into place (58a5acc†). That takes only the lock of the directory that they go to. In the one run that we sampled afterwards, no queue showed.
 
 These ran on VMs of 32 cores with nothing else to do. The load needs about 26 cores, so **what the VM's host takes decides much**. The rows of one seed from 2101 on ran in turn on one VM. Pages were of 2 KB.
 
@@ -246,14 +246,14 @@ These ran on VMs of 32 cores with nothing else to do. The load needs about 26 co
 We have no trace of it. We think that late renewals and exchanges made workers abort their requests, and that making those again took the CPU that was missing. Nothing sheds load in that state. We did not run f72ae09 on so poor a VM.
 
 Smaller things that the timers showed:
-- A start waited for three barriers and two writes in a row, and for one more barrier with the default delay. Admission now relies on the barrier that checked the token (4ab6f2f).
-- Each coordinator walked all crawls three times a second under the mirror's lock, for 20 to 40 ms each. Two walks are now a running sum, and the third takes 200 crawls at a time (2abf981).
-- The planner worked out both crawls' sizes in every comparison of a sort, which was 40% of a plan (2b3d452).
+- A start waited for three barriers and two writes in a row, and for one more barrier with the default delay. Admission now relies on the barrier that checked the token (4ab6f2f†).
+- Each coordinator walked all crawls three times a second under the mirror's lock, for 20 to 40 ms each. Two walks are now a running sum, and the third takes 200 crawls at a time (2abf981†).
+- The planner worked out both crawls' sizes in every comparison of a sort, which was 40% of a plan (2b3d452†).
 
 **Wrong guesses.**
 - Most of the "9% aborted" is no fault. A good run aborts about 210,000 requests too, when the giants' sites turn slow in the warm-up and when the lab cancels everything at the end.
 - Lowering the workers' priority further, in the middle of a run, did not shorten the queue.
-- While the store is slow, all three coordinators make snapshots at once. We left that to the last recorder (55a6748), and took it back: the recorder can see its own record before it knows that it wrote it, and then nobody made one.
+- While the store is slow, all three coordinators make snapshots at once. We left that to the last recorder (55a6748†), and took it back: the recorder can see its own record before it knows that it wrote it, and then nobody made one.
 
 ## The design target on the real web
 The runs above reached their sites by `--connect-to`, without names, TLS, third parties or shared addresses. [The web that has those](28-a-lab-web-like-the-real-one.md) ran only in one process.
@@ -305,3 +305,5 @@ The same review found that one damaged log made each pass end with an error, whi
 - The short run's passes took a minute and deleted up to 52,000 objects each, and we took that for keeping up. But marking and listing grow with the store.
 - We sized the store from the last time, at 280 GiB, and watched only the page rate. One look at its size in the sixth minute would have told us to end early and keep the record.
 - A rehearsal at a tenth of the size, with as many workers on each VM, showed none of the three defects. Crowded addresses, third parties and listings all grow with the whole cluster.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

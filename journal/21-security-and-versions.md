@@ -204,3 +204,145 @@ What remained:
 - A tenant has no quota of storage.
 - One secret is both the nodes' key and the operator's token, so Prometheus and every worker hold it, and a node's certificate lets
   anyone test guesses offline. Coordinators warn of a short one.
+
+## Bugs that were found later
+
+### L10: nothing noticed a change in the frontier's encodings, or fields that an older node drops
+
+Nodes of different formats refuse each other, but only if someone has raised `wire.Format`. No loss had come of these gaps yet.
+
+**The frontier's encodings** are written by hand, and its tests read only what the same code had written. A change to both sides passed, and would have made every stored frontier unreadable, or forgotten what it had seen.
+- `TestFrontiersOfEarlierReleasesAreReadExactly` opens frontiers that f72ae09 and format 6 wrote, small and spilled. Each must give exactly its pending URLs, and still know those that were done.
+- `TestWhoeverChangesAFrontiersEncodingHasDecidedOnItsNumber` fails when the code or the constants of those encodings change, as the test for the `.proto` files does.
+
+We changed `hostBits`, and swapped an entry's depth and seed in both the writer and the reader. Both tests failed each time.
+
+**Unknown fields.** A holder writes each position and checkpoint afresh, and looked for unknown fields only in parts of the log. A coordinator dropped those of a head at its next change.
+A log or a position with an unknown field at any depth is now refused, which is no damage: the crawl waits for the newer release. A head keeps its own.
+The tests are `TestACrawlWithFieldsOfANewerReleaseIsNotOpened` and `TestAChangedHeadKeepsAllItsFieldsAndThoseOfANewerRelease`.
+
+**The cost.** No format changed. The number of a field that goes must be reserved, or old logs would pass for newer ones.
+
+**Checked independently.** No stored message has lost a field since f72ae09, so none of its logs can pass for a newer one. The two tests of unknown fields fail without their fixes.
+
+### S1: a stranger without a token killed a coordinator
+
+Silent connections to the three ports for nodes used up the process's files, and etcd then exited. At the API's port, 3,000 heads of 12,900 empty fields took over 4 GiB.
+Only the API's listener had a limit, and that let whoever came first lock all others out. A head was bounded in bytes, though each field costs a hundred more.
+
+Every port of every node now counts the connections that have not shown who they are (`internal/sys/lobby`). When they are too many, the address that has most loses its oldest,
+so a flood from elsewhere never ousts a node or a user. The API counts known connections too, by tenant, so one tenant cannot take them all.
+A node's handshake may have 16 KiB, and a head 16 KiB and 128 lines, which are counted as they arrive.
+
+**Tests:** `TestSilentStrangersCannotUseUpACoordinatorsFiles`, `TestSilentStrangersCrowdOutNoCaller`, `TestHeadOfManyFieldsIsRefusedAsItArrives`,
+`TestAServerKeepsLittleOfAStrangersHandshake` and `TestFloodOustsOnlyItsOwnOldest`.
+
+**Cost:** with `--tls-cert` the API no longer offers HTTP/2, on which one connection could hold 250 calls. The CPU that strangers' handshakes take is not bounded.
+
+**Checked independently,** with floods at a real coordinator, which found two holes.
+- A head that was sent right behind another call was read ahead before its lines were counted, and 7,400 connections so held 1 GB. The server now reads ahead by one packet at most (`TestHeadThatIsSentAheadIsCountedToo`).
+- In a flood with one connection from each of many addresses, a user with two had most, and lost one at once. Addresses with few connections now count alike, so the oldest of all goes, and an IPv6 /48 is one address (`TestFloodFromManyAddressesOustsNoBurstAtOnce`).
+
+### S2: 32 invalid requests took over 5 GiB of a coordinator
+
+The body was `{"seeds":[1,1,1,...]}`, of 1 MiB. Huma makes an error for each wrong value, and the limiter counted calls, not bytes.
+
+A body's values are now counted before it is decoded, without allocating, and it gets 400 if it has more than any call could use. Bodies of over 32 KiB are also bounded together:
+each tenant has room for one, all share room for 128 more, and four are decoded at a time, each of another tenant. A body is received before it takes its turn, so a slow sender holds none.
+
+**Tests:** `TestBodyOfCountlessFaultsIsRefusedBeforeItIsDecoded` and `TestLargeBodiesAreBoundedTogetherAndEachTenantKeepsRoomForOne`. **Cost:** a large body is copied once more.
+
+**Checked independently:** 900 unknown keys beside a megabyte of seeds get a short answer. No test had shown that calls really wait for that room, and `TestALargeBodyWaitsForRoomBeforeItIsRead` does now.
+
+### S2: paused downloads filled a coordinator's memory
+
+**How it showed.** Three tenants each opened 64 downloads, and stopped reading. The coordinator, which also holds the ledger, grew by 4.9 GiB.
+
+**The cause.** Each download held three spans of 4 MiB for as long as its client took. Downloads were bounded for each tenant, but not in sum.
+
+**The fix.** All of a coordinator's downloads keep their spans in one cache, and share a bound on the bytes that are on their way from the store (`archive.Share`). A download itself keeps only 256 KiB.
+One that finds its span gone reads it again. We did not choose a bound on the number of downloads, since paused ones could then have kept all others out.
+
+**Test.** `TestPausedReadersShareOneBoundAndGoOnWhereTheyWere`.
+
+**The cost.** The bound is 256 MiB, which is up to four times that resident. One more copy of each byte. With more than about forty slow downloads at one coordinator, a span can be read up to sixteen times.
+
+**Checked independently,** by review of eviction, seeks and failed reads, and by giving each download its own spans again, which fails the test.
+
+### S7: credentials opened more than they were made for
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| After a restart from a shell in which a tenant's token had been tried, that tenant was the operator for good | `up` stored whatever `FAIRSHARE_TOKEN` held | No node takes a tenant's token, and `up` checks before it stores a secret. It says so when the secret changes | `TestOnlyASecretOfItsOwnBecomesTheClusters` |
+| A leaked link took all its tenant's turns, and its downloads went on after the token was replaced | A call was checked once, and links shared the token's limiter | Links have a limiter of their own. Every 2 s, an open download or upload is checked again, and cut if its token or link is recalled | `TestRecalledLinkEndsItsDownloadsAndNeverTakesItsTenantsTurns` |
+| With `Accept: json`, answers were not counted against the tenant's rate | They were counted by their type, which that header chose | The header is ignored | `TestAnswersAreCountedWhateverTheCallerAccepts` |
+| Whoever reached a node's port could test guesses of the secret offline | A server shows its certificate first, and that is derived from the secret | It shows a random one, unless the caller asks for a name that is derived from the secret too | `TestAStrangerGetsNothingAgainstWhichToTestGuesses` |
+
+That name crosses the network in the clear, so an eavesdropper can still test guesses, as can whoever has the workers' token. Neither finds a random secret, and a coordinator warns of a short one.
+
+Two parts had been mended before: workers have [a token of their own](33-no-tenant-can-hurt-another.md), and a link opens only the output that it names (`TestDownloadLinkOpensOneArchiveAndNothingElse`).
+
+**Cost:** one read of the ledger every 2 s for each long download.
+
+**Checked independently:** the first fix refused every secret that began with `fs_`, so a cluster with such a one could not be upgraded. Only the exact form of a tenant's token is refused now (`TestSecretMayBeginLikeATenantsToken`).
+
+A short secret, and `headers` that went to any certificate, were mended in [56](56-secrets.md).
+
+### api 2: three inputs got a 200, and did something else
+
+| how it showed | fix | test |
+|---|---|---|
+| Renaming a crawl in the dashboard put back a delay that someone had raised since the dialog was opened, because it sent every field | It sends only what was changed | `TestChangeOfOneSettingUndoesNoOther` |
+| A client that copied a crawl's settings sent the word `[redacted]` to the site in place of its password | That value gets 422 | `TestWhatOnlyLooksLikeASettingIsRefused` |
+| A seed list with a spreadsheet's second column, or with bare carriage returns, became wrong seeds, since the URL standard drops those characters | Such a line gets 422 | the same |
+
+**Cost:** none.
+
+### tests 2: a head that was too long got plain text, and not a problem
+
+**How it showed.** `TestSchemathesisFindsNoServerError` failed once the bound on a request's head had fallen to 16 KiB. It had drawn a URL of 49 KB, and the answer's type was one that the API does not document.
+Under the old bound of 64 KiB, another draw could have done the same.
+
+**The cause.** `net/http` refuses such a head by itself, with a fixed text, before any handler runs.
+
+**The fix.** The API's connection puts a problem in the place of that text (`conn.Write` in `internal/coordinator/server/connections.go`). It never touches what a handler writes.
+
+**Which test shows it.** `TestHeadThatIsTooLongGetsAProblemLikeAnyOther`.
+
+**The cost** is none.
+
+### tests 4: a burst of callers was taken for a flood of strangers
+
+**How it showed.** After [S1](#s1-a-stranger-without-a-token-killed-a-coordinator), `TestContractOfBounds/each rate` failed in most runs. Thousands of its 7,000 callers, who all had a token, had their connections closed, where the API promises a turn or a 429.
+
+**The cause.** A connection is a stranger's until its first call has been authenticated. Strangers had an eighth of the process's files, 2,500 there, which is fewer than the 4,096 calls that one tenant may have waiting.
+
+**The fix.** The API's lobby for strangers may take three times as many, as far as the lobby for known callers has room. The two together use no more files than before.
+
+**Which test shows it.** `TestABurstOfCallersIsNotTakenForAFlood`. The clause `each rate` also floods until the first refusal now, for up to a minute, since a slow machine could not fill the queue in 15 s.
+
+**The cost.** Strangers can keep up to 12,288 connections at the API's port, and so three times the memory. A burst beyond that still loses its oldest connections.
+
+### P3: a worker beside a coordinator advertised 127.0.0.1
+
+Debian maps a machine's own name to 127.0.1.1. A worker took its address from the route to the first coordinator in `--join`, so no other machine could borrow from it, and a giant got half its share.
+
+A worker or renderer now prefers any route that is not loopback. If there is none, and the coordinator is named, it listens on every interface and advertises that name, which other machines resolve for themselves.
+
+Checked independently, `--join 127.0.0.1:7700` still left it on loopback. That names no machine, so the coordinator now says which address it advertises, before the node serves or takes a lease, and the node takes the way to that.
+A cluster whose coordinator advertises loopback stays there, and so does a node whose `--listen` or `--advertise` says so.
+
+**Tests:** `TestNodeBesideACoordinatorDoesNotAdvertiseLoopback` and `TestNodeThatJoinsLoopbackFollowsItsCoordinatorsAddress`. **Cost:** one new field between nodes.
+
+### T2: a refused worker logged the wrong reason
+
+**How it showed.** At f72ae09 `TestContractOfFormats` failed in one run of four. Two coordinators refused a worker's key, and its log said only that the third did not answer.
+
+**The cause.** The worker tried the coordinators in turn, and every 10 s it logged whichever error had come last.
+
+**The fix** came with the new layout. Each reason now has a reminder of its own (`complaints` in `internal/worker/session/client.go`), both while the worker
+asks who the cluster is and while it asks for a lease. So one reason cannot hide another.
+
+**Which test shows it.** `TestCoordinatorThatIsDownDoesNotHideARefusal`, and `TestContractOfFormats` from outside.
+
+**The cost** is one more line in the log every 10 s, while both reasons hold.

@@ -124,7 +124,7 @@ Three checks were replaced after they had failed.
 - The bound of 120 calls a second, meant to find retries, counted answered calls to the gate (133, 18 s after the fault
   had ended), and later a seal's first reads (281, 45 s after). It now leaves out only those two (57734a3, e19b931).
 
-Checked independently, all three had given up more than they had to, and were [tightened](../lab/reports/01-first-check.md).
+Checked independently, all three had given up more than they had to, and were tightened (`git show a22cef2:lab/reports/01-first-check.md`).
 
 ### Would they notice?
 `planted_test.go` compiles each bug in with `go test -overlay`, and stops at the first breach.
@@ -209,7 +209,7 @@ the test took 16 s instead of its usual 0.3. It passed 300 runs afterwards, and 
 deleted unread, so neither the test nor the cause is known. Six runs on two cores afterwards passed.
 
 ### Twenty runs on two cores
-At 9689948 we ran `go test ./...` once on each of twenty VMs of two cores. One test failed in one of them. Four more had failed at other times, and their output was mostly lost. Waiting for such
+At 9689948† we ran `go test ./...` once on each of twenty VMs of two cores. One test failed in one of them. Four more had failed at other times, and their output was mostly lost. Waiting for such
 a failure takes hours, so we ran many copies of each test on one or two cores, with a print at every place where work is dropped.
 
 | test | cause | before | after |
@@ -291,3 +291,239 @@ since no others are ever drawn.
 
 A wrong guess was that the killed nodes' sockets outlive their locks, or linger (Go listens with multipath TCP). In 3,900 kills of a small
 server with connections open, a port that was free once the lock was free was always still free 30 ms later.
+
+## Bugs that were found later
+
+### P6: tests and workloads passed while a promise broke
+
+Some had bars below the promised 90%, and no workload could fail on starts among faults.
+
+| where | before | now |
+|---|---|---|
+| `TestNobodyKeepsAHostFromOthers`, out of slots | 75% | 90%, after [a fix](30-turns-and-addresses.md#p1-shares-under-90-at-shared-hosts-and-for-a-giant-whose-holder-is-cut-off) |
+| `TestLongDownloadsLeavePartOfAnAddressToOtherTenants` | 85% | 90% |
+| the mixes of delays, and rushes with slow messages | benchmarks without a bar | two tests at 90%, expected to fail (P1) |
+| starts beside a worker that reaches no site | no test | `TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`, expected to fail (P2) |
+| `lab run shared-host` | 85% of the turns in 80 s | the same, and `shared-host-long` holds five minutes to 90%. In the 80 s, with both faults, the worst crawl had 87.8% |
+| `lab run starts-in-faults` | no bar | 2 s at p99, by `judge.starts_in_faults`. Its client now hedges, as the API's guide advises |
+| `lab run outages`, `mixed-storm` and `failing-parts` | no bar | 90%, expected to fail (P2), by `judge.known` |
+| `lab run repacked` and `overlapping-faults` | no bar | the same. On a machine that was short of CPU, their giants had 71% and 45% |
+
+`TestDelaysThatDoNotFitCostBothCrawlsAlike` keeps 84%, since 85.4% is proved to be the best for its mix.
+`orders-in-faults` can have no such bar, since the audit finds no crawl in it to judge over five minutes.
+`shared-host` keeps the 85% that it always had, since 90% of 80 s is not what is promised. Checked independently, its worst crawl (87.6%) had a turn every 6 s, so one turn was 8% of its due.
+One came 0.4 s before the window, the next was due just after it, and a killed worker cut another short. In five minutes a turn is 2%.
+The lab counts seconds without a quorum against shares, so its marked workloads ask for more than the promise does.
+
+#### The time to recover
+**How it showed.** The audit measured recovery, but no workload could fail on it. Its figure was also wrong, by up to 436 s (`git show a22cef2:lab/reports/05-separate-vms.md`), for a holder that outlasted a fault and lost its crawl later.
+
+**Fix.** `judge.recovery` is the time within which 99 in 100 of the crawls that a fault hit must save again. Each fault is judged by itself, and a run in which no fault hit a holder fails.
+A page that the same holder asked for over a second after the fault now ends a recovery too. The five promises name no time, so the bars are [the aims](../docs/results.md#starts-and-recoveries-through-faults): 3 s for a lost rack, and 7 s if the leader goes with it.
+
+| where | bar | measured |
+|---|---|---|
+| `lab run recovery`, which is new, and part of `lab/check.sh` | 7 s | With seeds 1 and 2, on four cores of a busy machine: 4.1 and 4.3 s for a rack, 4.2 s for a frozen worker, and 6.3 s for a rack with the leader |
+| `lab run rack` | 3 s, expected to fail, by `judge.known` | It was not run again. [Earlier runs](38-stalls-through-faults.md#a-lost-rack-the-aim-of-3-s-is-missed) missed the aim |
+| `TestACrawlSavesAgainWithinSevenSecondsOfLosingItsHolderWithTheLeader`, on simulated time | 7 s | It passes |
+| `TestACrawlSavesAgainWithinThreeSecondsOfLosingItsHolder`, likewise | 3 s, expected to fail | About 3.8 s |
+
+**Tests** of the judge: `TestRecoveryIsHeldToItsBar`, `TestOneCrawlInAHundredMayRecoverLateFromEachFault` and `TestAHolderThatOutlastsAFaultHasRecoveredWhenItSavesAgain` in `lab/audit`.
+
+Checked independently, those tests fail with the judge, or the change to the figure, undone. No bar was loosened. The figure is the same for a holder that is killed, or frozen until it is replaced, since such a holder asks for nothing.
+One that saves a page over a second into a slower fault, and only then loses the crawl, counts as recovered at that page. No workload with the bar has such a fault.
+In 300 simulated runs each, a crawl saved again after 5.4 to 6.0 s with the leader lost, and after 3.2 to 4.2 s without. `lab run recovery` passed with seed 3, at 6.04 s for its worst fault.
+
+**Still open.** The aim of 3 s is missed. That would take a lease of about 1.7 s, with which an election could abort every open request.
+
+### T1: the dashboard's tests read Chromium's empty file
+
+**How it showed.** `TestLibrarianArchivesASiteByKeyboard` failed with a bare `EOF`, in about one run of 87 on busy cores.
+
+**The cause** was in the tests. To finish a download, Chromium makes an empty file under the final name, and then renames the whole download over it.
+The test read the file as soon as it existed. `TestLibrarianRetriesACrawlAndRepeatsIt` had the same wait.
+
+**The fix.** All of the package's downloads now go through `tab.downloaded`, which waits for a file that is not empty. The rename is atomic, so such a file is whole,
+and its content is then judged once. The wait in `TestContractOfTheDashboard` compares the content, and was safe.
+
+**What shows it.** With Chromium's renames delayed, the tests fail without the fix and pass with it. Put a `chromium` first on the `PATH` that runs
+`strace -f --seccomp-bpf -o /dev/null -e trace=rename -e inject=rename:delay_enter=60ms /usr/bin/chromium "$@"`.
+
+**The cost** is none.
+
+### T3: tests that failed by chance
+
+**One 503 was fatal.** When the disk stalled or the cores were swamped, a coordinator answered 503, as it should, and many clauses of `lab/e2e` failed at once.
+- Helpers that only wait for something (`job.until`, `job.saves`, `job.sealed`, and the reads of `TestPoison`) now ask again after a well-formed 503, through `user.poll`. Every other call still fails on one.
+- The stalls were mostly of the tests' own making. The package now links the program once, and not thirty times beside running clusters. Planted bugs compile at a low priority.
+- `.ci/run` builds everything first, and keeps the tests' files in memory if there is enough. It then runs three lanes, each on cores of its own and with its own Ceph: the clusters of `lab/e2e`,
+  the other tests on a real clock, and the simulations. On fewer than 32 cores the lanes take turns.
+
+**`TestContractOfSharing/turns by weight`** once counted 308 of 1,024 requests where 204 to 307 were allowed. In 32 runs on two swamped cores the count was 221 to 281, and the same crawl's part of the host's *time*
+was 248 to 281. The gate divides time, in turns of up to 32 requests, and the window held only eight of that crawl's turns. The test now watches 3,072 requests, and allows 15% rather than 20%.
+
+**`TestPollsArePacedAndOtherReadsAreNot`** failed in 6 of 31,000 runs, because a barrier that had been asked for was still to come. It now waits for that.
+
+**`TestSlowCrawlsKeepTheirPagesThroughMinutesOfRepacking`** reported a lost page for 3 of 300 new seeds. It had grown a site below a page that is not HTML, so no link led there. That page now stays a leaf.
+
+**The tests of `internal/ledger/member`** twice ended with status 1 and no output. An etcd that gives up ends its process, and its log was discarded. Errors of an etcd within a test now go to standard error, and that [showed the cause](06-the-disk-guard.md#tests-3-a-process-with-a-ledger-ended-with-status-1-if-it-started-a-child-at-the-wrong-moment).
+
+**`TestDamagedArchiveNeverLooksWhole`** suspended a crawl and then damaged its packs. A suspended crawl is sealed at once, so on a slow machine the download came from a sound file, and was rightly whole. The test now keeps the crawl from being sealed.
+
+**`wasapi-client`** failed wherever `TMPDIR` had a longer name than `/tmp`, since the path of its socket grew too long. It now gets a short one.
+
+**`TestLostAnswersMakeOneCrawl`** counted three lost answers, and not two, in 2 of 8 runs in which its process was stopped again and again. A call that takes over half a second is rightly begun at the next coordinator too.
+The test's sound coordinator now answers only after two losses. That the next call goes straight to it is checked on a simulated clock, by `TestACallGoesWhereTheLastSucceeded`.
+
+**The cost** is half a minute more for one clause, which runs beside the others.
+
+**Checked independently.** `TestLostAnswersMakeOneCrawl` passed 40 times, and fails if each try has a new key. `TestACallGoesWhereTheLastSucceeded` passed 1,000 times, and fails if the client forgets who answered. Together they are as strict as the old test.
+
+### e2e 3: two tests of real clusters depended on being on time
+
+Both causes were in the tests.
+
+#### A worker that was slow to die
+**How it showed.** On swamped cores, `TestPoison/overflow is paused alone on 3` said that a known poison had killed another worker. That was seen again in 2 of 8 clusters that shared two busy cores. Four others there ran out of the test's 90 s.
+
+**The cause.** A worker takes seconds to die of a stack overflow, and on such cores longer than its lease. The crawl then moves on, kills two other workers and a cell, and is paused, all before the first worker has exited.
+The test counted the deaths at the pause, and laid the late one to the crawl's resumption.
+
+**The fix.** The planted poison now logs each worker that it strikes. The test waits for those to die, allows no other death, and also allows no worker to be struck after the pause.
+
+**What shows it.** With the first worker that is struck frozen until the pause, the old test failed 3 times of 3, and the new one passed 3 times of 3. It still fails if a resumed crawl is run outside a cell.
+
+#### A rest that was noticed late
+**How it showed.** It was found by reading. With 1.5 s of delay after the submission, `TestContractOfLongRests` gave up waiting until the rest ended.
+
+**The cause.** It counted the requests 59 s after it had *noticed* the first. If it was a second late, the count included the request that ended the rest, and it then waited 45 s for one that was a minute away.
+
+**The fix.** It counts halfway through the rest, and takes the rest's end from the time of the first request. The same delay now does no harm.
+
+**The cost** is none.
+
+#### Swamped cores
+With two to three times CI's load on each core, other tests of `lab/e2e` ran out of their 45 s: clauses of `TestContractOfGateways`, `TestContractOfDetails` and `TestContractOfDamage`. Two of `TestContractOfUpgrading` got a 503 just after a restart.
+None of that was seen at CI's own load, but its lane was saturated for over a minute. `.ci/run` now runs half as many of these tests at once, which takes about two minutes longer. No test's limits or workload changed.
+
+**Checked independently.** Both tests are as strict as before. The five clauses of `TestPoison` that changed passed twice each, and the two that were tried failed when a pause forgot the crawl's strikes. `TestContractOfLongRests` passed 3 times of 3. No test of `lab/e2e` waits for another, so fewer at once cannot block any.
+
+### e2e 4: a planted bug did not act if the crawls started late
+
+**How it showed.** With every start delayed until 2 or 3 s after its worker's, the audit found nothing wrong with the program that commits links apart from their page. `TestAuditCatchesPlantedBugs` fails then.
+
+**The cause** was in the planted bug. It put a page's links into the next commit. Only the first 24 pages of each site have new links, so only a fault in a crawl's first seconds lost any.
+The freeze at 1.5 s had to come after a crawl's first commit, and the kill at 9.5 s found only leaves.
+
+**The fix.** The links of all pages after the first 20 now wait until the queue is empty, which takes 12 s or more. So the kill finds them uncommitted. The workload and the assertion stay.
+Holding back one early page's links was tried first. It lost nothing in 4 runs of 4, since later pages link back to earlier ones.
+
+**What shows it.** With starts delayed until 0, 2, 3 and 4 s, the audit's "nothing lost" failed each time. Without the faults, the same program passed the audit.
+
+**The cost** is none.
+
+**Checked independently.** The test is as strict as before. In 3 runs of 3 the audit found 240 breaches of "nothing lost", where the old planted bug caused 460 and 480, and the program without a bug passed.
+With the audit made blind to missing pages, the test failed. Without the faults the audit found nothing, so it is still the crash that loses the links.
+
+### real 1: tests named a port that they had let go
+
+**How it showed.** It was found by reading. Later `TestAnotherSecretIsToldFromNoAnswer`, still without the fix and beside other tests, got a handshake from the port of a server that it had stopped.
+
+**The cause** was in the tests. To start pywb, they asked the system for a free port, closed it, and gave its number to a program that takes a second or more to bind it.
+Meanwhile any test that asked for a free port could be given the same one, and the replay would then have gone to that test's server. Linux gave a closed port
+to 22 of 140,000 later listeners, and one run of `.ci/run` starts pywb about a dozen times beside hundreds of them. Three other tests relied on a closed port for a shorter time.
+
+**The fix.** The tests under `internal` take their ports from `sys/ports`, or use port 1 for an address that is dead. `lab/sites` may not import that package, so it keeps
+a connection open at the port until pywb listens. Linux gave such a port to none of 140,000 listeners.
+
+**The cost** is none.
+
+### real 3: six more ways in which tests failed by chance
+
+They were found by running each test many times on busy cores, also with a Go runtime that stalls goroutines at random locks and channel operations. All causes were in the tests.
+
+| test | how it showed | cause | fix |
+|---|---|---|---|
+| `TestCrawlWhosePagesAreNotStoredStopsAloneUntilTheyAre` | one run in some thousands; 24 of 300 with stalls | A visit does not wait until its own page is charged. | Another visit's page fills the budget first. 600 of 600 pass with stalls. |
+| `TestNoSlipOfAKeyMakesAPatternForEverything` | a 409, with stalls | An exclusion had ended the crawl that it changed next. | That change has a crawl of its own. |
+| `TestADatabaseThatIsLockedForAWhileIsNotDamaged` | `file already locked`, beside a test that only forks | A child had a copy of the stopped member's lock. | It is not parallel. |
+| `TestMembersHearEachOtherAgainAfterACut` | on starved cores | A member that was slow to answer was taken to have the identity 0. | It waits for all answers. |
+| `TestALargeTransactionFits` | twice on starved cores | etcd's timeout ran out beside dozens of clusters. | It is not parallel. |
+| most tests of `coordinator/server`, under the race detector | 503s, once on starved cores | Twelve clusters shared one thread. | `.ci/run` runs three at a time. With four, the 25th slowest test took 3 s and not 13, and the package no longer. |
+
+**`TestWorkThatYieldsLetsAResponseBeRead`** failed in 6 of 300,000 runs on busy cores, and its cause was found later. Go's monitor thread looks at the network every 10 ms.
+If the kernel stops that thread between finding the response and queueing its reader, no other poll can find the response, whatever `Yield` does. With that look taken out of the runtime, none of 300,000 runs failed.
+With 2 ms of sleep put at that place, 15 of 5,000 did. So the test asked for what Go does not promise. It allowed no late round of 20, and now allows two of 1,000.
+That catches a fault more often than before if it hits one round in 1,000 or more. With `runtime.Gosched` in the place of `Yield`, all 1,000 rounds are late.
+
+Checked independently, with faults planted in `Yield` and 100 runs of each. The old test and the new both failed every time if it did nothing, only called `runtime.Gosched`, or did not wait for its pipe.
+Only the new one caught a fault in every hundredth round. But only the old one caught a fault in a poller's first round, since that made just one round late.
+So the 1,000 rounds are now those of 50 pollers, 20 each, and the test caught all five faults every time. Neither test notices if the last `runtime.Gosched` of `Yield` is taken out.
+That last change was checked independently too. The test caught those five faults, and one in each poller's twentieth round, in 50 runs of 50. Without a fault it passed 1,500 times on two busy cores, and 300 times with the race detector.
+
+**The cost** is none.
+
+### tests 7: four chance failures, of which three were the system's
+
+**Healthy, but 503 for every crawl.** Two clauses of `TestContractOfConvening` got a 503 once each, just after the coordinators had convened. The first guess was that a change could not be confirmed while one coordinator lagged. That was wrong.
+Ten clusters on five cores, each convening in a loop, got a 503 after 9 of 314 convenings, and every one was `errUnwitnessed`. No crawl can be shown until the store has the epoch's first snapshot, and readers wait only 0.9 s for that.
+But `/healthz` said 200 as soon as the epoch was open, and the guide gives that as the sign that a restore is done. It now waits for the snapshot, unless the store has failed a try. In the same loop, none of 394 convenings was then followed by a 503.
+Having only the tests wait for longer would have left that 503 to operators. A coordinator that restarts alone is still healthy at once, and can answer 503 for a crawl if the store is slow just then.
+
+**An index outlived its crawl.** `TestNoRevisitLosesItsOriginalAmidDeletionsAndFaults` once found an `.index.0` in a deleted crawl's folder. The crawl had been deleted while it was sealed, and the index landed after the purge.
+The ledger told the worker that the file was useless, but the worker deleted only the file's own object. The rest waited an hour for the second purge. With every such upload delayed by 4 s, 12 of 40 seeds left an index.
+With `Sealer.Discard`, none did. A seal that a fault cuts short discards nothing, so the folder is also listed again after 30 s. That costs one listing for each deletion; only its own test has shown it to be needed.
+
+**A repeated key got 422 for a crawl that existed.** In one of those runs a thinned file was left for good, since a crawl that its client knew nothing of still needed it. The first try had made that crawl and got a 503. Its base was then deleted,
+and the second try was refused, as the base was checked before the key. The key now counts first, for schedules too.
+
+**A model dropped a URL.** `TestBehavesLikeTheObviousFrontier` stood still in 1 of 20 runs. It probes a host that it has postponed, and a host that need not wait can be back by then. The test threw away the URL that it took. It now checks and keeps it.
+The same steps failed within seconds before, and then passed 5,000 times.
+
+**Left as it is.** With those delayed uploads, seed 31 once ended with "no crawl has a revisit". Its last two crawls began while their bases were being sealed. Probably the test's tiny cache made them do without the unsealed records, which is allowed.
+
+### tests 20: the README's tests ran out of time on two cores
+
+**How it showed.** On two cores of a busy machine, `go test ./...` failed in `internal/faulttest` with `test timed out after 10m0s`. No test was stuck.
+
+**The cause.** Each fix has added seeded runs to that package, and Go allows a package ten minutes by default. On two cores, which it shares with another package, it needs about that long.
+
+**The fix.** The README's command now has `-timeout 1h`, as `.ci/run` always had. No test's seeds or limits changed.
+
+**What shows it.** `taskset -c 0,1 go test -timeout 1h ./...` prints the package's time.
+
+**The cost** is none.
+
+### tests 30: fault tests that had become looser, and a copy that could be lost
+
+#### The floor overtook prompt commits
+Two thirds of the simulated clusters collect without grace. Any commit that was on its way when a generation began was then rejected, and its crawl was loaded again.
+The crawl of a dead seed so missed its bound in 4 runs of 360, and a recovery took 3.1 s in one of 24. Five tests had been given a minute's grace, which hid that.
+
+| option | |
+|---|---|
+| Always name two generations ahead, or let the floor lag by at least one | Not built. Storms would reach the floor far more seldom |
+| **Name one ahead in a generation's last second** | Only a commit that is late is overtaken. With the floor's check planted out, 4 storms of 24 still fail |
+
+The five draw their policy again. They passed 360 runs (dead seed), 180 (long delay), and 300 each (election, two recoveries).
+The recovery with the leader had also gained a pause of 20 ms between the two losses. The test without it is back, with a bound of 5 s where it had 7, and passed 300 runs.
+Two tests keep the grace that they were written with. They delay commits by 3 s and 7 s and want no page fetched again, which only a grace promises.
+
+#### A spilled crawl's copy
+The test of a holder that reaches no site had stopped waiting for its crawl to spill. As it was, it failed once in about 400 runs, since no worker had the log.
+Its workers have room for about 90 KB of copies, and two long logs came within 5 KB of that. The promises exclude that case.
+The crawl spills again, and the other one arrives late, which leaves 50 KB.
+
+#### The quota
+The old test expected a known bug, and bounded nothing. A simulation now holds the three seconds of `docs/limits.md`. In 24 seeds the last request began 0.4 to 1.8 s after the quota had been fetched.
+
+#### A copy's name was garbage, and then used again
+[Copies are named](115-a-late-copy-and-quick-probes.md) by their content and their crawl's size, since each thinning was to leave fewer bytes. A collection's run can be thinned without that.
+Such a thinning listed a deposed leader's copy as garbage. The next made the same object and relied on it, and it was deleted 90 s later. A thinning now spares the copies of its own size.
+The test of chains had been allowed seven hours for a stray copy to go. The leader now looks at a thinned folder once more, so it has its four minutes again.
+
+#### Extents
+The search for strays begins ten minutes into a term, so no storm meets it. We ran it every second instead, with extents of 1,200 bytes, in fourteen tests of storms, restores, deletions and `keep_days`.
+It deleted uncommitted extents 156 times, and no judge found a loss. By reading we found that a shelf did not keep the pack with an extent's entries. That takes over 5,000 damaged places, and is mended.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

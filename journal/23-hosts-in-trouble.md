@@ -6,7 +6,7 @@ It is in the order of events. Several of the rules below were replaced in the en
 
 ## The problem, and how we knew
 Our first contract gave each URL three tries, which took 3 s. Our synthetic web never failed for longer, and the audit took `failed` for an answer, so every check passed.
-Then a spike made sites fail for a while (`git show eb2ae6c:spikes/faults/RESULTS.md`). Every crawl ended as `finished`:
+Then a spike made sites fail for a while (the spike `faults`†). Every crawl ended as `finished`:
 
 | trouble | part of the site in the archive, with three tries | now |
 |---|---|---|
@@ -128,7 +128,7 @@ none of the 30 loses a page (`go test ./internal/partition -run WhenTheHolderCha
   down at either end of the request.
 
 ## A later fix: three defects that other shapes of site showed
-An [independent check](../lab/reports/09-independent-check.md) crawled tiny and chain-shaped sites, and sites with other kinds of limit. No outage in which robots.txt failed too cost a page. These three things did harm.
+An independent check (`git show a22cef2:lab/reports/09-independent-check.md`) crawled tiny and chain-shaped sites, and sites with other kinds of limit. No outage in which robots.txt failed too cost a page. These three things did harm.
 
 **Passing 503s brought a crawl almost to a stop.** A refusal makes the gap half as long again, and a good answer takes 1/128 off it. So at a host that refuses more than one request in fifty
 *whatever our pace*, the gap grew to its bound of a minute. Our test of a flaky host used 502, which slows nothing, and our flaky sites in the lab were too small to show it.
@@ -179,7 +179,7 @@ We simulated 160 shapes of such a site, with one early change of holder.
 
 The shape that is left has six pages, and exempts robots.txt from its limit. One page's last try is sent before another's success is known. The crawl warns with `url_blocked`.
 
-That fix, db13e87, did not mend the run that it was meant for: the seed's tries had been refunded, which hid that it had been refused. fc1f4ba added a fourth way to learn of a limit, and mended seed 9110.
+That fix, db13e87†, did not mend the run that it was meant for: the seed's tries had been refunded, which hid that it had been refused. fc1f4ba† added a fourth way to learn of a limit, and mended seed 9110.
 By then we had four ways to set one flag, each from one miss.
 
 ## The order of requests, in place of rules about 429
@@ -191,7 +191,7 @@ The requests showed two causes, and neither has to do with what a holder remembe
 - **A retry came at the worst moment.** It waits for a good answer from its host, and so it follows the very request that has used the limit up. At a limit of half our pace, every second request is refused, and the retry is always one of those.
 - **robots.txt took the one request allowed.** It and the page took turns as the probe, each after a rest. When the rests had grown long enough, robots.txt was served, which ended the trouble, and the page that followed at once was refused. That can go on for ever.
 
-So we changed the order (661a296). robots.txt follows a failure at once, and so meets the same trouble. The page follows the rest. At a host that has refused us, a last try is made alone, and not within 3 s of a good answer.
+So we changed the order (661a296†). robots.txt follows a failure at once, and so meets the same trouble. The page follows the rest. At a host that has refused us, a last try is made alone, and not within 3 s of a good answer.
 And there is one lesson to learn, whatever the status: *failures here pass*. It is a count, which grows when a page that had failed is served, or when robots.txt fails too. Each gives the host's URLs another try, so nothing needs to be refunded.
 The count is committed in the same step as the page that taught it, so a new holder has both or neither. The flags `limited`, `refused`, `faulty` and `counted` are gone, and so are the refunds.
 
@@ -226,7 +226,7 @@ and there we must stop after three tries and 15 s. So no rule can do better with
 
 | a further request | why not |
 |---|---|
-| A page that is saved already, whose response we drop (1e2db9a, removed in f1c01a3) | It works, as the table shows, except against flapping. But it breaks the first promise in every crawl whose last page is bad. The lab's audit found that at once |
+| A page that is saved already, whose response we drop (1e2db9a†, removed in f1c01a3†) | It works, as the table shows, except against flapping. But it breaks the first promise in every crawl whose last page is bad. The lab's audit found that at once |
 | HEAD for such a page | Most servers build the page for it, and a site's log shows a saved page requested again. Not built |
 | A good page that we keep uncommitted for the purpose | Any page may be the last good one. So every crawl would commit a page late, and a chain would commit a page before the one that links to it. Not built |
 | A URL that does not exist | We make up no URL. And a 404 may come from the same front server as robots.txt. Not built |
@@ -243,7 +243,7 @@ That mends a third of the loss, brings back a flag that we had just removed, and
 `RoutesFailInAStorm`, seed 221, still gave up a healthy host in about one run of 300. One cut of our route met the host's first request and another its second, and each ended before the worker had noticed it.
 Three fixes had each widened the time in which a failure is excused. But all took the web to be there until it was shown to be gone, and that takes seconds.
 
-Giving up cannot be undone, so it now needs proof the other way round (bf93392). Every host gets a last probe. Some other site must have answered the worker, or taken a connection, in the half second before it, and again after it.
+Giving up cannot be undone, so it now needs proof the other way round (bf93392†). Every host gets a last probe. Some other site must have answered the worker, or taken a connection, in the half second before it, and again after it.
 A busy worker has that proof for nothing, and an idle one opens two connections. Only a cut that begins and ends between the two can still mislead it. Seed 221 then passed 600 times. A cluster that no site has ever answered has nothing to compare with, and a dead seed must end there too.
 
 Since no crawl now gives a host up after one failure, the gate can pass on the first failure at a shared host, and not only the second.
@@ -339,3 +339,100 @@ With real processes, one run of three such sites then archived every page, up to
 
     go test ./internal/partition -run 'LetACrawlEnd|Standstill' -v
     FAIRSHARE_SEEDS=3000 FAIRSHARE_ADDRESS=192.0.2.1 go test ./internal/partition -v -run SmallSitesLose | grep incomplete
+
+## Bugs that were found later
+
+### L2: passing trouble at a site cost tiny crawls their last pages
+
+**How it showed.** A site served robots.txt while its last pages failed for half a minute, or allowed one page in twelve seconds. The crawl saved the errors and finished,
+with 25% to 75% of the site. Eight hosts under one rate limit had 5% to 9% of their pages saved as refusals.
+
+**Cause.** A URL was tried again once its host had answered another request, and robots.txt served as that request when no page was left. A 429 spent a try like any other failure.
+
+**Fix.** Where nothing tells a bad page from a bad host, the crawl waits.
+
+- A last try needs another page to have been served since the try before. Without one, the host is in trouble, and its URLs take turns as the probe until its patience ends. robots.txt is no longer a probe.
+- A quick crawl would have no page left by the time of a last try, so it keeps one back while a URL is being retried. A bad page therefore stays quick if even one good page follows it.
+- A 429 spends no try and is never saved. Pages that are refused again and again wait behind the host's new ones. A 503 counts the same once the host has served a page that it had refused three times.
+- Each URL's tries, its next due time and whether a page has been served since are in the log, for 16,384 URLs. They were in the head, for 128, without the time. So a new holder
+  neither begins the tries again nor skips the wait. Failures of robots.txt count as tries of the page that waits for it, and are carried over with them.
+
+| incomplete tiny crawls, on simulated time | before | now |
+|---|---|---|
+| an outage, while robots.txt is served | 13.5% | 0 of 2,000 |
+| a slow limit, with robots.txt exempt | 32.5% | 2 of 3,000, both with 503 |
+| down and up by turns | 0.7% | 0.3% |
+| the same, while robots.txt is served | 5.2% | 0.3% |
+
+At first a new holder slept through a retry that it found while lending, since nothing woke it for the due time. `TestContractOfTrouble` showed that, and `TestANewHolderIsWokenForARetryThatItFindsWhileLending` now does.
+
+It was checked independently, with thousands of random small crawls under a holder that sleeps until it is woken. None hung, but five things were mended:
+
+- A quarter of the crawls with a bad page among good ones waited for an hour, and now about 1% do, whose last page to be asked for is bad. On several connections all other pages were under way before the bad one failed,
+  so a host's last page now waits for them, for 4 s at most. After two bad pages a probe used up the last good one, so pages that have failed now probe for 15 s first.
+  Ending the trouble at once instead lost pages of 2% of flapping sites. For the same reason several pages with 503 before the last still wait.
+- While a refused page waited up to a minute for its retry, the status said `politeness`. It says `host`.
+- Hosts that share a limit and refuse with 503 lost pages in 3 crawls of 60, and now in none. A run of refusals earned more tries only if the probe that ended it had been refused itself.
+- A site that was down for five seconds of every eight, robots.txt included, lost a page in 6% of simulated crawls, and failed `TestContractOfTrouble`. Retries every 4 s kept in step with it, and robots.txt was no longer asked for.
+  Later retries now have growing waits, since a cycle of three fell into step too. And robots.txt is asked for again after a page has failed: its answer still shows nothing, but its failure earns more tries.
+  A few in a thousand still lose a page if their holder changes every few seconds.
+- With a short patience, bad pages whose last try was still to come were given up after two requests. They now get their third first.
+
+Their tests are in `internal/partition/sleep_test.go`, and `TestHostsThatShareARateLimitLoseNoPage` has more seeds. A crawl on several connections ends about one request later, and ten tries take 54 s where they took 34.
+Of 1,000 tiny crawls, about 5 of flapping sites and 2 under a slow limit with 503 are now incomplete, where the same seeds gave 4 and 0.
+
+**What is left.** A site that fails a page three times, and serves another in between, cannot be told from a well site with a bad page, and such a page must stay quick.
+`TestASiteThatFlapsInStepWithOurRequestsLosesNoPage` is expected to fail.
+
+**Tests.** In `internal/partition`: `TestPagesThatMayNotBeBadWaitForTheHostsPatienceAndNoLonger`, `TestHostsThatShareARateLimitLoseNoPage`, `TestSmallSitesLoseOnlyPagesThatLookBad`,
+`TestCommittedTriesCountUnderTheNextHolder` and `TestTheTriesOfHundredsOfURLsCountUnderTheNextHolder`. In `internal/faulttest`: `TestNoPageIsLostWhileSitesServeOnlyRobotsFilesAmidAStormOfFaults`.
+
+**Cost.** A crawl whose last page always fails, or any of whose pages always answers 429, ends `host_patience_s` late: an hour by default, where it was 13 s. That costs the site about 25 requests.
+Its `limit` is `host` meanwhile. The URL then counts as failed, with `host_given_up`, and its error response is not in the archive. The same happens to any other bad page whose last try was still to come.
+The log has new fields, and tries in older heads are still read.
+
+#### Why the rest cannot be mended
+This is all that one of the incomplete crawls saw, under a limit that refuses with 503 (seed 104 of "a slow limit on pages"). robots.txt was served throughout.
+
+| at | asked for | answer |
+|---|---|---|
+| 0.1 s | `/0` | 200 |
+| 0.2 s | `/1` | 503 |
+| 2.2 s | `/1` | 503 |
+| 6.3 s | `/2` | 200 |
+| 9.3 s | `/1` | 503 |
+
+A well site whose `/1` always fails gives exactly these answers. A crawl decides by the answers alone, so it does the same at both sites. At the well one, the contract gives `/1` three tries and saves the last, and that must stay quick.
+So at the other it saves the error too. No further evidence can be had: every other page is saved and may not be asked for again, and robots.txt shows nothing.
+Other times for the tries do not help, since for any schedule there is a site that is down at just those three moments. More tries, or longer waits, make the loss rarer, but every crawl with a bad page would pay for them, and no finite number ends it.
+
+With `FAIRSHARE_SEEDS=1000`, 14 of the 3,000 crawls in the three weathers that can lose pages are incomplete. In seven of them, the lost pages were the only ones that ever failed, so the argument applies as it stands.
+In others some other page had failed and then been served, which is a hint. We tried letting the first such page earn its host a fourth try, where now it takes two. That left 11 incomplete.
+But a well site with one flaky page and some bad ones then no longer finished within the 45 s that `TestContractOfFetching/retries` allows, so we did not keep it.
+
+This argument was checked independently, by reading. It rests on two rules of the contract, that robots.txt shows nothing and that a saved page is never asked for again, and it holds under them.
+
+### worker 1: a crawl that had left a worker without a route still rested its hosts
+
+**How it showed.** A new crawl was placed on a worker that reached no site, and was moved after 11 s. Its new holder then waited 7.6 s more before its first request.
+
+**Cause.** The failures on the first worker had lengthened the host's rest, and the next holder carried that on.
+
+**Fix.** If the last failure was excused, because its worker reached no site, a new holder probes the host at once.
+
+**Test.** `TestANewHolderDoesNotSitOutARestThatOneWithoutTheWebBuiltUp` in `internal/partition`.
+
+**Cost.** While the whole cluster reaches no site, each change of holder adds one probe for each host in trouble.
+
+### worker 2: a crawl stood still among 100,000 dead hosts
+
+**How it showed.** `lab run dead-hosts --seed 7303` left a crawl unfinished after 370 s, and its live pages stood still for 200 s. Three quarters of its holder's CPU went into `history.putTrouble`.
+
+**The cause.** Beyond 32,768 remembered hosts, each failure walked all of them in search of one that may be forgotten. While all were in trouble it found none.
+The loop is older than the other fixes, but the same run had passed before them, in 234 s.
+
+**The fix.** A failure looks at 32 hosts at most, from a random place. It adds only one, so the number still falls. The run passes in 155 s. The cause was found and the fix was tried independently.
+
+**Test.** `TestAFailureLooksAtFewOtherHostsAndTheirNumberStillFalls`. **Cost.** While nearly all hosts are in trouble, those that have recovered are forgotten later.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -3,7 +3,7 @@
 ## The problem
 A worker that reached the cluster but no site kept its lease, its crawls and its loans, and every URL that it touched failed. With one such worker of three, 49 to 64% of a site
 reached the archive, and none if that worker held the crawl. Half a minute in which no worker reached any site cost half. The crawls all ended as `finished`
-(`git show eb2ae6c:spikes/faults/RESULTS.md`).
+(the spike `faults`†).
 
 We already had a detector for a worker's store, one for its disk and one for the leader, each with its own state and thresholds at both ends. The web is harder than any of them.
 The store is supposed to answer, but many sites are dead, and a tenant can submit nothing else. A worker whose requests all fail cannot tell from those requests whose fault it is.
@@ -73,3 +73,48 @@ We also guessed that a borrower which reports every failure would lose pages. On
 - On a cluster that no site has answered yet, a dead seed moves a few times, and each worker that it leaves takes no work for up to a minute, or until any site answers.
   If most or all workers of such a cluster are cut off, its crawls can be given up as dead seeds, with a warning. One seed of the outage test met that, so the test now waits for a first answer.
 - If every site that a cluster knows dies for good, and there are two or more, that looks like an outage. Their crawls then wait until some other site answers, or someone cancels them.
+
+## Bugs that were found later
+
+### H11: a worker whose reads were garbled kept its crawls, or paused them
+
+**How it showed.** A worker whose every read brought other bytes tried for ever to load its crawls, and reported no fault. If the same bit was wrong each time, it paused sound crawls as damaged.
+
+**Cause.** A read counted as a success once the store had answered, and damage was told from garbling only by whether it read the same each time.
+
+**Fix.** After garbled reads, and before it pauses a crawl as damaged, the worker stores 64 KiB of random bytes and reads them back. If they differ, it releases the crawl, and reports the store as failing until they no longer do.
+The leader then bars it, as it does a worker that cannot reach the store. Garbling that spares that object is still taken for damage, and a resume mends it.
+
+The same defect says that a new gate waits for ever if half the workers cannot reach the leader. They now reach it by way of another coordinator.
+
+**Tests.** `TestCrawlsFinishWhileAWorkersReadsAreGarbledForEver` and `TestCrawlsFinishWhileMostWorkersCannotReachTheLeader` in `internal/faulttest`.
+
+**Cost.** One small upload and read for each crawl that is paused as damaged.
+
+#### What stays open
+| what | why | test that is expected to fail |
+|---|---|---|
+| A crawl that kills its holder without evidence, and needs over 5 s for it, is never paused | It looks like a machine that is killed from outside every few seconds, which must cost no crawl anything | `TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped` |
+| A worker that is cut from a swamped store keeps its crawls for up to a minute (19) | It looks like one that is waiting its turn, and moving those adds to the load | `TestWorkerThatIsCutFromASwampedStoreIsBarredAsSoonAsAnyOther` |
+
+**The slow killer.** [One fix was built, and removed](14-crawls-that-kill-workers.md#the-loser-catching-slow-killers-without-evidence). Its test wants a pause within 60 deaths that come 10 s apart, and a pause needs a trial.
+`TestKillsFromOutsideCostNoCrawlAnything` forbids any trial during 100 deaths that come 6 s apart. So a rule that passed both would have to suspect a crawl the more, the longer its holders live.
+
+**The swamped store.** We tried to wait only a second longer than the longest recent stall, in place of twice as long. That passes the test.
+But `TestSwampedStoreIsNotMistakenForCutsAndDoesNotHideOne` then failed in 10 runs of 10: in five minutes 3 to 9 partitions were taken from workers that were only waiting their turn, where none may be. It was not kept.
+For its first 10 s, a worker that is cut off reports exactly what one does that will be served in the eleventh, so no rule on these reports can bar only the first.
+
+### H11: a worker whose uploads only trickled was never barred
+
+**How it showed.** At 8 KB a second a worker's commits took minutes, and it kept its crawls.
+
+**Cause.** A long upload may just be a large one, so a probe decides whether the store fails. That probe has one byte, and got through at once.
+
+**Fix.** While an upload has run for over 8 s, the worker also stores one byte and then 64 KiB. If those take 4 s longer, it reports the store as failing until they no longer do, and the leader bars it if the others are well.
+A store that is swamped or away is slow for the one byte too, and gets no larger probe.
+
+**Test.** `TestUploadsThatOnlyTrickleCountAsFailing` in `internal/worker/health`.
+
+**Cost.** 64 KiB every 2 s from a worker that has a long upload running, which garbage collection removes.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -6,7 +6,7 @@ warnings, committed with its pages. One of the holes that nobody was told about 
 ## Warnings
 
 ### The problem, and how we knew
-We crawled real software and looked at what a user was told (`git show eb2ae6c:spikes/review/RESULTS.md`).
+We crawled real software and looked at what a user was told (the spike `review`†).
 
 | what happened | what the user saw |
 |---|---|
@@ -89,3 +89,5 @@ A download that is cut by a crash begins again from its first byte. Resuming wit
   than four connections is never spread over workers, so three files on three workers of one slot took 211 s, one after the other.
 - We first counted only the time spent inside `Read`, which leaves out all our own delays without bookkeeping. But an explicit `fetch_timeout_ms` would then have
   stretched on a fast, endless stream, where much of the time goes into writing to the disk. That was dropped before it ran.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -5,7 +5,7 @@ are split so that the compiler keeps a part from reaching back to its parent. Be
 
 ## The problem, and how we knew
 We read the whole program at f72ae09 as a newcomer would, beside etcd's raft, Pebble, TigerBeetle and Litestream.
-The defects that this reading found are in `git show eb2ae6c:spikes/review/RESULTS.md`.
+The defects that this reading found were listed in the spike `review`†.
 Function by function it was in good order: the longest had 63 lines, and there were no import cycles and no dead code. The trouble lay between the functions.
 
 | at f72ae09 | | for comparison |
@@ -90,7 +90,7 @@ Each planted bug in the worker was still caught after its text had moved.
 - **That the pipeline would need only a sink.** It also has to ask questions, such as whether it may make a request, and whether a failure was this worker's fault. Those are options, so that the sink stays a matter of output.
 
 ## The whole tree, after the features that followed
-| | at f72ae09 | at db13e87 | the aim |
+| | at f72ae09 | at db13e87† | the aim |
 |---|---|---|---|
 | lines under `internal/`, without tests and generated code | 43,314 | 53,300 | 46,000 |
 | packages | 41 | 57 | |
@@ -101,9 +101,9 @@ Each planted bug in the worker was still caught after its text had moved.
 This table counts packages and constants in another way than the first one. **We missed the aims for size by far.** We had guessed that deletions would pay for the new features. The slicer did halve, from 3,066 lines to 1,481.
 But the witness, the index, lists of seeds, hosts in trouble and the bounds on tenants are all new, and the gate grew from 2,754 lines to 3,766.
 
-Both programs ran alternately on an otherwise idle machine, with seeds 7701 to 7703. The new one was 0f2ef52. Every audit passed.
+Both programs ran alternately on an otherwise idle machine, with seeds 7701 to 7703. The new one was 0f2ef52†. Every audit passed.
 
-| | f72ae09 | 0f2ef52 |
+| | f72ae09 | 0f2ef52† |
 |---|---|---|
 | `lab run cost`: pages per CPU-second | 2,345, 2,386, 2,566 | 2,140, 1,326, 1,564 |
 | `lab run bench`: pages per CPU-second | 845, 1,040, 788 | 721, 669, 728 |
@@ -114,7 +114,7 @@ The machine's host was noisy in the new program's last two runs and the old one'
 That is more than the change of compressor explains. The index takes about 5%, and finding more links about 2%. We have not accounted for the rest.
 
 ## A second reading, for what can go
-At 9df344f we read everything but `gate`, `share`, the witness, the core of `partition` and the parsers of pages again, looking for code that could go without any change that a user would see.
+At 9df344f† we read everything but `gate`, `share`, the witness, the core of `partition` and the parsers of pages again, looking for code that could go without any change that a user would see.
 We had guessed at several thousand lines. **We found about 130.** The tools agree with the reading:
 
 | tool | found |
@@ -164,7 +164,7 @@ With rendering, deduplication, retries, schedules and webhooks, `internal/` has 
 With 16 cores or more, the three now run side by side. Three of the lab's workloads also run at the same time. No test was shortened. The whole then took 13 minutes, in one run, while other work kept the load at 40 to 100.
 We did not run the lab's audits beside the tests of the contract, which start dozens of clusters at once: that would save several minutes more, and the audits judge times.
 
-**That run did not pass**, and nor did an earlier one at a load of up to 280, or `lab/e2e` alone at 9df344f at a load of 125. We have no run on an idle machine, so we cannot say how much the overlap adds to such failures.
+**That run did not pass**, and nor did an earlier one at a load of up to 280, or `lab/e2e` alone at 9df344f† at a load of 125. We have no run on an idle machine, so we cannot say how much the overlap adds to such failures.
 
 | what failed | why |
 |---|---|
@@ -181,13 +181,13 @@ Every test that the overlap had failed waits on a real clock, and the eight pack
 The slowest of them, `faulttest`, took 436 s there, and `lab/e2e` takes 650. No other package took the detector more than 52 s, so the whole should take about 15 minutes.
 
 ## A newcomer's walk
-Someone who had not seen the code followed one page through `docs/architecture.md`. Every function that it named exists, but it had one wrong path, gave the first slot to the wrong function,
+A reading that began without knowledge of the code followed one page through `docs/architecture.md`. Every function that it named exists, but it had one wrong path, gave the first slot to the wrong function,
 and had the leader call workers for sealing, when they ask it. It also left six words unexplained. All that is mended. The document's tables were not checked.
 
 ## A third reading
-From 9689948 on we read nearly all of `internal/` once more, without its tests, and the lab's audits and faults. It found two things that no test could have.
+From 9689948† on we read nearly all of `internal/` once more, without its tests, and the lab's audits and faults. It found two things that no test could have.
 
-- **A clean-up had been undone without anyone noticing.** The second row of the table of duplicates above was 4fef780. The commit that added the browser, 1caa52a, was written beside it, and put twelve files back as they had been.
+- **A clean-up had been undone without anyone noticing.** The second row of the table of duplicates above was 4fef780†. The commit that added the browser, 1caa52a†, was written beside it, and put twelve files back as they had been.
   The behaviour was the same, so all tests passed, and this file described code that was not there. We made the change again. A search of the history for files that return to an earlier content showed no other such accident.
 - **A field was left out of a copied reply**, so a long download on a borrower was never cut for another tenant ([file 33](33-no-tenant-can-hurt-another.md#long-downloads-are-cut-and-get-twice-as-long-next-time)).
 
@@ -206,3 +206,5 @@ Words had again come to mean two things each, and we renamed one use of each:
 
 We split no package. `coordinator/server`, `gate`, `partition`, `frontier` and `ledger/rules` each have 3,400 to 4,600 lines, but in files of at most about 500 that each do one thing.
 The last four are each one piece of state under one lock, so a split would export that state, and the worker's split has shown what boundaries cost in lines. The server is one file for each kind of resource.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -9,7 +9,7 @@ We found it by asking what real sites do, and not by any test. A survey of 892 s
 and mostly from the same few: 37% from one tag manager, and 26% from one font service. At default politeness a host gets just under one request a second from
 all our crawls together. At 300 new crawls a minute, the tag manager is wanted four times as often as that. In a first trial, 70% of small crawls did not finish.
 
-Three spikes looked beyond the lab's web, at f72ae09, and each found the main job failing in its own way. `git show eb2ae6c:spikes/NAME/RESULTS.md` has their figures.
+Three spikes looked beyond the lab's web, at f72ae09, and each found the main job failing in its own way. Their own pages† had more figures.
 
 | spike | what it tried | what it found |
 |---|---|---|
@@ -96,3 +96,5 @@ The new code passed most of these runs at the first attempt. The lab still found
     lab run real-rush
     lab run fragile-hosts
     lab run site-trouble --binary OLD_PROGRAM
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -7,7 +7,7 @@ sites embed is given more connections, for as long as it takes them well. The ru
 ## The problem, and how we knew
 By default a host gets 0.95 requests a second, and each crawl first fetches its own robots.txt. We ran our link scanner over one saved page from each of 892 real sites. Nine in ten embed
 something from a third party, and 61% embed a host that would be over that rate at 300 crawls a minute. Only 10% of the third parties' URLs repeat an earlier site's.
-The survey, the simulation below and a first rough patch are in the spike's folder (`git show eb2ae6c:spikes/shared-hosts/RESULTS.md`).
+The survey, the simulation below and a first rough patch were in the spike `shared-hosts`†.
 
 | host | sites that embed it | URLs a page | of which repeat | requests wanted a second |
 |---|---|---|---|---|
@@ -87,7 +87,7 @@ A crawl with a short time limit of its own passes nothing on, or it could make a
 Each run had 30 workers, three coordinators and the lab on one VM of eight cores, beside giants that kept over 96% of the slots busy. The leader was killed once the cluster was warm.
 Pages were made smaller to fit the disk. Stretch counts every crawl but those that are seeded at the same host as another.
 
-| | `real-day` at ee19861: 300 crawls a minute of 100 to 400 pages, for 20 minutes | `real-rush` at 9737a0f: 3,000 a minute of 10 to 40 pages, for 12 minutes |
+| | `real-day` at ee19861†: 300 crawls a minute of 100 to 400 pages, for 20 minutes | `real-rush` at 9737a0f†: 3,000 a minute of 10 to 40 pages, for 12 minutes |
 |---|---|---|
 | crawls that finished | all 7,227 | all 35,920 |
 | archives that were complete | all | all of the quarter that was checked |
@@ -113,3 +113,24 @@ more than one connection. One that answers 429 beyond twelve requests a second r
 - One 429 or 503 halves a host for everybody. A busy host that sends one every half minute stays narrow, and a tenant who knows a URL that always gets one can keep it so. We let the site's word win.
 - A crawl that was given another's robots.txt has no record of that file.
 - The gate grew from 2,754 lines to about 3,550 with this and [the addresses](30-turns-and-addresses.md). We had hoped that it would shrink.
+
+## A bug that was found later
+
+### H1: small crawls never finished when their sites embedded the same few hosts
+
+**How it showed.** At 300 crawls a minute, seven in ten never finished. [Widening such hosts](29-hosts-that-many-sites-embed.md) mended that, as `TestHostThatManySitesEmbedHoldsNoCrawlUp` shows.
+Checked independently on real processes, all of 1,006 crawls finished, and their stretch at p99 was 1.27 once the hosts were known.
+
+A host that nobody had asked yet was still slow to widen. When forty crawls came to one in half a minute, the slowest took twelve times as long as it would alone.
+
+**Cause.** Two turns in three went to robots.txt, which was shared only once eight sites' files had been fetched. And a crawl told the gate of a fetched file only with its next turn, up to 20 s later.
+
+**Fix.** An embed that waits counts towards sharing robots.txt, though not towards width. At a narrow host, a crawl reports its first fetched file at once.
+
+**Tests.** `TestARushAtAHostThatNobodyHasAskedYetIsSoonOver` in `internal/gate`, whose slowest crawl takes 20 s, and 47 s without the gate's part of the fix. `TestTheGateHearsOfAnEmbedBeforeItsHostIsAsked` in `internal/partition`.
+
+Checked independently by reading, an embed that only waits adds no connection, and cannot push out one that does.
+
+**Cost.** One more call to the gate for each crawl at a shared host of under eight connections.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

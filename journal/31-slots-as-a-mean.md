@@ -6,7 +6,7 @@ a polite crawl on time the slicer had to forecast its requests and keep slots id
 and about 25 mechanisms that corrected each other. Each new mix of crawls showed a new miss, and workers of eight slots or fewer broke the promise of 90%.
 
 ## The options
-**A strict cap with something simple** does not work. A spike tried token buckets under it (`git show eb2ae6c:spikes/slicer/RESULTS.md`, with its code in `slicer.patch` beside that).
+**A strict cap with something simple** does not work. A spike tried token buckets under it (the spike `slicer`†).
 These are its simulated worst shares in five minutes and in 30 s, in per cent:
 
 | the spike's variants | `tight` on 4 slots | random crawls on 64 | sites that turn slow | a giant that loses its holder |
@@ -26,9 +26,9 @@ So the burst, one rule for aborts, the lag and the reported demand all had to st
 **The spike itself** filled each bucket at its own rate, and then needed three corrections: a balance for the worker, a gift when slots were idle, and a slower pace when they were overdrawn. It had four tiers in the burst, and
 crawls with few connections looked for room every 20 ms. On real processes it raised `tight` from 83.8% to 98.1%, but lowered `fairness` from 96.7% to 95.6%, and from 95.0% to 90.6% in 30 s, and took up to half as much CPU again.
 
-**What we built** (2d12b6a) keeps its idea, and differs in three ways. [The package comment](../internal/share/doc.go) has the design and its bound.
+**What we built** (2d12b6a†) keeps its idea, and differs in three ways. [The package comment](../internal/share/doc.go) has the design and its bound.
 1. *A worker pours exactly N slot-seconds a second*, by the same water-filling with which the leader divides the cluster. Idle slots and overdrafts then need no rule of their own.
-2. *One inequality replaces the tiers.* A crawl may use as much of the burst as it lacks of its rate. Since [a later bug](bug-S5-a-giant-whose-sites-stall.md), credit buys only half of the burst.
+2. *One inequality replaces the tiers.* A crawl may use as much of the burst as it lacks of its rate. Since [a later bug](#s5-a-giant-whose-sites-stall-keeps-polite-crawls-waiting), credit buys only half of the burst.
 3. *No request waits for a slot.* A visit that gets none is handed back, and its crawl is woken when it has room. A holder that has a visit and no room calls one borrower.
 
 ## The results
@@ -38,22 +38,22 @@ crawls with few connections looked for room every 20 ms. On real processes it ra
     lab run tight --seed 1101 --set cluster.workers=8 --set cluster.slots=4     # and again with --binary, built at f72ae09
 
 Each cell is the strict cap (f72ae09) → this design, in per cent, for seeds 1101, 1102 and 1103. The two ran side by side, and **bold** is worse. The audit takes shares of what was delivered.
-The machine had 32 cores and ran up to 18 clusters at once. Seeds 1102 and 1103 of the rows marked † ran on a busy VM of eight cores, where quick sites lose several points with either design.
+The machine had 32 cores and ran up to 18 clusters at once. Seeds 1102 and 1103 of the rows marked § ran on a busy VM of eight cores, where quick sites lose several points with either design.
 
 | workload | worst in 5 minutes | worst in 30 s | slots busy |
 |---|---|---|---|
 | `tight`, 16 × 2 slots | 71.3 → 98.6, 71.7 → 97.1, 74.8 → 98.1 | 75.5 → 96.2, 67.4 → 89.4, 73.2 → 96.1 | 87 to 91 → 100 |
 | `tight`, 8 × 4 slots | 92.2 → 98.6, 89.8 → 97.4, 90.9 → 98.2 | 88.2 → 98.9, 83.4 → 94.9, 86.4 → 98.2 | 94 → 100 |
 | `fairness`, 24 × 16 ‡ | 97.0 → 98.7, 96.5 → 98.4, 97.2 → 98.9 | 88.9 → 94.9, 91.5 → 94.8, 86.0 → 95.2 | 99.5 → 99.8 |
-| `narrow`, 4 × 16 † | 93.2 → 99.7, 94.6 → 99.7, 91.8 → 99.6 | 91.6 → 99.4, 93.1 → 99.3, 90.4 → 99.3 | 97 to 98 → 100 |
-| `tarpits`, 2 × 8 † | 96.8 → 97.3, 93.6 → 94.1, 94.4 → 95.3 | 92.5 → **91.0**, 88.3 → 92.9, 88.5 → **86.1** | 96 to 98 → 98 to 101 |
-| `shared-and-giant`, 2 × 4 † | 92.0 → 96.0, 90.9 → 93.3, 88.0 → 93.6 | 93.7 → 101.1, 93.2 → 101.1, 85.7 → 89.2 | 94 to 95 → 100 |
+| `narrow`, 4 × 16 § | 93.2 → 99.7, 94.6 → 99.7, 91.8 → 99.6 | 91.6 → 99.4, 93.1 → 99.3, 90.4 → 99.3 | 97 to 98 → 100 |
+| `tarpits`, 2 × 8 § | 96.8 → 97.3, 93.6 → 94.1, 94.4 → 95.3 | 92.5 → **91.0**, 88.3 → 92.9, 88.5 → **86.1** | 96 to 98 → 98 to 101 |
+| `shared-and-giant`, 2 × 4 § | 92.0 → 96.0, 90.9 → 93.3, 88.0 → 93.6 | 93.7 → 101.1, 93.2 → 101.1, 85.7 → 89.2 | 94 to 95 → 100 |
 | `outages`, seed 1101 | 81.7 → 83.4; while anything ran, 90.2 → 92.1 | 61.0 → 68.5 | 85 → 91 |
-| `start`, seed 1102 † | | 98.7 → **90.5** | 99.4 → 102.6 |
+| `start`, seed 1102 § | | 98.7 → **90.5** | 99.4 → 102.6 |
 | a fifth of the ordinary day on 2 × 2,400 slots, seed 1101 | 99.4 | | 100.7 |
 | `ordinary-day` for 370 s with pages of 6 KB, seed 1101 | 99.5 | | 99.9 |
 
-‡ For seed 1101 the strict cap is that of 43a3a18, the last commit that had it. On a VM that lost a third of its CPU to its host, `fairness` failed with both: 48.9 → 52.0 and 69.4 → **66.5** in five minutes.
+‡ For seed 1101 the strict cap is that of 43a3a18†, the last commit that had it. On a VM that lost a third of its CPU to its host, `fairness` failed with both: 48.9 → 52.0 and 69.4 → **66.5** in five minutes.
 
 - **The aims of 98% and 95% are missed** on `tarpits` and `shared-and-giant`, and narrowly on `fairness` in 30 s and on one seed of `tight`. We think that the first two lose to the gaps between the requests of quick sites and between turns at
   a shared host, and that 30 s beside tarpits suffer because what the tarpits hold beyond their shares counts as delivered. [The first has since been shown](#which-assumption-breaks).
@@ -61,8 +61,8 @@ The machine had 32 cores and ran up to 18 clusters at once. Seeds 1102 and 1103 
 - **Starts.** On `start`, p99 fell from 238 to 33 ms. On the ordinary day it was 144 ms, against an aim of 30 and the 170 of an earlier run. At a tenth of that size it fell from 217 to 74 ms. There the slowest starts
   spent 10 ms between the answer to the POST and the first request, where they had spent 208, and 65 ms on that answer, where they had spent 9. So slots are no longer what they wait for.
 - **Aborts**, between warm-up and end: none of 90,214 requests on that tenth (21 before), and 0 or 1 on `tight` (59 to 171). On `start`, whose tarpits turn slow, there were **181**, against 139.
-- **CPU.** Against 43a3a18, workers took 568 s for 572 on `fairness`, 57.7 for 57.5 on `tight` with 8% more requests, and the same for each page on `one-giant`. Against f72ae09 they take **more**: about 17% on `fairness` and `one-giant`,
-  and up to 48% on `shared-and-giant`. Where we ran 43a3a18 too, it had that rise already, so it comes from other changes between the two; we did not separate them on `shared-and-giant`. One giant saves 16,748 pages a second (16,818 before).
+- **CPU.** Against 43a3a18†, workers took 568 s for 572 on `fairness`, 57.7 for 57.5 on `tight` with 8% more requests, and the same for each page on `one-giant`. Against f72ae09 they take **more**: about 17% on `fairness` and `one-giant`,
+  and up to 48% on `shared-and-giant`. Where we ran 43a3a18† too, it had that rise already, so it comes from other changes between the two; we did not separate them on `shared-and-giant`. One giant saves 16,748 pages a second (16,818 before).
 - **1,000 workers on one machine did badly.** `thousand --seed 1101 --set 'faults=[]'`, with pages of 2 KB, kept 25 of 32 cores busy on average. The worst share was 90.2% and the median 96.9%, against an aim of 97% for the worst.
   The slowest POSTs took 19 s to be answered, 283,806 of 3 million requests were aborted, and one worker reported 1.037 N. [Later runs](18-scale.md#a-later-fix-every-upload-to-a-folder-waited-for-one-lock) traced such trouble to the folder store, and had 97.4% on a VM that kept its cores.
 
@@ -129,3 +129,70 @@ These figures are simulated worst shares in five minutes.
 - **We believed one report of use above demand.** Polite crawls do that by chance. Their bookings flapped, and `tight` made 171 loans in a run where it now makes 20.
 - **Long downloads broke two assumptions.** After ten minutes on one file a crawl waited 459 s for its next request, and endless downloads could stop a worker from pouring at all. Requests now count as 30 s long at most, and the overdraft is bounded.
 - **How fast to repay an overdraft is a real trade-off.** Over 100 s, `tight` on two slots got 91.3% (at worst 84.2%), and the fullest worker beside 30-second requests and many arrivals averaged 1.045 N. Over five minutes those were 93.8% (90.5%) and 1.072 N. We chose the promise.
+
+## Bugs that were found later
+
+### S3: requests that hang kept every slot
+
+**How it showed.** One crawl whose site never answered could keep every slot for a day. Since [slots became a mean](31-slots-as-a-mean.md), that no longer works with one crawl.
+It still did with many: forty crawls of one hanging request each filled a worker of 16 slots to its ceiling, and a new crawl never started.
+
+**Cause.** A request was aborted only if its crawl held two slots too many, and never once its URL had lost twice. A tenant's total weight does not bind many tenants, or the operator's crawls.
+
+**Fix** (`internal/share/evict.go`). Any crawl that holds more than is booked for it can lose a request to one that starves. That happens at once if the request is 30 s old, and otherwise after a second.
+The tenant that holds most loses first. The loser stays out of the burst for a while, and its next request is the last to go until it has had twice as long, so slow pages still finish.
+A worker now takes at most 5% from its other crawls for what long downloads overdraw, where it took 10%. A tenant that is over its total weight has its downloads cut after 5 s.
+
+**Tests.** `TestManyCrawlsThatHangInOneSlotEachStarveNobody`: the victim had nothing, and now starts at once and gets 94% to 100% of its share.
+`TestSlowPagesFinishWhileOthersAreAbortedForNewCrawls` and `TestASlowPageIsSavedBesideRequestsThatHangForEver` hold the other half.
+`TestSlicerKeepsItsInvariantsUnderRandomCalls` said that a URL never loses a third time, which was the bug. It now says when one may.
+
+Checked independently in simulation, with 40 requests that hang and a new crawl every 0.2 to 10 s, pages of up to ten minutes were all saved on a worker of 16 slots within 50 minutes, and on one of 2 slots within 17 hours.
+
+**Cost.** On a worker that is full of long downloads, some are begun again, and take up to about three times as long. No format changed.
+
+### S5: a giant whose sites stall keeps polite crawls waiting
+
+This bug is mended for one giant on workers of three slots or more. It is open for several giants, and for smaller workers.
+
+**How it showed.** One tenant crawled endless new hosts with `Crawl-delay: 1`, on four workers of 64 slots. One overloaded server had all those hosts, and stalled for up to 0.3 s about once a second.
+Another tenant's polite crawls, with answers in 20 ms and a delay of 100 ms, fell to between 83% and 93% of their rate. Some of their rests took 200 to 370 ms. The CPU was idle, and older builds did the same.
+
+**The cause.** The giant fills each worker to its ceiling, and the polite crawls wait for one of its requests to end. We logged the slicer's state whenever a polite crawl was refused a slot, for 30 s of the attack.
+- At all 712 refusals, the worker had 79 or 80 requests open. Its ceiling is 80, and the last slot is for new crawls.
+- Of 145 rests that took over 130 ms, 143 ended within 15 ms of the end of such a wait on some worker.
+- At the median, the giant had 78 requests open, a rate of 66.5, and yet a shortfall of 0.9.
+
+[A crawl may use as much of the burst as it lacks of its allowance](31-slots-as-a-mean.md), and that counts its credit. This giant uses less than is booked for it, so its bucket is always full.
+A full bucket doubles the allowance, and it even grows with the requests that are open. So the giant seems to lack nine tenths of its rate when it is well above that, and it is given the whole burst.
+The stalls are too short for an abort, which needs a debt, or for an eviction, which needs a second. A polite crawl can never make up for the wait.
+
+The giant has to be split among workers, or hungry. A crawl that is whole, and whose demand is met, has a higher rate in place of credit.
+
+**Test.** `TestAGiantWhoseSitesStallKeepsNoPoliteCrawlWaiting` drives one slicer on simulated time, with the grants of that run, and has no random numbers.
+With stalls of half a second, the polite crawl got 64% of its pages, while the giant used 47 of the 64 slots. Now it gets all of them, and the giant uses 44.
+
+**The fix** (0d27963). A crawl may go above its rate only while half of the burst stays free. The other half is for crawls that are below their rates.
+
+**Checked independently, with its cost.** Each cell is before → after, in per cent. The two builds ran side by side on a busy machine, with six cores each for the real processes.
+
+| on real processes | |
+|---|---|
+| the attack above: the polite crawls' rate, in three runs | 87, 87, 85 → 100, 99, 100 |
+| the same with three such giants | 97, 97, 100 → 95, 96, 97 |
+| `tight` on 8 × 4 slots, one run: worst share in five minutes | 94.8 → 95.2 |
+| a like mix, judged by the sites' log alone, on 10 × 3 slots and on 8 × 4, one run each | 92.4 → 93.9 and 96.0 → 95.8 |
+
+In simulation, with the commands of [entry 31](31-slots-as-a-mean.md#in-simulation), no mix's mean worst share in five minutes moved by more than 0.1 points, and all 500 random mixes kept the bound.
+The worst 30 s of any run fell from 95.9% to 94.0% on workers of 256 slots, and from 94.3% to 92.1% in `scale`. With 30 and 25 other seeds those fell by 1.3 and 1.2 points, while the means of the runs moved by 0.1 at most.
+A giant that loses six holders is repaid as before (99.1% → 99.0%). The package's scenarios passed with 12 seeds each, and the fault tests of a giant's cut-off holders and of a shortage of CPU passed 20 times in 20, with both builds.
+A crawl that the new rule refuses has a request open, and the end of any request makes the slicer look at it again, so it misses no wake-up.
+
+**What is still open.** The rule does not take back what a giant has. A quick giant takes half of the burst while a slower one is below its rate, and the slower then takes the rest.
+`TestTwoGiantsWhoseSitesStallKeepNoPoliteCrawlWaiting` is expected to fail: the polite crawl gets 63% of its pages, with the fix and without. Other simulated mixes of giants gave as little as 61%. Real processes have not shown so large a loss.
+On workers of one or two slots the rule changes nothing, since half of their burst is just the slot that is kept for new crawls. There one giant with these stalls leaves the polite crawl 81% to 90% of its pages.
+
+**The other attacks** were run again after the fix. One, with 1,000 crawls, was judged harmful once: a victim went from 93.3 to 79.2 pages a second. But its connections allow only 80, so the first figure was mismeasured.
+In six more runs with each build, that victim kept 79.1 to 79.6 pages a second without the fix, and 75.5 to 80.2 with it.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

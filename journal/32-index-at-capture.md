@@ -8,13 +8,13 @@ This reverses [decision 20](20-exports-and-monitoring.md), in which a coordinato
 - A crawl's first report or index took six hours a terabyte, at each coordinator, and again after each restart.
 - No record could be found by its URL. A renderer needs that while the crawl runs, and deduplication needs it for every page.
 - Fifty dashboards and four exports cost 40% of the pages per CPU-second.
-- Each sealed file was a key in the ledger until its crawl ended. 500 crawls of three weeks made 504,000 keys, and 193 MB in each coordinator (`git show eb2ae6c:spikes/review/RESULTS.md`).
+- Each sealed file was a key in the ledger until its crawl ended. 500 crawls of three weeks made 504,000 keys, and 193 MB in each coordinator (the spike `review`†).
 - WASAPI's first page read every retired crawl of the tenant, whatever time it was asked for.
 
 ## Who makes the entry
-We built both ways to have an index ready. The loser is 9036021, and caeb0a5 removes it. These are pages per CPU-second in `lab run cost --seed N`, one run after another on a VM of eight cores:
+We built both ways to have an index ready. The loser was 9036021†, and caeb0a5† removed it. These are pages per CPU-second in `lab run cost --seed N`, one run after another on a VM of eight cores:
 
-| seed | no index (646c7e9) | **at capture** | at sealing, by reading the records |
+| seed | no index (646c7e9†) | **at capture** | at sealing, by reading the records |
 |---|---|---|---|
 | 71 | 1,618 | 1,602 | 1,215 |
 | 72 | 1,612 | 1,626 | 1,180 |
@@ -126,7 +126,7 @@ Dashboards are within the aim, and exports are not. The lab's four clients downl
 In a profile, about half of that cost is making the text again, and the rest is reading, hashing and sending the WARC inside each WACZ. No index can save that half.
 The coordinators' peak memory in these runs rose from about 420 MiB to between 650 and 790, since they cache up to 160 MiB and collect garbage only at four times their live heap.
 
-We looked again, with three clusters side by side on a busy machine, and four cores for each process. A text of over 4 MiB is made twice, once to learn its length, so we tried streaming from 10,000 URLs on (ab48ffc):
+We looked again, with three clusters side by side on a busy machine, and four cores for each process. A text of over 4 MiB is made twice, once to learn its length, so we tried streaming from 10,000 URLs on (ab48ffc†):
 
 | pages per CPU-second (the coordinators' CPU-seconds) | nobody watches | dashboards and exports | the same, streamed |
 |---|---|---|---|
@@ -155,3 +155,103 @@ with such a part has no table of its own, and readers turn to its parts. So dama
 - After a gap, or in a crawl from an older release, sealing does not carry the hash on. A range of its WACZ then waits while the rest of the archive is read.
 - An old archive has a table for each file and none above them, so its lookups are as slow as it has files.
 - The log names a seed from a seed list by its number.
+
+## Bugs that were found later
+
+### L5: WASAPI's lists silently left files out
+
+**How it showed.** A backup that followed `next` missed files if a crawl was deleted meanwhile, or if a second coordinator held an older list.
+A crawl whose stored record was damaged or missing was left out without a word. It could not be deleted, and a missing one was a 404.
+
+**The cause.** Pages were offsets into whichever list the coordinator had made last. A retired crawl's record, its mark in its tenant's list, and a volume's list of files were each one object.
+
+**The fix.** `next` has a cursor with the last file and a random name for the walk, and a coordinator uses only a list that it made for that walk.
+Each of those objects has a spare, and lists take in both, so one lost object costs nothing. If both copies of a record are gone, the crawl is known as damaged by what else it left, and can be deleted.
+WASAPI then lists all other files, and its last `next` is an error. A field alone would not do, since WASAPI's clients do not know it.
+
+**Tests.** `TestAWalkYieldsEveryFileThatWasThereAllAlongOnce`, `TestWASAPIsNextPageIsNotShiftedByADeletion`, `TestNoOneObjectCostsAnEndedCrawlItsPlaceInAListOrItsOtherFiles`,
+`TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted`, and `TestContractOfDamage/its_record`.
+
+**The cost.** With [H8](#h8-sealed-files-piled-up-in-the-ledger-and-wasapi-read-every-crawl), a retired crawl is six small objects where it was two, and a list of old crawls takes twice the listings. A page that is asked for by number alone makes its list afresh.
+Crawls that an older release retired have no spares.
+
+**Checked independently,** with clients that count pages and with the operator's token, which found two more holes. The page after the last, asked for by number, was empty although files were lacking, and its `next` never null; it is now the same error.
+And the operator's WASAPI left out a crawl whose record was missing. A list that reads all crawls now lists the tenants' marks too, at two listings for each 1,000 crawls.
+
+**The operator's `GET /v1/crawls`** still left out a crawl whose record was missing, since that list was the records themselves. To merge all tenants' lists for each page would take thousands of listings.
+So a retiring crawl now leaves an empty mark under `ended/everyone/` too, and the list takes in both. Each new leader goes once through the tenants' marks, and adds one for each crawl of an older release, even if its record is gone by then.
+Until it has come to such a crawl, at a small read and two writes for each, the list is as it was.
+The tests are `TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing` and `TestTheOperatorsListNamesAnOlderReleasesCrawlWhoseRecordIsMissing`.
+It costs a seventh object for each retired crawl, six listings in place of four for a page of the operator's that reaches the store, and in each term two listings in the background for each 1,000 retired crawls.
+
+**Checked independently,** with an upgrade from f72ae09 on Ceph and on a folder, and with a slow store. The leader's pass trusted a listing of any age, and its writes had no time limit, but the ledger remembers a deletion for only an hour.
+So a crawl that was deleted during a slow pass came back as a damaged one, in its tenant's list too. The pass now looks for each mark again, and gives each crawl a minute (`TestAnOlderReleasesCrawlThatIsDeletedDuringASlowPassStaysDeleted`).
+
+That fix was checked independently, by reading, for a deletion before, between and after the pass's calls. Marks that land late are removed when the deletion expires, since its objects are then deleted once more. No defect was found.
+Its test fails with the fix undone. In 100 simulated runs with slow calls, lost answers and new leaders, no deleted crawl came back, and no other lacked its mark.
+
+### H8: sealed files piled up in the ledger, and WASAPI read every crawl
+
+**How it showed.** Each sealed file of a running crawl was a key in the ledger. WASAPI's first page read the record of every retired crawl, even to answer that nothing was new, and kept all files in memory.
+
+**The fix.** [Volumes](32-index-at-capture.md) merge sixteen files into one key, and sixteen of those again. A list with `crawl-time-after` had come to read only the crawls of the hour before that time.
+Now every crawl leaves a mark with the time of its last seal when it retires, so a list reads only the crawls that can have a file in it. A list keeps at most 200,000 files in memory, and goes on from its cursor.
+
+**Tests.** `TestAskingForNewFilesReadsNoRecordOfTheLastHour` and `TestFilesAreFoundByTimeWithoutReadingOlderCrawls`. The others in `upkeep/weeks_test.go` bound the ledger's keys.
+
+**The cost.** One more empty object, and its spare, for each crawl. A list without a time still reads all of the tenant's crawls, since WASAPI's `count` is of all pages. [Format 8 mended that](85-the-catalog-in-segments.md).
+
+**Checked independently,** by review of the marks' bounds in time, and by reading the last hour's crawls again, which fails its test.
+
+**Counted from outside,** on a busy machine, an empty answer beside 1,200 ended crawls once seemed to cost 641 reads where it costs 4. That count takes in every read of the coordinator while the call lasts.
+Six more runs on shared cores noted the objects' names, and two had such a count. In both, the coordinator was already making over 400 reads a second before the call, and none of the reads was of a crawl's record: nearly all were of the mark that proves whose store it is.
+The call itself took 2 s and 4 s then.
+
+Four later runs, side by side on two cores, noted every request. In each the call made four listings and read no record, although two of the runs counted over 2,000 reads.
+Ended crawls were still being moved to the store, a Python stand-in, which was swamped: in those two runs a listing sent straight to it took 14 s and 77 s.
+So the count measures how long the call waits beside upkeep. Upkeep may have yielded too little, as in [store 5](02-packs-and-sealing.md#store-5-upkeep-had-to-learn-twice-that-a-store-is-uneven); we did not check that.
+
+### review 5: a lookup missed URLs behind 1,000 others with the same key
+
+**How it showed.** A review found it. The index files a URL under the key that replay tools use, which leaves out a session's id. A lookup read at most 1,000 rows of one key from each table, and said nothing of the rest.
+So `/cdx` left the later ones out, a renderer could not find them and warned, and a retry or a deduplicated crawl stored them again. The WARC, the CDXJ and the WACZ had them all.
+
+**The cause.** The rows of one key are in the order of their times, so finding one exact URL means reading them all. The bound kept a site from making each lookup read its crawl's whole index.
+
+**The fix.** A lookup that reaches the bound now says so (`ErrCrowded`), and its two callers go on in other ways. No format has changed.
+- To find one URL, a node reads the key's rows once for each table, and keeps in its index cache a hash of each URL with the second of its fetch (`archive/crowd.go`). Later lookups read only the rows of that second.
+- `/cdx` goes through all of the key's rows in its tenant's turns, and keeps only those that can be in the answer. So `limit` and `closest` hold for any number.
+
+**Test.** `TestAURLIsFoundAmongAnyNumberThatDifferOnlyInTheirSession` in `archive/export`. It used to count what the bounded lookup returns, and now asks both callers, before and after sealing.
+
+**The cost.** There is none for keys with up to 1,000 URLs. With 100,000 URLs under one key and a store in memory, the first lookup took 70 ms, later ones 1 to 2 ms, and a call of `/cdx` 0.2 s.
+Each such URL takes about 16 bytes of the cache, and a node reads the rows again if they were pushed out. That reading takes no turn at the CPU, and goes on if its lookup gives up.
+
+It was checked independently, by reading, and by undoing the fix, which fails the test.
+
+**Checked independently.** The test fails with the fix undone. Lookups and `/cdx` agreed with a plain list in 16 random archives of up to 4,500 such URLs, with failures, long URLs, clocks that went back, old records, damaged tables and a tiny cache.
+One failed read makes the reading of a key's rows start over, so a store that fails reads often keeps such a lookup waiting.
+
+### review 7: WASAPI left out old crawls if it was asked for files before a time
+
+**How it showed.** A review found it, and a local cluster at ffef108 showed it. A tenant's crawl retired, and the cluster was restarted.
+Its file was then listed without a filter, but with `crawl-time-before` or `crawl-start-before` the answer was a 200 with a `count` of 0.
+So a backup that asked for one month's files lacked, without any error, every crawl that had retired before the coordinator started, or had left its cache.
+
+**The cause.** Such a list begins at the nine characters with which the ids of that time begin. The catalog lists the store only from a whole id, since any other cursor is not one of its own.
+It therefore had only the crawls in the ledger and in the cache. The tests of these filters had no others.
+
+**The fix.** The bound is filled up to a whole id. A time that is still to come sets no bound, since one like the year 9999 does not fit into an id.
+
+**Test.** `TestAListThatEndsAtATimeHasTheCrawlsThatOnlyTheStoreKnows` in `coordinator/upkeep`. The same local cluster now lists the file with either filter.
+
+**The cost.** Such a list reads the records that it used to leave out. With no bound but the upper one, those are all of the tenant's older crawls (H8).
+Whoever has collected files with one of these filters should list them again.
+
+**Checked independently.** The test fails without the fix, the local cluster lists the file only with it, and L5's two scripts still pass.
+`TestEveryCoordinatorFindsTheFilesBetweenAnyTwoTimesWhateverItRecalls` was added, which compares 300 pairs of bounds with a model, for four caches. It fails without the fix too.
+On real processes, 658 answers to two tenants and the operator were compared while eight crawls were in the ledger, in the cache, and only in the store: lists, WASAPI, every output, lookups, tenants' use, and repeated keys.
+A retry and a deduplicated crawl were made in the first and the last state. That found [review 10](03-garbage-and-retention.md#review-10-a-list-with-a-wrong-cursor-left-out-old-crawls) and [review 11](03-garbage-and-retention.md#review-11-an-ended-crawl-showed-settings-that-it-never-had), and with those mended no answer differed.
+Of 555 answers about crawls that f72ae09 had made and retired, only the tenants' `bytes` differed, as [operating.md](../docs/operating.md) says they do. No schedule's runs were among the crawls.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -5,7 +5,7 @@ So everything that grows is now bounded for each *tenant* too, and whoever reach
 [The table of bounds](../docs/architecture.md#what-a-tenant-can-make-grow) is in the architecture.
 
 ## The problem, and how we knew
-One tenant with default settings attacked another on four workers, at f72ae09 (`git show eb2ae6c:spikes/faults/RESULTS.md`). Ten things worked.
+One tenant with default settings attacked another on four workers, at f72ae09 (the spike `faults`†). Ten things worked.
 
 | the attack | what the victim saw |
 |---|---|
@@ -120,8 +120,8 @@ in that minute, and waited up to 20 s. Each such crawl gets its first turns earl
 - **That a crawl with resting hosts could count as crowded whenever the pool was full.** A crowded crawl gives a silent seed's host only 10 s, and the seeded outages lost pages that way. It now needs 256 such hosts.
 - **That a claim's weight was in its tenant's sum when it was charged.** It had just been taken out, so weights of 1 to 3 within a tenant came out as 1 to 2.
 
-## Later: attacks by someone who had the code
-[An independent search](../lab/reports/10-attacks-by-a-tenant.md) found seven more ways. Five are fixed, one of them in part. The worst came from a wrong guess of ours: that a bound on a record bounds the ledger's memory.
+## Later: attacks that used the code
+An independent search (`git show a22cef2:lab/reports/10-attacks-by-a-tenant.md`) found seven more ways. Five are fixed, one of them in part. The worst came from a wrong guess of ours: that a bound on a record bounds the ledger's memory.
 Raft keeps its latest 5,000 writes whatever their size, so changes to records of 770 KB took a coordinator to 7.9 GiB. A change now pays for the size of its record.
 
 ## Later: the ways that remained
@@ -196,7 +196,7 @@ We took nine of its mechanisms out, one at a time, to see whether widths had mad
 The doubling of a turn's wait for a slot is gone, as no request waits for a slot any more. The two seconds before a host is granted exclusively again only save calls, which no test counts, and they stay.
 
 ## Later: rendering, deduplication and webhooks
-[A second search](../lab/reports/12-more-attacks-by-a-tenant.md) found seven more ways, and has the figures. Most came from one wrong guess: that a bound on a count bounds bytes.
+A second search (`git show a22cef2:lab/reports/12-more-attacks-by-a-tenant.md`) found seven more ways, and has the figures. Most came from one wrong guess: that a bound on a count bounds bytes.
 Sixteen calls, 2,000 URLs, 10,000 requests and 1 GB of records were all bounded, and the tenant chose what each of them weighed. Only the chosen options were built.
 
 | what grew | other options | chosen, and why |
@@ -309,7 +309,7 @@ We had held that keeping a whole tenant away would punish honest ones. It need n
 | Charge the closure to the tenant as time at the host | The queue gives any idle moment to whoever is there, and one request in the victim's rest closes the host again |
 | Keep every tenant that has had one away for longer | A site that limits its rate answers so to all of them, and would then stand idle |
 | Begin only at a tenant's second in a row, or double each time | The first leaves the others a third. The second costs an honest tenant most, at a site that is often busy |
-| **The tenant that got the latest stays away for as long again, while another wants the host** | Chosen, and the only one built. The others get half of the host's time. Two tenants that took turns could keep it closed, [which was mended later](bug-S5-one-tenant.md#tenants-that-take-turns) |
+| **The tenant that got the latest stays away for as long again, while another wants the host** | Chosen, and the only one built. The others get half of the host's time. Two tenants that took turns could keep it closed, [which was mended later](#tenants-that-take-turns) |
 
 On simulated time the victim makes 500 of the 1,000 requests that it would alone. It first made 124 against an attacker that kept starting crawls, because the rule that keeps a connection for a resting crawl did not ask whether that crawl had to yield.
 The gate holds this in memory only, so a new leader may let the tenant back early, once.
@@ -335,7 +335,7 @@ Each is one run of `fairshare up` with two workers, while another tenant started
 | a new crawl with a banned `user_agent` every 2 s, and a `Retry-After` of 10 s | the victim made 199 requests in 80 s, of 400 alone, and 5 before the change. None fell into a closure | 15 ms |
 
 ## Later: a third search
-[A third search](../lab/reports/14-attacks-on-the-latest-changes.md) found seven more ways, and has the figures. Two of the four that we mended were work that no turn paid for, and one was a scan that is now an index.
+[A third search](../lab/reports/attacks.md) found seven more ways, and has the figures. Two of the four that we mended were work that no turn paid for, and one was a scan that is now an index.
 
 **A retry's named pages.** A holder takes a renderer's reply outside any share of its CPU. That had been safe only because a browser is far slower than a frontier, and the round that names a site's pages uses no browser.
 Only the last option was built.
@@ -364,3 +364,52 @@ We had guessed that the slowest part is always the one to blame. But an attacker
 **What we left.** The brake could divide its limit among a tenant's crawls on one worker, but on a large cluster they are all on different workers, so only the leader could make it fair.
 Browsers could run at the kernel's lowest priority, but honest renders would then time out on any busy machine; a renderer belongs on a machine or in a cgroup of its own.
 And a tenant that is refused again and again looks the same whether it provokes that or not, so the rule that it yields stays, with its price of half of such a host's time.
+
+## A bug that was found later
+
+### S5: attacks by one tenant with default settings
+
+All but one of these attacks had been mended by [the bounds on tenants](33-no-tenant-can-hurt-another.md). That one was a hundred crawls of 45,000 seeds each, with a delay of a minute.
+Another tenant's crawl then had 10 of the 16 slots that it was owed.
+
+Such crawls report far less demand than they have, so the leader took their demand for met. A crawl like that gets twice its booking as its rate, because it should never wait, and is not expected to use it.
+These did. The rates on a worker of 64 slots came to about 140, and every bucket was filled at half its pace.
+
+A flow that is in debt is now poured by its booking, and only a little more (`Flow.earning`). A polite crawl keeps its credit, and so its higher rate.
+The victim then holds its 16 slots. With the whole attack, its sites and the cluster on four cores, it saves 71 of its 80 pages a second, where it saved 50.
+
+**Test:** `TestCrawlsThatUnderstateTheirDemandLeaveANeighbourItsBooking`. **Cost:** on a full worker, a crawl that understates its demand waits for the leader to correct that.
+
+#### Two more ways at the API
+| how it showed | fix | test |
+|---|---|---|
+| Lists of ended crawls, and calls for ids that never were, made reads of the store that nothing bounded | Each tenant gets 2,000 such reads a second, and may save up 50,000 | `TestReadsOfEndedCrawlsArePacedForEachTenant` |
+| One tenant's ended crawls pushed all others' out of a coordinator's memory, so their lists needed the store | The tenant that takes most loses its oldest | `TestOneTenantsCrawlsPushNoOthersOutOfMemory` |
+
+#### Strangers' calls
+Checked independently, a stranger who asked for `/openapi.json` on 1,000 connections kept users waiting for over 5 s. One who never read the answers held 8 GB of the kernel's memory, and one who asked for thousands of ranges of a dashboard's file took 1 GB of the coordinator's.
+A tenant could do the same outside its own limits.
+
+The answer to any call without a valid token or link is now paced, by address and in sum, and by its bytes. Only that answer waits, so a stranger behind the operator's proxy delays no user. The dashboard's files are served whole.
+In the same flood, users' calls take 3 ms at the median, and 0.4 s at worst. **Tests:** `TestStrangersCallsArePaced`, `TestFloodOfStrangersGetsFewBytesAndDelaysNoUser` and `TestFloodOfHealthChecksIsSlowedAndNeverRefused`.
+**Cost:** during a flood, the dashboard may not load for whoever shares its address, or for anyone if it comes from four addresses or more.
+
+#### Tenants that take turns
+Only the tenant that got a host's latest `Retry-After` stayed away. So two tenants whose `user_agent` a site bans kept it closed, and a third made 2 requests in ten minutes.
+Now all that got one of the last eight stay away too, if those followed each other closely, but only while a tenant that got none wants the host. A site that refuses everyone is treated as before.
+**Test:** `TestTenantsThatTakeTurnsAtProvokingRetryAftersCannotKeepAHostClosed`. **Cost:** an honest tenant whose `Retry-After` is followed at once by another's waits that one out twice too.
+
+#### What stays open
+[The promises](../docs/promises.md#what-one-tenant-can-still-do-to-another) describe each. These tests were expected to fail, and [four of the rows have been dealt with](79-five-more-bounds.md) since.
+
+| what | why | test |
+|---|---|---|
+| The rate of strangers' connections | A caller is known only after its handshake, and pacing by address would hold up every user behind a proxy | `TestStrangersConnectionsArePaced` |
+| A coordinator's cores | Each tenant has bounds, and their sum has none. The longest honest list needs the whole burst | `TestTenantsCannotTakeACoordinatorsCores` |
+| Waits at a shared host | Politeness allows no second connection, and a `Retry-After` binds everyone | `TestNoTenantKeepsAnotherWaitingAtAHost` |
+| Narrowing a widened host | A slow answer may be the site's own trouble, whoever gets it | `TestOneTenantsSlowAnswersNarrowAWidenedHostForNoOther` |
+| Passing a quota | What is stored must be committed | `TestAFastTenantStopsAtItsQuota` |
+| Webhooks at a bystander | Standard Webhooks has no step in which a receiver consents | `TestASiteThatForbidsUsGetsNoStreamOfWebhooks` |
+| A renderer's threads, and its only browser | The first needs a cgroup, and the second another browser | `TestAPageCannotRunManyThreads`, `TestAHostilePageOnTheOnlyBrowserDelaysNoOtherTenant` |
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

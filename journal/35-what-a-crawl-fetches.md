@@ -1,7 +1,7 @@
 # 35. What a crawl fetches
 
 ## The problem
-Our link search was right on the synthetic web. Crawls of other people's software showed what it lacked (`git show eb2ae6c:spikes/review/RESULTS.md`). The archive of a site generator with hydration held a third of
+Our link search was right on the synthetic web. Crawls of other people's software showed what it lacked (the spike `review`†). The archive of a site generator with hydration held a third of
 what a browser asks for. A wiki of 30 articles never ended. With `max_pages`, most saved pages had no images. A page behind a cookie could not be had at all.
 And a manual that scripts build was reported as "finished", with no text in it.
 
@@ -105,3 +105,117 @@ The test site was wrong. MediaWiki had cached the home page before the articles 
 page, which leads back to the home page once in 13 times with 12 articles. With `--exclude Special:Random` a crawl saved 82 URLs every time, which was all that anything linked to.
 
 Nothing is cached during the import now, and the same crawl saves 285. Our mistake was to repeat the run rather than to ask which 83 URLs it had.
+
+## Bugs that were found later
+
+### review 20: cookies that browsers keep were dropped
+
+**How it showed.** A review found it. A site set `consent={"seen":true}` and redirected its front page to itself. The crawl did not keep the cookie, saved only the redirect, and warned that its seed had failed.
+The same held for a value with a backslash or a letter such as `ü`, and for a name such as `user[id]` or `app:session`. A site that showed another page to a client without its cookie would have had that page saved, with no warning.
+
+**The cause.** `Set-Cookie` was read by `net/http`, which keeps close to what section 4 of RFC 6265 asks of servers. Section 5.2 has clients take much more.
+Our test compared the jar with the standard library's, and so could not see it.
+
+**The fix.** The name and the value are cut out as section 5.2 says, and `net/http` reads only the attributes.
+A cookie is still dropped if it has a control character, which no request may carry. No format has changed.
+
+**Test.** `TestCookiesThatBrowsersKeepAreSentBack` in `web/cookies`. The crawl above now saves the page, and all that it leads to.
+
+**The cost.** One short string is made for each `Set-Cookie`. It was not measured.
+
+**Checked independently.** The test fails without the fix. Two million random headers, with control characters, quotes and broken UTF-8, went through the old parser and the new.
+Every cookie that was kept could be marshalled and read back, made one pair in one header line, and went neither to another site nor, if secure, over http.
+The fix as first written dropped a cookie with a stray carriage return beside its name or at the end of its value, which had been kept. That is now trimmed as before. A second independent check, with three million random headers, found that mend right, and added a test for the name.
+The only other change to a cookie that was kept before is that spaces at the start of its value are removed, as section 5.2 says.
+A large cookie that used to be dropped now counts towards its site's 8 KiB, and so can push out older ones.
+
+#### A later fix: cookies that are not UTF-8
+
+**How it showed.** The first fix still dropped `city=Zürich` if the site wrote it in Latin-1, since the log and the messages between workers keep cookies as protobuf's strings, which must be UTF-8.
+
+**The fix.** A name or a value that is not UTF-8 is stored as a NUL and its base64, and is decoded only for the request's header (`web/cookies/packed.go`).
+No cookie has a NUL of its own, so nothing that is stored already changes its meaning. Name and value are packed apart, so a cookie replaces its namesake whatever their values are.
+
+**Older nodes.** `wire.Format` stays 6, so nodes of ffef108 can share a cluster with these. Such a node would fail every request to the site if it put the NUL into a header.
+So the cookie's expiry is stored negated. The older node takes the cookie for expired: it never sends it, and as holder it drops it. It did no better before.
+Fields of bytes would be plainer, but an older node refuses a message whose string is not UTF-8, and a log with a field that it does not know. Either would have needed a new format.
+
+**Tests.** `TestACookieInLatin1IsSentBack` takes each cookie through a result, a log entry and a lent visit. See also `TestCookiesReplaceTheirNamesakesWhateverTheirBytes` and `TestAnOlderNodeTakesACookieThatItCannotReadForExpired`.
+The case `cookies` of `TestContractOfFetching` now needs a cookie in Latin-1 as well, before and after its holder lets go.
+Once, a million random headers went through one list, which this code and that of ffef108 parsed and changed in random turns. The older code always sent just those of its cookies that are UTF-8.
+
+**The cost.** A packed name or value counts for a third more towards its site's 8 KiB. A cookie of 4,096 bytes, the most that browsers keep, still fits.
+Until an upgrade has ended, an older node can lose such a cookie, and the crawl then goes without it until the site sets it again.
+Cookies that used to be dropped now take room, so two of 3,100 bytes that are not UTF-8 push out all that their site set before.
+
+**Checked independently.** The three tests and the case `cookies` fail without the fix, and the changed cases are as strict as before. A million random headers, with NULs, line ends, forged marks and all kinds of expiry, went through a list and a plain model of one, which always agreed.
+No header that this code or that of ffef108 made from such a list had a control character, and 50,000 large cookies kept within both bounds.
+Three clusters of real processes each crawled 40 hosts of one site. A second worker borrowed visits, and took the crawl over when its holder was killed. With two new workers, cookies in Latin-1 went both ways and outlived the holder.
+With a worker of ffef108 as holder or as borrower, no URL failed, and every request had the cookie that is UTF-8.
+No test failed if a packed cookie kept its room after it had expired. One does now.
+
+### review 21: some lazy images were not fetched
+
+**How it showed.** A review found it. The API's page promises that any `data-` attribute with the path of an image is an embed. But these were left out, with no warning:
+- `data-original`, `data-lazy-src` and the other names that we know, on an element that is no image, video or frame, such as `<div data-original=/a.jpg>`. An unknown name was followed there.
+- `data-src` on a link or a table's cell, as galleries have it.
+- All but the first of an element's other attributes, as in `<img data-thumb=/t.jpg data-large=/l.jpg>`.
+- `data-original` or `data-lazy-src` behind a flag such as `data-lazy=true`.
+
+**The cause.** The rule for any name saw only the names that had no rule of their own, and kept one value for an element. Several of the known names also shared one place, in which the first won.
+
+**The first fix.** The rule saw every `data-` attribute, and kept up to eight for an element. `data-original` and its like got a second place, which only a value that looked like a URL could take.
+
+**Test.** `TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed` in `web/links`. A crawl of a page with the first and the third case saved one of its three images, and now saves all.
+
+**The cost.** A crawl fetches every size of an image that an element names, where it fetched one. The scanner's speed was not measured again.
+
+**Checked independently.** The test fails without the fix. The fix as first written had three faults of its own, which are mended.
+Those mends were checked independently in turn: the tests fail with each undone, nine hostile documents took linear time, and a million random elements went through this scanner and that of ffef108.
+- It read the first value of `data-lazy` and its like again for each later one. One element with a long value and many repeats took 1.9 s at 256 KiB and 21 s at 1 MiB, where it had taken 8 ms, and a page may have 16 MiB. Now each value is judged only when it is met. `TestHostileDocumentsTakeLinearTime` has the case.
+- It fetched `data-srcset="/a.jpg?w=400 400w, /a.jpg?w=800 800w"` on a `div` as one URL, and likewise `data-original="url(/a.jpg?v=1)"`, since the query hid the rest. Neither counts as the path of an image now.
+  The second check found that this lost a single image with white space after it, if its attribute's name ended in `srcset`. And a set under another name, such as `data-bgset="/a.jpg?v=1 180w, /b.jpg?v=1 360w"`,
+  was still fetched as one URL, as in ffef108. Both are mended: a value with a width or a density is no image's path, whatever its name (`TestASetOfImagesIsToldFromOneByItsValue`). The third check is below.
+- It lost two images that were found before: `data-src` behind eight other images, and a URL whose slashes are character references, before a flag.
+
+#### A later fix: any number of them
+
+**How it showed.** A ninth such attribute of one element was not followed. For the same reason, that a tag had a fixed number of places, these were lost too unless they were the path of an image:
+a third URL under `data-original` and its like, a second under `data-bg` and its like, and `data-lazy-srcset` beside `data-srcset`.
+
+**The fix.** A tag keeps none of its data attributes, only where the first that may be followed begins. Once the tag is known to be whole, it is read again from there, and `lazySyntax` judges each attribute by itself.
+That takes no memory, and no byte is read more than twice in a scan.
+
+**Tests.** `TestAnyNumberOfDataAttributesOfOneElementAreEmbeds` has up to 524,288 images on one element, and bounds what is allocated. `TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed` has the other cases.
+Three of its cases had stated the bound, the order that it caused, and that a second srcset is ignored, and now state the opposite.
+Once, a million random documents went through the old scanner and the new. No URL was lost.
+
+**The cost.** One element of 16 MiB with 1.2 million images took 0.3 s and 4 MiB, and one of 1 MiB took 20 ms. A page of Python's manual took 55 µs, against 54 (medians of five runs, which ranged from 52 to 69).
+An attribute that a tag repeats is followed each time, although a browser sees only the first.
+An element whose only attribute of interest is a `data-srcset` that holds no URL no longer counts as something to see, when we judge whether a page needs a browser.
+
+**Checked independently.** The tests fail without this fix, and without the rule on widths and densities. 600,000 random elements went through this scanner, the one before it and that of ffef108.
+The second reading lost no URL, and 18 hostile documents took linear time, at most 0.8 s for 15 MiB. The three changed cases and the changed comparison with the tokenizer are as strict as before.
+On two million random pieces of markup, the scanner and the tokenizer disagreed only where the name of a data attribute occurred twice. The check found these faults, whose mends nobody else has checked:
+- The rule on widths lost a single image whose path began like one (`400w,300h/a.jpg`), or had one after a non-breaking space. Now only a word after ASCII white space counts.
+- A colour or a gradient under `data-bg` and its like, such as `rgba(0,0,0,.5)`, was fetched as a URL, and an image behind the gradient was lost. That was so in ffef108 for an element's first such attribute, and had now spread to the others.
+  A value that begins with `rgb(`, `rgba(`, `hsl(`, `hsla(`, `linear-gradient(` or `radial-gradient(` and ends in a parenthesis is now read as CSS (`TestALazyBackgroundThatIsCSSIsNoURL`).
+- No test failed if the second reading did not skip a slash between attributes, or if `data-srcset=auto` was followed. Both have a case now.
+
+The rule on widths has a price. `data-a="/a.jpg?text=Zoom 2x"`, with a bare space, cannot be told from a set of one image, and is no longer followed (`TestAnImageWhoseQueryEndsLikeASetIsAnEmbed`, expected to fail). We kept the rule, since without it every such set is fetched as one made-up URL.
+
+### review 9: a header that was given twice lost its first value
+
+**How it showed.** A review found it. `fairshare crawl -H 'Cookie: session=x' -H 'Cookie: consent=y'` made a crawl, and it had only the second cookie. Since values are never shown, nobody could see that.
+
+**The cause.** A crawl has one value for each name, and the command line put the later over the earlier.
+
+**The fix.** That is a usage error, whatever the name's case, and the message says to join the values.
+
+**Test.** `TestAHeaderThatIsGivenTwiceIsRefused` in `cli`.
+
+**The cost.** A flag can no longer replace a header of a `@FILE`.
+
+**Checked independently.** The test fails without the fix. By reading, the flags are read only once, and the message has the name and no value.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -4,7 +4,7 @@ A crawl with a *base* looks each URL up in the base's [index](32-index-at-captur
 A retry looks up each link in the same way. Neither adds a message, a field of a head, or a lasting key in the ledger.
 
 ## The problem
-A second crawl of an unchanged blog stored all its 19 MB again (`git show eb2ae6c:spikes/review/RESULTS.md`), and a crawl with a hole could only be repeated whole.
+A second crawl of an unchanged blog stored all its 19 MB again (the spike `review`†), and a crawl with a hole could only be repeated whole.
 
 ## Where the lookup happens
 We weighed these on paper, and built the last.
@@ -147,7 +147,88 @@ once for each crawl in which it finds originals. The mark does not say where the
 - A WACZ's index took the originals' offsets from a pooled buffer, which carried on from the last download. pywb did not notice. A test that reads ranges at another node did.
 
 ## Limits
-- An original was not read when a revisit was written, until [a later fix](bug-store-1-revisits-of-lost-originals.md). A worker that meets a damaged table makes it again, as a coordinator would.
+- An original was not read when a revisit was written, until [a later fix](#store-1-a-revisit-could-name-an-original-that-was-already-lost). A worker that meets a damaged table makes it again, as a coordinator would.
 - A WACZ with originals, or a range of any download with them, waits while they are all read.
 - A chain is deleted newest first. A base that cannot be sealed keeps its dependents in the ledger.
 - A retry reads the old index while its caller waits, at 0.8 s for each million URLs, and up to four times if its seeds need a list.
+
+## Bugs that were found later
+
+### store 1: a revisit could name an original that was already lost
+
+**How it showed.** A base's sealed file was removed, and nothing had read it since. The next crawl counted its pages as saved, but stored only revisits, so their payloads were nowhere. Every later crawl of the chain would have done the same.
+
+**The cause.** A revisit was made from the base's index alone.
+
+**The fix.** A worker reads the original first, and stores the page in full unless it is sound (`archive/original.go`). A small sealed record is judged by gzip's checksum, and any other by those of its spans. Nothing is held in memory.
+
+**Tests.** `TestNoRevisitNamesAnOriginalThatWasLostUnnoticed` and `TestOnlyAnOriginalThatCanBeReadCountsAsHeld`.
+
+**The cost.** One read from the store for each page that the base has, of about that page's stored size, and inflating it, which is outside the crawls' turns at the CPU. That is less than storing and sealing the page again would take.
+
+**Checked independently,** by review, and by believing the index again, which fails the first test.
+
+### ledger 4: a retry crawled its site again if the store was away for a moment
+
+**How it showed.** A retry follows only the links that the old crawl lacks. For 5 s after any failed lookup every link counted as new, so it saved pages again that the old crawl has.
+
+**Cause.** It shared its lookups with deduplication, which must not wait for the store.
+
+**Fix.** A retry's lookup waits out an outage (`Earlier.Has`). It does not wait for a crawl that is deleted or damaged.
+At first it gave up after ten minutes, and then saved pages again (H11). It now waits for as long as the outage lasts. A lookup has 5 s, which a store that is only slow might never meet, so each try gets more time, up to 65 s.
+
+**Test.** `TestARetrysLookupWaitsOutAnOutage` in `archive/export`.
+
+**Cost.** A retry stands still while the store is away, when it could save nothing anyway. It also does while the store answers a read of the old crawl's index with any error other than "not found".
+
+**The wait without a limit was checked independently,** by review of each error that a lookup can end with, and by putting back the ten minutes and the fixed 5 s, each of which fails the test.
+
+### review 1: a retry of a large crawl that had just ended saved its pages again
+
+**How it showed.** A review found it. A retry follows only links to what the old crawl lacks, but until that crawl was sealed it could take all the unsealed pages for new.
+
+**The cause.** A lookup leaves out the unsealed records if their entries would take more than an eighth of the worker's index cache, or if the tenant has read that much in the last 5 s.
+That suits deduplication, which then stores a page in full. A retry got the same "not found", and nothing told it that the answer was partial.
+
+**The fix.** Such a lookup is not sure (`Earlier.TryHas`), and the retry waits and asks again. The old crawl has ended, so its sealing is due already.
+
+**Test.** `TestARetryFindsPagesThatAreTooManyToLookUpBeforeTheyAreSealed` in `archive/export`.
+
+**The cost.** Such a retry follows no link until the old crawl is sealed, and for up to 15 s longer.
+
+**Checked independently,** by review, and by undoing the fix, which fails the test.
+
+### review 2: a retry followed its scripts' links to old pages if one lookup failed
+
+**How it showed.** A review found it. [A worker waits](#ledger-4-a-retry-crawled-its-site-again-if-the-store-was-away-for-a-moment) while the retried crawl cannot be read, but a renderer took every link of the round for new, and the retry saved those pages again.
+If the old crawl had been deleted, each round also kept its browser's turn for seconds, while the lookup tried again.
+
+**The cause.** The renderer used the lookup that is meant for deduplication, and ignored its error.
+
+**The fix.** The round fails unless the lookup is sure, and the holder calls again. A crawl that is deleted, or whose record is damaged, is passed over at once.
+
+**Test.** `TestARetrysRoundTakesNoLinkForNewUnlessTheOldCrawlLacksItOrIsGone` in `renderer`.
+
+**The cost.** A retry's round that finds new links makes one more call to a coordinator for each old crawl. If rounds fail for all of `embed_wait_s`, the pages are given up with a warning, as in any outage.
+
+**Checked independently,** by review of whether a round can fail for ever, and by undoing the fix, which fails the test.
+
+### review 6: a retry skipped links to pages that no crawl had saved
+
+**How it showed.** A review suspected it, and a local cluster showed it. Two pages that link to each other fail. A retry with `max_pages` of 1 asks for one, which fails again.
+A retry of that retry saves it, and skips its link to the other as `in_retried_crawl`.
+
+**The cause.** The lookup took any entry of an old crawl for a page that it has, also that of a failure. That is harmless in a first retry, whose seeds are all those failures. But a later one has only the failures of the crawl before it.
+
+**The fix.** An entry that needs a retry counts as not found (`Earlier.TryHas`).
+
+**Test.** `TestARetryTakesNoURLThatWentWrongForOneThatAnOldCrawlHas` in `archive/export`.
+
+**The cost.** A link to one of a retry's own seeds is no longer counted in `skips`. It is dropped like any link that the crawl has seen.
+A failed page that no link of the later retry leads to is still not asked for. Retrying the first crawl again gets it.
+
+It was checked independently, by reading, and by undoing the fix, which fails the test.
+
+**Checked independently.** The test fails with the fix undone. On a local cluster, a retry was cut short and then retried twice. Every page was saved, and none that an earlier crawl had was fetched again.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -54,3 +54,53 @@ We followed the tutorial as a tenant, and looked at every page.
 ## Releases
 GoReleaser builds the archives and the package from one short file. The package enables and restarts nothing, since a node needs its secrets first, and a cluster is upgraded in a certain order.
 We expected the renderer's unit to fail, as `DynamicUser` restricts much and the renderer makes namespaces. It worked unchanged. [The report](../lab/reports/release.md) says what was tried, and what could not be.
+
+## Bugs that were found later
+
+### L8: the command line destroyed or corrupted the user's files
+
+| how it showed | cause | fix |
+|---|---|---|
+| A command that was repeated while its site was down replaced a good archive by an empty one | It saved before it judged | A crawl that did not finish, or saved no seed, is written beside an existing archive |
+| With `2>&1 \| tee log`, Ctrl-C wrote no archive, and `up` left its nodes running | Ctrl-C ends `tee` too, and the next message raised SIGPIPE | The signal is caught |
+| Two downloads to one name, or one that resumed after a power cut, exited with 0 and a corrupt file | The part had no lock, and its length was trusted | The part is locked, and kept only up to its last sound gzip member |
+| `-o LINK` replaced the link, `-o /dev/stdout` got a line of text after the archive, and a private file became readable | The name was taken as it was given | Links are followed, standard output is recognised, and the mode is kept |
+
+Two small things went with it: `--json` escapes the control characters that it passed to the terminal, and the progress line says when a crawl waits for a full disk.
+
+**Tests:** those in `internal/cli/output_test.go`. `TestCrawlFromSubmissionToDeletion` used a part of zeros to see that a download resumes, which was the bug itself. It now marks a byte that no checksum covers.
+
+**Cost:** resuming unpacks the part once.
+
+Checked independently by reading it for links, pipes and parts, and by undoing the spare name, the lock and the check of a part, each of which a test noticed.
+
+### W9: behind a 301, the command line reported changes that it had not made
+
+With `http://` in `FAIRSHARE_URL` and a proxy that redirects to https, `delete`, `set` and `crawl --detach` exited with 0, and nothing had changed.
+After a 301, 302 or 303, Go's client repeats any call as a GET, and the answer to that passed for the change's. `fairshare status .` was redirected to the list, and panicked.
+
+The client now follows no redirect that changes the method, and its error names the address to use. It sends no path that a server would redirect to another call.
+
+**Test:** `TestNoChangeIsReportedThatARedirectHasTurnedIntoARead`. **Cost:** none.
+
+Checked independently by reading it for other redirects, and by undoing it, which the test noticed.
+
+### real 6: the dashboard excluded a pattern that had not been entered
+
+**How it showed.** With the page's calls delayed at random by up to 0.9 s, `TestLibrarianArchivesASiteByKeyboard` failed in 1 of 15 runs.
+It had entered one pattern and typed another for a preview, and the second was excluded.
+
+**The cause.** The form first read the crawl's list, and only then its own field, which could have changed meanwhile. An exclusion cannot be undone for URLs that were queued.
+Reading the code showed two more races. A preview that was abandoned between its head and its body threw an error, which fails any test of the dashboard.
+And a test could press Enter in a form that was still busy, and so ignored it.
+
+**The fix.** The field is read when it is entered, and an abandoned preview throws nothing. The tests wait until a control's form is not busy.
+
+**What shows it.** `TestTypingOnWhileAnswersAreLateExcludesOnlyWhatWasEntered` shows both faults of the page.
+
+**The cost** is none.
+
+**The form for signing in** had the same race: it read its field again after the token had been checked, and kept that. It now reads it once.
+`TestTypingOnWhileSigningInKeepsTheTokenThatWasChecked` failed 3 times of 3 without that fix, and passed 30 times of 30 with it.
+
+**Checked independently.** The test of exclusions passed 30 times of 30 under the race detector, and shows both faults with the old script. Only the form for signing in also read a field after a wait. `focus` waits longer than it did, and checks no less.

@@ -55,7 +55,7 @@ Silence is counted in the leader's pulses, so an election adds none. The price i
 **Priority.** `up` raises the workers' niceness until all those on a core weigh as much as one thread of a coordinator. We did not measure that apart from the brake at the end. It is no help on separate machines, where coordinators should have cores of their own.
 
 ## Before and after
-From 50 s to 100 s, by the sites' log in the run's record. Before is 5081189. The seed is 1; second figures, and the second row, are of seed 2. With CPU to spare, 100 workers get about 620 answers a second, and 150 about 870.
+From 50 s to 100 s, by the sites' log in the run's record. Before is 5081189†. The seed is 1; second figures, and the second row, are of seed 2. With CPU to spare, 100 workers get about 620 answers a second, and 150 about 870.
 
 | too little by | | answered a second | aborted | the worst giant's answers | the worst steady crawl's, of 5 | start p50; p99 | leases lost in the run |
 |---|---|---|---|---|---|---|---|
@@ -79,10 +79,12 @@ Between 20 s and 40 s after the shortage, which is one request of a giant later,
 - **At four times, the calls that keep 300 workers alive take most of the core.** No limit on visits helps there. Run fewer, larger workers.
 - **The first 20 s of a sudden shortage** still abort 180 to 340 requests a second, since those were begun before it. Start p99 was then 1.1 to 3.7 s, and once 14 s.
 - **Giants lose first, and whatever their weights.** Each gets what its holder can bear. In a mild shortage their slots pass to and fro between them, and we think that most of the remaining aborts are the slicer making room.
-- **In a mild shortage the brake [does harm](bug-P1-shares.md#how-low-a-giant-falls-when-cpu-is-short),** and [four attempts](bug-P1-shares.md#four-attempts-to-mend-the-brake) to mend that failed.
+- **In a mild shortage the brake [does harm](30-turns-and-addresses.md#how-low-a-giant-falls-when-cpu-is-short),** and [four attempts](30-turns-and-addresses.md#four-attempts-to-mend-the-brake) to mend that failed.
 - `thousand` itself was not run again on a starved machine.
 
 ## Wrong guesses
 - **That aborts took the CPU that was missing.** At 1.3 times, the same number of pages is saved with and without them. They waste the sites' work, and they starve the giants.
 - **That a late timer shows the wait.** Go runs a timer's goroutine first. A holder's timers were 26 ms late while its exchanges took 160. The reading now waits its turn behind the calls that have queued.
 - **That the limit could go as soon as no crawl reached it.** A holder that has just lost its loans is punctual, took 1,800 visits, and lost them again. The worker must be calm as well.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -4,7 +4,7 @@ At full speed a CPU-second saves about 2,000 pages, and on the ordinary day a qu
 under 1.2 cores at the design target. **All three are missed.** We removed calls and wake-ups, took work off the leader, and now recommend one large worker for each machine, which gains more than all the rest.
 
 ## The result
-f72ae09 and 794e122 ran alternately on an otherwise idle machine of 32 cores. Each run was cut to 160 s, and a twentieth of the archives was checked.
+f72ae09 and 794e122† ran alternately on an otherwise idle machine of 32 cores. Each run was cut to 160 s, and a twentieth of the archives was checked.
 
     lab run ordinary-day --set duration=160s --set drain=1s --set watch.sample=0.05
     lab run ordinary-day ... --set cluster.workers=8 --set cluster.slots=2400 --set cluster.memory_mib=2048
@@ -48,7 +48,7 @@ A small worker saved 15 pages a second, and made 15 calls. Eight were exchanges 
 Three coordinators take 1.1 to 1.3 cores for 2,000 crawls. Their profile is flat: the clients' 1,000 status calls a second and etcd's applying are a sixth each, and raft's messages and log a fifth.
 
 ## What we changed
-- **Fewer exchanges** (406cb35). A borrower without news calls twice a second, not four times. While its holder has visits to spare, it gathers news for a 32nd of a request's duration.
+- **Fewer exchanges** (406cb35†). A borrower without news calls twice a second, not four times. While its holder has visits to spare, it gathers news for a 32nd of a request's duration.
   The price is that a recall reaches it up to 250 ms later. A loan ends as soon as before.
 - **No timer for a pause that has passed anyway.** Four loops slept for their least gap, and then waited for work. They now wait first, which spares a dozen wake-ups a second.
 - **Workers leave the leader.** We had [rejected that](18-scale.md#a-thousand-workers-on-one-machine), since after an election they might move to the coordinator that has just died. Now a worker
@@ -61,7 +61,7 @@ Side by side at a tenth of the size, the workers' CPU for a page fell from 1.84 
 failed too, as every cluster stood still for the same 40 s. We suspect the machine's disk, and kept no logs.
 
 ## What did not pay
-**Processing pages in batches** (f9a75e1, removed in 16b4243). After other work has emptied the processor's cache, a standard page takes 529 µs and not 262, since the compressor's table has 512 KiB.
+**Processing pages in batches** (f9a75e1†, removed in 16b4243†). After other work has emptied the processor's cache, a standard page takes 529 µs and not 262, since the compressor's table has 512 KiB.
 So an idle worker let up to 16 responses wait for up to 400 ms, where their links were not needed yet. We expected 12%. Side by side it saved 3%, 3% and -1% on small workers, and nothing on a large one.
 The compressor's part of the profile did fall. We did not find where the gain went.
 
@@ -84,3 +84,5 @@ Level 1 takes 327 µs with a cold cache, but its archives are 3% larger. On the 
 We [had seen](31-slots-as-a-mean.md) barriers stall for 50 to 100 ms with that period, and could not make it happen again. With 2,000 crawls on 40 workers we timed every write to the ledger for a minute, and what else has that period.
 Writes took 15 ms at p99 during etcd's compaction, 12 ms during the witness's snapshot, and 15 ms otherwise, and none took over 26. Start at p99 was 39 and 62 ms in two runs. That store was nearly idle, so we
 suspect deletes on a busy disk that the ledger shares with it. The four rounds of raft in a start remain.
+
+† This is [lost](README.md#lost-commits). 6dab2e5 is the first later commit that exists.

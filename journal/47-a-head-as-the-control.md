@@ -1,6 +1,6 @@
 # 47. A HEAD as the control
 
-This replaces most rules of [23](23-hosts-in-trouble.md), and reverses the choice in [L2](bug-L2-wait-for-a-control.md). The code is `internal/partition/trouble` and `internal/gate/pace.go`.
+This replaces most rules of [23](23-hosts-in-trouble.md), and reverses the choice in [L2](23-hosts-in-trouble.md#l2-passing-trouble-at-a-site-cost-tiny-crawls-their-last-pages). The code is `internal/partition/trouble` and `internal/gate/pace.go`.
 
 ## The problem, and how we knew
 Only another page showed that a host was well, and a saved page was never asked for again. So a crawl whose last page always failed waited for an hour, and then did not even archive the error.

@@ -4,13 +4,13 @@ The code is `internal/ledger/witness`, and `reserve.go` and `apart.go` in `inter
 
 ## The problem, and how we knew
 Coordinators must write to the store to convene, and users need the coordinators to make room in it. So a full store was made to record an epoch by deletions, with spares, offers and guards.
-An upload that lands late can undo a deletion. [Two rounds of fixes](bug-L1-old-disks.md#late-uploads-and-a-full-store) opened holes as fast as they closed them, and six were left.
+An upload that lands late can undo a deletion. [Two rounds of fixes](24-the-store-witnesses-the-ledger.md#late-uploads-and-a-full-store) opened holes as fast as they closed them, and six were left.
 Convening was also slow. A restore admitted crawls after 4 s or more, and with a slow or failing store a start took up to 15 s.
 
 ## A full store
 | option | result |
 |---|---|
-| More spares and markers | Each attempt mended one case and broke another: see [what was left](bug-L1-old-disks.md#what-is-left) |
+| More spares and markers | Each attempt mended one case and broke another: see [what was left](24-the-store-witnesses-the-ledger.md#what-is-left-1) |
 | [No etcd](48-a-ledger-without-etcd.md) | A full store stops that ledger too |
 | Ballast in a bucket | Ceph's gateways cache a quota, and still refused writes 30 s after it was deleted |
 | In a folder, other writers stop early | Not built. It holds neither against other programs nor under a user's quota |
@@ -28,7 +28,7 @@ On a folder of 64 MB that another program had filled, all coordinators were rest
 `witness` has 1,407 lines where it had 1,445, although it now also calls replaced coordinators. `store` has about 260 more.
 
 ## A set that has been replaced
-[Waiting at every convening](bug-ledger-9-an-idle-set-served-on.md) had cost 2.5 s, and did nothing for a set that is cut from the store. Now a claim lists its coordinators' addresses, and whoever closes it calls them.
+[Waiting at every convening](24-the-store-witnesses-the-ledger.md#ledger-9-coordinators-that-had-been-replaced-served-on-while-they-were-idle) had cost 2.5 s, and did nothing for a set that is cut from the store. Now a claim lists its coordinators' addresses, and whoever closes it calls them.
 After an ordinary restart those are its own, and answer at once. If one does not answer, the new set waits for a second, in which the store tells the old one.
 
 Our first thought was that the call should stop them. But whoever tries out a copy of the bucket would then stop the real cluster. So the call only makes them answer nothing until their own store says that they are still in charge.
@@ -60,11 +60,11 @@ So is a first request that took 2.2 s on good disks soon after a restore, when t
 Coordinators that meet a wrong store now wait for the right one. Only a new folder that cannot be made still ends the process.
 
 ## A finish that is not shown
-A crawl is shown as running until the store has its finish, and [could not be stopped](bug-ledger-13-a-restarted-coordinators-list.md) meanwhile. A change now takes the finish back in its own transaction, on condition that the witness has not moved (`rules/unfinish.go`).
+A crawl is shown as running until the store has its finish, and [could not be stopped](24-the-store-witnesses-the-ledger.md#ledger-13-a-restarted-coordinators-list-lacked-crawls-that-were-shown-as-running) meanwhile. A change now takes the finish back in its own transaction, on condition that the witness has not moved (`rules/unfinish.go`).
 An earlier attempt had failed only because older coordinators could run beside it, which a new format rules out. We did not build a finish in two steps, since every small crawl would wait for one more upload.
 
 ## A wrong bit at a database's root
-It can leave a perfect tree of the earliest values. [Three rules that looked at the file alone](bug-L4-one-bad-disk.md#what-stays-open-and-why) each missed a bit, or convicted sound files after a power loss.
+It can leave a perfect tree of the earliest values. [Three rules that looked at the file alone](06-the-disk-guard.md#what-stays-open-and-why) each missed a bit, or convicted sound files after a power loss.
 But such a disk does harm only if it is copied over better ones, and those can tell. An entry of raft's log adds at most one revision, so a database with too few revisions for its entries counts as lost (`hidesValues` in `member/rules.go`).
 On a lone coordinator it is just an old disk, which the witness restores.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 A worker's memory was cut into six fixed parts. Frontiers, pages and robots.txt each had their own formula for a fair part, and none knew weights.
-Spans and frontiers could be allowed 125% of their part, and a crowd of tenants cut a large crawl's window to under 200 hosts. A simulation had peaked at three times the frontiers' part, and [nobody knew why](bug-H3-memory-in-bytes.md).
+Spans and frontiers could be allowed 125% of their part, and a crowd of tenants cut a large crawl's window to under 200 hosts. A simulation had peaked at three times the frontiers' part, and [nobody knew why](15-the-frontier.md#h3-ordinary-crawls-took-a-worker-beyond-its-memory).
 
 **The peak.** We repeated that simulation at 2d4cedb: 100 frontiers in 18 MiB, each of which does one URL a second and finds three, for 1,500 s. At the highest load that we logged, 238%, 41 of the 43 MiB were URLs that had been read ahead.
 A frontier's budget was its fair part *or what the others leave*. So the same free bytes were allowed to all 100, and each may read 512 KiB ahead: 100 times that is 278% of the pool.

@@ -20,7 +20,7 @@ Taking shared rules only for embeds mends that case. We looked for every other w
 - **Stopping a crawl whose pages await renders.** Those pages wait for embeds, which only the crawl can fetch. So they leave memory with one commit, and return with a later one.
 
 ## Pages whose calls fail
-[Review 33](bug-review-33-a-failed-call-keeps-its-room.md) left two cases. Failing pages that remembered many URLs kept their places, and now go to the store like any other.
+[Review 33](37-which-pages-are-rendered.md#review-33-one-failing-page-can-stop-the-renders-of-a-crawl-with-many-seeds) left two cases. Failing pages that remembered many URLs kept their places, and now go to the store like any other.
 And a crawl could not tell failing pages from absent renderers. It now sends a control: a job without a page, for which the renderer reads from the archive and runs an empty page. While controls are answered, no page is given up untried.
 
 Three versions of the spill never ended in `TestFailingPagesThatRememberManyURLsHoldUpNoOther`, on a full worker with 64 KiB for each failing page.

@@ -1,4 +1,4 @@
-# Damage is never silent
+# 58. Damage is never silent
 
 ## The problem
 With four bytes of a sealed file overwritten, `fairshare download` hung without a word, and the crawl had no warning. Four things added up.
@@ -23,7 +23,7 @@ With four bytes of a sealed file overwritten, `fairshare download` hung without 
 | An HTTP trailer with the cause | A response with a length has none in HTTP/1.1 |
 
 ## Any number of damaged spans
-[An earlier try](bug-L6-damage-costs-only-what-is-damaged.md) at shelves was dropped for two reasons. We took it up again.
+[An earlier try](02-packs-and-sealing.md#l6-one-damaged-page-put-all-the-sound-ones-out-of-reach) at shelves was dropped for two reasons. We took it up again.
 
 - *The limit also bounded the head.* Beyond 5,000 gaps, a gap now takes all that its job was to seal. The head then grows by 13 bytes for each job, and not for each span. The sound pages in such a gap are in `skip_damaged`, but not in WASAPI until it heals.
 - *A shelf can be lost too.* It lies in a pack like the spans that it lists, so the backup that restores those restores it. While it cannot be read, the collector keeps only the generations of its own spans.
@@ -31,7 +31,7 @@ With four bytes of a sealed file overwritten, `fairshare download` hung without 
 With 150,003 damaged spans the holder has under 10,000 in memory, and its checkpoint is under 10 KiB (`go test ./internal/partition -run AnyNumberOfDamagedSpans`). 50,000 used to take 3 MiB.
 
 ## An upload behind a proxy
-We found nothing beyond [what was tried](bug-L3-whatever-answers-as-the-store.md): the proxy chooses after it has the request, and an upload can be conditional only on its own key. It is now a stated limit.
+We found nothing beyond [what was tried](04-the-object-store.md#l3-whatever-answered-as-the-store-was-believed): the proxy chooses after it has the request, and an upload can be conditional only on its own key. It is now a stated limit.
 
 ## A wildcard for hosts
 `*.example.org` passed for a host's name, since URLs allow a star. It now gives each host below that domain the limit, and the nearest setting wins. As in DNS and TLS it leaves out `example.org` itself.

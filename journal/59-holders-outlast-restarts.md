@@ -1,4 +1,4 @@
-# No restart or restore stops a live holder
+# 59. No restart or restore stops a live holder
 
 ## The problem
 In the strict check, most lost slot-time and nearly all late starts followed restarts of the coordinators. Beside the convening itself:
@@ -25,7 +25,7 @@ The inventory now says of each host and address which lease may have it, or that
 but we already assume that putting disks back outlasts a lease, so only rests can be hidden. Crawls with delays of over 1.5 s therefore still wait for every lease. After a restore, all do.
 
 A `Crawl-delay` goes on from the last request that is known, if a claim on its host has outlasted the restart. That leaves one case, which is in [the limits](../docs/limits.md).
-[Keeping unwitnessed leases from such hosts](bug-P2-late-starts.md) would close it, but stopped crawls while the store was away.
+[Keeping unwitnessed leases from such hosts](11-politeness-across-crawls.md#p2-new-crawls-started-late-after-a-restart-and-on-workers-that-could-not-reach-the-leader) would close it, but stopped crawls while the store was away.
 
 ## What each change gained
 In simulation, with `internal/faulttest/convened_test.go` copied into each commit. Each figure is one run, or one for each of two seeds.

@@ -1,4 +1,4 @@
-# One reader of seeds
+# 60. One reader of seeds
 
 ## The problem
 Thirteen files of seeds were saved as people save them, and given to the command line and the API at 2d4cedb. Twelve went wrong, if a bare name for a site without https is counted.

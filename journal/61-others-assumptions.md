@@ -1,4 +1,4 @@
-# What we assumed of S3, DNS and the viewers
+# 61. What we assumed of S3, DNS and the viewers
 
 ## The problem
 The code was read against the sources and documents of what it talks to, and each doubt was tried on a mock or on the real viewer. Several assumptions were wrong, and none had shown on Ceph and loopback.

@@ -1,4 +1,4 @@
-# The changed tests, checked
+# 63. The changed tests, checked
 
 Format 7 changed rules that the judges enforce: a HEAD is no refetch, a token outlasts a convening, a redirect is held, and a revisit says that it is truncated.
 A judge that learns an exception can lose more than that. So each change from 2d4cedb to 01e99dc in the fault tests, the lab and the tests of `ledger`, `partition` and `gate`

@@ -21,7 +21,7 @@ A restore waits for the same lease, and missed the promise of starts by it. [We 
 - **A crawl whose requests take over 0.6 s still waits 3 s for its hosts.** A frozen worker hangs up on nobody, and most freezes are short.
 
 ## The numbers
-`lab run recovery --seed N --set groups.steady.site.kb=4`, on two cores of a shared machine. Each figure is p99, in seconds. The last row is [an earlier release's](bug-P6-lenient-bars.md#the-time-to-recover).
+`lab run recovery --seed N --set groups.steady.site.kb=4`, on two cores of a shared machine. Each figure is p99, in seconds. The last row is [an earlier release's](22-how-we-test.md#the-time-to-recover).
 
 | seed | a rack | a frozen worker | a rack with the leader | |
 |---|---|---|---|---|

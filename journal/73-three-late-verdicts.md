@@ -10,7 +10,7 @@ Each had been left because the fault looked like something harmless. Two needed 
 
 They are on simulated time: `TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`, `TestWorkerThatIsCutFromASwampedStoreIsBarredAsSoonAsAnyOther` and `TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped`.
 
-**Vanishing packets.** [An earlier probe](bug-P2-late-starts.md) would cost some site a connection whenever another is slow. A new crawl needs none: it has nothing to lose, so it just tries another worker, twice at most.
+**Vanishing packets.** [An earlier probe](11-politeness-across-crawls.md#p2-new-crawls-started-late-after-a-restart-and-on-workers-that-could-not-reach-the-leader) would cost some site a connection whenever another is slow. A new crawl needs none: it has nothing to lose, so it just tries another worker, twice at most.
 That leaves no state, and cannot flap. A crawl of a dead site loses about a second, and only on an idle worker. The same sign begins the worker's doubt, ten seconds before a timeout would.
 
 **The slow killer.** Its old test wanted a pause within 60 deaths that come 10 s apart, and `TestKillsFromOutsideCostNoCrawlAnything` allows no trial within 100 that come 6 s apart. The ledger sees the same in both, so no rule passes both.

@@ -3,7 +3,7 @@
 Workers that share cores, and have to wait for them, offer fewer slots together. The leader divides those by weight, as ever. This replaces [the brake](42-short-of-cpu.md).
 
 ## The problem
-The brake limited each giant by its own holder's waits. It ignored weights, and [a mild shortage could leave a giant 1% of its share](bug-P1-shares.md#how-low-a-giant-falls-when-cpu-is-short).
+The brake limited each giant by its own holder's waits. It ignored weights, and [a mild shortage could leave a giant 1% of its share](30-turns-and-addresses.md#how-low-a-giant-falls-when-cpu-is-short).
 In a severe one, a late call still aborted every request on its loan.
 
 ## The design

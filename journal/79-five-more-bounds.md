@@ -9,7 +9,7 @@ Now the last quarter of the burst goes only to flows that have fewer requests op
 
 ## A lasting flood at the store
 A node that is down to one call cannot tell the others' queue from a store that has become slower. It learnt that wait and sent more, and an urgent call took 1.4 s after forty minutes.
-[Two earlier fixes](bug-store-5-an-uneven-store-was-learnt-twice.md) failed, and we thought that the leader would have to make the nodes spare the store together. The wall clock does that without a message, much as BBR's flows drain a queue together.
+[Two earlier fixes](02-packs-and-sealing.md#store-5-upkeep-had-to-learn-twice-that-a-store-is-uneven) failed, and we thought that the leader would have to make the nodes spare the store together. The wall clock does that without a message, much as BBR's flows drain a queue together.
 Nodes that meet slow calls make one call at a time in the last 4 s of every 45. Only what calls take in two such lulls running counts as usual. An urgent call now takes under 0.3 s after 5, 14 and 40 minutes, and the store stays 98% busy.
 A store that slows down twice gets over 10,000 deletes in five minutes, where the best earlier fix gave it 812. The cost is a tenth of upkeep's top speed on an uneven store. Clocks that are seconds apart bring the old behaviour back, and nothing worse.
 

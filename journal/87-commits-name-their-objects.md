@@ -3,7 +3,7 @@
 The collector learns of objects from the heads in the ledger. It reads a crawl's log once for about 64 commits, and deletes what no crawl holds any more.
 
 ## The problem
-[A pass](03-garbage-and-retention.md#collecting-garbage) read every old log, and found garbage by listing each generation, again whenever an eighth of it had died. Listing is what a busy Ceph does worst, and at the design target [the store filled](bug-H10-collection-fell-behind.md).
+[A pass](03-garbage-and-retention.md#collecting-garbage) read every old log, and found garbage by listing each generation, again whenever an eighth of it had died. Listing is what a busy Ceph does worst, and at the design target [the store filled](03-garbage-and-retention.md#h10-garbage-collection-could-stop-on-a-busy-store).
 A log that could not be read kept every object of its generations.
 
 ## Options

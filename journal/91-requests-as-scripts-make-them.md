@@ -1,4 +1,4 @@
-# Requests as scripts make them
+# 91. Requests as scripts make them
 
 ## The problem
 At a22cef2 the browser reported only a URL. A site whose pages came from GraphQL replayed as an error, and an API that wanted a key was saved with its refusal.

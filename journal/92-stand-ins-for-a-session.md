@@ -1,4 +1,4 @@
-# Pages get stand-ins for a session's secrets
+# 92. Pages get stand-ins for a session's secrets
 
 ## The problem
 A `Cookie` in `headers` reached only the seed's host, so a sister host answered as to a stranger, and a site that keeps its token in localStorage could not be crawled at all.

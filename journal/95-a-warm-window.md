@@ -34,7 +34,7 @@ Whole crawls with `fairshare crawl --delay 100ms`, clicks included, cost this at
 The news page waited because its first round began only when its last picture was saved. That round now waits for all but pictures, and gets blank ones. It takes 4.0 s with a renderer in three runs, and 4.1 s without in one.
 
 ## What we got wrong
-- **That navigating always loads.** From `#/a` to `#/b` it only scrolled the ended page, and a manual silently lost its routes. `go test ./lab/sites` showed it, but only after 86c6b2e had been on main for half an hour.
+- **That navigating always loads.** From `#/a` to `#/b` it only scrolled the ended page, and a manual silently lost its routes. `go test ./lab/sites` showed it, but only after 86c6b2e had been committed.
 - **That an ended page is quiet.** Next.js answers a cancelled request by leaving, and the error page took the warm process with it. Stopping that, and remembering which links' data is saved, brought 38 CPU-seconds down to 22.
 - **That a page's clock could be a fixed offset from the window's.** A load takes 10 ms more or less of virtual time, which changed URLs between rounds. It now starts when the page first reads it.
 

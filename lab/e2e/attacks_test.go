@@ -1,6 +1,6 @@
 package e2e
 
-// These are attacks by one tenant, from lab/reports/14-attacks-on-the-latest-changes.md.
+// These are attacks by one tenant, from lab/reports/attacks.md.
 
 import (
 	"fmt"

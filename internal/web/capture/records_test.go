@@ -255,7 +255,7 @@ func TestJwarcFaultsNothingButChunksThatNeverEnded(t *testing.T) {
 	}
 }
 
-// The standard allows these records, and no way to content the validators keeps both the site's bytes and the page (journal/bug-adm-21-validators.md).
+// The standard allows these records, and no way to content the validators keeps both the site's bytes and the page (journal/19-the-http-client.md#w11-jwarc-rejects-truncated-chunked-records-and-warcio-faults-chunked-digests).
 func TestValidatorsStillFaultChunkedRecords(t *testing.T) {
 	jar, pytools := os.Getenv("FAIRSHARE_JWARC"), os.Getenv("FAIRSHARE_PYTOOLS")
 	needTool(t, jar != "" && pytools != "", "FAIRSHARE_JWARC=$(scripts/jwarc.sh) FAIRSHARE_PYTOOLS=$(scripts/pytools.sh)")
