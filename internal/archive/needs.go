@@ -68,10 +68,33 @@ func (n Needs) With(more ...*wire.Need) Needs {
 	return n
 }
 
-func united(a, b []int64, most int) (encoded []int64) {
+// EmbedsOf returns runs that cover the embeds of some needs of one crawl, whatever their order.
+func EmbedsOf(needs []*wire.Need) []int64 {
+	var r Runs
+	for _, need := range needs {
+		r.AddAll(need.Embeds)
+	}
+	return r.encode(neededRuns)
+}
+
+// Covers reports whether the runs in a field of a wire.Need have an entry's record.
+func Covers(encoded []int64, e *index.Entry) bool {
+	for end := int64(0); len(encoded) >= 2 && end+encoded[0] <= e.Offset; encoded = encoded[2:] {
+		if end += encoded[0] + encoded[1]; e.End() <= end {
+			return true
+		}
+	}
+	return false
+}
+
+func united(a, b []int64, most int) []int64 {
 	var r Runs
 	r.AddAll(a)
 	r.AddAll(b)
+	return r.encode(most)
+}
+
+func (r *Runs) encode(most int) (encoded []int64) {
 	r.join(requestBytes, most)
 	var at int64
 	for _, run := range r.runs {

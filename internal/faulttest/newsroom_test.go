@@ -149,6 +149,7 @@ type newsroom struct {
 
 	api, public http.Handler
 	token       string
+	shown       string // the collection in which captures are looked up
 
 	mu      sync.Mutex // guards the outlets
 	outlets map[string]*outlet
@@ -159,7 +160,7 @@ func inNewsroom(t *testing.T, policy upkeep.Policy, test func(*newsroom)) {
 		ctx, stop := context.WithCancel(t.Context())
 		n := &newsroom{
 			T: t, ctx: ctx, log: slog.New(slog.DiscardHandler), net: rpctest.New(), kv: ledgertest.NewCluster(), store: storetest.New(),
-			policy: policy, kills: map[string]func(){}, token: "operator", outlets: map[string]*outlet{},
+			policy: policy, kills: map[string]func(){}, token: "operator", shown: "news", outlets: map[string]*outlet{},
 		}
 		if os.Getenv("FAIRSHARE_TEST_LOG") != "" {
 			n.log = slog.New(slog.NewTextHandler(os.Stderr, nil))
@@ -323,7 +324,7 @@ func (n *newsroom) wantAsked(o *outlet, paths string) {
 // captures returns the timestamps of a URL's good captures, oldest first.
 func (n *newsroom) captures(url string) []string {
 	n.Helper()
-	answer := n.ask(&n.api, "GET /v1/collections/news/cdx?fl=timestamp&filter==status:200&url="+url, "")
+	answer := n.ask(&n.api, "GET /v1/collections/"+n.shown+"/cdx?fl=timestamp&filter==status:200&url="+url, "")
 	if answer.Code != http.StatusOK {
 		n.Fatalf("the captures of %s: %d %s", url, answer.Code, answer.Body)
 	}
@@ -333,7 +334,7 @@ func (n *newsroom) captures(url string) []string {
 // replay opens a page by its public link, with all that it embeds, and checks that against the outlet.
 func (n *newsroom) replay(o *outlet, timestamp, path string) {
 	n.Helper()
-	answer := n.ask(&n.public, "GET /library/news/"+timestamp+"id_/"+o.url(path), "")
+	answer := n.ask(&n.public, "GET /library/"+n.shown+"/"+timestamp+"id_/"+o.url(path), "")
 	if answer.Code == http.StatusFound {
 		answer = n.ask(&n.public, "GET "+answer.Header().Get("Location"), "")
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -182,6 +183,86 @@ func TestAnyRunCanBeDeletedAndWhatLaterOnesNeedOfItStays(t *testing.T) {
 			n.awaitEmpty()
 		})
 	}
+}
+
+func (n *newsroom) move(c api.Crawl, to string) {
+	n.Helper()
+	n.call("PATCH /v1/crawls/"+c.ID, fmt.Sprintf(`{"collection": %q}`, to), nil)
+}
+
+func (n *newsroom) awaitCaptures(url string, want int) {
+	n.Helper()
+	n.await(fmt.Sprint(n.shown, " has ", want, " captures of ", url), func() bool { return len(n.captures(url)) == want })
+}
+
+func TestRunsThatAreMovedApartReplayWhole(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		policy := upkeep.DefaultPolicy()
+		if policy.KeepEnded, policy.Grace = time.Hour, 5*second; retired {
+			policy.KeepEnded = second
+		}
+		inNewsroom(t, policy, func(n *newsroom) {
+			n.call("POST /v1/collections", `{"name": "other", "access": "public"}`, nil)
+			o := n.open(outlet{listed: 1, images: 4, shared: 1, articles: 1})
+			first := n.crawl(o, onlyNew)
+			n.edit(func() { o.articles++ })
+			last := n.crawl(o, onlyNew)
+			n.await("the runs have retired", func() bool { return !retired || n.storedBytes("ended/") > 0 })
+
+			n.move(first, "other")
+			n.wantWhole(o, 2, 2)
+			if left := n.captures(o.url("/story/1")); len(left) > 0 {
+				n.Errorf("the article of a run that has left has the captures %v", left)
+			}
+			n.awaitCaptures(o.url("/img/1-3.jpg"), 0)
+			n.wantWhole(o, 2, 2)
+
+			n.move(first, "")
+			n.call("DELETE /v1/crawls/"+first.ID, "", nil)
+			n.awaitThinned(first)
+			n.wantWhole(o, 2, 2)
+
+			n.move(last, "other")
+			n.awaitCaptures(o.url("/site.css"), 0)
+			n.shown = "other"
+			n.wantWhole(o, 2, 2)
+
+			n.call("DELETE /v1/crawls/"+last.ID, "", nil)
+			n.awaitEmpty()
+			n.awaitCaptures(o.url("/site.css"), 0)
+		})
+	}
+}
+
+func TestARunThatIsMovedWhileItRunsReplaysWhole(t *testing.T) {
+	long.Only(t)
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.call("POST /v1/collections", `{"name": "other", "access": "public"}`, nil)
+		o := n.open(outlet{listed: 1, images: 4, shared: 1, articles: 1})
+		n.crawl(o, onlyNew)
+		n.edit(func() { o.articles++ })
+		last := n.submit(o, onlyNew+`, "politeness": {"delay_ms": 3000}`)
+		n.await("it has left a page's embeds to the first", func() (has bool) { n.edit(func() { has = o.asked["/img/2-1.jpg"] > 0 }); return has })
+		left := n.captures(o.url("/site.css"))[0]
+		isListed := func() bool { return slices.Contains(n.captures(o.url("/site.css")), left) }
+		n.move(last, "other")
+		n.shown = "other"
+		n.await("its new collection has those", isListed)
+
+		for range 4 {
+			n.move(n.crawl(n.open(smallOutlet()), `"limits": {"max_pages": 1}`), "other")
+		}
+		n.call("DELETE /v1/collections/news", "", nil)
+		n.await("the index has a table", func() bool { return n.storedBytes("collections/") > 0 })
+		for _, object := range n.store.Objects() {
+			if strings.HasPrefix(object.Name, "collections/") {
+				check(n.store.Delete(n.ctx, object.Name))
+			}
+		}
+		n.restart("c0")
+		n.await("the index that is made again has them", isListed)
+		n.wantWhole(o, 2, 2)
+	})
 }
 
 func TestKeepDaysKeepsTheEmbedThatALaterRunFetchedForAnArticle(t *testing.T) {

@@ -85,7 +85,30 @@ func (l *Ledger) Labelled(c Crawl, label *wire.Label) Crawl {
 	return view(l, func(s *rules.State) Crawl { return s.Labelled(c, label) })
 }
 
-// Relabel changes the labels of an ended crawl. It may call edit more than once, and ignores what else that changes.
-func (l *Ledger) Relabel(ctx context.Context, ended Crawl, key string, edit func(*crawl.Spec) error) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.Relabel(ended, key, edit) })
+// Relabel changes the labels of an ended crawl. It may call edit more than once, and ignores what else that changes. For checkStore, see Delete.
+func (l *Ledger) Relabel(ctx context.Context, ended Crawl, key string, checkStore func() error, edit func(*crawl.Spec) error) error {
+	asked, err := l.askStore(ctx, ended.ID, checkStore)
+	if err != nil {
+		return err
+	}
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.Relabel(ended, key, asked, edit) })
+}
+
+// Guests is rules.State.Guests.
+func (l *Ledger) Guests() (due, others map[string]*wire.Guest) {
+	due = view(l, func(s *rules.State) (due map[string]*wire.Guest) {
+		due, others = s.Guests(time.Now())
+		return due
+	})
+	return due, others
+}
+
+// Needers is rules.State.Needers.
+func (l *Ledger) Needers(id string) map[string][]*wire.Need {
+	return view(l, func(s *rules.State) map[string][]*wire.Need { return s.Needers(id) })
+}
+
+// SettleGuest is rules.Tx.SettleGuest.
+func (term *Term) SettleGuest(ctx context.Context, c Crawl, read *wire.Guest, embeds map[string][]int64) error {
+	return term.update(ctx, func(t *rules.Tx) { t.SettleGuest(c, read, embeds) })
 }

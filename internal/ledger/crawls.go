@@ -105,23 +105,29 @@ func (l *Ledger) Prune(ctx context.Context, c Crawl, checkStore func() error) er
 	return l.delete(ctx, c, checkStore, (*rules.Tx).Prune)
 }
 
+// askStore returns what a transaction needs to tell whether a retired crawl may need another.
+func (l *Ledger) askStore(ctx context.Context, id string, checkStore func() error) (int64, error) {
+	var retired bool
+	asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
+		_, err := s.Crawl(id)
+		retired = errors.Is(err, ErrRetired)
+		return s.LastRetirement(), nil
+	})
+	if err == nil && retired && checkStore() != nil {
+		asked = -1
+	}
+	return asked, err
+}
+
 func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, decide func(*rules.Tx, Crawl, int64) error) error {
 	if err := l.awaitShown(ctx, func(s *rules.State) bool { return s.StopIsShown(c.ID) }); err != nil {
 		return err
 	}
 	w := l.witness.Load()
 	full := w != nil && (*w).StoreIsFull()
-	var retired bool
-	asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
-		_, err := s.Crawl(c.ID)
-		retired = errors.Is(err, ErrRetired)
-		return s.LastRetirement(), nil
-	})
+	asked, err := l.askStore(ctx, c.ID, checkStore)
 	if err != nil {
 		return err
-	}
-	if retired && checkStore() != nil {
-		asked = -1
 	}
 	return l.update(ctx, l.control, func(t *rules.Tx) error {
 		if !full && !t.StopIsShown(c.ID) {

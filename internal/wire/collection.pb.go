@@ -129,10 +129,11 @@ type Member struct {
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Started       int64                  `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`
 	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
-	Finished      bool                   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"` // and not cancelled
-	Secret        bool                   `protobuf:"varint,7,opt,name=secret,proto3" json:"secret,omitempty"`     // it had a session, or secret headers
-	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`   // users no longer have the crawl, but the collection keeps some of its captures
-	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`    // keep_days has deleted it, so those are not only embeds
+	Finished      bool                   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`     // and not cancelled
+	Secret        bool                   `protobuf:"varint,7,opt,name=secret,proto3" json:"secret,omitempty"`         // it had a session, or secret headers
+	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`       // it has been deleted, or is a guest, but the collection keeps some of its captures
+	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has deleted it, so those are not only embeds
+	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of a guest, as in Need: those that the collection has. Until that is known it has all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +231,90 @@ func (x *Member) GetPruned() bool {
 	return false
 }
 
+func (x *Member) GetEmbeds() []int64 {
+	if x != nil {
+		return x.Embeds
+	}
+	return nil
+}
+
+// Guest is a crawl whose embeds are needed in other collections than its own, or may be.
+type Guest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Members       map[string]*Member     `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by collection
+	Doubted       bool                   `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`                                                                          // they may be wrong
+	Moved         bool                   `protobuf:"varint,4,opt,name=moved,proto3" json:"moved,omitempty"`                                                                              // so may those of the crawls to which it has left embeds
+	Left          int64                  `protobuf:"varint,5,opt,name=left,proto3" json:"left,omitempty"`                                                                                // when it last left a collection that may need it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guest) Reset() {
+	*x = Guest{}
+	mi := &file_collection_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guest) ProtoMessage() {}
+
+func (x *Guest) ProtoReflect() protoreflect.Message {
+	mi := &file_collection_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
+func (*Guest) Descriptor() ([]byte, []int) {
+	return file_collection_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Guest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Guest) GetMembers() map[string]*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Guest) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
+func (x *Guest) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
+func (x *Guest) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 // Membership stands in the ledger for as long as a collection's tables lack a crawl, or are wrong about it.
 type Membership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -242,7 +327,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +339,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +352,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{2}
+	return file_collection_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Membership) GetNow() *Member {
@@ -305,7 +390,7 @@ type MemberTotals struct {
 
 func (x *MemberTotals) Reset() {
 	*x = MemberTotals{}
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +402,7 @@ func (x *MemberTotals) String() string {
 func (*MemberTotals) ProtoMessage() {}
 
 func (x *MemberTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +415,7 @@ func (x *MemberTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTotals.ProtoReflect.Descriptor instead.
 func (*MemberTotals) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{3}
+	return file_collection_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MemberTotals) GetCrawls() int64 {
@@ -386,7 +471,7 @@ type CollectionTable struct {
 
 func (x *CollectionTable) Reset() {
 	*x = CollectionTable{}
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +483,7 @@ func (x *CollectionTable) String() string {
 func (*CollectionTable) ProtoMessage() {}
 
 func (x *CollectionTable) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +496,7 @@ func (x *CollectionTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionTable.ProtoReflect.Descriptor instead.
 func (*CollectionTable) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{4}
+	return file_collection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CollectionTable) GetName() string {
@@ -488,7 +573,7 @@ type CollectionManifest struct {
 
 func (x *CollectionManifest) Reset() {
 	*x = CollectionManifest{}
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +585,7 @@ func (x *CollectionManifest) String() string {
 func (*CollectionManifest) ProtoMessage() {}
 
 func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +598,7 @@ func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionManifest.ProtoReflect.Descriptor instead.
 func (*CollectionManifest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{5}
+	return file_collection_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CollectionManifest) GetTables() []*CollectionTable {
@@ -541,7 +626,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +638,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +651,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{6}
+	return file_collection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectionRequest) GetTenant() string {
@@ -602,7 +687,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +699,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +712,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{7}
+	return file_collection_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Label) GetTenant() string {
@@ -665,7 +750,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x06access\x18\x05 \x01(\tR\x06access\x12\x1a\n" +
 	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12#\n" +
-	"\rreindex_below\x18\b \x01(\tR\freindexBelow\"\xde\x01\n" +
+	"\rreindex_below\x18\b \x01(\tR\freindexBelow\"\xf6\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -675,7 +760,17 @@ const file_collection_proto_rawDesc = "" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x16\n" +
 	"\x06secret\x18\a \x01(\bR\x06secret\x12\x18\n" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x12\x16\n" +
-	"\x06pruned\x18\x14 \x01(\bR\x06pruned\"v\n" +
+	"\x06pruned\x18\x14 \x01(\bR\x06pruned\x12\x16\n" +
+	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\"\xeb\x01\n" +
+	"\x05Guest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x127\n" +
+	"\amembers\x18\x02 \x03(\v2\x1d.fairshare.Guest.MembersEntryR\amembers\x12\x18\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x14\n" +
+	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x12\n" +
+	"\x04left\x18\x05 \x01(\x03R\x04left\x1aM\n" +
+	"\fMembersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fairshare.MemberR\x05value:\x028\x01\"v\n" +
 	"\n" +
 	"Membership\x12#\n" +
 	"\x03now\x18\x01 \x01(\v2\x11.fairshare.MemberR\x03now\x12+\n" +
@@ -723,30 +818,34 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_collection_proto_goTypes = []any{
 	(*CollectionRecord)(nil),   // 0: fairshare.CollectionRecord
 	(*Member)(nil),             // 1: fairshare.Member
-	(*Membership)(nil),         // 2: fairshare.Membership
-	(*MemberTotals)(nil),       // 3: fairshare.MemberTotals
-	(*CollectionTable)(nil),    // 4: fairshare.CollectionTable
-	(*CollectionManifest)(nil), // 5: fairshare.CollectionManifest
-	(*CollectionRequest)(nil),  // 6: fairshare.CollectionRequest
-	(*Label)(nil),              // 7: fairshare.Label
-	(*Ref)(nil),                // 8: fairshare.Ref
+	(*Guest)(nil),              // 2: fairshare.Guest
+	(*Membership)(nil),         // 3: fairshare.Membership
+	(*MemberTotals)(nil),       // 4: fairshare.MemberTotals
+	(*CollectionTable)(nil),    // 5: fairshare.CollectionTable
+	(*CollectionManifest)(nil), // 6: fairshare.CollectionManifest
+	(*CollectionRequest)(nil),  // 7: fairshare.CollectionRequest
+	(*Label)(nil),              // 8: fairshare.Label
+	nil,                        // 9: fairshare.Guest.MembersEntry
+	(*Ref)(nil),                // 10: fairshare.Ref
 }
 var file_collection_proto_depIdxs = []int32{
-	1, // 0: fairshare.Membership.now:type_name -> fairshare.Member
-	1, // 1: fairshare.Membership.indexed:type_name -> fairshare.Member
-	8, // 2: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	3, // 3: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	4, // 4: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	2, // 5: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9,  // 0: fairshare.Guest.members:type_name -> fairshare.Guest.MembersEntry
+	1,  // 1: fairshare.Membership.now:type_name -> fairshare.Member
+	1,  // 2: fairshare.Membership.indexed:type_name -> fairshare.Member
+	10, // 3: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	4,  // 4: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	5,  // 5: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	3,  // 6: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	1,  // 7: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -761,7 +860,7 @@ func file_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

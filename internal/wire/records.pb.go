@@ -1559,6 +1559,7 @@ type KeptCrawl struct {
 	Collection    string                 `protobuf:"bytes,21,opt,name=collection,proto3" json:"collection,omitempty"` // that it was in then
 	Member        *Member                `protobuf:"bytes,22,opt,name=member,proto3" json:"member,omitempty"`         // what that still has of it, if anything
 	Settled       bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`      // it has pages that stay for as long as the collection, and is in no chain
+	Secret        bool                   `protobuf:"varint,24,opt,name=secret,proto3" json:"secret,omitempty"`        // as in Member. Its record no longer says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,6 +1653,13 @@ func (x *KeptCrawl) GetMember() *Member {
 func (x *KeptCrawl) GetSettled() bool {
 	if x != nil {
 		return x.Settled
+	}
+	return false
+}
+
+func (x *KeptCrawl) GetSecret() bool {
+	if x != nil {
+		return x.Secret
 	}
 	return false
 }
@@ -2575,7 +2583,7 @@ const file_records_proto_rawDesc = "" +
 	"\breviewed\x18\x03 \x01(\bR\breviewedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02of\x18\x02 \x03(\tR\x02of\"\xf8\x01\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"\x90\x02\n" +
 	"\tKeptCrawl\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
@@ -2587,7 +2595,8 @@ const file_records_proto_rawDesc = "" +
 	"collection\x18\x15 \x01(\tR\n" +
 	"collection\x12)\n" +
 	"\x06member\x18\x16 \x01(\v2\x11.fairshare.MemberR\x06member\x12\x18\n" +
-	"\asettled\x18\x17 \x01(\bR\asettled\"$\n" +
+	"\asettled\x18\x17 \x01(\bR\asettled\x12\x16\n" +
+	"\x06secret\x18\x18 \x01(\bR\x06secret\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"L\n" +
 	"\bDeletion\x12\x16\n" +

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -46,7 +47,7 @@ func (f Filter) keeps(c *Capture) (bool, error) {
 
 // holds reports whether an entry of a member's archive is one of the collection's captures.
 func holds(m *wire.Member, e *index.Entry) bool {
-	return e.Failure == "" && (!m.Deleted || m.Pruned || e.IsEmbed())
+	return e.Failure == "" && (!m.Deleted || m.Pruned || e.IsEmbed()) && (len(m.Embeds) == 0 || archive.Covers(m.Embeds, e))
 }
 
 // The value of a capture's row is its member's number in four bytes, a byte of flags, the length of the crawl's id, that id, and the entry.

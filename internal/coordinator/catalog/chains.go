@@ -76,15 +76,24 @@ func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string)
 	return c.delete(ctx, doomed, c.Ledger.Delete)
 }
 
-// checkLast returns nil only if no retired crawl follows one in its chain, or needs it.
-func (c Catalog) checkLast(ctx context.Context, id string) error {
-	if err := c.checkNoOldChild(ctx, id); err != nil {
-		return err
-	}
+// checkUnneeded returns nil only if no retired crawl needs one.
+func (c Catalog) checkUnneeded(ctx context.Context, id string) error {
 	return c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		for _, err := range x.Scan(ctx, tree.Prefixed(needersPrefix(id)), nil) {
 			return cmp.Or(err, errFollowed)
 		}
+		return nil
+	})
+}
+
+// checkLast returns nil only if no retired crawl follows one in its chain, or needs it.
+func (c Catalog) checkLast(ctx context.Context, id string) error {
+	if err := c.checkNoOldChild(ctx, id); err != nil {
+		return err
+	} else if err := c.checkUnneeded(ctx, id); err != nil {
+		return err
+	}
+	return c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		for ids := []string{id}; len(ids) > 0; ids = ids[1:] {
 			children, err := x.idsUnder(ctx, childrenPrefix(ids[0]))
 			if err != nil {

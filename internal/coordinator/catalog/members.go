@@ -12,7 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// Members returns some of a collection's ended crawls, also those that are only kept, with the highest ids below a text.
+// Members returns some of a collection's ended crawls, also its guests and those that are only kept or have just left, with the highest ids below a text.
 // It returns where to go on, or "" at the end. A crawl whose record is damaged is left out.
 func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord, below string, limit int) (members []ledger.Crawl, next string, _ error) {
 	ids, err := c.Ledger.EndedIn(ctx, collection) // first, since crawls and labels move from there
@@ -47,6 +47,6 @@ func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord,
 		return err
 	})
 	return slices.DeleteFunc(members, func(m ledger.Crawl) bool {
-		return m.Record.GetCollection() != collection.Id || !crawl.State(m.Record.State).Ended()
+		return !crawl.State(m.Record.GetState()).Ended()
 	}), next, err
 }

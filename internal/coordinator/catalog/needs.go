@@ -7,6 +7,9 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,14 +61,11 @@ func (x *exam) keep(record archiveindex.Place) {
 func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) error {
 	var embeds archive.Runs
 	catalog := x.indexOf(x.kept.Catalog)
-	for row, err := range catalog.Scan(ctx, tree.Prefixed(needersPrefix(id)), nil) {
-		var need wire.Need
-		if err == nil {
-			err = proto.Unmarshal(row.Value, &need)
-		}
-		if err != nil {
-			return err
-		}
+	needers, err := catalog.needers(ctx, id)
+	if err != nil {
+		return err
+	}
+	for _, need := range needers {
 		x.of(id).Records.AddAll(need.Originals)
 		embeds.AddAll(need.Embeds)
 	}
@@ -75,7 +75,7 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) 
 	}
 	entry, member := entries[id], x.kept.Idle[id].GetMember()
 	var l choice
-	if x.kept.Collections[id] != nil && (member.Pruned || embeds.Bytes() > 0) {
+	if x.keepsPages(id) || embeds.Bytes() > 0 {
 		if l, err = x.list(ctx, id, &embeds); err != nil {
 			return err
 		}
@@ -94,12 +94,65 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) 
 		return nil
 	}
 	r := x.of(id)
-	r.listed, r.needs, r.settled = l.count, l.needs, l.hasPages && !followed && entry.GetParent() == ""
-	r.Changed = member != nil && (!x.kept.Idle[id].Thinned || l.count != member.Urls) || len(l.needs) < len(entry.GetNeeds())
+	if x.kept.Collections[id] != nil { // Otherwise only those list them of which it is a guest.
+		r.listed = l.count
+	}
+	r.needs, r.settled = l.needs, l.hasPages && !followed && entry.GetParent() == ""
+	r.Changed = member != nil && (!x.kept.Idle[id].Thinned || r.listed != member.Urls) || len(l.needs) < len(entry.GetNeeds())
 	if l.count > 0 {
 		r.Listed = l.has
 	}
 	return nil
+}
+
+func (x *exam) keepsPages(id string) bool {
+	return x.kept.Collections[id] != nil && x.kept.Idle[id].Member.Pruned
+}
+
+// needers returns what each retired crawl needs of one.
+func (x index) needers(ctx context.Context, id string) (map[string]*wire.Need, error) {
+	needs := map[string]*wire.Need{}
+	for row, err := range x.Scan(ctx, tree.Prefixed(needersPrefix(id)), nil) {
+		need := new(wire.Need)
+		if err == nil {
+			err = proto.Unmarshal(row.Value, need)
+		}
+		if err != nil {
+			return nil, err
+		}
+		need.Crawl, needs[lastPart(row.Key)] = id, need
+	}
+	return needs, nil
+}
+
+// NeededEmbeds returns a crawl, and those of its embeds that each collection's crawls need. One that is gone has only its id.
+func (c Catalog) NeededEmbeds(ctx context.Context, id string) (ledger.Crawl, map[string][]int64, error) {
+	found, err := c.Needed(ctx, "", id)
+	if errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, errRecordDamaged) {
+		return ledger.Crawl{ID: id}, nil, nil
+	} else if err != nil {
+		return found, nil, err
+	}
+	needs, labels := c.Ledger.Needers(id), c.Ledger.Labels(found.Record.Tenant) // first, since crawls and labels move from there
+	err = c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+		retired, err := x.needers(ctx, id)
+		if err != nil {
+			return err
+		}
+		entries, err := x.entries(ctx, slices.Collect(maps.Keys(retired))...)
+		for needer, entry := range entries {
+			if labels[needer] != nil {
+				entry.Collection = labels[needer].Collection
+			}
+			needs[entry.Collection] = append(needs[entry.Collection], retired[needer])
+		}
+		return err
+	})
+	embeds := map[string][]int64{}
+	for collection, some := range needs {
+		embeds[collection] = archive.EmbedsOf(some)
+	}
+	return found, embeds, err
 }
 
 // A choice is the captures of a deleted crawl that stay in its collection.
@@ -113,7 +166,7 @@ type choice struct {
 func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l choice, _ error) {
 	c, err := x.Needed(ctx, "", id)
 	var pages archive.Runs
-	if member := x.kept.Idle[id].Member; err == nil && member.Pruned {
+	if member := x.kept.Idle[id].Member; err == nil && x.keepsPages(id) {
 		captures := x.captures(x.kept.Collections[id])
 		err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
 			last, err := captures.IsLastPage(ctx, member, e)

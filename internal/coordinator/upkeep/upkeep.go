@@ -135,6 +135,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 	defer indexer.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "merge the indexes of collections", indexInterval, indexer.start) })
 	loops.Go(func() error { return k.repeat(ctx, "delete merged tables", retireInterval, indexer.tables.collect) })
+	guests := &guestKeeper{k.cfg, retirer.editor.Catalog, map[string]time.Time{}}
+	loops.Go(func() error { return k.repeat(ctx, "list the embeds of moved crawls", guestInterval, guests.settle) })
 	pruner := &pruner{catalog: retirer.editor.Catalog}
 	loops.Go(func() error { return k.repeat(ctx, "delete old runs", pruneInterval, pruner.prune) })
 	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)

@@ -30,12 +30,13 @@ type collectionState struct {
 	indexes      map[string]*indexState // by id. One outlasts its collection until the leader drops it
 	labels       map[string]*wire.Label // by crawl
 	labelled     sortedSets[string]     // those crawls, by tenant
+	guests       map[string]*wire.Guest // by crawl
 }
 
 func newCollectionState() collectionState {
 	return collectionState{
 		map[string]*wire.CollectionRecord{}, map[string]*wire.CollectionRecord{}, sortedSets[string]{}, sortedSets[string]{},
-		map[string]*indexState{}, map[string]*wire.Label{}, sortedSets[string]{},
+		map[string]*indexState{}, map[string]*wire.Label{}, sortedSets[string]{}, map[string]*wire.Guest{},
 	}
 }
 

@@ -84,7 +84,7 @@ func (t *Tx) editKept(id string, edit func(*wire.KeptCrawl)) {
 }
 
 func (s *State) isInUse(id string) bool {
-	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id)
+	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.guests[id].GetLeft() != 0
 }
 
 // awaitsRetirement reports whether a kept crawl cannot be examined until some have left the ledger.
@@ -175,11 +175,11 @@ func (s *State) Kept(now time.Time, patience time.Duration, passOver func(id, te
 	return k
 }
 
-// EraseKept completes the deletion of crawls that have been found unneeded.
+// EraseKept completes the deletion of crawls that have been found unneeded. A guest waits until no collection lists it.
 func (t *Tx) EraseKept(ids []string) {
 	bytes := map[string]int64{}
 	for _, id := range ids {
-		if t.depend(keyKept + id); t.IsKept(id) && !t.isInUse(id) {
+		if t.depend(keyKept + id); t.IsKept(id) && !t.isInUse(id) && !t.doubtGuest(id) {
 			kept := t.catalog.kept[id]
 			bytes[kept.Tenant] -= t.erase(id, kept)
 			if t.delete(keyKept + id); kept.Member != nil {
@@ -237,6 +237,7 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Concat(applied.Hidden, applied.Doubted), maps.Keys(applied.Thinned))))) {
 		t.editKept(id, func(kept *wire.KeptCrawl) {
 			if left, thinned := applied.Thinned[id]; thinned {
+				t.doubtGuest(id)
 				freed[kept.Tenant] += kept.Bytes - left.Bytes
 				kept.Bytes, kept.Thinned, kept.Settled, kept.Needed = left.Bytes, true, left.Settled, left.Settled
 				if was := proto.CloneOf(kept.Member); was != nil {

@@ -41,6 +41,7 @@ const (
 	keyTable      = "table/"      // + collection's id/name: wire.CollectionTable
 	keyMember     = "member/"     // + collection's id/crawl: wire.Membership
 	keyLabel      = "label/"      // + crawl: wire.Label
+	keyGuest      = "guest/"      // + crawl: wire.Guest
 
 	keyWebhooks      = "webhooks/"       // + tenant: wire.Webhooks
 	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
@@ -151,6 +152,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.CollectionTable)
 	case keyMember:
 		return new(wire.Membership)
+	case keyGuest:
+		return new(wire.Guest)
 	case keyLabel:
 		return new(wire.Label)
 	case keyWebhooks:

@@ -75,8 +75,8 @@ func (t *Tx) current(c Crawl) (Crawl, error) {
 	return t.Labelled(c, label), nil
 }
 
-// Relabel changes the labels of a crawl that was shown as ended. The key is as for Edit.
-func (t *Tx) Relabel(ended Crawl, key string, edit func(*crawl.Spec) error) error {
+// Relabel changes the labels of a crawl that was shown as ended. The key is as for Edit, and asked as for mayBeNeeded.
+func (t *Tx) Relabel(ended Crawl, key string, asked int64, edit func(*crawl.Spec) error) error {
 	var request string
 	if key != "" {
 		request = olderChange(ended.ID, changeKeyDigest(key))
@@ -102,8 +102,7 @@ func (t *Tx) Relabel(ended Crawl, key string, edit func(*crawl.Spec) error) erro
 		return err
 	}
 	if collection != c.Record.Collection {
-		t.setMember(c.Record.Collection, c.ID, t.memberOf(c), nil)
-		t.setMember(collection, c.ID, nil, t.memberOf(c))
+		t.moveTo(c, collection, asked)
 	}
 	t.put(keyLabel+c.ID, &wire.Label{Tenant: tenant, Labels: compactJSON(c.Spec.Labels()), Collection: collection})
 	t.noteRequest(request, tenant, CrawlIDPrefix(t.env.Now))

@@ -61,6 +61,10 @@ func (s *State) memberOf(c Crawl) *wire.Member {
 	if s.IsKept(c.ID) || s.IsDeleted(c.ID) {
 		return s.catalog.kept[c.ID].GetMember()
 	}
+	return ownMember(c)
+}
+
+func ownMember(c Crawl) *wire.Member {
 	return &wire.Member{
 		Crawl: c.ID, Urls: c.Head.GetPosition().GetSaved(), Bytes: c.Head.GetPosition().GetArchiveBytes(),
 		Started: c.Record.Started, Ended: c.Record.Finished, Finished: c.Record.State == string(crawl.Finished),

@@ -210,7 +210,8 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	t.depend(keyDependents + record.Tenant)
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
-	needed := t.mayBeNeeded(doomed, asked)
+	kept.Secret = current.Spec.HasSecrets()
+	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id)
 	if t.collections.byID[kept.Collection] != nil && (pruned || needed) {
 		kept.Member = keptMember(t.memberOf(current), pruned)
 	}

@@ -76,7 +76,7 @@ func (t *Tx) ChangeIndex(c IndexChange) {
 	}
 }
 
-// EndedIn returns the ended crawls of a collection that are in the ledger, or have labels there.
+// EndedIn returns the ended crawls of a collection that are in the ledger, or have labels there, and its guests.
 func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
 	for _, id := range slices.Concat(s.lists[listKey{c.Tenant, crawl.Finished}], s.lists[listKey{c.Tenant, crawl.Cancelled}]) {
 		if s.crawls[id].record.Collection == c.Id {
@@ -85,6 +85,11 @@ func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
 	}
 	for id, label := range s.Labels(c.Tenant) {
 		if label.Collection == c.Id {
+			ids = append(ids, id)
+		}
+	}
+	for id, guest := range s.collections.guests {
+		if guest.Members[c.Id] != nil {
 			ids = append(ids, id)
 		}
 	}
@@ -98,8 +103,12 @@ func (t *Tx) Reenter(c *wire.CollectionRecord, ended []Crawl, below string) {
 		return
 	}
 	for _, found := range ended {
+		m := t.guest(found.ID).GetMembers()[c.Id]
+		if m == nil && found.Record.Collection == c.Id {
+			m = t.memberOf(found)
+		}
 		// A merge may have taken it since the tables were dropped.
-		if m := t.memberOf(found); t.membership(c.Id, found.ID) == nil && m != nil {
+		if t.membership(c.Id, found.ID) == nil && m != nil {
 			t.setMember(c.Id, found.ID, m, m)
 		}
 	}
