@@ -38,6 +38,8 @@ type Crawl struct {
 	ScheduledFor *time.Time `json:"scheduled_for,omitzero" doc:"When that run was due."`
 	Withheld     bool       `json:"withheld,omitzero" doc:"It has a session or headers, so its captures are not public until an admin releases them."`
 	Retries      []string   `json:"retries,omitzero" doc:"The crawls that retry it, oldest first."`
+
+	Files *ImportProgress `json:"files,omitzero" doc:"Only in an import."`
 }
 
 // OutsideHost is a host that a crawl's pages link to, but its scope leaves out.

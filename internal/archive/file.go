@@ -33,6 +33,9 @@ func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile, damaged
 		return nil, err
 	}
 	r.info, r.size = make([]byte, file.HeaderBytes), file.HeaderBytes+file.Length
+	if file.HeaderBytes == 0 { // an imported file
+		return r, nil
+	}
 	err = retry(r.ctx, func(int) error {
 		err := readMember(ctx, s, OwnObject(file), 0, r.info, warc.IsInfo)
 		if isDamage(err) {

@@ -94,7 +94,7 @@ func spanAt(spans []*wire.Span, at int64) *wire.Span {
 	return nil
 }
 
-// placeIn returns where the record lies that begins at an offset of a file. No record lies in two objects.
+// placeIn returns where the record lies that begins at an offset of a file. Only an imported record can go on in another object.
 func placeIn(ctx context.Context, s store.Store, cache *lru.Cache, file *wire.SealedFile, at int64) (object string, offset int64, _ error) {
 	if file.Layout == nil {
 		return file.Object, file.HeaderBytes + at - file.Start, nil
@@ -132,4 +132,6 @@ func storeLayout(ctx context.Context, s store.Store, file *wire.SealedFile, from
 	return store.Write(ctx, s, spareLayout(file), list)
 }
 
-func inExtent(span *wire.Span) bool { return pack.IsExtent(span.Ref.Object) }
+func inExtent(span *wire.Span) bool {
+	return pack.IsExtent(span.Ref.Object) || pack.IsImported(span.Ref.Object)
+}

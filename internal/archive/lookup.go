@@ -222,7 +222,11 @@ func (x *Index) scan(ctx context.Context, run []*wire.Span) ([]byte, error) {
 		return nil, err
 	}
 	defer x.scanning.Release(1)
-	return index.Scan(&spanReader{ctx: ctx, store: x.store, spans: run})
+	records := &spanReader{ctx: ctx, store: x.store, spans: run}
+	if pack.IsImported(run[0].Ref.Object) {
+		return index.ScanImported(records)
+	}
+	return index.Scan(records)
 }
 
 // A spanReader reads spans one after another.

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -117,12 +118,20 @@ func (r *Records) open(crawl string) (*located, error) {
 // sake of its checksum. The record's own checksum stands in for that. It reports whether all went well.
 func (r *Records) readAlone(a *located, data []byte, at int64) bool {
 	if span := spanAt(a.unsealed, at); span != nil {
-		return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, warc.IsSound) == nil
+		return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, soundIn(span.Ref.Object)) == nil
 	}
 	file, err := fileAt(r.ctx, r.store, r.layouts, a.files, at)
 	if file == nil || err != nil {
 		return false
 	}
 	object, offset, err := placeIn(r.ctx, r.store, r.layouts, file, at)
-	return err == nil && readMember(r.ctx, r.store, object, offset, data, warc.IsSound) == nil
+	return err == nil && readMember(r.ctx, r.store, object, offset, data, soundIn(object)) == nil
+}
+
+// soundIn returns the test for the records of an object.
+func soundIn(object string) func([]byte) bool {
+	if pack.IsImported(object) {
+		return warc.Unpacks
+	}
+	return warc.IsSound
 }

@@ -163,11 +163,14 @@ func (s *salvage) salvagePage(file *wire.SealedFile, end int64) error {
 	if err != nil {
 		return err
 	}
+	if last, lastOffset, _ := placeIn(s.ctx, s.store, s.index.cache, file, end-1); last != object || lastOffset != offset+end-1-s.at {
+		return s.copyIfSound(end)
+	}
 	read := func() error {
 		if object == s.missing {
 			return store.ErrNotFound
 		}
-		return readMember(s.ctx, s.store, object, offset, data, warc.IsSound)
+		return readMember(s.ctx, s.store, object, offset, data, soundIn(object))
 	}
 	if err = read(); errors.Is(err, pack.ErrDamaged) {
 		err = read() // it may have been garbled on its way

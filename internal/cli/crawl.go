@@ -394,7 +394,7 @@ func checkOutcome(c api.Crawl) error {
 
 func printWarnings(w io.Writer, warnings []api.Warning) {
 	for _, warning := range warnings {
-		fmt.Fprintf(w, "warning: %s\n  %s\n", summary(warning), warning.Advice)
+		fmt.Fprintf(w, "warning: %s\n  %s\n", printable(summary(warning)), warning.Advice)
 	}
 }
 

@@ -158,6 +158,9 @@ func showCrawl(w io.Writer, c api.Crawl) {
 }
 
 func counts(c api.Crawl) string {
+	if c.Files != nil {
+		return importCounts(c)
+	}
 	return fmt.Sprintf("%s saved, %s failed, %s pending, %s",
 		humanize.Comma(c.Progress.Saved), humanize.Comma(c.Progress.Failed), humanize.Comma(c.Pending), size(c.Progress.Bytes))
 }

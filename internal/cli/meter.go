@@ -61,6 +61,10 @@ func (m *meter) rate(now time.Time, done int64) float64 {
 }
 
 func (m *meter) showCrawl(c api.Crawl) {
+	if c.Files != nil {
+		m.show(gauge{c.Files.DoneBytes, c.Files.Bytes, fmt.Sprintf("import %s is %s: %s", c.ID, stateOf(c), counts(c))})
+		return
+	}
 	done, total := c.Progress.Saved+c.Progress.Failed, c.Progress.Discovered
 	if c.Limits.MaxPages != nil {
 		total = min(total, *c.Limits.MaxPages+c.Progress.Failed)

@@ -101,14 +101,18 @@ func withCall[T any](cmd *cobra.Command, call func(context.Context, *client.Clie
 		if err != nil {
 			return err
 		}
-		if r.json {
-			return printJSON(result)
-		}
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		show(table, result)
-		return table.Flush()
+		return printResult(r, result, show)
 	}
 	return cmd
+}
+
+func printResult[T any](r *remote, result T, show func(io.Writer, T)) error {
+	if r.json {
+		return printJSON(result)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	show(table, result)
+	return table.Flush()
 }
 
 func (r *remote) completeCrawls(cmd *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {

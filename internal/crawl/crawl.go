@@ -31,6 +31,8 @@ const (
 	ReasonPanic       = "internal_error"
 	ReasonCrashed     = "crashed_worker"
 	ReasonSecret      = "secret_changed"
+	ReasonUpload      = "uploading"
+	ReasonSource      = "source_failed"
 )
 
 // Progress counts committed work only, so no field ever decreases.

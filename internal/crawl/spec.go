@@ -31,6 +31,7 @@ type Spec struct {
 
 	DedupAgainst string `json:"dedup_against,omitzero"`
 	Retry        Retry  `json:"retry,omitzero" doc:"Only in a crawl that retries another."`
+	Import       Import `json:"import,omitzero" doc:"Only in a crawl that imports files."`
 }
 
 // The values of Spec.Render.

@@ -39,6 +39,8 @@ const (
 	WarnDomainLimit      WarningCode = "domain_limit_reached"
 	WarnCrawlLimit       WarningCode = "crawl_limit_reached"
 	WarnDepthLimit       WarningCode = "depth_limit_reached"
+	WarnFileBroken       WarningCode = "file_broken"
+	WarnFileMissing      WarningCode = "file_missing"
 	WarnDamaged          WarningCode = "damaged"
 )
 
@@ -122,6 +124,10 @@ func (c WarningCode) Advice() string {
 		return "These links were left out because the crawl had reached max_bytes or max_seconds. The pages that it saved have their embeds."
 	case WarnDepthLimit:
 		return "These links were left out because they lie deeper than max_depth. If you need them, crawl again with a higher limit, or with none."
+	case WarnFileBroken:
+		return "These files are kept as they came, but not all of each could be indexed. The import's list of files says where each is broken. If you have a sound copy, import that."
+	case WarnFileMissing:
+		return "These files could not be fetched, or differ from what their list says, so they are not kept. The import's list of files says why. Import them again, by themselves."
 	case WarnDamaged:
 		return "Some of its objects in the store are damaged or missing. Ask the operator to restore them. " +
 			"Until then a download that needs them fails, but one with skip_damaged has all the other pages."

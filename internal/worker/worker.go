@@ -31,6 +31,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/worker/health"
+	"github.com/harborlight/fairshare/internal/worker/importer"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -106,6 +107,7 @@ type Worker struct {
 	backgroundStore *store.Yielding // for long uploads that can wait, and must not look like a store that fails
 
 	resources *pipeline.Resources
+	imports   *importer.Importer
 	frontiers *frontier.Pool
 	index     *archive.Index
 	maxCrawls int
@@ -157,6 +159,10 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		Patterns: crawl.NewPatternCache(mostCacheBytes(tree)),
 		Index:    w.index, Archives: coordinators.Archive, Collections: coordinators.Collection,
 		Observe: w.health.Web.Observe, RetryAfter: coordinators.RetryAfter, DiskFailed: w.health.DiskFailed,
+	})
+	w.imports = importer.New(importer.Config{
+		Store: w.backgroundStore, Dialer: parts.Fetcher.Dialer(), CPU: w.resources.CPU, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log,
+		UserAgent: func(crawl string) string { return pipeline.UserAgent(cfg.Contact, crawl) },
 	})
 	rpc.RegisterLenderServer(parts.Server, w.lender)
 	rpc.RegisterInspectorServer(parts.Server, inspector{w.health.Store, frontiers, w.resources, semaphore.NewWeighted(1)})
@@ -247,6 +253,12 @@ func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper 
 		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes,
 		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Copies: &w.lender.copies,
 		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart,
+		Import: func(wanted context.Context, a *wire.Assignment) {
+			wanted, stop := context.WithCancel(wanted)
+			defer stop()
+			defer context.AfterFunc(serving, stop)()
+			w.imports.Hold(s.Context(), wanted, shipper, a)
+		},
 	}
 	if w.cfg.Cell != nil {
 		cfg.TrialSlots = w.cfg.Slots

@@ -202,7 +202,7 @@ func (c *Client) persistFrom(ctx context.Context, first int, attempt func(base s
 type request struct {
 	method, path string
 	header       http.Header
-	body         any           // sent as JSON, unless it is a seedText
+	body         any           // sent as JSON, unless it is a seedText or a *fileBody
 	extraTime    time.Duration // that an attempt may take
 }
 
@@ -222,7 +222,8 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	}
 	text, isText := r.body.(seedText)
 	body, contentType := bytes.NewBuffer(text), "text/plain"
-	if r.body != nil && !isText {
+	file, isFile := r.body.(*fileBody)
+	if r.body != nil && !isText && !isFile {
 		contentType = "application/json"
 		encoder := json.NewEncoder(body)
 		encoder.SetEscapeHTML(false) // seeds are full of ampersands, and bodies are bounded
@@ -233,6 +234,9 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, body)
 	if err != nil {
 		return nil, finalError{err}
+	}
+	if isFile {
+		req.Body, req.GetBody, req.ContentLength, contentType = io.NopCloser(file), nil, file.Size(), "application/octet-stream"
 	}
 	maps.Copy(req.Header, r.header)
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)

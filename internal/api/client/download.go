@@ -39,6 +39,8 @@ type Download struct {
 	// Preparing, if set, is told how much of the archive a coordinator has read
 	// while it makes the output.
 	Preparing func(done, total int64)
+
+	path string // in place of Crawl and Format
 }
 
 // Download writes an output to d.To, and returns its whole length. When the
@@ -127,7 +129,7 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 			header.Set("If-Range", t.etag)
 		}
 	}
-	resp, err := t.client.send(ctx, base, request{method: http.MethodGet, path: crawlPath(t.Crawl) + "/" + t.Format + strings.TrimSuffix("?"+t.query.Encode(), "?"), header: header})
+	resp, err := t.client.send(ctx, base, request{method: http.MethodGet, path: cmp.Or(t.path, crawlPath(t.Crawl)+"/"+t.Format) + strings.TrimSuffix("?"+t.query.Encode(), "?"), header: header})
 	if err != nil {
 		return nil, 0, err
 	}

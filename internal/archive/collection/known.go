@@ -63,11 +63,12 @@ func (k Known) At(made time.Time) *Known {
 }
 
 // back calls see with the captures of a request, newest first, until it reports false.
+// No crawl relies on an import, whose digests are only claims, and which is deleted whole.
 func (k *Known) back(ctx context.Context, name string, since time.Time, see func(*Capture) bool) error {
 	wanted := index.Named(name)
 	s, exact, seen := spanOf(wanted.ReplayURL()), wanted.Name(), 0
 	for c, err := range k.reader.Scan(ctx, s.from+since.UTC().Format(index.TimeLayout), s.until, true) {
-		if seen++; err != nil || seen > maxLookedAt || c.Name() == exact && !c.Time.Before(since) && !see(&c) {
+		if seen++; err != nil || seen > maxLookedAt || c.Name() == exact && !c.IsImported() && !c.Time.Before(since) && !see(&c) {
 			return err
 		}
 	}
@@ -158,7 +159,7 @@ func (r *Reader) IsLastPage(ctx context.Context, m *wire.Member, e *index.Entry)
 		if seen++; err != nil || seen > maxLookedAt {
 			return true, err
 		}
-		later := c.Name() == e.Name() && c.Time.After(e.Time) && (!c.IsEmbed() || e.IsEmbed() && c.MIME == e.MIME && !c.Deleted) && c.Secret == m.Secret
+		later := c.Name() == e.Name() && !c.IsImported() && c.Time.After(e.Time) && (!c.IsEmbed() || e.IsEmbed() && c.MIME == e.MIME && !c.Deleted) && c.Secret == m.Secret
 		if later && (c.IsGood() && c.Status/100 == 2 || c.Status/100 == 3 && e.Status/100 == 3) {
 			return false, nil
 		}

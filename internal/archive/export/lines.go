@@ -114,7 +114,7 @@ func appendCDXJ(line []byte, key string, e *index.Entry, filename string) []byte
 		return line
 	}
 	line = appendQuoted(append(append(line, key[len(index.ByURL):]...), ` {"url": `...), e.URL)
-	if e.IsRevisit() {
+	if e.IsRevisit() || e.Kind == index.KindRevisit {
 		line = append(line, `, "mime": "warc/revisit"`...)
 	} else if e.OddMIME != "" {
 		line = append(append(line, `, "mime": `...), e.OddMIME...)

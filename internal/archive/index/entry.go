@@ -31,7 +31,7 @@ type Entry struct {
 	MIME       string    `json:"mime,omitempty"`
 	Digest     string    `json:"digest,omitempty"`
 	Title      string    `json:"title,omitempty"`
-	Hops       string    `json:"hops,omitempty" doc:"From the seed: L link, E embed, R redirect, P robots.txt."`
+	Hops       string    `json:"hops,omitempty" doc:"From the seed: L link, E embed, R redirect, P robots.txt. I if it is imported."`
 	Via        string    `json:"via,omitempty"`
 	Truncated  string    `json:"truncated,omitempty"`
 	Failure    string    `json:"failure,omitempty"`
@@ -60,16 +60,18 @@ type Entry struct {
 
 	// Kind is what neither the status nor the type tells, if anything. Entries from before format 8 have none.
 	Kind string `json:"-"`
+	// RefersTo is what an imported revisit says of its original, as TIMESTAMP/URL. Either may be missing.
+	RefersTo string `json:"-"`
 }
 
 // usualTexts is how many texts every entry stores. Few entries have the later ones, and the others need not grow.
 const usualTexts = 10
 
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([7]*int64, [19]*string) {
+func (e *Entry) fields() ([7]*int64, [20]*string) {
 	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
 		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset, &e.Routes,
-			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery, &e.Kind}
+			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery, &e.Kind, &e.RefersTo}
 }
 
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.

@@ -23,23 +23,49 @@ const maxFieldBytes = 16 << 10
 // Scan returns the entries that a span of these records would have.
 // It is for records that were written before there were entries, or whose entries are
 // damaged. It is slow, since only inflating a record tells where the next begins.
-func Scan(records io.Reader) (entries []byte, err error) {
+func Scan(records io.Reader) ([]byte, error) { return scan(records, (*scanner).record) }
+
+// ScanImported is Scan for records that another program wrote. Their entries get no titles.
+func ScanImported(records io.Reader) ([]byte, error) {
+	var foreign Foreign
+	return scan(records, func(s *scanner) (*Entry, error) {
+		e, err := foreign.Read(s.text, io.Discard)
+		if err == ErrUnusable {
+			err = nil
+		}
+		return e, err
+	})
+}
+
+func scan(records io.Reader, record func(*scanner) (*Entry, error)) (entries []byte, err error) {
 	s := &scanner{source: counter{r: records}}
 	s.plain.r = &s.member
 	s.input, s.text = bufio.NewReader(&s.source), bufio.NewReader(&s.plain)
-	var end int64 // of the last entry's record
+	var end int64   // of the last entry's record
+	var last *Entry // which a later record may yet change
+	flush := func() {
+		if last != nil {
+			entries = last.Append(entries)
+		}
+	}
 	for {
-		if _, err := s.input.Peek(1); err == io.EOF {
+		start := s.offset()
+		if err = s.member.Reset(s.input); err == io.EOF {
+			flush()
 			return entries, nil
 		}
-		start := s.offset()
-		e, err := s.record()
+		var e *Entry
+		if s.member.Multistream(false); err == nil {
+			s.text.Reset(&s.plain)
+			e, err = record(s)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("record at %d: %w", start, err)
 		}
 		if e != nil {
+			flush()
 			e.Offset, e.Length = start-end, s.offset()-start
-			entries, end = e.Append(entries), s.offset()
+			last, end = e, s.offset()
 		}
 	}
 }
@@ -76,11 +102,6 @@ func (s *scanner) position() int64 { return s.plain.n - int64(s.text.Buffered())
 
 // record returns nil for a type of record that has no entry.
 func (s *scanner) record() (*Entry, error) {
-	if err := s.member.Reset(s.input); err != nil {
-		return nil, err
-	}
-	s.member.Multistream(false)
-	s.text.Reset(&s.plain)
 	if version, err := s.readLine(); err != nil || !strings.HasPrefix(version, "WARC/") {
 		return nil, errors.Join(errors.New("not a WARC record"), err)
 	}
@@ -188,11 +209,15 @@ func (s *scanner) readFields() (fieldMap, error) {
 		if err != nil || line == "" {
 			return fields, err
 		}
-		name, value, _ := strings.Cut(line, ":")
-		name = strings.ToLower(strings.TrimRight(name, " \t"))
-		if _, seen := fields[name]; !seen {
-			fields[name] = strings.Trim(value, " \t\r")
-		}
+		fields.add(line)
+	}
+}
+
+func (f fieldMap) add(line string) {
+	name, value, _ := strings.Cut(line, ":")
+	name = strings.ToLower(strings.TrimRight(name, " \t"))
+	if _, seen := f[name]; !seen {
+		f[name] = strings.Trim(value, " \t\r")
 	}
 }
 

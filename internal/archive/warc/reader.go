@@ -3,6 +3,7 @@ package warc
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -11,25 +12,34 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-// Block returns the block of a record that a Writer wrote.
+// Block returns the block of a record, and for a resource an HTTP head before it.
 func Block(record io.Reader) (io.Reader, error) {
 	member, err := gzip.NewReader(record)
 	if err != nil {
 		return nil, fmt.Errorf("read record: %w", err)
 	}
-	var length int64
+	fields := map[string]string{}
 	for text := bufio.NewReader(member); ; {
 		line, err := text.ReadString('\n')
-		if value, ok := strings.CutPrefix(line, "Content-Length: "); ok && err == nil {
-			length, err = strconv.ParseInt(strings.TrimSpace(value), 10, 64)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("read record's header: %w", err)
 		}
-		if line == "\r\n" {
-			return io.LimitReader(text, length), nil
+		name, value, _ := strings.Cut(line, ":")
+		if name = strings.ToLower(strings.TrimRight(name, " \t")); strings.Trim(line, "\r\n") != "" {
+			fields[name] = cmp.Or(fields[name], strings.TrimSpace(value))
+		} else if len(fields) > 0 {
+			length, err := strconv.ParseInt(fields["content-length"], 10, 64)
+			if strings.EqualFold(fields["warc-type"], TypeResource) {
+				return io.MultiReader(strings.NewReader(ResourceHead(fields["content-type"])), io.LimitReader(text, length)), err
+			}
+			return io.LimitReader(text, length), err
 		}
 	}
+}
+
+// ResourceHead makes a response of the block of a resource record.
+func ResourceHead(contentType string) string {
+	return "HTTP/1.1 200 OK\r\nContent-Type: " + cmp.Or(contentType, "application/octet-stream") + "\r\n\r\n"
 }
 
 // Revisited returns the response that a revisit record stands for: its own head, and its original's body.
@@ -54,11 +64,16 @@ func Revisited(revisit, original io.Reader) (io.Reader, error) {
 
 // IsSound reports whether data is whole records as this package writes them. Gzip's checksum
 // leaves out a member's header, so that must be one of ours, which differ only in their time.
-func IsSound(data []byte) bool {
+func IsSound(data []byte) bool { return unpacks(data, true) }
+
+// Unpacks is IsSound for records that another program has compressed. It cannot vouch for the times in gzip's headers, which no reader heeds.
+func Unpacks(data []byte) bool { return unpacks(data, false) }
+
+func unpacks(data []byte, own bool) bool {
 	var member gzip.Reader
 	for rest := bytes.NewReader(data); rest.Len() > 0; {
 		header := string(data[len(data)-rest.Len():][:min(rest.Len(), len(ownHeader))])
-		if header != ownHeader && header != libraryHeader || member.Reset(rest) != nil {
+		if own && header != ownHeader && header != libraryHeader || member.Reset(rest) != nil {
 			return false
 		}
 		member.Multistream(false)

@@ -25,6 +25,7 @@ const (
 	TypeInfo     = "warcinfo"
 	TypeRequest  = "request"
 	TypeResponse = "response"
+	TypeResource = "resource" // only in imports
 	TypeRevisit  = "revisit"
 	TypeMetadata = "metadata"
 )

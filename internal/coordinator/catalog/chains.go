@@ -34,6 +34,8 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 	found, err := c.Crawl(ctx, base)
 	if errors.Is(err, ledger.ErrNoCrawl) || err == nil && found.Record.Tenant != tenant {
 		return rules.ErrNoBase()
+	} else if found.Spec.IsImport() {
+		return &ledger.BoundError{Field: "dedup_against", Detail: "that crawl is an import, whose digests are only claims"}
 	}
 	return err
 }

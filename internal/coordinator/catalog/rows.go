@@ -74,8 +74,13 @@ func Warnings(c ledger.Crawl) []*wire.Warning {
 	return warnings
 }
 
+const importTag = "import"
+
 func tagsOf(c ledger.Crawl) []string {
 	tags := []string{c.Record.State}
+	if c.Spec.IsImport() {
+		tags = append(tags, importTag)
+	}
 	for _, w := range Warnings(c) {
 		tags = append(tags, warningTag(AnyWarning), warningTag(crawl.WarningCode(w.Code)))
 	}

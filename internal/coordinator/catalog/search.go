@@ -37,6 +37,7 @@ type Filter struct {
 	Schedule   string
 	Collection string // its id
 	Warning    crawl.WarningCode
+	Imports    bool // only those
 }
 
 // A Page is a part of a list, newest first. Of a crawl whose record is damaged it has only the ID, so that one cannot hide all others.
@@ -69,6 +70,9 @@ func (c Catalog) Search(ctx context.Context, query ledger.Query, filter Filter) 
 	}
 	if filter.Warning != "" {
 		tags = append(tags, warningTag(filter.Warning))
+	}
+	if filter.Imports {
+		tags = append(tags, importTag)
 	}
 	filter.Name = strings.ToLower(filter.Name)
 	s := &search{Catalog: c, Query: query, Filter: filter, tags: tree.Tagged(tags...), began: time.Now(), found: map[string]ledger.Crawl{}}

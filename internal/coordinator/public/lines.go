@@ -71,7 +71,7 @@ func (r *request) servePart(query cdx.Query) (*cdx.Query, error) {
 	defer cancel()
 	text, rest, err := r.captures.Lookup(ctx, query, r.isListed, func(c *collection.Capture) string {
 		resolved := c.Entry
-		resolved.Original = ""
+		resolved.Original, resolved.Kind = "", ""
 		return export.CDXJLine(c.Key, &resolved, "")
 	})
 	if err == nil {

@@ -37,7 +37,7 @@ func (r *request) send(c *collection.Capture, l link) error {
 		return nil
 	}
 	late := time.AfterFunc(patience, func() { r.cut(errUnavailable) })
-	saved, err := r.open(c)
+	saved, size, err := r.resolve(c)
 	if late.Stop(); err != nil {
 		return err
 	}
@@ -61,9 +61,9 @@ func (r *request) send(c *collection.Capture, l link) error {
 		header["X-Proxy-Set-Cookie"] = header["X-Archive-Orig-Set-Cookie"] // It gives them to the page's scripts.
 	}
 	if !saved.Chunked {
-		header.Set("Content-Length", strconv.FormatInt(c.Bytes, 10)) // That is less if the site broke off.
+		header.Set("Content-Length", strconv.FormatInt(size, 10)) // That is less if the site broke off.
 	}
-	body := &skipper{Reader: paidReader{saved.Payload, r.ctx, r.account}, size: c.Bytes}
+	body := &skipper{Reader: paidReader{saved.Payload, r.ctx, r.account}, size: size}
 	if ranges := r.Header.Get("Range"); saved.Status == http.StatusOK && !saved.Chunked && !strings.Contains(ranges, ",") && header["Content-Encoding"] == nil {
 		http.ServeContent(r.reply, r.Request, "", time.Time{}, body)
 		return body.err

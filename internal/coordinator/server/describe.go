@@ -31,6 +31,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		Progress: crawl.Progress{
 			Saved: position.GetSaved(), Failed: position.GetFailed(), Discovered: position.GetDiscovered(), Bytes: position.GetArchiveBytes(),
 		},
+		Files:     importProgress(position.GetImport()),
 		Pending:   position.GetDiscovered() - position.GetSaved() - position.GetFailed(),
 		SeedSaved: position.GetSaved() > 0 && !position.GetNoSeedSaved(),
 		Skips:     skipsOf(c), Warnings: append(warningsOf(c), s.damageWarning(c)...), Standing: s.cfg.Observer.Standing(c),
@@ -39,7 +40,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		shown.OutsideHosts = append(shown.OutsideHosts, api.OutsideHost{URL: host.Origin + "/", Pages: host.Pages})
 	}
 	slices.SortStableFunc(shown.OutsideHosts, func(a, b api.OutsideHost) int { return cmp.Compare(b.Pages, a.Pages) })
-	shown.Withheld, shown.LimitedBy = c.Spec.HasSecrets() && !s.cfg.Ledger.IsReleased(c.ID), limitedBy(shown)
+	shown.Withheld, shown.LimitedBy = c.Spec.IsSignedIn() && !s.cfg.Ledger.IsReleased(c.ID), limitedBy(shown)
 	return shown
 }
 
@@ -91,8 +92,14 @@ func limitedBy(c api.Crawl) string {
 	case crawl.Suspended:
 		return "It was suspended. Resume it to carry on."
 	case crawl.Paused:
+		if c.Files != nil && c.Files.Problem != "" {
+			return "Its WASAPI server has failed it: " + c.Files.Problem + ". Resume it once that is mended."
+		}
 		return whyPaused(c.Reason)
 	case crawl.Running:
+		if c.IsImport() {
+			return "The speed at which its files come, and its account's share of a worker's CPU."
+		}
 		return whyNotFaster(c)
 	}
 	return ""
@@ -104,6 +111,8 @@ func whyPaused(reason *string) string {
 		return "More URLs are pending than max_frontier allows. Raise the limit, then resume."
 	case crawl.ReasonQuota:
 		return "Your archives have reached your max_bytes, or more than an equal part of a store that is nearly full. Delete some crawls, or ask the operator for room, then resume."
+	case crawl.ReasonUpload:
+		return "Its file is being uploaded. If that has stopped, delete the import and send the file again."
 	case crawl.ReasonDamaged:
 		return "Its stored state is damaged. Tell the operator, and resume once the store is repaired."
 	case crawl.ReasonSecret:

@@ -23,6 +23,7 @@ const (
 	writes
 	downloads
 	uploads
+	archives // uploads of files to import
 	previews
 	links        // downloads by a link, which may have leaked
 	largeBodies  // not calls, but their bodies, while those are in memory
@@ -40,6 +41,8 @@ func (rt route) kind() callKind {
 	switch {
 	case rt.download:
 		return downloads
+	case rt.archive:
+		return archives
 	case rt.upload != nil, rt.long:
 		return uploads
 	case rt.costly:
@@ -69,6 +72,8 @@ func (k callKind) bounds() bounds {
 		return bounds{running: 1, perSecond: 500, burst: 5000}
 	case uploads:
 		return bounds{running: 2, perSecond: 500, burst: 5000}
+	case archives: // half a core. Each holds 12 MiB
+		return bounds{running: 4, perSecond: 2500, burst: 25_000}
 	case uploadWork: // a tenth of a core, as for checks, but with enough saved up for tens of millions of seeds
 		return bounds{running: 2, perSecond: 500, burst: int(time.Minute / timePerCall)}
 	case recordReads:

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 )
 
@@ -47,6 +48,9 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	}
 	if !crawl.State(old.Record.State).Ended() {
 		return api.Crawl{}, fmt.Errorf("%w: the crawl is %s; wait until it has ended", ledger.ErrConflict, old.Record.State)
+	}
+	if old.Spec.IsImport() {
+		return api.Crawl{}, rules.ErrImport
 	}
 	spec, counts, err := s.planRetry(ctx, old)
 	if err != nil {

@@ -26,6 +26,7 @@ type route struct {
 	readToken bool                      // a read token of the crawl will do
 	costly    bool                      // it takes a worker's time, and many reads from the store
 	long      bool                      // it may read a whole index, and has its own time limit
+	archive   bool                      // its upload may have gigabytes
 	upload    *huma.RequestBody         // if set, the handler reads such a body itself, and has its own time limits
 	replies   map[string]*huma.Response // for those that OpenAPI cannot derive
 }
@@ -92,7 +93,7 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 		}
 		ctx = ledger.WithReceipt(ctx)
 		out, err := handler(ctx, admitted.caller, in)
-		if err == nil && (rt.kind() == writes || rt.kind() == uploads) {
+		if err == nil && (rt.kind() == writes || rt.kind() == uploads || rt.archive) {
 			admitted.leave() // or the tenant's next crawls would wait for the store before they start
 			err = s.Confirm(ctx)
 		}
@@ -150,9 +151,12 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			}
 			admitted.leave = sync.OnceFunc(limiter.leave)
 			admitted.pay = s.limiters.of(caller.Tenant, uploadWork).meter(r.Context())
+			if rt.archive {
+				admitted.pay = limiter.meter(r.Context())
+			}
 			defer admitted.leave()
 			defer func() { limiter.charge((bodyBytes(r) + w.(*replyWriter).jsonBytes) / bytesPerCall) }()
-			if rt.kind() == uploads || rt.download || rt.basic {
+			if rt.kind() == uploads || rt.archive || rt.download || rt.basic {
 				defer s.cutOnRecall(r, rt, arrived)()
 			}
 			if rt.upload == nil && bodyBytes(r) > smallBodyBytes {

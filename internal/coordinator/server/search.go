@@ -27,13 +27,17 @@ func (s *Server) listCrawls(ctx context.Context, caller Caller, query *api.Crawl
 // ListCrawls returns a page of the caller's crawls, newest first. The cursor is the last id that
 // it has looked at, so crawls that come and go meanwhile move no other crawl to another page.
 func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQuery) (api.CrawlPage, error) {
+	return s.search(ctx, caller, query, catalog.Filter{})
+}
+
+func (s *Server) search(ctx context.Context, caller Caller, query api.CrawlQuery, filter catalog.Filter) (api.CrawlPage, error) {
 	if query.Cursor != "" && !catalog.IsID(query.Cursor) { // The store cannot be listed from it.
 		return api.CrawlPage{}, invalid("query.cursor", "not the next of an earlier page")
 	}
 	if code := query.Warning; code != "" && code != catalog.AnyWarning && code.Advice() == "" {
 		return api.CrawlPage{}, invalid("query.warning", "neither any nor the code of a warning, such as url_failed")
 	}
-	filter := catalog.Filter{Name: query.Name, Schedule: query.Schedule, Warning: query.Warning}
+	filter.Name, filter.Schedule, filter.Warning = query.Name, query.Schedule, query.Warning
 	if query.Collection != "" {
 		c, err := s.collection(ctx, caller, CollectionPath{query.Collection, query.Tenant})
 		if errors.Is(err, ledger.ErrNoCollection) {

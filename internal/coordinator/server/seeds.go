@@ -5,6 +5,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -58,7 +59,9 @@ func (s *Server) addSeedRoutes() {
 // Upload is a body that is too large to read at once. It is exported because huma reads only such embedded fields.
 type Upload struct {
 	body     io.Reader
+	request  *http.Request
 	deadline *http.ResponseController
+	opaque   bool // see takeAsItIs
 
 	pay      func(work time.Duration) error
 	workFrom time.Time // when the work on the last read began; zero if there is none
@@ -68,10 +71,14 @@ type Upload struct {
 func (u *Upload) Resolve(ctx huma.Context) []error {
 	r, w := humago.Unwrap(ctx)
 	u.body = bufio.NewReaderSize(io.LimitReader(r.Body, 2*seedfile.MaxBytes), 8*httpBufferBytes) // a connection cuts small reads short
-	u.deadline = http.NewResponseController(w)
+	u.request, u.deadline = r, http.NewResponseController(w)
 	u.pay = ctx.Context().Value(admissionKey{}).(admission).pay
 	return nil
 }
+
+// takeAsItIs is for a body that is only stored, and has a bound of its own. The time between
+// reads goes into waiting for the store, so its tenant pays by the byte.
+func (u *Upload) takeAsItIs() { u.opaque, u.body = true, u.request.Body }
 
 // Read lets the client take as long as it keeps sending. Its tenant first pays for the time
 // since the last read, which went into unpacking and checking what that returned.
@@ -86,7 +93,9 @@ func (u *Upload) Read(p []byte) (int, error) {
 	_ = u.deadline.SetReadDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
 	n, err := u.body.Read(p)
 	u.workFrom = time.Now().Add(-time.Duration(n)) // Receiving a byte takes about a nanosecond.
-	if n == 0 {
+	if u.opaque {
+		u.workFrom, err = time.Time{}, cmp.Or(u.pay(time.Duration(2*n)), err)
+	} else if n == 0 {
 		u.workFrom = time.Time{}
 	} else if err == io.EOF {
 		return n, nil // so that these bytes are paid for too, by the read that finds none

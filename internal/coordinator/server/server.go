@@ -116,6 +116,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.addSeedRoutes()
 	s.addScheduleRoutes()
 	s.addCollectionRoutes()
+	s.addImportRoutes()
 	s.addWebhookRoutes()
 	s.addBlockRoutes()
 	s.addDownloadRoutes()

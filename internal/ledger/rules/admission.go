@@ -98,7 +98,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 		s.Spec.Seeds = []string{list.First} // It names the crawl, and is fetched before the list is read.
 	}
 	record.Info = warcInfo(s)
-	if err := a.enter(s.ID, record, &wire.Head{Partition: s.ID, Position: &wire.Position{}}); err != nil {
+	if err := a.enterNew(s, record); err != nil {
 		return "", err
 	}
 	a.put(keySeeds+s.ID, &wire.Seeds{Urls: s.Spec.Seeds})
@@ -121,6 +121,8 @@ func (a *Admission) Resume(id, key string) error {
 	c, err := a.unended(id)
 	if err != nil {
 		return err
+	} else if c.awaitsUpload() {
+		return errNoFile
 	}
 	stopped := c.state() != crawl.Running && c.state() != crawl.Queued
 	record, err := a.recordForChange(c, key, stopped)

@@ -68,7 +68,7 @@ func ownMember(c Crawl) *wire.Member {
 	return &wire.Member{
 		Crawl: c.ID, Urls: c.Head.GetPosition().GetSaved(), Bytes: c.Head.GetPosition().GetArchiveBytes(),
 		Started: c.Record.Started, Ended: c.Record.Finished, Finished: c.Record.State == string(crawl.Finished),
-		Secret: c.Spec.HasSecrets(),
+		Secret: c.Spec.IsSignedIn(),
 	}
 }
 

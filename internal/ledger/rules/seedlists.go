@@ -182,6 +182,8 @@ func (t *Tx) AddSeeds(id, key, list string) error {
 	c, err := t.unended(id)
 	if c == nil {
 		return err
+	} else if c.spec.IsImport() {
+		return ErrImport
 	}
 	record, refusal := t.recordForChange(c, key, true)
 	if record == nil && refusal == nil {

@@ -20,6 +20,9 @@ const nearlyFull = 0.9
 // as it is unless a site has made it so, so that a crawl which has ended counts as its progress.bytes.
 func ChargedBytes(head *wire.Head) int64 {
 	p := head.GetPosition()
+	if files := p.GetImport(); files != nil { // Most of its records lie in its files.
+		return max(files.StoredBytes+files.ArrivingBytes, p.EntryBytes)
+	}
 	return max(p.GetArchiveBytes(), p.GetEntryBytes()) + p.GetFrontierBytes()
 }
 

@@ -29,6 +29,19 @@ func IsExtent(name string) bool {
 	return strings.HasPrefix(name, FoldersPrefix) && strings.Contains(name, extentMark)
 }
 
+const importMark, importSuffix = "/import-", ".import.warc.gz"
+
+// ImportPrefix begins the names of the objects that hold the files which a crawl has imported.
+func ImportPrefix(crawl string) string { return FoldersPrefix + crawl + importMark }
+
+// OfImport marks the name of an extent as that of imported records.
+func OfImport(extent string) string { return strings.TrimSuffix(extent, ".warc.gz") + importSuffix }
+
+// IsImported reports whether the records in an object are another program's. They too are sealed where they lie.
+func IsImported(name string) bool {
+	return strings.HasPrefix(name, FoldersPrefix) && (strings.Contains(name, importMark) || strings.HasSuffix(name, importSuffix))
+}
+
 // Extent is Records for a Writer of an extent. The spans have loose entries.
 func (w *Writer) Extent(runs []Run) (spans []*wire.Span) {
 	for _, runs := range inSpans(runs) {

@@ -20,6 +20,9 @@ func NewDialer(cfg Config) (*Dialer, error) {
 	return &Dialer{d}, err
 }
 
+// Dialer returns one that connects where the client does.
+func (c *Client) Dialer() *Dialer { return &Dialer{c.dialer} }
+
 // Proxy suits http.Transport, together with DialContext. It names one only for plain http, since DialContext makes the tunnels.
 func (d *Dialer) Proxy(r *http.Request) (*url.URL, error) {
 	if d.dialer.proxy == nil {

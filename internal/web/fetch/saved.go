@@ -44,14 +44,15 @@ func OpenSaved(wire io.Reader) (Saved, error) {
 		if searched, head = len(head), append(head, line...); err == io.EOF {
 			break
 		} else if err != nil && err != bufio.ErrBufferFull || len(head) > 2*maxHeadBytes {
-			return Saved{}, cmp.Or(err, errNoResponse)
+			return Saved{}, cmp.Or(err, ErrNoResponse)
 		}
 	}
 	x := &Exchange{head: string(head)}
 	if _, x.Status = warc.StatusLine(x.head); x.Status == 0 {
-		return Saved{}, errNoResponse
+		return Saved{}, ErrNoResponse
 	}
 	framing, _ := x.chooseFraming()
+	framing.chunked = framing.chunked && beginsChunk(rest)
 	saved := Saved{x.Status, x.fields(), framing.chunked, rest}
 	if framing.chunked {
 		saved.Payload = &dechunker{framing: framing, wire: rest}
@@ -62,7 +63,8 @@ func OpenSaved(wire io.Reader) (Saved, error) {
 	return saved, nil
 }
 
-var errNoResponse = errors.New("the record holds no HTTP response")
+// ErrNoResponse is for a block that has no HTTP head.
+var ErrNoResponse = errors.New("the record holds no HTTP response")
 
 func (x *Exchange) fields() http.Header {
 	header := http.Header{}
@@ -76,4 +78,16 @@ func (x *Exchange) fields() http.Header {
 		}
 	}
 	return header
+}
+
+// beginsChunk is false where a program has saved a body without its chunks, and kept the field that announces them.
+func beginsChunk(body *bufio.Reader) bool {
+	start, err := body.Peek(20)
+	if err != nil && err != io.EOF {
+		return true
+	}
+	after := bytes.TrimLeft(start, "0123456789abcdefABCDEF")
+	digits := len(start) - len(after)
+	after = bytes.TrimLeft(after, " \t")
+	return len(start) == 0 || digits > 0 && len(after) > 0 && bytes.ContainsAny(after[:1], ";\r\n")
 }

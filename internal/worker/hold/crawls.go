@@ -42,7 +42,7 @@ import (
 	"github.com/harborlight/fairshare/internal/worker/standby"
 )
 
-// Config is what holders and borrowers work with. None of the functions may block, except Trial.
+// Config is what holders and borrowers work with. None of the functions may block, except Trial and Import.
 type Config struct {
 	Session   *session.Session
 	Shipper   *ship.Shipper
@@ -65,6 +65,8 @@ type Config struct {
 	// Trial, unless nil, is run in place of a holder for a crawl that is suspected of killing workers.
 	// The context ends if the crawl is stopped or leaves this lease, as it does when it enters its cell.
 	Trial func(context.Context, *wire.Assignment)
+	// Import is run likewise for a crawl that imports files.
+	Import func(context.Context, *wire.Assignment)
 	// TrialSlots, unless zero, says that this process is such a trial, and has so many slots.
 	TrialSlots int
 
@@ -79,14 +81,14 @@ type Config struct {
 type Crawls struct {
 	cfg     *Config
 	running sync.WaitGroup
-	ended   wait.Signal // a holder, borrower or trial has ended
+	ended   wait.Signal // a holder, borrower or deputy has ended
 
 	mu sync.Mutex
 	// A crawl's latest holder comes last. Earlier ones are waiting for their borrowers to stop.
 	holders   map[string][]*holder
-	borrowers map[string]*borrower // without those that are winding down
-	trials    map[string]context.CancelFunc
-	active    int // holders, borrowers and trials that have not ended
+	borrowers map[string]*borrower          // without those that are winding down
+	deputies  map[string]context.CancelFunc // trials and imports
+	active    int                           // holders, borrowers and deputies that have not ended
 	draining  bool
 }
 
@@ -97,7 +99,7 @@ func New(cfg Config) *Crawls {
 	cfg.unreached = &unreached{confirmed: map[string]bool{}}
 	return &Crawls{
 		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},
-		trials: map[string]context.CancelFunc{},
+		deputies: map[string]context.CancelFunc{},
 	}
 }
 
@@ -134,18 +136,24 @@ func (c *Crawls) dropLocked(crawl string) {
 	for _, h := range c.holders[crawl] {
 		h.stop(errNotHeld)
 	}
-	if cancel := c.trials[crawl]; cancel != nil {
+	if cancel := c.deputies[crawl]; cancel != nil {
 		cancel()
-		delete(c.trials, crawl)
+		delete(c.deputies, crawl)
 	}
 }
 
 func (c *Crawls) holdLocked(a *wire.Assignment) {
 	c.windDownLocked(a.Crawl)
+	var deputy func(context.Context, *wire.Assignment)
 	if a.TrialMs > 0 && a.Run && c.cfg.Trial != nil {
+		deputy = c.cfg.Trial
+	} else if a.Head.Position.GetImport() != nil {
+		deputy = c.cfg.Import
+	}
+	if deputy != nil {
 		ctx, cancel := context.WithCancel(c.cfg.Session.Context())
-		c.trials[a.Crawl] = cancel
-		c.startLocked(func() { c.cfg.Trial(ctx, a) }, func() {})
+		c.deputies[a.Crawl] = cancel
+		c.startLocked(func() { deputy(ctx, a) }, func() {})
 		return
 	}
 	h := newHolder(c.cfg, a)

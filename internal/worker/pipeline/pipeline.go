@@ -129,7 +129,7 @@ func New(ctx context.Context, shared *Resources, opts Options) *Pipeline {
 		ctx:       ctx,
 		opts:      opts,
 		shared:    shared,
-		userAgent: userAgent(shared.cfg.Contact, opts.Crawl),
+		userAgent: UserAgent(shared.cfg.Contact, opts.Crawl),
 		searching: make(chan struct{}, shared.searches),
 		idle:      wait.NewSignal(),
 		visits:    map[int64]*visit{},
@@ -143,7 +143,8 @@ func New(ctx context.Context, shared *Resources, opts Options) *Pipeline {
 	return p
 }
 
-func userAgent(contact, crawl string) string {
+// UserAgent is what a crawl calls itself by default.
+func UserAgent(contact, crawl string) string {
 	if contact == "" {
 		return "fairshare/1.0 crawl/" + crawl
 	}

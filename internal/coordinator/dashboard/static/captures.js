@@ -90,8 +90,8 @@ export function findCard({ index, tenant, actionsOf, lacks }) {
 }
 
 // frontPage is where a replay begins, if a crawl has only one such place.
-export function frontPage({ retry, seeds, seed_count, seed_saved }) {
-  return retry ? retry.seeds?.length === 1 && retry.seeds[0] : seed_saved && seed_count === 1 && seeds[0];
+export function frontPage({ retry, seeds, seed_count, seed_saved, files }) {
+  return retry ? retry.seeds?.length === 1 && retry.seeds[0] : !files && seed_saved && seed_count === 1 && seeds[0];
 }
 
 function whyNoCitation(crawl, collection) {
@@ -104,7 +104,7 @@ function whyNoCitation(crawl, collection) {
 
 export async function share(me, crawl, collection) {
   const why = whyNoCitation(crawl, collection);
-  const [seed] = why ? [] : await lookUp(indexOfCrawl(crawl.id), undefined, { url: (crawl.retry?.seeds ?? crawl.seeds)[0], matchType: "exact", sort: "reverse" });
+  const [seed] = why || crawl.import ? [] : await lookUp(indexOfCrawl(crawl.id), undefined, { url: (crawl.retry?.seeds ?? crawl.seeds)[0], matchType: "exact", sort: "reverse" });
   const replay = me.replay_url && await replayLink(me, crawl.id, { url: frontPage(crawl) }).catch(() => null);
   const passing = replay || await call("POST", path`/v1/crawls/${crawl.id}/download-link?format=wacz&originals=true`);
   dialog({ title: "Share this crawl", verb: "Done" },

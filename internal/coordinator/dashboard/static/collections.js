@@ -7,6 +7,7 @@ import { h, render } from "./dom.js";
 import { nameFor } from "./fields.js";
 import * as format from "./format.js";
 import { copyField, dialog, field, form, row, select } from "./forms.js";
+import { importFiles, importsOf } from "./imports.js";
 import { latestCrawls } from "./list.js";
 import { metadataFacts, metadataFields } from "./metadata.js";
 import { watchNews } from "./repeat.js";
@@ -52,7 +53,8 @@ export function collectionPage(main, { me, id: name, query, signal }) {
     show(latest) {
       const before = collection;
       collection = latest;
-      if (!before) main.replaceChildren(head, about, h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", { collection: name, tenant: latest.tenant }, me, signal));
+      const own = { collection: name, tenant: latest.tenant };
+      if (!before) main.replaceChildren(head, about, h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
       if (before?.public_url !== latest.public_url || !before.last !== !latest.last) search();
       document.title = `${latest.title || name} · fairshare`;
       render(head, header(latest, { me, tenant }, refresh));
@@ -78,6 +80,7 @@ function header(collection, context, changed) {
       mayAddTo(collection, me) && [
         h("a", { class: "button primary", href: `#/new?${new URLSearchParams({ collection: collection.name, ...(tenant && { tenant }) })}` }, "New crawl"),
         button("Watch the news", () => watchNews(context, collection.name)),
+        button("Import archives", () => importFiles(collection.name, tenant, changed)),
         button("Change", () => editCollection(collection, context, changed)),
       ],
       collection.public_url && button("Share", () => shareCollection(collection)),

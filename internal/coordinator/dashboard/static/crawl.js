@@ -6,6 +6,7 @@ import { h, render } from "./dom.js";
 import { exclusionCard } from "./exclusions.js";
 import * as format from "./format.js";
 import { dialog } from "./forms.js";
+import { filesDone, filesOf } from "./imports.js";
 import { metadataFacts } from "./metadata.js";
 import { activityCards, chooseDownload, download, skipCard } from "./outputs.js";
 import { outsideCard } from "./outside.js";
@@ -59,7 +60,7 @@ export function crawlPage(main, { me, id, signal }) {
       { title: "Cancel this crawl?", verb: "Cancel the crawl", danger: true, submit: () => order("POST", `${url}/cancel`).then(refresh) },
       h("p", {}, "What it has saved stays, but it can never be resumed. To stop it only for a while, suspend it.")),
     remove: () => dialog(
-      { title: "Delete this crawl?", verb: "Delete for good", danger: true, submit: () => order("DELETE", url).then(() => { location.hash = "/"; }) },
+      { title: "Delete this crawl?", verb: "Delete for good", danger: true, submit: () => order("DELETE", crawl.import ? path`/v1/imports/${id}` : url).then(() => { location.hash = "/"; }) },
       h("p", {}, whatGoes(crawl))),
   };
 
@@ -78,13 +79,14 @@ export function crawlPage(main, { me, id, signal }) {
       schedule: curates, describe: curates, edit: adds && !ended, retry: adds && ended && needsRetry(crawl, () => reportAt(`${url}/report?top=100`)),
       release: admin && crawl.withheld, withhold: admin && !crawl.withheld && (crawl.session || crawl.headers),
     };
+    if (crawl.import) Object.assign(conditions, { remove: admin, schedule: false, edit: false, retry: false, withhold: false });
     return Object.fromEntries(Object.entries(actions).filter(([name]) => conditions[name]));
   }
 
   function draw() {
     collection = crawl.collection ? collectionAt(path`/v1/collections/${crawl.collection}`, ownerOf(crawl, me)) : null;
     if (collection === undefined) return;
-    if (!head.isConnected) main.replaceChildren(...layout);
+    if (!head.isConnected) main.replaceChildren(...(crawl.import ? [head, alert, top, filesOf(id, act, signal), h("div", { class: "columns" }, find, details)] : layout));
     const can = offered();
     document.title = `${titleOf(crawl)} · fairshare`;
     render(head, header(crawl, me, can));
@@ -92,7 +94,7 @@ export function crawlPage(main, { me, id, signal }) {
     render(charts, crawl.state === "running" && chartCards(history));
     showExclusions(crawl, Boolean(can.edit));
     render(leftOut, showOutside(crawl, mayAddTo(collection, me)), skipCard(crawl));
-    render(details, aboutCard(crawl, collection, me, can), settingsCard(crawl, can), seedCard(crawl));
+    render(details, aboutCard(crawl, collection, me, can), crawl.import ? card("Source", h("code", {}, crawl.seeds[0])) : [settingsCard(crawl, can), seedCard(crawl)]);
   }
 
   const refresh = poll({
@@ -108,7 +110,8 @@ export function crawlPage(main, { me, id, signal }) {
   poll({ url: () => `${url}/history`, everyMs: 2000, signal, fail() {}, show({ points }) { history = points; } });
 }
 
-function whatGoes({ progress, retry, retries }) {
+function whatGoes({ progress, retry, retries, files }) {
+  if (files) return "Its files and captures are deleted too. Revisits in other imports then no longer replay, if only this one has their originals. Download the files first if you need them.";
   const pages = format.plural(progress.saved, "page");
   if (retries) return `Its archive of ${pages} stays as a part of its retry’s, and takes room until you delete that too.`;
   return `Its archive of ${pages} is deleted too${retry ? ", with those of earlier crawls that were kept only for this retry" : ""}, once no later crawl needs its pages. Download it first if you need it.`;
@@ -168,7 +171,7 @@ function overview(crawl, rates, can) {
   const running = crawl.state === "running";
   const took = crawl.started_at && crawl.finished_at && (new Date(crawl.finished_at) - new Date(crawl.started_at)) / 1000;
   return h("section", { class: "card", "aria-label": "Progress" },
-    stats(
+    crawl.files ? stats(["Files", filesDone(crawl)], ["Captures", format.count(saved)], ["Size", format.bytes(crawl.files.bytes)]) : stats(
       ["Saved", format.count(saved)],
       ["Failed", format.count(failed - excluded(crawl))],
       excluded(crawl) > 0 && ["Excluded", format.count(excluded(crawl))],

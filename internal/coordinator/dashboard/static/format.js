@@ -116,6 +116,8 @@ const warnings = {
   end_unknown: "Responses that may be cut short",
   film_protected: "Films that are protected",
   click_not_followed: "Pages with buttons that might change something",
+  file_broken: "Files that are broken",
+  file_missing: "Files that could not be fetched",
   damaged: "Damaged parts of the archive",
 };
 

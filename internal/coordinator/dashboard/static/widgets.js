@@ -46,7 +46,7 @@ export const excluded = ({ skips }) => skips.excluded_while_queued ?? 0;
 export const goal = ({ progress, limits }) => Math.min(progress.discovered, (limits.max_pages ?? Infinity) + progress.failed);
 
 export function progressBar(crawl) {
-  const [saved, failed, all] = [crawl.progress.saved, crawl.progress.failed - excluded(crawl), goal(crawl) - excluded(crawl)];
+  const [saved, failed, all] = crawl.files ? [crawl.files.done, 0, crawl.files.total] : [crawl.progress.saved, crawl.progress.failed - excluded(crawl), goal(crawl) - excluded(crawl)];
   const percent = (n) => `${(100 * n) / Math.max(all, 1)}%`;
   const label = `${format.count(saved)} saved and ${format.count(failed)} failed of ${format.count(all)}`;
   return svg("svg", { class: `bar ${crawl.state}`, role: "img", "aria-label": label },

@@ -1,0 +1,28 @@
+package collection
+
+import (
+	"context"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// OriginalOf returns the capture that has the payload of an imported revisit, among those that a filter keeps.
+func (r *Reader) OriginalOf(ctx context.Context, revisit *Capture, filter Filter) (_ Capture, found bool, _ error) {
+	url, at, dated := revisit.Referent()
+	isOriginal := func(c *Capture) bool {
+		switch {
+		case c.Kind == index.KindRevisit:
+			return false
+		case len(c.Digest) == len(revisit.Digest): // Otherwise one lacks it, or has it by another algorithm or in another base.
+			return strings.EqualFold(c.Digest, revisit.Digest)
+		case dated:
+			return c.Time.Unix() == at.Unix() && c.Status == revisit.Status
+		}
+		return revisit.Digest == "" && c.URL == url && c.Status == revisit.Status && !c.Time.After(at) // The server said that it was not modified.
+	}
+	return r.Nearest(ctx, url, at, func(c *Capture) (bool, error) {
+		keep, err := filter.keeps(c)
+		return keep && isOriginal(c), err
+	})
+}

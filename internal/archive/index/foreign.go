@@ -1,0 +1,269 @@
+package index
+
+// This file describes the records that other programs have written.
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"crypto/sha1"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl/post"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+const (
+	// HopImported is the whole path of an imported capture.
+	HopImported = "I"
+	// KindRevisit is an imported revisit. Its original may come with any other import, so it is looked for only when it is needed.
+	KindRevisit = "revisit"
+
+	maxHeaderBytes     = 256 << 10
+	startBytes         = 256 << 10 // of a block are looked at
+	maxForeignURLBytes = 7 << 10
+	maxWordBytes       = 200
+)
+
+// What can be wrong with a record. After ErrUnusable the next one can be read.
+var (
+	ErrNoRecord = errors.New("no WARC record begins there")
+	ErrCutShort = errors.New("a record is cut short")
+	ErrLength   = errors.New("a record does not have the length that it states")
+	ErrUnusable = errors.New("a capture lacks a valid URL, date or HTTP status")
+)
+
+// IsImported reports whether another program made the capture.
+func (e *Entry) IsImported() bool { return e.Hops == HopImported }
+
+// HasNoPayload goes by the digest.
+func (e *Entry) HasNoPayload() bool { return e.Digest == warc.Digest(sha1.Sum(nil)).String() }
+
+// Referent returns the URL and the time at which to look for the original of an entry of KindRevisit, and whether its record has named that time.
+func (e *Entry) Referent() (url string, at time.Time, dated bool) {
+	stamp, url, _ := strings.Cut(e.RefersTo, "/")
+	at, err := time.Parse(TimeLayout, stamp)
+	if err != nil {
+		at = e.Time
+	}
+	return cmp.Or(url, e.ReplayURL()), at, err == nil
+}
+
+// A Foreign reads one record after another. It believes no field of our own. The zero value is ready to use.
+type Foreign struct {
+	// Title, unless it is nil, finds that of a page in the start of its response.
+	Title func(url string, response []byte) string
+
+	header, start []byte
+	last          foreignRecord
+}
+
+// A foreignRecord is what it takes to pair a POST with its response, which may come before it or after.
+type foreignRecord struct {
+	id, concurrent string
+	capture, post  *Entry
+}
+
+// Read reads a record, and writes the same to echo. It returns nil if that is no capture of an http or https
+// URL, and io.EOF if there is none. An entry has no place yet, and the next call may add a POST to it.
+func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
+	header, err := f.readHeader(text)
+	if err != nil {
+		return nil, err
+	}
+	length, err := strconv.ParseInt(header.get("Content-Length"), 10, 64)
+	if err != nil || length < 0 {
+		return nil, ErrLength
+	}
+	if _, err := echo.Write(f.header); err != nil {
+		return nil, err
+	}
+	rest := &io.LimitedReader{R: io.TeeReader(text, echo), N: length}
+	start := bytes.NewBuffer(f.start[:0])
+	if strings.EqualFold(header.get("WARC-Type"), warc.TypeResource) {
+		start.WriteString(warc.ResourceHead(header.get("Content-Type")))
+	}
+	_, err = start.ReadFrom(io.LimitReader(rest, startBytes))
+	if f.start = start.Bytes(); err != nil {
+		return nil, err
+	}
+	head, body := cutHead(f.start)
+	record, unusable := f.describe(header, head, body)
+	e, digest := record.capture, sha1.New()
+	var payload io.Writer = io.Discard
+	if e != nil && e.Kind != KindRevisit {
+		if e.Bytes = int64(len(body)) + rest.N; e.Digest == "" {
+			payload = digest
+			digest.Write(body)
+		}
+	}
+	if _, err := io.Copy(payload, rest); err != nil || rest.N > 0 {
+		return nil, cmp.Or(err, ErrCutShort)
+	} else if payload != io.Discard {
+		e.Digest = warc.Digest(digest.Sum(nil)).String()
+	}
+	if skipped, err := skipNewlines(text); err != io.EOF && (err != nil || skipped == 0) {
+		return nil, cmp.Or(err, ErrLength)
+	}
+	if _, err := io.WriteString(echo, "\r\n\r\n"); err != nil {
+		return nil, err
+	}
+	f.pair(record)
+	return e, unusable
+}
+
+func skipNewlines(text *bufio.Reader) (n int, _ error) {
+	for ; ; n++ {
+		if c, err := text.ReadByte(); err != nil {
+			return n, err
+		} else if c != '\r' && c != '\n' {
+			return n, text.UnreadByte()
+		}
+	}
+}
+
+// BeginsRecord reports whether a record comes next.
+func BeginsRecord(text *bufio.Reader) bool {
+	start, _ := text.Peek(len("WARC/"))
+	return string(start) == "WARC/"
+}
+
+func (f *Foreign) readHeader(text *bufio.Reader) (fieldMap, error) {
+	if _, err := skipNewlines(text); err != nil {
+		return nil, err
+	} else if !BeginsRecord(text) {
+		return nil, ErrNoRecord
+	}
+	for f.header = f.header[:0]; !bytes.HasSuffix(f.header, []byte("\n\r\n")) && !bytes.HasSuffix(f.header, []byte("\n\n")); {
+		line, err := text.ReadSlice('\n')
+		switch f.header = append(f.header, line...); {
+		case err == io.EOF:
+			return nil, ErrCutShort
+		case err != nil && err != bufio.ErrBufferFull:
+			return nil, err
+		case len(f.header) > maxHeaderBytes:
+			return nil, ErrNoRecord
+		}
+	}
+	return fieldsOf(string(f.header)), nil
+}
+
+func fieldsOf(head string) fieldMap {
+	fields := fieldMap{}
+	for line := range strings.Lines(head) {
+		fields.add(strings.TrimSuffix(line, "\n"))
+	}
+	return fields
+}
+
+// cutHead divides an HTTP message after its first empty line.
+func cutHead(message []byte) (head string, body []byte) {
+	end := 0
+	for line := range bytes.Lines(message) {
+		if end += len(line); len(bytes.TrimRight(line, "\r\n")) == 0 {
+			break
+		}
+	}
+	return string(message[:end]), message[end:]
+}
+
+// targetOf is empty, without an error, for schemes such as dns:. Wget puts brackets around a URI, as the grammar of WARC 1.0 asks.
+func targetOf(field string) (string, error) {
+	url := strings.TrimSuffix(strings.TrimPrefix(field, "<"), ">")
+	if !strings.HasPrefix(field, "<") {
+		url = field
+	}
+	if scheme, _, _ := strings.Cut(url, ":"); !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https") {
+		return "", nil
+	}
+	url, err := weburl.Normalize(url)
+	if err != nil || len(url) > maxForeignURLBytes {
+		return "", ErrUnusable
+	}
+	return strings.Clone(url), nil
+}
+
+// word makes a field fit for an entry, and shares no memory with it.
+func word(field string) string {
+	return strings.Clone(Printable(field[:min(len(field), maxWordBytes)], `"\`))
+}
+
+// dateOf takes every precision that WARC 1.1 allows.
+func dateOf(field string) (_ time.Time, ok bool) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly, "2006-01", "2006", TimeLayout} {
+		if t, err := time.Parse(layout, field); err == nil {
+			t = t.UTC().Truncate(time.Millisecond)
+			return t, t.Unix() >= 0 && t.Year() <= 9999
+		}
+	}
+	return time.Time{}, false
+}
+
+func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRecord, error) {
+	record := foreignRecord{id: header.get("WARC-Record-ID"), concurrent: header.get("WARC-Concurrent-To")}
+	kind := strings.ToLower(header.get("WARC-Type"))
+	if kind == warc.TypeRequest && strings.HasPrefix(head, http.MethodPost+" ") {
+		record.post = new(Entry)
+		record.post.SetPost(fieldsOf(head).get("Content-Type"), string(body[:min(len(body), post.MaxBodyBytes)]))
+	}
+	if !slices.Contains([]string{warc.TypeResponse, warc.TypeResource, warc.TypeRevisit}, kind) {
+		return record, nil
+	}
+	url, err := targetOf(header.get("WARC-Target-URI"))
+	if url == "" {
+		return record, err
+	}
+	e := &Entry{URL: url, Hops: HopImported, Digest: word(header.get("WARC-Payload-Digest")), Truncated: word(header.get("WARC-Truncated"))}
+	if header.get("WARC-Segment-Number") != "" {
+		e.Truncated = "length"
+	}
+	_, status := warc.StatusLine(head)
+	if contentType, ok := fieldsOf(head)["content-type"]; ok {
+		e.SetType(strings.Clone(contentType[:min(len(contentType), maxWordBytes)]))
+	}
+	if e.Status = int64(status); kind == warc.TypeRevisit {
+		e.setRevisit(header)
+	}
+	var dated bool
+	if e.Time, dated = dateOf(header.get("WARC-Date")); !dated || e.Status == 0 {
+		return record, ErrUnusable
+	}
+	if f.Title != nil && e.IsPage() && len(body) > 0 {
+		e.Title = f.Title(url, f.start)
+	}
+	record.capture = e
+	return record, nil
+}
+
+func (e *Entry) setRevisit(header fieldMap) {
+	e.Kind, e.Truncated = KindRevisit, ""
+	if e.Status == http.StatusNotModified && e.HasNoPayload() { // The digest is its own, and not its original's.
+		e.Digest = ""
+	}
+	if e.Status == 0 || e.Status == http.StatusNotModified {
+		e.Status = http.StatusOK
+	}
+	if at, dated := dateOf(header.get("WARC-Refers-To-Date")); dated {
+		e.RefersTo = at.Format(TimeLayout)
+	}
+	if url, _ := targetOf(header.get("WARC-Refers-To-Target-URI")); url != "" && url != e.URL {
+		e.RefersTo += "/" + url
+	}
+}
+
+func (f *Foreign) pair(next foreignRecord) {
+	last := f.last
+	f.last = next
+	capture, request := cmp.Or(last.capture, next.capture), cmp.Or(last.post, next.post)
+	if capture != nil && request != nil && (last.concurrent == next.id || next.concurrent == last.id) {
+		capture.Method, capture.BodyDigest, capture.Query, capture.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
+		f.last = foreignRecord{}
+	}
+}

@@ -1,0 +1,135 @@
+package server
+
+// This file lists an import's files, and gives them back.
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/imported"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const opaqueType = "application/octet-stream"
+
+func (s *Server) addImportFileRoutes() {
+	add(s, route{id: "list-import-files", method: http.MethodGet, path: "/v1/imports/{id}/files", access: reader,
+		summary: "List an import's files, and what became of each"}, s.listImportFiles)
+	add(s, route{id: "download-import-file", method: http.MethodGet, path: "/v1/imports/{id}/files/{number}", access: reader, download: true,
+		summary: "Download an imported file, byte for byte as it came", replies: s.downloadReplies(opaqueType, nil)}, s.downloadImportFile)
+	add(s, route{id: "create-import-file-link", method: http.MethodPost, path: "/v1/imports/{id}/files/{number}/download-link", access: reader,
+		summary: "Make a link that downloads an imported file without a token for 15 minutes"}, s.linkToImportFile)
+}
+
+// importPage returns a page of the files of one of the caller's imports.
+func (s *Server) importPage(ctx context.Context, caller Caller, id string, page int64) (c ledger.Crawl, files []*wire.ImportFile, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if c, err = s.ownedImport(ctx, caller, id); err != nil {
+		return c, nil, err
+	}
+	list, err := imported.ReadList(ctx, s.cfg.Store, c.Head.Position.GetImport())
+	if err == nil {
+		files, err = list.Page(ctx, page)
+	}
+	s.limiters.of(caller.Tenant, reads).charge(callsPerLookup)
+	return c, files, s.damageReporter(id).Check(ctx, err)
+}
+
+type importFilesInput struct {
+	CrawlPath
+	Cursor int64 `query:"cursor" minimum:"0" maximum:"1000000"`
+}
+
+func (s *Server) listImportFiles(ctx context.Context, caller Caller, in *importFilesInput) (*reply[api.ImportFiles], error) {
+	c, files, err := s.importPage(ctx, caller, in.ID, in.Cursor)
+	page := api.ImportFiles{Files: []api.ImportFile{}}
+	state := c.Head.GetPosition().GetImport()
+	for _, f := range files {
+		shown := api.ImportFile{Number: f.Number, Name: f.Name, State: "done", Bytes: f.Size, SHA256: hex.EncodeToString(f.Sha256), Captures: f.Captures, Problem: f.Problem}
+		switch {
+		case f.Number >= state.Taken:
+			shown.State = "waiting"
+		case slices.Contains(state.Open, f):
+			shown.State = "indexing"
+		case f.Pieces == nil:
+			shown.State = "missing"
+		case f.Problem != "":
+			shown.State = "broken"
+		}
+		page.Files = append(page.Files, shown)
+	}
+	if (in.Cursor+1)*imported.PageFiles < state.GetFiles() {
+		page.Next = new(in.Cursor + 1)
+	}
+	return replyWith(page, err)
+}
+
+// ImportFilePath is exported because huma reads only such embedded fields.
+type ImportFilePath struct {
+	CrawlPath
+	Number int64 `path:"number" minimum:"0"`
+}
+
+func (s *Server) storedFile(ctx context.Context, caller Caller, in ImportFilePath) (ledger.Crawl, *wire.ImportFile, error) {
+	c, files, err := s.importPage(ctx, caller, in.ID, in.Number/imported.PageFiles)
+	if i := int(in.Number % imported.PageFiles); i < len(files) && files[i].Pieces != nil {
+		return c, files[i], nil
+	}
+	return c, nil, cmp.Or(err, fmt.Errorf("stored file %w", ledger.ErrNotFound))
+}
+
+type importFileInput struct {
+	ImportFilePath
+	RangeInput
+	Signature string `query:"signature" doc:"From a download link, in place of a token."`
+}
+
+func (s *Server) downloadImportFile(ctx context.Context, caller Caller, in *importFileInput) (*huma.StreamResponse, error) {
+	_, file, err := s.storedFile(ctx, caller, in.ImportFilePath)
+	if err != nil {
+		return nil, err
+	}
+	// It is read like a sealed file that is all extents, and so within the memory that downloads share.
+	sealed := &wire.SealedFile{Object: file.Pieces.Object, Length: file.Size, Layout: &wire.Layout{Spans: file.Pieces}}
+	content, err := archive.OpenFile(ctx, s.cfg.Store, sealed, s.damageReporter(in.ID))
+	if err != nil {
+		return nil, err
+	}
+	return stream(func(w http.ResponseWriter, r *http.Request) {
+		defer content.Close()
+		attach(w, opaqueType, plainFilename(file.Name))
+		s.serve(w, r, content, file.Size, hex.EncodeToString(file.Sha256))
+	}), nil
+}
+
+// plainFilename keeps of a user's name what any file system and any shell take for plain text.
+func plainFilename(name string) string {
+	return cmp.Or(strings.TrimLeft(strings.Map(func(r rune) rune {
+		if r == '.' || r == '-' || unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit) {
+			return r
+		}
+		return '_'
+	}, name), ".-"), "file")
+}
+
+func (s *Server) linkToImportFile(ctx context.Context, caller Caller, in *ImportFilePath) (*reply[api.DownloadLink], error) {
+	c, _, err := s.storedFile(ctx, caller, *in)
+	if err != nil {
+		return nil, err
+	}
+	expiry, path := caller.linkExpiry(linkLife), fmt.Sprintf("/v1/imports/%s/files/%d", c.ID, in.Number)
+	signature, err := s.signLink(ctx, caller, c.Record.Tenant, path, expiry)
+	return replyWith(api.DownloadLink{URL: path + "?signature=" + signature, ExpiresAt: expiry}, err)
+}

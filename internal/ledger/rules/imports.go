@@ -1,0 +1,74 @@
+package rules
+
+// An import is a crawl. One whose file is uploaded is paused until that is stored, so that its objects never lack a record.
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ErrImport is the ErrConflict of what only a crawl that fetches pages can do.
+var ErrImport = fmt.Errorf("%w: the crawl is an import, and fetches no pages", ErrConflict)
+
+var errNoFile = fmt.Errorf("%w: the import's file has not arrived; if its upload has ended, delete it and send the file again", ErrConflict)
+
+func (c *crawlState) awaitsUpload() bool {
+	return c.spec.Import.From == crawl.FromUpload && c.head.Position.GetImport().GetFiles() == 0
+}
+
+// enterNew is enter for a crawl that has just been submitted.
+func (a *Admission) enterNew(s Submission, record *wire.CrawlRecord) error {
+	head := &wire.Head{Partition: s.ID, Position: &wire.Position{}}
+	if s.Spec.IsImport() {
+		head.Position.Import = new(wire.Import)
+	}
+	if s.Spec.Import.From == crawl.FromWASAPI && a.listImports(s.Tenant) >= crawl.MaxListImports {
+		return fmt.Errorf("%w: the tenant has %d imports of lists that have not ended", ErrRefused, crawl.MaxListImports)
+	} else if s.Spec.Import.From != crawl.FromUpload {
+		return a.enter(s.ID, record, head)
+	}
+	err := cmp.Or(a.checkQuota(s.Tenant), a.checkEvents(s.Tenant))
+	if record.State, record.Reason = string(crawl.Paused), crawl.ReasonUpload; err == nil {
+		a.putCrawl(s.ID, record, head)
+	}
+	return err
+}
+
+// listImports counts those of a tenant that have not ended. Submissions in flight may pass their bound by a little.
+func (s *State) listImports(tenant string) (n int) {
+	for _, state := range []crawl.State{crawl.Queued, crawl.Running, crawl.Suspended, crawl.Paused} {
+		for _, id := range s.lists[listKey{tenant, state}] {
+			if s.crawls[id].spec.Import.From == crawl.FromWASAPI {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// CompleteUpload admits an import whose file is stored. It returns its id, or that of an earlier one that the same request has made.
+func (a *Admission) CompleteUpload(id, request string, file *wire.ImportFile) (string, error) {
+	if earlier := a.earlierRequest(request); earlier != "" {
+		return earlier, nil
+	}
+	c, err := a.unended(id)
+	if c != nil && !c.awaitsUpload() {
+		return id, nil // an earlier try has landed
+	} else if err != nil {
+		return "", err
+	}
+	record, head := proto.CloneOf(c.record), copyHead(c.head)
+	head.Position = &wire.Position{Import: &wire.Import{Files: 1, Taken: 1, Open: []*wire.ImportFile{file}, Bytes: file.Size, StoredBytes: file.Size}}
+	if a.moved[id] = true; c.state() == crawl.Suspended {
+		a.putCrawl(id, record, head)
+	} else if err := a.enter(id, record, head); err != nil {
+		return "", err
+	}
+	a.noteRequest(request, record.Tenant, id)
+	return id, nil
+}

@@ -1,0 +1,117 @@
+package imported
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// An import has at most MaxFiles, and lists them in pages of PageFiles.
+const MaxFiles, PageFiles = 100_000, 128
+
+// A List is the files of an import at one commit. A change writes a new page and a new root. The
+// old ones stay, since users are shown an earlier commit, to which the ledger may also be restored.
+type List struct {
+	store store.Store
+	open  []*wire.ImportFile
+	root  wire.ImportList
+
+	Written int64 // bytes, by SetPage and Save
+}
+
+// ReadList reads the root of a list.
+func ReadList(ctx context.Context, s store.Store, state *wire.Import) (*List, error) {
+	l := &List{store: s, open: state.GetOpen()}
+	if state.GetList() == nil {
+		return l, nil
+	}
+	return l, read(ctx, s, state.List, &l.root)
+}
+
+// Page returns the files from the number n*PageFiles on, which the caller must not change. It is empty beyond the last.
+func (l *List) Page(ctx context.Context, n int64) ([]*wire.ImportFile, error) {
+	var page wire.ImportList
+	if n < int64(len(l.root.Pages)) {
+		if err := read(ctx, l.store, l.root.Pages[n], &page); err != nil {
+			return nil, err
+		}
+	}
+	for _, file := range l.open {
+		if file.Number/PageFiles == n {
+			page.Files = with(page.Files, file.Number%PageFiles, file)
+		}
+	}
+	return page.Files, nil
+}
+
+// with replaces an element, or adds the next.
+func with[T any](list []T, i int64, element T) []T {
+	return slices.Replace(list, int(i), min(int(i)+1, len(list)), element)
+}
+
+// SetPage replaces a page, or adds the next. The name must be new.
+func (l *List) SetPage(ctx context.Context, name string, n int64, files []*wire.ImportFile) error {
+	ref, err := write(ctx, l.store, name, &wire.ImportList{Files: files})
+	if err == nil {
+		l.root.Pages, l.Written = with(l.root.Pages, n, ref), l.Written+ref.Length
+	}
+	return err
+}
+
+// Set is SetPage for one file.
+func (l *List) Set(ctx context.Context, name string, file *wire.ImportFile) error {
+	files, err := l.Page(ctx, file.Number/PageFiles)
+	if err != nil {
+		return err
+	}
+	return l.SetPage(ctx, name, file.Number/PageFiles, with(files, file.Number%PageFiles, file))
+}
+
+// Save stores the root, under a name that is new.
+func (l *List) Save(ctx context.Context, name string) (*wire.Ref, error) {
+	ref, err := write(ctx, l.store, name, &l.root)
+	l.Written += ref.GetLength()
+	return ref, err
+}
+
+// Objects yields every object that an import needs, whole. It reads none before it has yielded it.
+func Objects(ctx context.Context, s store.Store, state *wire.Import) iter.Seq2[*wire.Ref, error] {
+	return func(yield func(*wire.Ref, error) bool) {
+		if state.GetFiles() == 0 || state.List != nil && !yield(state.List, nil) {
+			return
+		}
+		l, err := ReadList(ctx, s, state)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for n := range max(len(l.root.Pages), 1) {
+			if state.List != nil && !yield(l.root.Pages[n], nil) {
+				return
+			}
+			files, err := l.Page(ctx, int64(n))
+			if err != nil && !yield(nil, err) {
+				return
+			}
+			for _, file := range files {
+				if file.Pieces != nil && !objectsOf(ctx, s, file, yield) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func objectsOf(ctx context.Context, s store.Store, file *wire.ImportFile, yield func(*wire.Ref, error) bool) bool {
+	if !yield(file.Pieces, nil) {
+		return false
+	}
+	f, err := Open(ctx, s, file)
+	if err != nil {
+		return yield(nil, err)
+	}
+	return !slices.ContainsFunc(f.pieces, func(piece *wire.Span) bool { return !yield(piece.Ref, nil) })
+}

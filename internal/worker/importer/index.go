@@ -1,0 +1,219 @@
+package importer
+
+// This file makes one stored file part of the archive, step by step.
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/imported"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+	"github.com/harborlight/fairshare/internal/worker/ship"
+)
+
+// A step is committed once it has so many bytes of records, about so many of entries, or so many stretches.
+const stepBytes, stepEntryBytes, stepStretches = 64 << 20, 1 << 20, 256
+
+// A step is records that end with a capture, as a run of an archive's spans must.
+type step struct {
+	stretches         []stretch
+	entries           []*index.Entry
+	bytes, entryBytes int64
+}
+
+func (s *step) add(stretches ...stretch) {
+	for _, next := range stretches {
+		s.bytes += next.to - next.from
+		if n := len(s.stretches) - 1; n >= 0 && s.stretches[n].copied == next.copied && s.stretches[n].to == next.from {
+			s.stretches[n].to = next.to
+		} else {
+			s.stretches = append(s.stretches, next)
+		}
+	}
+}
+
+// An indexer computes in its tenant's turns, and leaves its seat whenever it waits.
+type indexer struct {
+	*job
+	ctx      context.Context
+	fail     context.CancelCauseFunc // for the store's errors, which must not pass for the file's
+	seat     *bulkhead.Seat
+	inLane   bool
+	file     *wire.ImportFile
+	original *imported.File
+	copies   *imported.Writer
+	buffer   *bufio.Writer // before copies
+
+	step step
+	tail step // the records since the last capture
+}
+
+func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
+	if err := j.tenant.files.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer j.tenant.files.Release(1)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	original, err := imported.Open(ctx, j.Store, file)
+	if err != nil {
+		return err
+	}
+	x := &indexer{job: j, ctx: ctx, fail: fail, seat: j.CPU.Seat(&j.tenant.queue), file: proto.CloneOf(file), original: original}
+	x.copies = imported.NewWriter(ctx, j.Store, func(int) string {
+		return pack.OfImport(j.shipper.Names.Extent(j.Crawl, time.Hour+ship.TransferTime(file.Size)))
+	})
+	x.buffer = bufio.NewWriterSize(x, bufferBytes)
+	defer func() { x.rest(); _ = x.copies.Flush() }()
+
+	at := file.Cursor
+	r := reader{
+		file: io.NewSectionReader(x, 0, file.Size), copies: x.buffer, foreign: index.Foreign{Title: titleFinder()},
+		found: x.found, broken: x.broken, pace: x.pace, at: cursor{at.GetPart(), at.GetOffset(), at.GetRecords(), at.GetUnpacked()},
+	}
+	if err := r.read(); err != nil || ctx.Err() != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	if x.file.Cursor = nil; x.file.Captures == 0 {
+		x.file.Problem = cmp.Or(x.file.Problem, "it has no capture of an http or https URL")
+	}
+	return x.commitStep(true)
+}
+
+func titleFinder() func(url string, response []byte) string {
+	const searchedBytes = 256 << 10
+	var finder links.Finder
+	return func(url string, response []byte) string {
+		_, header, content := fetch.ParseSaved(response, searchedBytes)
+		if end := bytes.Index(content, []byte("</title>")); end >= 0 { // A charset may be named a little later.
+			content = content[:min(len(content), end+1<<10)]
+			content = content[:bytes.LastIndexByte(content, '>')+1]
+		}
+		return strings.Clone(finder.Find(links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: content}, func([]byte, crawl.Hop) {}).Title)
+	}
+}
+
+// pace waits for a lane and a turn, unless the indexer has them.
+func (x *indexer) pace() error {
+	if !x.inLane {
+		x.inLane = x.lanes.Acquire(x.ctx, 1) == nil
+	}
+	x.seat.Take()
+	x.seat.Yield()
+	return context.Cause(x.ctx)
+}
+
+// rest gives up the lane, and most of the memory that it stands for.
+func (x *indexer) rest() {
+	x.seat.Leave()
+	x.original.Rest()
+	if x.copies.Rest(); x.inLane {
+		x.lanes.Release(1)
+	}
+	x.inLane = false
+}
+
+func (x *indexer) atStore(call func() (int, error)) (int, error) {
+	if err := x.pace(); err != nil {
+		return 0, err
+	}
+	x.seat.Leave()
+	defer x.seat.Take()
+	n, err := call()
+	if unlessEOF(err) != nil {
+		x.fail(err)
+	}
+	return n, err
+}
+
+// ReadAt reads the file.
+func (x *indexer) ReadAt(p []byte, offset int64) (int, error) {
+	return x.atStore(func() (int, error) { return x.original.ReadAt(p, offset) })
+}
+
+// Write adds to the copies.
+func (x *indexer) Write(p []byte) (int, error) {
+	return x.atStore(func() (int, error) { return x.copies.Write(p) })
+}
+
+func (x *indexer) broken(problem string) error {
+	x.file.Problem = cmp.Or(x.file.Problem, wire.ErrorText(errors.New(problem)))
+	return context.Cause(x.ctx)
+}
+
+// found ends a step only at the capture after its last, since a request in between may change that one's entry.
+func (x *indexer) found(record stretch, e *index.Entry, next cursor) error {
+	if e == nil {
+		if len(x.tail.stretches) > stepStretches { // They stay in the file.
+			x.tail = step{}
+		}
+		x.tail.add(record)
+		return nil
+	}
+	if s := &x.step; s.bytes >= stepBytes || s.entryBytes >= stepEntryBytes || len(s.stretches) >= stepStretches {
+		if err := x.commitStep(false); err != nil {
+			x.fail(err)
+			return err
+		}
+	}
+	e.Offset, e.Length, e.Token = x.tail.bytes, record.to-record.from, x.Head.Token
+	x.step.add(append(x.tail.stretches, record)...)
+	if n := len(x.step.entries); n > 0 {
+		x.step.entryBytes += int64(len(x.step.entries[n-1].Append(nil)))
+	}
+	x.step.entries, x.tail = append(x.step.entries, e), step{}
+	x.file.Captures++
+	x.file.Cursor = &wire.ImportCursor{Part: next.part, Offset: next.offset, Records: next.records, Unpacked: next.unpacked}
+	return nil
+}
+
+func (x *indexer) commitStep(last bool) error {
+	x.seat.Leave()
+	if err := cmp.Or(x.buffer.Flush(), x.copies.Flush()); err != nil {
+		return err
+	}
+	var spans []*wire.Span
+	var copied int64
+	for _, s := range x.step.stretches {
+		source := x.original
+		if s.copied {
+			source, copied = &x.copies.File, copied+s.to-s.from
+		}
+		more, err := source.Spans(s.from, s.to)
+		if err != nil {
+			return err
+		}
+		spans = append(spans, more...)
+	}
+	for _, e := range x.step.entries {
+		end := spans[len(spans)-1]
+		end.Continued, end.LooseEntries = false, e.Append(end.LooseEntries)
+	}
+	captures, file := int64(len(x.step.entries)), proto.CloneOf(x.file)
+	x.step = step{}
+	x.rest()
+	return x.commit(x.ctx, change{spans: spans, edit: func(p *wire.Position) error {
+		p.Saved, p.Discovered, p.Import.StoredBytes = p.Saved+captures, p.Discovered+captures, p.Import.StoredBytes+copied
+		p.Import.Open = slices.DeleteFunc(p.Import.Open, func(f *wire.ImportFile) bool { return f.Number == file.Number })
+		if last {
+			return x.closeFile(x.ctx, p, file, crawl.WarnFileBroken)
+		}
+		p.Import.Open = append(p.Import.Open, file)
+		return nil
+	}})
+}

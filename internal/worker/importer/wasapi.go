@@ -1,0 +1,222 @@
+package importer
+
+// This file is a client of WASAPI's data transfer API.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"crypto/sha1"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/store/imported"
+	"github.com/harborlight/fairshare/internal/sys/strict"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	maxPageBytes, maxPageFiles = 16 << 20, 20_000
+	maxLocations               = 3
+	// A request is tried so often, after pauses that double.
+	tries, firstPause, longestPause = 4, time.Second, 10 * time.Minute
+	stallTimeout                    = 2 * time.Minute
+)
+
+// A sourceError is the server's fault, and not ours.
+type sourceError struct {
+	error
+	final bool // no other try would help
+}
+
+func blameSource(format string, args ...any) error {
+	return sourceError{fmt.Errorf(format, args...), true}
+}
+
+// A source makes one request at a time, with the crawl's delay in between.
+type source struct {
+	list, userAgent string
+	headers         crawl.Headers // only for the list's origin
+	delay           time.Duration
+	transport       http.RoundTripper
+	notBefore       time.Time
+}
+
+func newSource(spec *crawl.Spec, dialer *fetch.Dialer, userAgent string) *source {
+	return &source{
+		list: spec.Seeds[0], userAgent: userAgent, headers: spec.Headers.At(weburl.Host(spec.Seeds[0])), delay: spec.Politeness.Delay(),
+		transport: strict.Transport(&http.Transport{
+			Proxy: dialer.Proxy, DialContext: dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,
+			DisableCompression: true, DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10,
+		}),
+	}
+}
+
+// RoundTrip sees each redirect too, so that no other origin gets the password.
+func (s *source) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header = http.Header{"User-Agent": {s.userAgent}}
+	if url, err := weburl.Normalize(r.URL.String()); err == nil && weburl.Origin(url) == weburl.Origin(s.list) || isSibling(r.URL, s.list) {
+		for name, value := range s.headers {
+			r.Header.Set(name, value)
+		}
+	}
+	return s.transport.RoundTrip(r)
+}
+
+// isSibling reports whether two https URLs are of one registered domain. Archive-It lists files at one of its hosts, and serves them at another.
+func isSibling(u *url.URL, list string) bool {
+	return u.Scheme == "https" && u.Port() == "" && strings.HasPrefix(list, "https:") &&
+		crawl.RegisteredDomain(strings.ToLower(u.Hostname())) == crawl.RegisteredDomain(weburl.Host(list))
+}
+
+// get calls use with a body, and again with another if the failure may pass.
+func (s *source) get(ctx context.Context, url string, use func(body io.Reader) error) (err error) {
+	for try := range tries {
+		if !wait.Sleep(ctx, time.Until(s.notBefore)) {
+			break
+		}
+		var rest time.Duration
+		rest, err = s.try(ctx, url, use)
+		failure, failed := errors.AsType[sourceError](err)
+		if s.notBefore = time.Now().Add(max(s.delay, rest)); !failed || failure.final || try == tries-1 {
+			break
+		}
+		s.notBefore = s.notBefore.Add(wait.Backoff(try, firstPause, longestPause))
+	}
+	return cmp.Or(ctx.Err(), err)
+}
+
+func (s *source) try(ctx context.Context, address string, use func(io.Reader) error) (retryAfter time.Duration, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(stallTimeout, func() { cancel(errors.New("the server stopped sending")) })
+	defer watchdog.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return 0, blameSource("its URL is not valid")
+	}
+	response, err := (&http.Client{Transport: s}).Do(request)
+	if err != nil { // Its URL may be signed, and is not shown.
+		return 0, sourceError{cmp.Or(errors.Unwrap(err), err), errors.Is(err, fetch.ErrRefused)}
+	}
+	defer response.Body.Close()
+	if status := response.StatusCode; status != http.StatusOK {
+		seconds, _ := strconv.ParseInt(response.Header.Get("Retry-After"), 10, 32)
+		return min(time.Duration(seconds)*time.Second, longestPause),
+			sourceError{fmt.Errorf("the server answered %d %s", status, http.StatusText(status)), status < 500 && status != http.StatusTooManyRequests}
+	}
+	body := &counter{Reader: response.Body, count: func(int) error { watchdog.Reset(stallTimeout); return nil }}
+	if err = use(body); err != nil && unlessEOF(body.err) != nil {
+		err = sourceError{fmt.Errorf("it broke off after %d bytes: %w", body.n, body.err), false}
+	}
+	return 0, err
+}
+
+// A page has only the fields that we need, since servers differ in the types of the others.
+type page struct {
+	Next  string
+	Files []struct {
+		Filename  string
+		Filetype  string
+		Size      int64
+		Checksums json.RawMessage
+		Checksum  json.RawMessage
+		Locations []string
+	}
+}
+
+func (s *source) page(ctx context.Context, url string) (p page, _ error) {
+	err := s.get(ctx, url, func(body io.Reader) error {
+		text, err := io.ReadAll(io.LimitReader(body, maxPageBytes))
+		if err != nil {
+			return err
+		} else if len(text) == maxPageBytes || bytes.Count(text, []byte(",")) > 16*maxPageFiles {
+			return blameSource("a page is too long; ask for a smaller page_size")
+		} else if json.Unmarshal(text, &p) != nil || p.Files == nil {
+			return blameSource("the answer is not WASAPI's")
+		}
+		return nil
+	})
+	if failure, ok := errors.AsType[sourceError](err); ok {
+		err = blameSource("the list cannot be read: %w", failure.error)
+	}
+	return p, err
+}
+
+// files yields the files of all pages. It leaves out those that are derived from others, such as indexes.
+func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
+	return func(yield func(*wire.ImportFile, error) bool) {
+		seen := map[[sha256.Size]byte]bool{}
+		for url := s.list; url != ""; {
+			p, err := s.page(ctx, url)
+			if key := sha256.Sum256([]byte(url)); seen[key] || len(seen) == imported.MaxFiles {
+				err = blameSource("the list's pages do not end")
+			} else {
+				seen[key] = true
+			}
+			for i := 0; err == nil && i < len(p.Files); i++ {
+				listed := p.Files[i]
+				file := &wire.ImportFile{Name: wire.ErrorText(errors.New(listed.Filename)), Size: min(max(listed.Size, 0), imported.MaxFileBytes+1)}
+				file.Checksums = checksumsOf(string(listed.Checksums) + string(listed.Checksum))
+				for _, location := range listed.Locations {
+					if location, err := weburl.Resolve(url, location); err == nil && len(location) <= 2*crawl.MaxURLBytes && len(file.Locations) < maxLocations {
+						file.Locations = append(file.Locations, location)
+					}
+				}
+				derived := slices.Contains([]string{"cdx", "cdxj", "wat", "wet", "wane", "lga"}, strings.ToLower(listed.Filetype))
+				if !derived && !yield(file, nil) {
+					return
+				}
+			}
+			if p.Next == "" && err == nil {
+				return
+			} else if err == nil {
+				if url, err = weburl.Resolve(url, p.Next); err != nil {
+					err = blameSource("the list's next page has no valid URL")
+				}
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
+// checksumsOf takes {"md5": "HEX"}, as Archive-It writes them, and also "md5:HEX; sha1:HEX" or a list of such.
+func checksumsOf(text string) map[string]string {
+	sums := map[string]string{}
+	words := strings.FieldsFunc(text[:min(len(text), 2<<10)], func(c rune) bool { return strings.ContainsRune("{}[]\",:; \t\r\n", c) })
+	for i := 1; i < len(words); i++ {
+		if name := strings.ReplaceAll(strings.ToLower(words[i-1]), "-", ""); newHash(name) != nil && len(words[i]) >= 20 {
+			sums[name] = index.Printable(words[i], "")
+		}
+	}
+	return sums
+}
+
+func newHash(name string) hash.Hash {
+	if create := map[string]func() hash.Hash{"md5": md5.New, "sha1": sha1.New, "sha256": sha256.New, "sha512": sha512.New}[name]; create != nil {
+		return create()
+	}
+	return nil
+}
