@@ -1,7 +1,7 @@
 # 29. Hosts that many sites embed
 
 All crawls together may ask no more of a host than the boldest would alone. On the real web that rule stopped the main job, so it now has one exception: a host whose files many
-sites embed is given more connections, for as long as it takes them well. The rules are in [the API's guide](../docs/api.md#hosts-that-many-sites-embed) and on
+sites embed is given more connections, for as long as it takes them well. The rules are on
 [the page for site owners](../docs/site-owners.md). The code is `evidence.go` and `width.go` in `internal/gate`. *Stretch* is a crawl's time, divided by what its site and its own politeness need.
 
 ## The problem, and how we knew

@@ -2,7 +2,7 @@
 
 We had hardened workers against hostile sites, and bounded most things for each *crawl*. But a tenant chooses how many crawls it has, and what they ask for.
 So everything that grows is now bounded for each *tenant* too, and whoever reaches a bound is the one that waits.
-[The table of bounds](../docs/architecture.md#what-a-tenant-can-make-grow) is in the architecture.
+The bounds that users meet are in [the reference](../docs/reference.md#fixed-quotas). The others are constants beside the code that keeps them, and `git show 5a69b05:docs/architecture.md` has a table of all.
 
 ## The problem, and how we knew
 One tenant with default settings attacked another on four workers, at f72ae09 (the spike `faults`†). Ten things worked.
@@ -400,7 +400,7 @@ Now all that got one of the last eight stay away too, if those followed each oth
 **Test:** `TestTenantsThatTakeTurnsAtProvokingRetryAftersCannotKeepAHostClosed`. **Cost:** an honest tenant whose `Retry-After` is followed at once by another's waits that one out twice too.
 
 #### What stays open
-[The promises](../docs/promises.md#what-one-tenant-can-still-do-to-another) describe each. These tests were expected to fail, and [four of the rows have been dealt with](79-five-more-bounds.md) since.
+[The known issues](../docs/known-issues.md#what-one-tenant-can-do-to-another) describe each. These tests were expected to fail, and [four of the rows have been dealt with](79-five-more-bounds.md) since.
 
 | what | why | test |
 |---|---|---|

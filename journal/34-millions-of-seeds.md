@@ -1,8 +1,8 @@
 # 34. Millions of seeds, and limits for each host
 
 A national crawl starts from millions of hosts, and some of them never end. This file tells where a crawl keeps so many seeds and the scope that they define, and how it
-counts what it has saved of each host. The rules as users see them are in the API's guide, under [Many seeds](../docs/api.md#many-seeds) and
-[Limits that stop links](../docs/api.md#limits-that-stop-links). The code is `store/seedlist`, `frontier/lists.go` and `partition/limits.go`.
+counts what it has saved of each host. The rules as users see them are in the manual, under [Seeds](../docs/crawling.md#seeds) and
+[Limits](../docs/crawling.md#limits). The code is `store/seedlist`, `frontier/lists.go` and `partition/limits.go`.
 
 ## The problem, and how we knew
 A request held about 40,000 seeds. They lay in the ledger, and every worker that fetched for the crawl built a map of them. When we tried a national crawl in pieces, as 260 crawls of 45,000 hosts each,

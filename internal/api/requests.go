@@ -17,10 +17,10 @@ import (
 
 // CrawlRequest asks for a new crawl.
 type CrawlRequest struct {
-	Name       *string           `json:"name,omitzero" maxLength:"1000"`
-	Seeds      []string          `json:"seeds,omitzero" minItems:"1" nullable:"false" doc:"Absolute http or https URLs. Give either these or seed_list." example:"[\"http://news.test/\"]"`
+	Name       *string           `json:"name,omitzero" maxLength:"1000" doc:"A name for people."`
+	Seeds      []string          `json:"seeds,omitzero" minItems:"1" nullable:"false" example:"[\"http://news.test/\"]" doc:"The URLs to start from. Give either these or seed_list."`
 	SeedList   string            `json:"seed_list,omitzero" maxLength:"256" doc:"The id of a list from POST /v1/seed-lists."`
-	Weight     *int              `json:"weight,omitzero" minimum:"1" maximum:"1000" doc:"Its claim on busy slots, against other crawls. Default 1."`
+	Weight     *int              `json:"weight,omitzero" minimum:"1" maximum:"1000" doc:"Its claim on a busy cluster, from 1 to 1,000. Default 1."`
 	Scope      ScopeRequest      `json:"scope,omitzero"`
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
@@ -29,15 +29,15 @@ type CrawlRequest struct {
 	Clicks     *string           `json:"clicks,omitzero" enum:"safe,all,none" nullable:"false" doc:"Whose requests are fetched: those of controls that show content, also those of all others at the seeds' hosts, or none. Default safe."`
 	Cookies    *string           `json:"cookies,omitzero" enum:"seed,all" nullable:"false" doc:"Which cookies a URL gets: those that its seed and its own redirects set, or all that any response has set. Default seed."`
 	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`
-	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Added to requests at the seeds' hosts, and nowhere else. Their values are never shown or archived."`
+	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Secret headers for the seeds' hosts."`
 	Session    json.RawMessage   `json:"session,omitzero" doc:"Cookies and localStorage, as Playwright's storage state or as the text of such a file. It is never shown or archived."`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers and the session over https only to a site whose certificate is valid. Default true."`
 
-	OnlyNew    Nullable[OnlyNewRequest] `json:"only_new,omitzero" doc:"Apart from seeds, sitemaps and feeds, fetch only what the finished crawls of its collection lack."`
+	OnlyNew    Nullable[OnlyNewRequest] `json:"only_new,omitzero" doc:"Apart from seeds, sitemaps and feeds, fetch only what its collection lacks."`
 	Collection string                   `json:"collection,omitzero" maxLength:"100" doc:"The name of one of your collections."`
 	Metadata   crawl.Metadata           `json:"metadata,omitzero" doc:"Dublin Core's elements, each a text or a list of texts."`
 
-	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls, or the word collection. A response whose payload that has at the same URL is stored as a revisit record. If you delete that crawl, what this one needs of it stays."`
+	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls, or the word collection. Responses that it has already are stored as revisit records."`
 }
 
 // OnlyNewRequest sets crawl.OnlyNew.
@@ -67,10 +67,10 @@ type CrawlPatch struct {
 
 // ScopeRequest sets crawl.ScopeRules.
 type ScopeRequest struct {
-	Kind       *string       `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Default host."`
+	Kind       *string       `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Which links are followed. Default host."`
 	Include    []string      `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
 	Exclude    []string      `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
-	MaxDepth   Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Null, the default: no limit."`
+	MaxDepth   Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"The most links between a seed and a page. Null: no limit."`
 	Embeds     *bool         `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
 	SkipTraps  *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, the links of pages that bring nothing new, and URLs that differ only in a session id or in tracking parameters. Default true."`
 	TrySitemap *bool         `json:"try_sitemap,omitzero" doc:"Also ask each seed's site for /sitemap.xml, although nothing names it. Default false."`
@@ -90,9 +90,9 @@ type LimitsRequest struct {
 	MaxFrontier    Nullable[int64] `json:"max_frontier,omitzero" minimum:"1" maximum:"1e15" doc:"Pause when more URLs are pending. Null: no limit."`
 	MaxSlots       Nullable[int]   `json:"max_slots,omitzero" minimum:"1" maximum:"1000000000" doc:"Requests open at once. Null: no limit."`
 	FetchTimeoutMS Nullable[int64] `json:"fetch_timeout_ms,omitzero" minimum:"1" maximum:"86400000" doc:"Cut a fetch short after this long. Null, the default: after 60 s of silence, or once it is far too slow, or has given a sample of a live stream."`
-	MaxBodyBytes   *int64          `json:"max_body_bytes,omitzero" minimum:"1" maximum:"1099511627776" doc:"Default 1 GiB."`
+	MaxBodyBytes   *int64          `json:"max_body_bytes,omitzero" minimum:"1" maximum:"1099511627776" doc:"Cut a response short at this size. Default 1 GiB."`
 	HostPatienceS  *int64          `json:"host_patience_s,omitzero" minimum:"1" maximum:"2592000" doc:"How long a host may stay in trouble before its URLs can be given up. Default 3,600."`
-	EmbedWaitS     Nullable[int64] `json:"embed_wait_s,omitzero" minimum:"0" maximum:"2592000" doc:"How long it waits for embeds at other sites' hosts, once nothing else is left. Default 600. Null: no bound."`
+	EmbedWaitS     Nullable[int64] `json:"embed_wait_s,omitzero" minimum:"0" maximum:"2592000" doc:"How long it waits for another site's next embed, or for a renderer, once nothing else is left. Default 600. Null: no bound."`
 
 	MaxBytes        Nullable[int64] `json:"max_bytes,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link once the archive is this large. Null: no limit."`
 	MaxSeconds      Nullable[int64] `json:"max_seconds,omitzero" minimum:"1" maximum:"1000000000" doc:"Follow no further link after running this long. Null: no limit."`
@@ -122,12 +122,12 @@ type TenantRequest struct {
 type TenantPatch struct {
 	MaxRunning      Nullable[int]   `json:"max_running,omitzero" minimum:"0" maximum:"1000000000" doc:"Further crawls are queued. A new tenant has 100."`
 	MaxQueued       Nullable[int]   `json:"max_queued,omitzero" minimum:"0" maximum:"1000000000" doc:"Further crawls are refused. A new tenant has 1,000."`
-	MaxWeight       Nullable[int]   `json:"max_weight,omitzero" minimum:"1" maximum:"1000"`
+	MaxWeight       Nullable[int]   `json:"max_weight,omitzero" minimum:"1" maximum:"1000" doc:"The highest weight that a crawl may have."`
 	TotalWeight     Nullable[int]   `json:"total_weight,omitzero" minimum:"1" maximum:"1000000000" doc:"Its crawls together get no more slots, or turns at a host, than one crawl of this weight. A new tenant has 10."`
 	MaxBytes        Nullable[int64] `json:"max_bytes,omitzero" minimum:"0" maximum:"1e18" doc:"Once its archives, seed lists and frontiers take this much, its crawls are paused."`
-	MinDelayMS      Nullable[int64] `json:"min_delay_ms,omitzero" minimum:"0" maximum:"86400000"`
-	MaxConnections  Nullable[int]   `json:"max_connections,omitzero" minimum:"1" maximum:"64"`
-	MayIgnoreRobots *bool           `json:"may_ignore_robots,omitzero" doc:"Default true."`
+	MinDelayMS      Nullable[int64] `json:"min_delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The shortest rest that a crawl may take at a host."`
+	MaxConnections  Nullable[int]   `json:"max_connections,omitzero" minimum:"1" maximum:"64" doc:"The most connections to a host that a crawl may have."`
+	MayIgnoreRobots *bool           `json:"may_ignore_robots,omitzero" doc:"Whether its crawls may ignore robots.txt or nofollow. Default true."`
 	MaySendChanges  *bool           `json:"may_send_changes,omitzero" doc:"Whether its crawls may have posts or clicks set to all, which could change a site. Default false."`
 }
 

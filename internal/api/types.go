@@ -16,9 +16,9 @@ type Crawl struct {
 	ID     string `json:"id"`
 	Tenant string `json:"tenant"`
 	crawl.Spec
-	State         crawl.State          `json:"state" enum:"queued,running,suspended,paused,finished,cancelled"`
-	Reason        *string              `json:"reason" doc:"Why it is paused, or finished early."`
-	QueuePosition *int                 `json:"queue_position" doc:"From 1, while it is queued."`
+	State         crawl.State          `json:"state" enum:"queued,running,suspended,paused,finished,cancelled" doc:"A user suspends a crawl, and the system pauses one."`
+	Reason        *string              `json:"reason" doc:"Why it finished early (max_pages, max_bytes, max_seconds) or is paused (max_frontier, quota, damaged_state, secret_changed, internal_error, crashed_worker)."`
+	QueuePosition *int                 `json:"queue_position" doc:"Its place among all tenants' queued crawls, from 1."`
 	CreatedAt     time.Time            `json:"created_at"`
 	CreatedBy     string               `json:"created_by" doc:"The name of the token that made it, or that made its schedule."`
 	StartedAt     *time.Time           `json:"started_at"`
@@ -29,7 +29,7 @@ type Crawl struct {
 	SeedSaved     bool                 `json:"seed_saved" doc:"Some seed, or the target of its redirects, is saved with a 2xx status."`
 	Warnings      []Warning            `json:"warnings" nullable:"false" doc:"What the archive lacks. There is at most one for each code."`
 	Standing      Standing             `json:"standing"`
-	SeedCount     int                  `json:"seed_count" doc:"All that it has been given, those in lists and those added later included."`
+	SeedCount     int                  `json:"seed_count" doc:"How many seeds it has been given, repeats included."`
 	SeedNotes     []string             `json:"seed_notes,omitzero" doc:"In the answer to added seeds: which column of their text was taken, and what was passed over."`
 	Pending       int64                `json:"pending" doc:"URLs discovered but neither saved nor failed."`
 	LimitedBy     string               `json:"limited_by" doc:"What holds the crawl back now, in words; empty once it has ended."`

@@ -107,9 +107,9 @@ func ledgerOverrideCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "override HOST:PORT --without NAME,... --accept-data-loss",
 		Short: "Go on without coordinators that are gone for good. This can lose recent changes",
-		Long: `Once the coordinators have lost their quorum to restarts, they wait until all are
-back, since any one may be alone in holding the latest writes. This tells those
-that are here, through any one of them, to stop waiting for the others' disks.
+		Long: `Once the coordinators have lost their quorum to restarts, they wait until most are
+back and the store answers, since a missing one may hold the latest writes. This tells
+those that are here, through any one of them, to stop waiting for the others' disks.
 
 ` + member.OverrideRisk,
 		Args: cobra.ExactArgs(1),

@@ -92,7 +92,7 @@ func rendererCommand() *cobra.Command {
 	flags.String("data", "", "a `directory`, as for other nodes; a renderer keeps nothing there")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "the coordinators' API addresses, as `HOST:PORT,...`")
 	flags.StringVar(&cfg.Listen, "listen", "", "the `address` at which it serves workers (default: any port, on the way to --join)")
-	flags.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which they reach --listen")
+	flags.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which other nodes reach --listen")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
 	browsers.add(flags, thisMachine().browsers())
 	logs.add(flags)

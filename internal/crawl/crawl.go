@@ -37,10 +37,10 @@ const (
 
 // Progress counts committed work only, so no field ever decreases.
 type Progress struct {
-	Saved      int64 `json:"saved"`
-	Failed     int64 `json:"failed"`
-	Discovered int64 `json:"discovered"`
-	Bytes      int64 `json:"bytes"`
+	Saved      int64 `json:"saved" doc:"URLs with a final response, of any status."`
+	Failed     int64 `json:"failed" doc:"URLs that were given up without one."`
+	Discovered int64 `json:"discovered" doc:"Distinct URLs in scope. Once a crawl has run to its end, it is saved plus failed."`
+	Bytes      int64 `json:"bytes" doc:"The size of its records, compressed."`
 }
 
 // A Skip is a reason for which a link was not followed or a URL was given up.

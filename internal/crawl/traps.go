@@ -46,7 +46,7 @@ func checkPath(url []byte) Skip {
 	return ""
 }
 
-// knownTraps are the queries that scope.skip_traps leaves out. docs/api.md lists them too.
+// knownTraps are the queries that scope.skip_traps leaves out.
 // A query is one of them if it has all of its parameters. One that ends in "=" may have any value.
 var knownTraps = [][]string{
 	// Most wikis

@@ -34,7 +34,7 @@ const (
 )
 
 // beacons matches where the common analytics services collect their reports. They show nothing, differ on
-// every page, and would count our renders as visitors. docs/browser.md lists them.
+// every page, and would count our renders as visitors.
 var beacons = regexp.MustCompile(`^https?://(([^/]*\.)?(` +
 	`(google-analytics\.com|analytics\.google\.com|clarity\.ms)/(\w/)?(collect|__utm\.gif)|stats\.g\.doubleclick\.net/|facebook\.com/tr[/?]|bat\.bing\.com/action|` +
 	`pixel\.wp\.com/|px\.ads\.linkedin\.com/|scorecardresearch\.com/[bp]\b|nr-data\.net/|mc\.yandex\.(ru|com)/watch|hm\.baidu\.com/hm\.gif)|[^?]*/(matomo|piwik)\.php\?)`)
