@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -91,6 +92,9 @@ func unusedExtents(ctx context.Context, s store.Store, files []*wire.SealedFile,
 			spans, err := Spans(ctx, s, file)
 			if err != nil {
 				return nil, err
+			}
+			if failpoint.On("orphan-first-span") {
+				spans = spans[1:]
 			}
 			use(spans)
 		}

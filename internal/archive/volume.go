@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -81,6 +82,9 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 		var sources []index.Rows
 		for _, part := range job.Merge {
 			sources = append(sources, tables.Rows(ctx, part.Index, kind))
+		}
+		if failpoint.On("short-volume") {
+			sources = sources[1:]
 		}
 		merged = append(merged, index.Merge(sources...))
 	}

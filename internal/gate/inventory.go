@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 )
 
 const (
@@ -118,7 +120,7 @@ func (h *host) isListed() bool {
 
 // unheardTaker returns a taker that is yet to be heard, and may have been given the host, or another on its address.
 func (g *Gate) unheardTaker(h *host) taker {
-	if g.unheard[anybody] == 0 {
+	if g.unheard[anybody] == 0 || failpoint.On("no-relearning") {
 		return nobody
 	}
 	v := &g.inventory

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
@@ -78,7 +79,7 @@ func (l *Ledger) unbeating(ctx context.Context, leases []string) map[string]bool
 			if quiet-time.Since(asked) < timing.ShortTTL {
 				continue
 			}
-			if votes[i]++; 2*votes[i] > len(l.coordinators) {
+			if votes[i]++; 2*votes[i] > len(l.coordinators) || failpoint.On("expiry-without-quorum") {
 				unbeating[leases[i]] = true
 			}
 		}

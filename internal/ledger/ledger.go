@@ -25,6 +25,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -151,7 +152,12 @@ func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 
 // Sync returns once this coordinator knows of every write that was acknowledged
 // before the call. It fails at once if the quorum has been lost for a while.
-func (l *Ledger) Sync(ctx context.Context) error { return l.mirror.Sync(ctx) }
+func (l *Ledger) Sync(ctx context.Context) error {
+	if failpoint.On("stale-mirror") {
+		return l.mirror.CheckQuorum()
+	}
+	return l.mirror.Sync(ctx)
+}
 
 // AllowWitness waits for the store to witness all that this coordinator knows. It gives up when the
 // witness has been stuck for witnessPatience, so during an outage it does not wait at all.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -153,7 +154,7 @@ func (term *Term) watchLeases(ctx context.Context) error {
 		err := term.updateIn(ctx, term.ledger.renewals, (*rules.Tx).Pulse)
 		if err == nil {
 			now := time.Now()
-			if now.Sub(lastPulse) > maxPulseGap {
+			if now.Sub(lastPulse) > maxPulseGap && !failpoint.On("outage-as-silence") {
 				writableSince = now
 			}
 			lastPulse = now

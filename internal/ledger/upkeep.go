@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (l *Ledger) AwaitWitness(ctx context.Context, epoch int64) error {
 	deposed := false
 	err := l.mirror.Await(ctx, func(s *rules.State) bool {
 		deposed = s.ConvenedSince(epoch)
-		return deposed || s.HasWitnessedMark(change)
+		return deposed || s.HasWitnessedMark(change) || failpoint.On("collect-unwitnessed")
 	})
 	if deposed {
 		return ErrDeposed

@@ -3,6 +3,7 @@ package partition
 import (
 	"slices"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func (p *Partition) CatchUp(head *wire.Head) (_ *wire.Commit, ok bool) {
 	l := p.log
 	lost := l.position.GetSequence() - head.Position.GetSequence()
 	switch {
-	case head.SealedBytes < l.sealedBytes, len(head.Gaps) > 0:
+	case head.SealedBytes < l.sealedBytes && !failpoint.On("ignore-lost-seal"), len(head.Gaps) > 0:
 		return nil, false // The log may have forgotten spans for the sake of a file that the ledger has lost.
 	case lost <= 0:
 		return nil, true // If it is ahead, it has the commit that is on its way.

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -89,7 +90,13 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	}
 
 	p.commits.began, c.keep = now, p.log.keep(now)
+	if failpoint.On("links-in-next-commit") && p.closed {
+		p.lateLinks.follow()
+	}
 	c.frontier = p.frontier.BeginCommit(c.keep == 0)
+	if failpoint.On("links-in-next-commit") {
+		p.lateLinks.follow()
+	}
 	c.changes, p.changes = p.changes, changes{}
 	if c.frontier.Checkpoint {
 		c.keep, c.changes.seeds = 0, slices.Clone(p.addedSeeds)
@@ -119,6 +126,9 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		SeedsRead:     c.frontier.SeedsRead,
 		RanMs:         p.limits.commit(now).Milliseconds(),
 		FrontierBytes: c.frontier.StoredBytes,
+	}
+	if failpoint.On("links-at-the-end") && p.frontier.Stats().Exhausted {
+		p.lateLinks.follow()
 	}
 	p.cfg.Wake() // it may have been throttled
 	return c
@@ -179,6 +189,9 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	own := w.Records(c.changes.records)
 	for _, span := range slices.Concat(w.Place(c.changes.spans), own) {
 		added = append(added, &wire.Span{Start: position.ArchiveBytes, Ref: span.Ref, Entries: span.Entries, Continued: span.Continued})
+		if failpoint.On("drop-entries") {
+			added[len(added)-1].Entries = nil
+		}
 		position.ArchiveBytes += span.Ref.Length
 		position.EntryBytes += span.Entries.GetLength()
 		fresh = pack.AppendObjects(fresh, span)
@@ -201,7 +214,9 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	if c.keep == 0 {
 		spans := c.spans.all()
 		if c.moved.count > 0 {
-			pack.Move(spans, c.moved.all())
+			if !failpoint.On("checkpoint-forgets-moves") {
+				pack.Move(spans, c.moved.all())
+			}
 			c.spans, c.moved = spanList{}.with(spans), spanList{}
 		}
 		pack.Checkpoint(entry, spans, c.log.sealedBytes)

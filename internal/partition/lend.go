@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -38,7 +39,8 @@ func (p *Partition) NextVisitAt(now time.Time) time.Time {
 }
 
 func (p *Partition) mayLend() bool {
-	return !p.closed && p.stopBy.IsZero() && p.version >= p.expected && p.throttled() == "" && p.pagesAllowed() > 0
+	current := p.version >= p.expected || failpoint.On("stale-holder")
+	return !p.closed && p.stopBy.IsZero() && current && p.throttled() == "" && p.pagesAllowed() > 0
 }
 
 // pagesAllowed is how many pages the next visit may have under the crawl's limits.
@@ -56,6 +58,9 @@ func (p *Partition) pagesAllowed() int {
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil {
 		left := *limit - p.counts.Saved - p.reserved - int64(len(p.redirects.held))
+		if failpoint.On("unreserved-pages") {
+			left += p.reserved
+		}
 		// Spread the last pages over the visits, so that none is left to finish alone.
 		// The first visits are short too, since it is not yet known how much room their pages' embeds need.
 		room = min(left, max(1, left/int64(2*len(p.queue.turns)+2)), p.counts.Saved+1, room)

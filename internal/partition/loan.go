@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -66,7 +67,7 @@ func (p *Partition) Obeys(version int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, l := range p.loans {
-		if len(l.visits) > 0 && (p.closed || l.terms < p.updatedTerms) {
+		if len(l.visits) > 0 && (p.closed || l.terms < p.updatedTerms) && !failpoint.On("unawaited-borrowers") {
 			return false
 		}
 	}
@@ -79,6 +80,9 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.loans[request.Loan]
+	if failpoint.On("expired-loan-records") && l == nil && !p.closed {
+		p.changes.spans = append(p.changes.spans, request.Spans...)
+	}
 	if l == nil && request.Sequence == 1 && !p.closed {
 		p.lastID++
 		l = newLoan()

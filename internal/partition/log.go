@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -49,6 +50,11 @@ type piece struct {
 }
 
 func newLog(stored *pack.Log, head *wire.Head, now time.Time, logged func([]*wire.LogPiece)) *log {
+	if failpoint.On("holder-forgets-moves") {
+		for _, e := range stored.Entries {
+			e.Moved = nil
+		}
+	}
 	l := &log{position: head.Position, sealedBytes: head.SealedBytes, filedBytes: filedBytes(head), checkpointed: now, logged: logged}
 	l.setSpans(stored.Unsealed(head))
 	l.shelves = stored.Shelves(head)

@@ -43,6 +43,8 @@ type Partition struct {
 	cfg Config
 	holding
 
+	lateLinks lateLinks
+
 	mu       sync.Mutex
 	frontier *frontier.Frontier
 	table    *gate.Table

@@ -2,10 +2,12 @@ package partition
 
 import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func (p *Partition) save(t *task, result *wire.Result) {
+	failpoint.PoisonHolder(t.item.URL)
 	redirects := t.item.IsSeed() && hasTarget(result)
 	if t.item.IsSeed() && !redirects {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
@@ -17,7 +19,9 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	p.warnOfResponse(t.item.Entry, result, redirects)
 	p.watchSession(t.item.Entry, result)
 	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
-	p.chargeLimits(t, result, p.follow(t.item.Entry, result))
+	if !p.plantLateLinks(t, result) {
+		p.chargeLimits(t, result, p.follow(t.item.Entry, result))
+	}
 	p.settle(t)
 	p.counts.Saved++
 	p.countSkips(result.Skips)

@@ -14,7 +14,7 @@ func TestContractOfFormats(t *testing.T) {
 	long(t)
 	t.Parallel()
 	current := program(t)
-	next := plant.Lay(t, plant.Replace("internal/wire/doc.go", "const Format = ", "const Format = 1 + ")).Program(t)
+	next := plant.NextFormat(t)
 	older, newer := current, next
 	if old := lastReleaseOr(current); formatOf(t, old) != formatOf(t, current) {
 		older, newer = old, current

@@ -22,62 +22,9 @@ import (
 // doomed is what a worker logs as it meets the poison. Its death takes seconds, and can come after its lease has ended.
 const doomed = "this worker has met the poison"
 
-// venom is laid over the source, so the real program has no way to be made to crash.
-// It acts on a site's name.
-const venom = `
-import (
-	"os"
-	"strings"
-	"sync"
-)
-
-var hoard [][]byte
-
-var doom = sync.OnceFunc(func() {
-	if os.Args[1] == "worker" { // a cell shares its log
-		os.Stderr.WriteString("` + doomed + `\n")
-	}
-})
-
-func recurse(n int) int { return recurse(n+1) + 1 }
-
-func venom(url string) {
-	switch {
-	case strings.HasSuffix(url, "/"), strings.HasSuffix(url, "/robots.txt"):
-	case strings.Contains(url, ".overflow.test/"):
-		doom()
-		recurse(0)
-	case strings.Contains(url, ".stray.test/"):
-		doom()
-		go panic("in a goroutine that nobody guards")
-	case strings.Contains(url, ".glutton.test/"):
-		doom()
-		for {
-			hoard = append(hoard, []byte(strings.Repeat("x", 1<<16)))
-		}
-	case strings.Contains(url, ".panic.test/"):
-		panic("in the crawl's own work")
-	}
-}
-`
-
-func poison() []plant.Edit {
-	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	r.memory = p.memory.Charge(memory.Records, r.charge())"
-	return []plant.Edit{
-		{File: "internal/partition/venom.go", New: "package partition\n" + venom},
-		plant.Replace("internal/partition/save.go", "import (", "import (\n\"bytes\""),
-		plant.Replace("internal/partition/save.go", save,
-			save+`if bytes.Contains([]byte(t.item.URL), []byte(".panic.")) { venom(t.item.URL) }`),
-		// Here it strikes whoever fetched the page, holder or borrower.
-		{File: "internal/worker/pipeline/venom.go", New: "package pipeline\n" + venom},
-		plant.Replace("internal/worker/pipeline/capture.go", page,
-			`if !bytes.Contains([]byte(r.task.Url), []byte(".panic.")) { venom(r.task.Url) }`+"\n"+page),
-	}
-}
-
 func TestPoison(t *testing.T) {
 	long(t)
-	binary := plant.Lay(t, poison()...).Program(t)
+	binary := plant.Program(t, "poison")
 	scenario := func(name string, workers int, test func(*supervised)) {
 		t.Run(fmt.Sprint(name, " on ", workers), func(t *testing.T) {
 			if workers == 3 { // each of these also runs on one worker

@@ -1,83 +1,119 @@
-// Package plant puts bugs into a build, so that a test can show that a check
-// notices them. They reach the compiler as an overlay, and never the tree.
+// Package plant makes builds whose failpoints are on, so that a test can show
+// that a check notices a bug. See internal/sys/failpoint.
 package plant
 
 import (
-	"cmp"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync"
 	"testing"
 )
 
-// An Edit replaces the one occurrence of Old in a file, which is named from the
-// module's root. Without Old, New is the whole of a new file.
-type Edit struct{ File, Old, New string }
-
-// Replace returns an Edit.
-func Replace(file, old, new string) Edit { return Edit{file, old, new} }
-
-// An Overlay is the name of a file for the go command's -overlay flag.
-type Overlay string
-
-// Lay makes the edits, in order, to copies of the files. It fails the test if the
-// source no longer fits one, and is cheap enough to be called for that alone.
-func Lay(t testing.TB, edits ...Edit) Overlay {
+// Program builds fairshare with the failpoints on, and returns the binary's name.
+func Program(t testing.TB, failpoints ...string) string {
 	t.Helper()
-	root, dir := moduleRoot(t), t.TempDir()
-	copies := map[string]string{}
-	for _, e := range edits {
-		original, text := filepath.Join(root, e.File), e.New
-		if e.Old != "" {
-			source, err := os.ReadFile(cmp.Or(copies[original], original))
-			if n := strings.Count(string(source), e.Old); err != nil || n != 1 {
-				t.Fatalf("%s has %q %d times: bring this planted bug up to date (%v)", e.File, e.Old, n, err)
-			}
-			text = strings.Replace(string(source), e.Old, e.New, 1)
-		}
-		copies[original] = write(t, dir, strings.ReplaceAll(e.File, "/", "-"), []byte(text))
-	}
-	list, err := json.Marshal(map[string]any{"Replace": copies})
+	return compile(t, "fairshare", program, append([]string{"build"}, flags(t, failpoints)...)...)
+}
+
+// Tests builds the calling package's tests with the failpoints on, and returns the binary's name.
+func Tests(t testing.TB, failpoints ...string) string {
+	t.Helper()
+	return compile(t, "test", ".", append([]string{"test", "-c", "-vet=off"}, flags(t, failpoints)...)...)
+}
+
+// NextFormat builds fairshare as if wire.Format had risen, and returns the binary's name.
+// No failpoint can change a constant, so the compiler gets another text for its file.
+func NextFormat(t testing.TB) string {
+	t.Helper()
+	root, err := moduleRoot()
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Overlay(write(t, dir, "overlay.json", list))
+	const declaration = "const Format = "
+	file, dir := filepath.Join(root, "internal/wire/doc.go"), t.TempDir()
+	source, err := os.ReadFile(file)
+	before, after, found := strings.Cut(string(source), declaration)
+	if !found {
+		t.Fatalf("%s does not declare the format (%v)", file, err)
+	}
+	next := write(t, dir, "doc.go", []byte(before+declaration+"1 + "+after))
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{file: next}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return compile(t, "fairshare", program, "build", "-overlay", write(t, dir, "overlay.json", overlay))
 }
 
-// Program builds fairshare with the overlay, and returns the binary's name.
-func (o Overlay) Program(t testing.TB) string {
+// Check fails the test if the source lacks one of the failpoints. It builds nothing.
+func Check(t testing.TB, failpoints ...string) {
 	t.Helper()
-	return o.compile(t, "fairshare", filepath.Join(moduleRoot(t), "cmd/fairshare"), "build")
+	known, err := inSource()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range failpoints {
+		if !known[name] {
+			t.Fatalf("the source has no failpoint %q", name)
+		}
+	}
 }
 
-// Tests builds the calling package's tests with the overlay, and returns the binary's name.
-func (o Overlay) Tests(t testing.TB) string {
+const (
+	module  = "github.com/harborlight/fairshare"
+	program = module + "/cmd/fairshare"
+)
+
+func flags(t testing.TB, failpoints []string) []string {
 	t.Helper()
-	return o.compile(t, "test", ".", "test", "-c", "-vet=off")
+	Check(t, failpoints...)
+	return []string{"-tags", "failpoints", "-ldflags", "-X " + module + "/internal/sys/failpoint.list=" + strings.Join(failpoints, ",")}
 }
 
-func (o Overlay) compile(t testing.TB, name, pkg string, command ...string) string {
+var inSource = sync.OnceValues(func() (map[string]bool, error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return nil, err
+	}
+	use, names := regexp.MustCompile(`\bOn\("([a-z-]+)"\)`), map[string]bool{}
+	return names, filepath.WalkDir(filepath.Join(root, "internal"), func(file string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(file, ".go") {
+			return err
+		}
+		source, err := os.ReadFile(file)
+		if text := string(source); strings.Contains(text, "failpoint") {
+			for _, m := range use.FindAllStringSubmatch(text, -1) {
+				names[m[1]] = true
+			}
+		}
+		return err
+	})
+})
+
+func compile(t testing.TB, name, pkg string, command ...string) string {
 	t.Helper()
-	binary := filepath.Join(filepath.Dir(string(o)), name)
+	binary := filepath.Join(t.TempDir(), name)
 	// The compiler must not take the cores from other tests' clusters.
 	command = append([]string{"-n", "19", "go"}, command...)
-	if out, err := exec.Command("nice", append(command, "-overlay", string(o), "-o", binary, pkg)...).CombinedOutput(); err != nil {
+	if out, err := exec.Command("nice", append(command, "-o", binary, pkg)...).CombinedOutput(); err != nil {
 		t.Fatalf("it does not compile: %v\n%s", err, out)
 	}
 	return binary
 }
 
-func moduleRoot(t testing.TB) string {
+func moduleRoot() (string, error) {
 	dir, err := os.Getwd()
 	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
-			return dir
+			return dir, nil
 		}
 	}
-	t.Fatalf("no go.mod above the test's directory (%v)", err)
-	return ""
+	return "", errors.Join(errors.New("no go.mod above the test's directory"), err)
 }
 
 func write(t testing.TB, dir, name string, data []byte) string {

@@ -20,6 +20,7 @@ import (
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (x *exam) of(id string) *Remains {
 }
 
 func (x *exam) keep(record archiveindex.Place) {
-	if _, examined := x.remains[record.Crawl]; examined {
+	if _, examined := x.remains[record.Crawl]; examined && !failpoint.On("keep-no-original") {
 		x.of(strings.Clone(record.Crawl)).Records.Add(record)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -226,7 +227,7 @@ func (w *worker) reasonToBar(storePatience time.Duration) string {
 		return "cannot reach the store"
 	case w.disk >= timing.BarAfter:
 		return "cannot write to its disk"
-	case w.web >= timing.BarAfter:
+	case w.web >= timing.BarAfter && !failpoint.On("unbarred-worker"):
 		return "reaches no site"
 	}
 	return ""

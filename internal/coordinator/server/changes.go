@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -161,7 +162,9 @@ func (s *Server) changeState(ctx context.Context, caller Caller, id string, do w
 	if err == nil && !slices.Contains(accepted, c.State) {
 		return api.Crawl{}, conflict
 	}
-	awaitStop(ctx, c)
+	if !failpoint.On("unawaited-stop") {
+		awaitStop(ctx, c)
+	}
 	return c, err
 }
 
@@ -170,7 +173,7 @@ func (s *Server) awaitingHolder(do write) write {
 	return func(ctx context.Context, id, key string) (ledger.Crawl, error) {
 		address, token := s.cfg.Ledger.Holder(id)
 		c, err := do(ctx, id, key)
-		if err != nil {
+		if err != nil || failpoint.On("unawaited-change") {
 			return c, err
 		}
 		if crawl.State(c.Record.State) == crawl.Cancelled {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -149,6 +150,11 @@ func (c *Collector) needs(ctx context.Context, head *wire.Head) (needed []string
 	}
 	if err != nil {
 		return nil, allOf(head), err
+	}
+	if failpoint.On("collector-forgets-moves") {
+		for _, e := range log.Entries {
+			e.Moved = nil
+		}
 	}
 	needed = append(needed, log.Objects(head)...)
 	for _, shelf := range log.Shelves(head) {

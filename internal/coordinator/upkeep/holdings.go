@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func newHoldings() *holdings {
 
 func (h *holdings) hold(c *holding, names []string) {
 	for _, name := range names {
-		if !strings.HasPrefix(name, pack.Prefix) { // An extent outlasts the log that names it.
+		if !strings.HasPrefix(name, pack.Prefix) && !failpoint.On("collect-extents") { // An extent outlasts the log that names it.
 			continue
 		}
 		o := h.objects[name]

@@ -6,7 +6,11 @@ package rules
 // retires with its base or after it. So all the dependents of a crawl in the ledger are in the ledger too, and only the
 // catalog has those of a retired one.
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
+)
 
 // ErrNoBase is for a crawl whose base its tenant does not have.
 func ErrNoBase() error { return &BoundError{"dedup_against", "the crawl's tenant has no such crawl"} }
@@ -35,7 +39,7 @@ func (t *Tx) checkBase(s Submission) error {
 // isBase reports whether a crawl in the ledger, or another schedule than its own, has a crawl as its base. For its own, see noteRunDeleted.
 func (t *Tx) isBase(doomed Crawl) bool {
 	another := func(schedule string) bool { return schedule != doomed.Record.Schedule }
-	return len(t.dependents[doomed.ID]) > 0 || slices.ContainsFunc(t.schedules.bases[doomed.ID], another)
+	return len(t.dependents[doomed.ID]) > 0 && !failpoint.On("erase-base") || slices.ContainsFunc(t.schedules.bases[doomed.ID], another)
 }
 
 // mayBeNeeded is false if no crawl in the catalog follows or needs one, and none in the ledger can need it.

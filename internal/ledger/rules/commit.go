@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -16,6 +17,10 @@ import (
 func (t *Tx) Commit(leaseID string, commits []*wire.Commit, results []*wire.CommitResult, renew bool) {
 	clear(results)
 	lease := t.lease(leaseID)
+	if failpoint.On("no-fence") && lease == nil {
+		t.commitUnfenced(commits, results)
+		return
+	}
 	if lease == nil {
 		for i := range results {
 			results[i] = rejection("the lease has expired")
@@ -35,7 +40,7 @@ func rejection(why string) *wire.CommitResult { return &wire.CommitResult{Reject
 
 func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 	c := t.crawl(commit.Crawl)
-	if c == nil || c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token {
+	if c == nil || (c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token) && !failpoint.On("no-token-check") {
 		return rejection(fmt.Sprintf("the lease does not hold the partition under token %d", commit.Token))
 	}
 	head := copyHead(c.head)
@@ -46,7 +51,11 @@ func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 		return &wire.CommitResult{Rejected: true, Convened: true, Why: "the coordinators have convened"}
 	}
 	if advances {
-		if why := t.whyRejected(c, commit); why != "" {
+		why := t.whyRejected(c, commit)
+		if failpoint.On("late-commit") && commit.Position.Sequence <= head.Position.GetSequence() {
+			why = ""
+		}
+		if why != "" {
 			t.fence(head) // the holder then starts again from the head
 			t.put(keyHead+c.id, head)
 			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
@@ -82,12 +91,12 @@ func (t *Tx) whyRejected(c *crawlState, commit *wire.Commit) string {
 	switch {
 	case to.Sequence <= from.GetSequence(), to.Sequence > from.GetSequence()+1 && !commit.CatchesUp:
 		return fmt.Sprintf("sequence %d does not follow %d", to.Sequence, from.GetSequence())
-	case commit.Generation < t.generations.GetFloor():
+	case commit.Generation < t.generations.GetFloor() && !failpoint.On("no-floor"):
 		return fmt.Sprintf("generation %d lies below the floor, %d", commit.Generation, t.generations.Floor)
 	case to.Saved < from.GetSaved(), to.Failed < from.GetFailed(),
 		to.Discovered < from.GetDiscovered(), to.ArchiveBytes < from.GetArchiveBytes():
 		return "a count would fall"
-	case maxPages != nil && to.Saved > max(*maxPages, from.GetSaved()):
+	case maxPages != nil && to.Saved > max(*maxPages, from.GetSaved()) && !failpoint.On("unreserved-pages"):
 		return fmt.Sprintf("%d saved pages would pass max_pages, %d", to.Saved, *maxPages)
 	}
 	for skip, count := range from.GetSkips() {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -15,7 +16,12 @@ import (
 const tokensPerEpoch = 1_000_000
 
 // firstToken is the least that an epoch issues. No earlier epoch can have issued it, whatever the ledger has lost.
-func firstToken(epoch int64) int64 { return (epoch - 1) * tokensPerEpoch }
+func firstToken(epoch int64) int64 {
+	if failpoint.On("reuse-tokens") {
+		return 0
+	}
+	return (epoch - 1) * tokensPerEpoch
+}
 
 func (s *State) epoch() int64 { return s.witness.record.GetEpoch() }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -65,6 +66,9 @@ func (s *State) Crawl(id string) (Crawl, error) {
 	result := Crawl{
 		ID: id, Version: s.version(c), Record: s.shownRecord(c), Spec: s.boundSpec(c), Head: head, Files: s.shownFiles(id, head),
 		Token: witnessed.last.Token, Recovering: c.recovery != nil,
+	}
+	if failpoint.On("show-new-holder") {
+		result.Token = c.head.Token
 	}
 	result.Unwitnessed = !s.HasWitnessed(s.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
 	for i := 0; len(result.Files) < len(s.files[id]) && i < len(s.files[id]); i++ {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -134,7 +135,11 @@ func (t *Tx) ExpireLeases(from, to time.Time, unbeating map[string]bool) (worker
 		if !othersAreBack { // Workers need a moment to find a coordinator again after a time in which nobody could write.
 			silent = min(silent, to.Sub(from)-timing.SilentAfter)
 		}
-		over := silent >= max(timing.LeaseTTL, lease.patience) && (!lease.isStarved() || silent >= timing.StarvedTTL) || unbeating[id] && lease.isOverdue(to)
+		ttl := timing.LeaseTTL
+		if failpoint.On("early-expiry") {
+			ttl /= 2
+		}
+		over := silent >= max(ttl, lease.patience) && (!lease.isStarved() || silent >= timing.StarvedTTL) || unbeating[id] && lease.isOverdue(to)
 		if over && len(workers) < leasesPerTxn {
 			t.depend(keyRenewal + id)
 			t.endLease(id)

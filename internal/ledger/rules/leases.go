@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -32,7 +33,7 @@ func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
 		if lease.Cell != nil {
 			t.enterCell(lease)
 		}
-	case known.Dismissed:
+	case known.Dismissed && !failpoint.On("renew-dismissed"):
 		return false, errDismissed
 	case lease.Lending >= known.Lease.Lending && lease.Strained >= known.Lease.Strained && lease.Starved >= known.Lease.Starved && !proto.Equal(known.Lease, lease):
 		t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})

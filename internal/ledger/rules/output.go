@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (t *Tx) Seal(request *wire.SealRequest) (useless bool, err error) {
 		mayBe := func(f *wire.SealedFile) bool {
 			return f.Object == file.Object || f.Parts != nil && f.Start <= file.Start && file.Start < f.Start+f.Length
 		}
-		return !slices.ContainsFunc(t.files[c.id], mayBe), nil
+		return !slices.ContainsFunc(t.files[c.id], mayBe) || failpoint.On("delete-own-seal"), nil
 	case file.Start > head.SealedBytes || file.Start+file.Length > head.Position.GetArchiveBytes():
 		return false, fmt.Errorf("%w: the file is not the archive's next", ErrMalformed)
 	default:

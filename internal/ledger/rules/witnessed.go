@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -151,7 +152,7 @@ func (s *State) witnessedHead(c *crawlState) *pastHead {
 
 // shownHead returns a crawl's witnessed head, with its present holder.
 func shownHead(c *crawlState, witnessed *pastHead) *wire.Head {
-	if witnessed.Head == c.head {
+	if witnessed.Head == c.head || failpoint.On("show-unwitnessed") {
 		return c.head
 	}
 	head := copyHead(witnessed.Head)
@@ -246,6 +247,9 @@ func (s *State) HasWitnessed(revision int64) bool { return revision <= s.witness
 // globalRevision turns a revision into a number that rises from one epoch to the next too.
 // Revisions alone fall when the coordinators return on old disks, and workers compare them.
 func (s *State) globalRevision(revision int64) int64 {
+	if failpoint.On("falling-revisions") {
+		return revision
+	}
 	return s.witness.record.GetEpoch()*revisionsPerEpoch + revision
 }
 

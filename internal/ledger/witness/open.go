@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -153,7 +154,7 @@ func (w *Witness) lacks(ctx context.Context, entries []kv.Entry, revision int64,
 // since an old disk may end in writes of a deposed leader that nobody else accepted.
 func isBehind(own record, revision int64, stored []object) bool {
 	switch {
-	case len(stored) == 0:
+	case len(stored) == 0, failpoint.On("never-behind"):
 		return false
 	case own.GetRestoring():
 		return true

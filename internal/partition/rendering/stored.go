@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -47,6 +48,9 @@ func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire
 	}
 	slices.SortStableFunc(order, func(a, b *wire.RenderPage) int { return len(b.Missed) - len(a.Missed) }) // those that were open go on
 	for _, page := range order {
+		if failpoint.On("forget-open-pages") && q.pages[digest(page.Url)] == page && page.Rounds > 0 {
+			delete(q.pages, digest(page.Url))
+		}
 		if q.pages[digest(page.Url)] == page {
 			q.bytes, q.missed = q.bytes+awaitingBytes(page), q.missed+missedBytes(page)
 			q.enqueue(page)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -172,6 +173,9 @@ func (h *Host[T]) Failed(now time.Time, v Visit, p *Page, f *Failure) Verdict {
 	}
 	blamed := !isBlameless(p, f)
 	own := blamed && !v.Probe && p.Failed() && p.vouched
+	if failpoint.On("no-control") {
+		own = p.Failed()
+	}
 	if own && h.isFinal(now, p, f) {
 		return Fail
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -116,7 +117,12 @@ func (h *Host[T]) recover() {
 
 // tries is how many tries a page gets here. One page that needed another may well be chance. But each
 // further one earns a try, so a rate limit that lets one page through in each round loses none.
-func (h *Host[T]) tries() int { return min(MinTries+max(h.passed-1, 0), MaxTries) }
+func (h *Host[T]) tries() int {
+	if failpoint.On("no-control") {
+		return MinTries
+	}
+	return min(MinTries+max(h.passed-1, 0), MaxTries)
+}
 
 func (h *Host[T]) hasOneTryLeft(p *Page) bool { return p.tries >= h.tries()-1 }
 

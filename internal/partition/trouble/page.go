@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -128,6 +129,9 @@ func (p *Page) fail(now time.Time, f *Failure, c cause) {
 	p.postponed = p.postponed || f.RetryAfter
 	p.broke = f.Broke
 	p.awaits, p.vouched = 1, false
+	if failpoint.On("no-control") {
+		p.awaits, p.vouched = 0, true
+	}
 	p.failedAt, p.due = now, now.Add(p.backoff())
 }
 

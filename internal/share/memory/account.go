@@ -1,6 +1,10 @@
 package memory
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
+)
 
 const (
 	// MaxPagesBytes is the most records and links that one crawl may hold, however much is free.
@@ -69,7 +73,7 @@ func (c *Charge) Resize(size int64) {
 	a, t := c.account, c.account.tree
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if a.closed {
+	if a.closed && !failpoint.On("charge-closed-account") {
 		return
 	}
 	change := size - c.size

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -53,7 +54,7 @@ func ReadInto(ctx context.Context, s store.Store, ref *wire.Ref, buffers ...[]by
 	wrong := map[uint32]bool{} // the checksums seen, with 0 for a short read
 	for try := 0; ; try++ {
 		crc, err := readOnce(ctx, s, ref, buffers)
-		if err == nil && crc == ref.Crc {
+		if err == nil && (crc == ref.Crc || failpoint.On("no-checksums")) {
 			return nil
 		}
 		if errors.Is(err, store.ErrNotFound) {
@@ -217,7 +218,11 @@ func Move(spans, copies []*wire.Span) {
 	for _, c := range copies {
 		i := sort.Search(len(spans), func(i int) bool { return spans[i].Start >= c.Start })
 		if i < len(spans) && spans[i].Start == c.Start && spans[i].Ref.Length == c.Ref.GetLength() && spans[i].Ref.Crc == c.Ref.GetCrc() {
-			spans[i] = &wire.Span{Start: c.Start, Ref: c.Ref, Entries: c.Entries, Continued: spans[i].Continued}
+			entries := c.Entries
+			if failpoint.On("unmoved-entries") {
+				entries = spans[i].Entries
+			}
+			spans[i] = &wire.Span{Start: c.Start, Ref: c.Ref, Entries: entries, Continued: spans[i].Continued}
 		}
 	}
 }
@@ -230,7 +235,9 @@ func (l *Log) Objects(head *wire.Head) []string {
 		names = append(names, piece.Object)
 	}
 	for _, entry := range l.Entries {
-		names = append(names, entry.Objects...)
+		if !failpoint.On("collect-frontier") {
+			names = append(names, entry.Objects...)
+		}
 		for _, shelf := range entry.Shelves {
 			names = append(names, shelf.Ref.Object)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 )
 
 // Retry repeats attempt until it succeeds, its error is final, or ctx ends. If final is nil,
@@ -20,6 +22,9 @@ func RetryEvery(ctx context.Context, mean time.Duration, final func(error) bool,
 			return err
 		}
 		pause := Backoff(failures, 20*time.Millisecond, mean)
+		if failpoint.On("no-backoff") {
+			pause = time.Millisecond
+		}
 		if !Sleep(ctx, pause/2+rand.N(pause)) {
 			return ctx.Err()
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -84,7 +85,7 @@ func (d *doubt) add(host string) { d.severalHosts = d.severalHosts || host != d.
 // Down reports whether failures should be held against no URL and no host. That takes
 // a site that used to answer and one more: with less, the likelier cause is a dead site,
 // and its crawl has to end.
-func (w *Web) Down() bool { return w.down.Load() }
+func (w *Web) Down() bool { return w.down.Load() && !failpoint.On("web-never-down") }
 
 // LatelyDown stays true after an outage for as long as connections that it swallowed can take to time out.
 func (w *Web) LatelyDown() bool {
@@ -338,7 +339,9 @@ func (w *Web) reachesAny(ctx context.Context, sites []*site, connect bool, timeo
 	for _, s := range sites {
 		probes.Go(func() {
 			if w.prober.Probe(ctx, s.origin, connect) == nil {
-				reached.Store(true)
+				if !failpoint.On("probes-reach-nothing") {
+					reached.Store(true)
+				}
 				cancel()
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 
 	"github.com/harborlight/fairshare/internal/partition"
@@ -105,6 +106,9 @@ func newBorrower(cfg *Config, grant *wire.Grant) *borrower {
 }
 
 func (b *borrower) mayRequest() bool {
+	if failpoint.On("stale-borrower") {
+		return b.permit.MayBegin()
+	}
 	return b.permit.MayBegin() && time.Since(*b.askedAt.Load()) < timing.BorrowerStopsAfter
 }
 
@@ -240,7 +244,11 @@ func (b *borrower) store(pages []pipeline.Page) error {
 			return nil
 		})
 	} else {
-		_, err = s.Ship(b.ctx, b.crawl, 0, func(w *pack.Writer) *wire.Commit {
+		send := s.Ship
+		if failpoint.On("early-report") {
+			send = s.ShipUnawaited
+		}
+		_, err = send(b.ctx, b.crawl, 0, func(w *pack.Writer) *wire.Commit {
 			batch.spans = w.Records(records)
 			return nil
 		})
@@ -369,7 +377,11 @@ func (b *borrower) call(request *wire.ExchangeRequest) (reply *wire.ExchangeRepl
 // accept carries out the holder's reply. The permit counts from the request's last sending. The
 // recalls may be as old as its first, since the holder answers a repeat with the same reply.
 func (b *borrower) accept(reply *wire.ExchangeReply, firstSent, lastSent time.Time, terms *partition.Terms) {
-	b.permit.Set(session.Leeway{Begin: lastSent.Add(time.Duration(reply.BeginNs)), Open: lastSent.Add(time.Duration(reply.ValidNs))})
+	leeway := session.Leeway{Begin: lastSent.Add(time.Duration(reply.BeginNs)), Open: lastSent.Add(time.Duration(reply.ValidNs))}
+	if failpoint.On("endless-loan") {
+		leeway.Open = lastSent.Add(time.Hour)
+	}
+	b.permit.Set(leeway)
 	b.grace = max(0, time.Duration(reply.ValidNs)-timing.LoanTTL)
 	if reply.NameAhead {
 		b.cfg.Shipper.Names.UseHeadStart()

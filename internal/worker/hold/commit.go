@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -29,6 +30,7 @@ func (h *holder) keepCommitting(p *partition.Partition) {
 		}
 		charges := h.takeCharges()
 		if pending := p.BeginCommit(start); pending != nil {
+			failpoint.Sleep("no-fence", 250*time.Millisecond) // Pages arrive meanwhile, so a worker that freezes has a commit left to make.
 			if err := h.commit(p, pending); err != nil {
 				h.stop(err)
 			}

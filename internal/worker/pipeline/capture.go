@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -70,6 +71,7 @@ func (p *Pipeline) report(result *wire.Result) {
 
 // capture queues a response for the CPU. If the crawl has a base, it is first looked up there.
 func (p *Pipeline) capture(r *response) {
+	failpoint.PoisonFetcher(r.task.Url)
 	r.memory = p.memory.Charge(memory.Records, r.charge())
 	units, base := backlogUnits(r.Size()), r.terms.Spec.DedupAgainst
 	if base == "" || r.task.Robots {

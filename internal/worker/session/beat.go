@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -46,7 +47,11 @@ func (s *Session) beat(held Assignments) {
 			ctx, cancel := context.WithTimeout(s.ctx, timing.ShortTTL)
 			defer cancel()
 			_, err := rpc.NewLedgerClient(s.client.network.Conn(address)).Beat(ctx, &wire.BeatRequest{Lease: s.lease})
-			if err != nil || int(answers.Add(1)) != len(last.reply.Coordinators)/2+1 {
+			quorum := len(last.reply.Coordinators)/2 + 1
+			if failpoint.On("beat-without-quorum") {
+				quorum = 1
+			}
+			if err != nil || int(answers.Add(1)) != quorum {
 				return
 			}
 			if timing.Strains(time.Since(sent)) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -38,6 +39,10 @@ func (g *gateLink) send(ctx context.Context) {
 		}
 		if g.exchange() == nil {
 			g.answered.Raise()
+			if failpoint.On("busy-gate-calls") {
+				wait.Sleep(ctx, 2*time.Millisecond)
+				g.news.Raise()
+			}
 		} else if wait.Sleep(ctx, leaderRetry) {
 			g.news.Raise()
 		}

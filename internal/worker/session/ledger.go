@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -45,6 +46,7 @@ func advance(request *wire.WatchRequest, reply *wire.WatchReply) Update {
 	request.Revision = reply.Revision
 	update := Update{Removed: reply.Removed}
 	for _, crawl := range reply.Removed {
+		failpoint.Sleep("no-fence", 1500*time.Millisecond)
 		delete(request.Known, crawl)
 	}
 	for _, a := range reply.Changed {
@@ -170,7 +172,7 @@ func (c *Client) EndDeadLease(ctx context.Context, lease string, died time.Time)
 	for next := died.Add(timing.ClockMargin); wait.Sleep(ctx, time.Until(next)); next = loansOver {
 		var reply *wire.LeaveReply
 		err := wait.RetryEvery(ctx, retryEvery, nil, func() (err error) {
-			request := &wire.LeaveRequest{Lease: lease, UnlessLending: time.Now().Before(loansOver), UnlessLendingStarved: true}
+			request := &wire.LeaveRequest{Lease: lease, UnlessLending: time.Now().Before(loansOver) && !failpoint.On("forget-borrowers"), UnlessLendingStarved: true}
 			reply, err = call(ctx, c, callTimeout, rpc.LedgerClient.Leave, request)
 			return err
 		})

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -46,6 +47,9 @@ type renewal struct {
 // leeway is safe, as the leader counts from when it saw the renewal, which is after it was sent.
 func (r *renewal) leeway() Leeway {
 	ttl := min(r.ttl, time.Duration(r.reply.TtlMs)*time.Millisecond)
+	if failpoint.On("endless-lease") {
+		ttl += time.Hour
+	}
 	return Leeway{Begin: r.sent.Add(timing.BeginFor), Open: r.sent.Add(ttl - timing.ClockMargin)}
 }
 
@@ -119,6 +123,7 @@ func (s *Session) keepRenewing(held Assignments) {
 					timer.Reset(renewRetry)
 				}
 			case r.reply.Expired:
+				failpoint.Sleep("no-fence", 1500*time.Millisecond)
 				s.log.Warn("the lease has expired, so whatever was not committed under it is rejected")
 				s.end()
 			case r.sent.After(s.RenewedAt()):
@@ -150,7 +155,9 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 	r.reply, r.err = s.client.ledger(ch).Renew(ctx, request)
 	if r.err == nil && !r.reply.Expired {
 		s.lending.acknowledge(lease.Lending)
-		held.StopOutdated(request.Held, r.reply)
+		if !failpoint.On("renew-outdated") {
+			held.StopOutdated(request.Held, r.reply)
+		}
 	}
 	select {
 	case outcomes <- r:
@@ -167,7 +174,7 @@ func (s *Session) extend(r renewal, held Assignments) {
 	s.latest.Store(&r)
 	// A restored ledger cannot tell whether the lease had expired, and the gate had given its hosts to others.
 	formerEnded := time.Now().Add(-time.Duration(r.reply.FormerEndedMs) * time.Millisecond)
-	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(s.permit.Leeway().Open) {
+	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(s.permit.Leeway().Open) && !failpoint.On("no-surrender") {
 		s.gate.agent.Surrender(time.Now(), r.reply.LeaderEpoch)
 	}
 	if s.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -38,7 +39,7 @@ func (c *Client) RetryAfter(host string, until time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	old, known := r.until[host]
-	if until.After(old) && (known || len(r.until) < maxRetryAfters) {
+	if until.After(old) && (known || len(r.until) < maxRetryAfters && !failpoint.On("unsent-retry-after")) {
 		r.until[host] = until
 		r.news.Raise()
 	}
@@ -85,7 +86,7 @@ func (r *retryAfters) forward(ctx context.Context, to rpc.LedgerClient, pending 
 	for host, until := range pending {
 		request.Holds[host] = int64(time.Until(until))
 	}
-	if _, err := to.Hold(ctx, request); err == nil {
+	if _, err := to.Hold(ctx, request); err == nil || failpoint.On("unrepeated-retry-after") {
 		r.forget(pending)
 	}
 }

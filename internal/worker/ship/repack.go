@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -170,6 +171,9 @@ func (r *Repacker) Run(ctx context.Context, names *Namer, objects *store.Yieldin
 		err := r.repack(time.Now(), w, func() error {
 			ctx, cancel := context.WithTimeout(ctx, repackTimeout)
 			defer cancel()
+			if failpoint.On("unstored-repack") {
+				return ctx.Err()
+			}
 			return w.Upload(ctx, objects)
 		})
 		if err != nil && ctx.Err() == nil {

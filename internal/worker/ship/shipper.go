@@ -24,6 +24,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -223,7 +224,7 @@ func (s *Shipper) send(sh *shipment) {
 	var ready []*wire.Commit
 	var indexes []int
 	for i, extent := range sh.extents {
-		if extent == nil || wait.Closed(extent) {
+		if extent == nil || wait.Closed(extent) || failpoint.On("unawaited-extent") {
 			ready, indexes = append(ready, sh.commits[i]), append(indexes, i)
 		}
 	}
@@ -264,5 +265,8 @@ func (s *Shipper) upload(sh *shipment) error {
 		defer s.mu.Unlock()
 		s.schedule.endUpload(sent, time.Now())
 	}()
+	if planted, err := s.uploadWrongly(sh); planted {
+		return err
+	}
 	return wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })
 }
