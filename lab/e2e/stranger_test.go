@@ -1,6 +1,6 @@
 package e2e
 
-// The tests named Contract hold the program to docs/api.md, a sentence at a time. They use nothing
+// The tests named Contract hold the program to the manual, a sentence at a time. They use nothing
 // of the lab but its build, so that they share no assumption with it. This file has their tools.
 
 import (

@@ -1,5 +1,5 @@
 about: lasting crawls through an outage every 25 s, to see what becomes of their shares
-# See "Shares across outages" in docs/operating.md.
+# See "Shares and starts" in docs/limits.md.
 warmup: 20s
 duration: 330s
 cluster: {coordinators: 3, workers: 6, racks: 3, slots: 32}
