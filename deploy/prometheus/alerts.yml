@@ -8,6 +8,28 @@ groups:
         labels: {severity: page, promise: saved-once}
         annotations:
           summary: A crawl is paused because its stored state is damaged, or its work crashed.
+      - alert: FairshareArchiveDamaged
+        expr: max by (job) (fairshare_crawls_damaged) > 0
+        for: 5m
+        labels: {severity: page, promise: saved-once}
+        annotations:
+          summary: Saved pages are damaged or missing, and no replica has restored them. Run 'fairshare list --warning damaged'.
+      - alert: FairshareObjectsRepaired
+        expr: max by (job, in) (fairshare_objects_repaired_total) > max by (job, in) (fairshare_objects_repaired_total offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: Damaged objects have been written again. Nothing is lost, but look at the disks.
+      - alert: FairshareFixityOverdue
+        expr: max by (job) (fairshare_fixity_overdue_seconds) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Some sealed files have not been checked within --fixity-period.
+      - alert: FairshareReplicaBehind
+        expr: max by (job) (fairshare_replica_lag_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The replica has been away or behind for an hour. The leader's log says why.
       - alert: FairshareCommitsRejected
         # Each coordinator counts its own. A few follow any freeze; a steady stream is wasted work.
         expr: sum by (job) (rate(fairshare_commits_rejected_total[5m])) > 0.1

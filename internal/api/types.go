@@ -29,6 +29,7 @@ type Crawl struct {
 	SeedSaved     bool                 `json:"seed_saved" doc:"Some seed, or the target of its redirects, is saved with a 2xx status."`
 	Warnings      []Warning            `json:"warnings" nullable:"false" doc:"What the archive lacks. There is at most one for each code."`
 	Standing      Standing             `json:"standing"`
+	Fixity        Fixity               `json:"fixity" doc:"When its sealed files were last checked."`
 	SeedCount     int                  `json:"seed_count" doc:"How many seeds it has been given, repeats included."`
 	SeedNotes     []string             `json:"seed_notes,omitzero" doc:"In the answer to added seeds: which column of their text was taken, and what was passed over."`
 	Pending       int64                `json:"pending" doc:"URLs discovered but neither saved nor failed."`

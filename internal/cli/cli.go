@@ -105,7 +105,7 @@ func newRoot() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), shareCommand(), reportCommand(), pywbCommand(),
-		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
+		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), verifyCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
 	group("Collections:", collectionCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())

@@ -155,6 +155,9 @@ func showCrawl(w io.Writer, c api.Crawl) {
 	if c.FinishedAt != nil {
 		row(w, "ended", c.FinishedAt.Local().Format(time.DateTime))
 	}
+	if c.Fixity.CheckedAt != nil {
+		row(w, "files checked", c.Fixity.CheckedAt.Local().Format(time.DateTime))
+	}
 }
 
 func counts(c api.Crawl) string {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -119,6 +120,7 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringVar(&cfg.Replaces, "replaces", "", "take over --name from the coordinator at this `address`; then correct the others' --peers")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
 	flags.StringVar(&cfg.LedgerStoreURL, "ledger-store", "", ledgerStoreUsage)
+	addFixityFlags(flags, &cfg.FixityPeriod, &cfg.ReplicaURL)
 	flags.Var((*byteSize)(&cfg.StoreCapacity), "store-capacity", capacityUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
 	flags.IntVar(&cfg.MaxWidth, "max-width", gate.DefaultMaxWidth, maxWidthUsage)
@@ -254,6 +256,7 @@ node's pid and command line. Other commands read that with --cluster DIR.`,
 	flags.BoolVar(&cfg.NoRestart, "no-restart", false, "leave nodes dead when they die")
 	flags.IntVar(&maxRunning, "max-running", 0, maxRunningUsage)
 	forCoordinators.String("ledger-store", "", ledgerStoreUsage)
+	addFixityFlags(forCoordinators, new(time.Duration), new(string))
 	forCoordinators.Var(new(byteSize), "store-capacity", capacityUsage)
 	forCoordinators.Int("max-width", gate.DefaultMaxWidth, maxWidthUsage)
 	flags.StringVar(&cfg.PublicListen, "public-listen", "", "the first coordinator's `address` for public links; each takes one port (default: free ones, the same in each run)")

@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/leader"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
@@ -66,6 +67,7 @@ type Parts struct {
 	StoreCapacity int64 // zero: what a folder's disk has room for, or else no bound
 	WarmRate      int64 // zero: leader.DefaultWarmRate
 	Upkeep        upkeep.Policy
+	Fixity        fixity.Options // without its Cluster
 	ReplayURL     string
 	Public        public.Origin
 	Secret        string // the cluster's
@@ -104,9 +106,10 @@ func New(parts Parts) *Coordinator {
 	cipher := ledger.Cipher{Secret: parts.Secret, OldSecret: parts.OldSecret}
 	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Cipher: cipher, Coordinators: c.quietAskers(), Log: parts.Log})
 	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == parts.Address })
+	parts.Fixity.Cluster = c.identity
 	c.leader = leader.New(leader.Config{
 		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore, HandOver: parts.HandOver,
-		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Log: parts.Log,
+		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Fixity: parts.Fixity, Dialer: parts.Dialer, Log: parts.Log,
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
 	c.catalog = catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}

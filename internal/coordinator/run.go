@@ -10,11 +10,13 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
@@ -35,17 +37,19 @@ type Config struct {
 	Peers             map[string]string // by name, this coordinator included
 	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
-	LedgerStoreURL    string // empty: the ledger's copy lies in the store
-	OperatorToken     string // for the API; empty: Secret
-	OldSecret         string // the one before Secret, if something may still be encrypted with it
-	MaxRunning        int    // zero: derived from the live slots
-	MaxWidth          int    // zero: gate.DefaultMaxWidth
-	StoreCapacity     int64  // zero: what a folder's disk has room for, or else no bound
-	WarmRate          int64  // zero: leader.DefaultWarmRate
-	TLSCert, TLSKey   string // files, if the API is to serve TLS
-	PublicListen      string // empty: this coordinator serves no public links
-	PublicURL         string // where readers reach that, or another coordinator's; empty: derived from PublicListen
-	ReplayURL         string // of a copy of ReplayWeb.page, if there is one to link to
+	LedgerStoreURL    string        // empty: the ledger's copy lies in the store
+	ReplicaURL        string        // empty: sealed files have no second copy
+	FixityPeriod      time.Duration // zero: fixity.DefaultPeriod
+	OperatorToken     string        // for the API; empty: Secret
+	OldSecret         string        // the one before Secret, if something may still be encrypted with it
+	MaxRunning        int           // zero: derived from the live slots
+	MaxWidth          int           // zero: gate.DefaultMaxWidth
+	StoreCapacity     int64         // zero: what a folder's disk has room for, or else no bound
+	WarmRate          int64         // zero: leader.DefaultWarmRate
+	TLSCert, TLSKey   string        // files, if the API is to serve TLS
+	PublicListen      string        // empty: this coordinator serves no public links
+	PublicURL         string        // where readers reach that, or another coordinator's; empty: derived from PublicListen
+	ReplayURL         string        // of a copy of ReplayWeb.page, if there is one to link to
 	Upkeep            upkeep.Policy
 	Restart           func() error `json:"-"` // as in member.Config
 	Log               *slog.Logger
@@ -90,6 +94,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	replica, err := locateReplica(cfg)
+	if err != nil {
+		return err
+	}
 	poller, err := wait.NewPoller()
 	if err != nil {
 		return err
@@ -116,6 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 	c := New(Parts{
 		HandOver:  func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
 		Convening: func() witness.Convening { return joined.Load().Convening() }, LedgerStore: ledgerStore,
+		Fixity:  fixity.Options{Period: cfg.FixityPeriod, Replica: replica},
 		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,

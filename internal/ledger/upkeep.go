@@ -110,5 +110,5 @@ func (l *Ledger) Deletions() map[string]*wire.Deletion { return view(l, (*rules.
 
 // ForgetDeletions is for crawls of which the store holds nothing any more.
 func (term *Term) ForgetDeletions(ctx context.Context, ids []string) error {
-	return updateEach(ctx, term, ids, rules.HeadsPerTxn, (*rules.Tx).ForgetDeletion)
+	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, (*rules.Tx).ForgetDeletions)
 }

@@ -115,6 +115,7 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	if s.region, err = regionOf(endpoints); err != nil {
 		return nil, err
 	}
+	s.region = cmp.Or(u.Query().Get("region"), s.region)
 	var all []*gateway
 	for _, e := range endpoints {
 		s.anyTLS = s.anyTLS || e.Scheme == "https"

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -22,6 +23,13 @@ func keysFor(u *url.URL) (*credentials.Credentials, error) {
 	option := u.Query().Get("role")
 	if option != "" && option != "instance" {
 		return nil, errors.New(`the only role is "instance"; those of EKS and ECS are found without it`)
+	}
+	if profile := u.Query().Get("profile"); profile != "" { // A replica may be with another provider than the store.
+		keys := credentials.NewFileAWSCredentials("", profile)
+		if !hasKeys(keys) {
+			return nil, fmt.Errorf("neither AWS_SHARED_CREDENTIALS_FILE nor ~/.aws/credentials has keys for the profile %q", profile)
+		}
+		return keys, nil
 	}
 	fixed := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
 	if hasKeys(fixed) {

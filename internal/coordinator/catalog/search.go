@@ -57,6 +57,7 @@ type search struct {
 
 	found    map[string]ledger.Crawl // with only an ID until it has been read
 	cached   map[string][]byte
+	damaged  map[string]bool        // those with that warning, if it is wanted. It is in no record
 	labels   map[string]*wire.Label // from before any record was read
 	horizon  string                 // some source has not looked below this id
 	searched int
@@ -76,6 +77,9 @@ func (c Catalog) Search(ctx context.Context, query ledger.Query, filter Filter) 
 	}
 	filter.Name = strings.ToLower(filter.Name)
 	s := &search{Catalog: c, Query: query, Filter: filter, tags: tree.Tagged(tags...), began: time.Now(), found: map[string]ledger.Crawl{}}
+	if err := s.searchDamaged(ctx); err != nil {
+		return Page{}, err
+	}
 	if err := s.searchLedger(ctx); err != nil {
 		return Page{}, err
 	}
@@ -114,6 +118,11 @@ func (s *search) matches(l *label) bool {
 }
 
 func (s *search) wants(c ledger.Crawl) bool {
+	if s.damaged[c.ID] {
+		l := labelOf(c)
+		l.tags = slices.Sorted(slices.Values(append(l.tags, warningTag(s.Warning))))
+		return s.matches(&l)
+	}
 	return s.Filter == Filter{} || s.matches(new(labelOf(c)))
 }
 
@@ -135,6 +144,34 @@ func (s *search) page() (ids []string, next string) {
 		return ids[:s.Limit], ids[s.Limit-1]
 	}
 	return ids, s.horizon
+}
+
+func (s *search) searchDamaged(ctx context.Context) error {
+	if s.Warning != crawl.WarnDamaged && s.Warning != AnyWarning {
+		return nil
+	} else if err := s.Ledger.Sync(ctx); err != nil {
+		return err
+	}
+	ids := slices.DeleteFunc(s.Ledger.DamagedCrawls(), func(id string) bool { return s.Before != "" && id >= s.Before })
+	slices.Sort(ids)
+	slices.Reverse(ids)
+	s.damaged = map[string]bool{}
+	for some := range slices.Chunk(ids, oldAtOnce) {
+		crawls, err := s.all(ctx, some)
+		for _, c := range crawls {
+			if c.Record != nil && (s.Tenant == "" || s.Tenant == c.Record.Tenant) {
+				if s.damaged[c.ID] = true; !s.Ledger.HasCrawl(c.ID) {
+					s.add(c.ID)
+				} else {
+					s.found[c.ID] = c
+				}
+			}
+		}
+		if err != nil || len(s.found) > s.Limit {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *search) searchLedger(ctx context.Context) error {

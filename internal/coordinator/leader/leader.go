@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/coordinator/courier"
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/health"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -103,6 +104,9 @@ func (s *Service) lead(ctx context.Context) error {
 	tasks.Go(func() error { return follow(ctx, l.updateLeases) })
 	tasks.Go(func() error { return l.gate.run(ctx) })
 	tasks.Go(func() error { return l.upkeep.Run(ctx) })
+	tasks.Go(func() error {
+		return fixity.Run(ctx, fixity.Config{Options: s.cfg.Fixity, Ledger: s.cfg.Ledger, Term: term, Store: s.checked, CheckStore: s.cfg.CheckStore, Log: log})
+	})
 	tasks.Go(func() error { return courier.Run(ctx, term, s.cfg.Dialer, s.cfg.Ledger.Cipher()) })
 	tasks.Go(func() error { return l.noteRenderers(ctx) })
 	tasks.Go(func() error { return s.shunLostStore(ctx, ownStore) })

@@ -59,6 +59,7 @@ func (s *Service) yieldToRecovery(ctx context.Context) error {
 			s.cfg.Log.Warn("holding upkeep back, as many crawls may have to resume", "crawls", n, "for", yieldTime)
 			last = time.Now()
 			s.background.Yield(yieldTime)
+			s.checked.Yield(yieldTime)
 		}
 		return nil
 	})

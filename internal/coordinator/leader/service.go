@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
@@ -34,6 +35,7 @@ type Config struct {
 	WarmRate int64         // zero: DefaultWarmRate
 	Dialer   *fetch.Dialer // to webhooks
 	Upkeep   upkeep.Policy
+	Fixity   fixity.Options
 	Log      *slog.Logger
 }
 
@@ -43,6 +45,7 @@ type Service struct {
 	current atomic.Pointer[leader] // nil unless it leads
 	// background is upkeep's store. Workers' sealing yields whenever the leader's does.
 	background *store.Yielding
+	checked    *store.Yielding // fixity's, so that upkeep never waits behind that
 	collector  *upkeep.Collector
 }
 
@@ -50,7 +53,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	background := &store.Yielding{Store: cfg.Store}
 	collector := upkeep.NewCollector(upkeep.Config{Ledger: cfg.Ledger, Store: background, CheckStore: cfg.CheckStore, Log: cfg.Log})
-	return &Service{cfg: cfg, background: background, collector: collector}
+	return &Service{cfg: cfg, background: background, checked: &store.Yielding{Store: cfg.Store}, collector: collector}
 }
 
 // Leads reports whether this coordinator is serving a term.

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
@@ -32,6 +33,7 @@ func (o *Observer) Metrics() prometheus.Collector {
 
 func (o *Observer) ledgerMetrics(emit emitter) {
 	stats := o.ledger.Stats()
+	fixityMetrics(emit, stats.Fixity)
 	for state, n := range stats.Crawls {
 		emit(gauge, "crawls", "Crawls in the ledger, by state.", float64(n), prometheus.Labels{"state": string(state)})
 	}
@@ -58,6 +60,20 @@ func (o *Observer) ledgerMetrics(emit emitter) {
 	recovering, longest := o.recovering()
 	emit(gauge, "crawls_recovering", "Crawls that lost their worker, and have saved no page since.", float64(recovering), nil)
 	emit(gauge, "longest_recovery_seconds", "For how long the first of those has waited.", longest.Seconds(), nil)
+}
+
+func fixityMetrics(emit emitter, totals rules.FixityTotals) {
+	emit(gauge, "crawls_damaged", "Crawls with objects that are damaged or missing, and have not been restored.", float64(totals.Damaged), nil)
+	emit(gauge, "fixity_overdue_seconds", "By how much some sealed file has gone unchecked for longer than --fixity-period.", totals.Overdue.Seconds(), nil)
+	const repaired = "Objects that the whole cluster has found damaged, and has written again."
+	emit(counter, "objects_repaired_total", repaired, float64(totals.Restored), prometheus.Labels{"in": "store"})
+	emit(counter, "objects_repaired_total", repaired, float64(totals.Mended), prometheus.Labels{"in": "replica"})
+	var filling float64
+	if totals.Filling {
+		filling = 1
+	}
+	emit(gauge, "replica_filling", "1 until the replica has the crawls that ended before it was named.", filling, nil)
+	emit(gauge, "replica_lag_seconds", "For how long the replica has been away, or behind with some crawl, if that is over a minute.", totals.Lag.Seconds(), nil)
 }
 
 func (o *Observer) shareMetrics(emit emitter) {

@@ -34,6 +34,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		Files:     importProgress(position.GetImport()),
 		Pending:   position.GetDiscovered() - position.GetSaved() - position.GetFailed(),
 		SeedSaved: position.GetSaved() > 0 && !position.GetNoSeedSaved(),
+		Fixity:    s.fixityOf(c), // before the warnings, which a check leaves before it ends
 		Skips:     skipsOf(c), Warnings: append(warningsOf(c), s.damageWarning(c)...), Standing: s.cfg.Observer.Standing(c),
 	}
 	for _, host := range position.GetOutside() {

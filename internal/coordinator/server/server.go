@@ -113,6 +113,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	metrics.MustRegister(s.calls, s.seconds)
 
 	s.addCrawlRoutes()
+	s.addVerifyRoute()
 	s.addSeedRoutes()
 	s.addScheduleRoutes()
 	s.addCollectionRoutes()

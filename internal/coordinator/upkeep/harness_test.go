@@ -52,6 +52,7 @@ type world struct {
 	wrap    func(store.Store) store.Store // for the next keeper; it may be nil
 	catalog catalog.Catalog
 	keeper  atomic.Pointer[upkeep.Keeper]
+	term    atomic.Pointer[ledger.Term]
 	names   atomic.Int64
 
 	mu   sync.Mutex
@@ -110,6 +111,7 @@ func (w *world) elect() {
 	cfg.Collect = upkeep.NewCollector(cfg).Collect
 	keeper := upkeep.New(cfg)
 	w.keeper.Store(keeper)
+	w.term.Store(term)
 	w.tasks.Go(func() { _ = keeper.Run(w.ctx) })
 }
 

@@ -228,6 +228,7 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 	}
 	t.put(keyCatalog, next)
 	t.dropLabels(applied.Labels)
+	t.oweReplica(true, slices.Sorted(maps.Keys(applied.Thinned))...)
 	for _, id := range applied.Removed {
 		if t.isDeleted(id) {
 			t.put(keyDeleted+id, &wire.Deletion{Tenant: t.deleted[id].Tenant, At: t.deleted[id].At, Removed: true})

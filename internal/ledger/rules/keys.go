@@ -51,6 +51,12 @@ const (
 	keyBlock    = "block/"    // + tenant/block: wire.Block
 	keyReleased = "released/" // + crawl: empty; it stays when the crawl retires
 
+	keyPatrol       = "patrol/"       // wire.Patrol
+	keyFindings     = "repairs/"      // wire.Findings
+	keyVerification = "verification/" // + crawl/tenant: wire.Verification
+	keyReplica      = "replica/"      // wire.Replica
+	keyDebt         = "replica-debt/" // + crawl: wire.ReplicaDebt
+
 	keyRetiredBytes = "retired-bytes/" // + tenant: wire.RetiredBytes
 
 	// Renewals write a key of their own, so that they conflict only with a lease's expiry.
@@ -172,6 +178,16 @@ func newMessage(kind string) proto.Message {
 		return new(wire.Deletion)
 	case keyBlock:
 		return new(wire.Block)
+	case keyPatrol:
+		return new(wire.Patrol)
+	case keyFindings:
+		return new(wire.Findings)
+	case keyVerification:
+		return new(wire.Verification)
+	case keyReplica:
+		return new(wire.Replica)
+	case keyDebt:
+		return new(wire.ReplicaDebt)
 	case keyDamage:
 		return new(wire.Damage)
 	case keyRetry:

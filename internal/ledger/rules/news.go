@@ -118,12 +118,13 @@ type Totals struct {
 	Unsealed                   int64         // bytes of all archives
 	WitnessLag                 time.Duration // for how long changes have waited without the witness making progress
 	Orphans                    int           // partitions that wait for a new holder
+	Fixity                     FixityTotals
 }
 
 // Totals counts what the ledger holds.
 func (s *State) Totals(now time.Time) Totals {
 	totals := Totals{
-		Revision: s.revision, Crawls: map[crawl.State]int{}, Paused: map[string]int{},
+		Revision: s.revision, Crawls: map[crawl.State]int{}, Paused: map[string]int{}, Fixity: s.fixityTotals(now),
 		Workers: len(s.workers), Slots: s.slots, MaxRunning: s.maxRunning(), Keys: len(s.stamps), Orphans: len(s.orphans), Unsealed: s.unsealed,
 	}
 	if !s.HasWitnessed(s.witness.lastChange) {

@@ -113,6 +113,7 @@ func (t *Tx) Retire(ids []string) {
 		t.noteRetired(c)
 		t.forget(id)
 	}
+	t.oweReplica(false, slices.Sorted(maps.Keys(left))...)
 	for tenant, n := range bytes {
 		t.addRetiredBytes(tenant, n)
 	}
@@ -234,6 +235,7 @@ func (t *Tx) erase(id string, c *wire.KeptCrawl) (retiredBytes int64) {
 	}
 	t.forget(id)
 	t.delete(keyDamage + id)
+	t.forgetFixity(id, c.Tenant)
 	if t.collections.labels[id] != nil {
 		t.delete(keyLabel + id)
 	}
@@ -247,5 +249,10 @@ func (t *Tx) erase(id string, c *wire.KeptCrawl) (retiredBytes int64) {
 // Deletions returns, by crawl, the deletions that have not been forgotten.
 func (s *State) Deletions() map[string]*wire.Deletion { return maps.Clone(s.deleted) }
 
-// ForgetDeletion is for a crawl of which the store holds nothing any more.
-func (t *Tx) ForgetDeletion(id string) { t.delete(keyDeleted + id) }
+// ForgetDeletions is for crawls of which the store holds nothing any more. The replica gets a last look too.
+func (t *Tx) ForgetDeletions(ids []string) {
+	for _, id := range ids {
+		t.delete(keyDeleted + id)
+	}
+	t.oweReplica(true, ids...)
+}

@@ -69,6 +69,7 @@ type State struct {
 	webhooks    webhookState
 	tokens      tokenState
 	retries     retryState
+	fixity      fixityState
 
 	// Indexes, so that no call and no change has to look at every crawl.
 	lists    sortedSets[listKey]    // of crawl ids
@@ -175,6 +176,7 @@ func NewState(config Config) *State {
 		collections:   newCollectionState(),
 		webhooks:      newWebhookState(),
 		retries:       newRetryState(),
+		fixity:        newFixityState(),
 		stamps:        map[string]stamp{},
 		crawls:        map[string]*crawlState{},
 		files:         map[string][]*wire.SealedFile{},
@@ -318,6 +320,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.hostsChanged.Fire()
 	case keyBlock:
 		s.setBlock(c.name, as[wire.Block](c))
+	case keyPatrol, keyFindings, keyVerification, keyReplica, keyDebt:
+		s.fixity.apply(c)
 	case keyDamage:
 		setOrDelete(s.damage, c.name, as[wire.Damage](c))
 	case keyNote:

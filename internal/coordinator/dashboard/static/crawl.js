@@ -45,6 +45,7 @@ export function crawlPage(main, { me, id, signal }) {
   const actions = {
     suspend: act(() => order("POST", `${url}/suspend`)),
     resume: act(() => order("POST", `${url}/resume`)),
+    verify: act(() => order("POST", `${url}/verify`)),
     download: act(() => download(id, "warc")),
     view: act(() => view(me, id, { url: frontPage(crawl) })),
     share: act(() => share(me, crawl, collection)),
@@ -75,7 +76,7 @@ export function crawlPage(main, { me, id, signal }) {
     const [ended, curates, admin, adds] = [hasEnded(crawl), may(me, "curator"), may(me, "admin"), mayAddTo(collection, me)];
     const conditions = {
       suspend: curates && !ended && !isStopped(crawl), resume: curates && isStopped(crawl), cancel: curates && !ended, remove: admin && ended,
-      download: true, view: me.replay_url && crawl.progress.saved > 0, share: crawl.progress.saved > 0,
+      download: true, view: me.replay_url && crawl.progress.saved > 0, share: crawl.progress.saved > 0, verify: curates && crawl.progress.saved > 0 && !crawl.fixity.verifying,
       schedule: curates, describe: curates, edit: adds && !ended, retry: adds && ended && needsRetry(crawl, () => reportAt(`${url}/report?top=100`)),
       release: admin && crawl.withheld, withhold: admin && !crawl.withheld && (crawl.session || crawl.headers),
     };
@@ -216,14 +217,22 @@ const chartCards = (history) => [
   card("Share of the cluster", chart(history, shareSeries("owed"), "slots")),
 ];
 
+function lastCheck({ checked_at: at, verifying, verified }) {
+  if (verifying) return "They are being checked now";
+  if (!at) return "Not yet";
+  if (verified?.at !== at) return format.date(at);
+  return `${format.date(at)}: ${format.plural(verified.objects, "object")}, ${format.count(verified.damaged)} damaged, ${format.count(verified.restored)} restored`;
+}
+
 const aboutCard = (crawl, collection, me, can) => card("About",
   facts(
     ["Collection", collection ? [collectionLink(crawl, me, collection.title), ` (${collection.access})`] : "None"],
     (crawl.session || crawl.headers) && ["It was signed in", crawl.withheld ? "Kept from the public until an admin releases it" : "Released to the public"],
     ...metadataFacts(crawl.metadata),
     ["Created", `${format.date(crawl.created_at)} by ${crawl.created_by}`],
-    crawl.finished_at && ["Ended", format.date(crawl.finished_at)]),
-  buttons(button("Describe…", can.describe), button("Release…", can.release), button("Withhold", can.withhold)));
+    crawl.finished_at && ["Ended", format.date(crawl.finished_at)],
+    ["Files checked", lastCheck(crawl.fixity)]),
+  buttons(button("Describe…", can.describe), button("Check files", can.verify), button("Release…", can.release), button("Withhold", can.withhold)));
 
 const settingsCard = (crawl, can) =>
   card("Settings", facts(...settingFacts(crawl, "scope.exclude")), buttons(button("Change settings", can.edit), crawlAgain(crawl, can)));

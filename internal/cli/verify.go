@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify ID", Short: "Check a crawl's sealed files now, and restore damaged ones from the replica", Args: cobra.ExactArgs(1)}
+	var damage error
+	cmd.PostRunE = func(*cobra.Command, []string) error { return damage }
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+		checked, err := c.VerifyCrawl(ctx, args[0])
+		for err == nil && checked.Fixity.Verifying {
+			wait.Sleep(ctx, time.Second)
+			checked, err = c.Crawl(ctx, args[0])
+		}
+		for _, w := range checked.Warnings {
+			if w.Code == crawl.WarnDamaged {
+				damage = &failure{fmt.Errorf("%s is damaged, for instance in %s", checked.ID, w.Example), exitFailure, w.Advice}
+			}
+		}
+		return checked, err
+	}, func(w io.Writer, c api.Crawl) {
+		if v := c.Fixity.Verified; v != nil {
+			row(w, fmt.Sprintf("%s checked: %d damaged, %d restored, %d sound in a replica", plural(int(v.Objects), "object"), v.Damaged, v.Restored, v.Replicated))
+		}
+	})
+}
+
+func addFixityFlags(flags *pflag.FlagSet, every *time.Duration, replica *string) {
+	*every = fixity.DefaultPeriod
+	flags.Var((*period)(every), "fixity-period", "read and check every sealed file once in this `time`")
+	flags.StringVar(replica, "replica", "", "keep a second copy of sealed files at this `URL`, which is like that of --store, and restore damaged ones from it")
+}
+
+// A period is a duration that may be given in days.
+type period time.Duration
+
+const day = 24 * time.Hour
+
+func (p *period) Type() string { return "duration" }
+
+func (p *period) String() string {
+	if d := time.Duration(*p); d%day != 0 {
+		return d.String()
+	}
+	return fmt.Sprintf("%dd", time.Duration(*p)/day)
+}
+
+func (p *period) Set(text string) error {
+	const mostDays = 3650
+	d, err := time.ParseDuration(text)
+	if number, inDays := strings.CutSuffix(text, "d"); inDays {
+		var days float64
+		days, err = parseDays(number)
+		d = time.Duration(min(days, mostDays+1) * float64(day))
+	}
+	if err != nil || d < time.Second || d > mostDays*day {
+		return errors.New("expected a time from 1s to 3650d, such as 90d or 12h")
+	}
+	*p = period(d)
+	return nil
+}

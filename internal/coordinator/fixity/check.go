@@ -1,0 +1,265 @@
+package fixity
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	objectsAtOnce = 4
+	// freshFor is well within the time for which the ledger remembers a deletion.
+	freshFor = 10 * time.Minute
+)
+
+// An item is some objects of a crawl that are checked together. archive.Item explains the methods.
+type item interface {
+	Key() string
+	Name() string
+	Bytes() int64
+	MayHave(object string) bool
+	Objects(archive.PieceReader) ([]archive.Object, error)
+}
+
+// walk visits the wanted items of a crawl, in the order of their keys.
+func (k *keeper) walk(ctx context.Context, c ledger.Crawl, wanted func(item) (bool, error), visit func(item) error) error {
+	return archive.Walk(c.Files, k.reader(ctx), func(it archive.Item) (bool, error) { return wanted(it) }, func(it archive.Item) error { return visit(it) })
+}
+
+func after(key string) func(item) (bool, error) {
+	return func(it item) (bool, error) { return it.Key() > key, nil }
+}
+
+// errPause ends a walk that will go on later.
+var errPause = errors.New("enough for now")
+
+// second returns the replica, or nil if there is none or it is away.
+func (k *keeper) second() *side {
+	if k.replicaIsUp.Load() {
+		return k.replica
+	}
+	return nil
+}
+
+// reader reads lists and indexes from wherever they are sound.
+func (k *keeper) reader(ctx context.Context) archive.PieceReader {
+	return func(p archive.Piece) ([]byte, error) {
+		for _, ref := range []*wire.Ref{p.Ref, p.Twin} {
+			if data := soundPiece(ctx, p, ref, k.main, k.second()); data != nil {
+				return data, nil
+			}
+		}
+		data, err := k.main.insist(ctx, p)
+		if pack.IsDamage(err) && p.Twin != nil {
+			return k.main.insist(ctx, archive.Piece{Ref: p.Twin})
+		}
+		return data, err
+	}
+}
+
+// A batch checks some objects side by side.
+type batch struct {
+	*keeper
+	began  time.Time         // before its crawls were read
+	pace   func(bytes int64) // of reading
+	only   func(object string) bool
+	copies bool // the store's objects are read only as far as the replica needs them, and that must succeed
+
+	ctx     context.Context
+	objects *errgroup.Group
+	mu      sync.Mutex
+	found   *wire.Findings
+}
+
+func (k *keeper) newBatch(ctx context.Context) *batch {
+	b := &batch{keeper: k, began: time.Now(), pace: func(int64) {}, only: func(string) bool { return true }, found: new(wire.Findings)}
+	b.objects, b.ctx = errgroup.WithContext(ctx)
+	b.objects.SetLimit(objectsAtOnce)
+	return b
+}
+
+// add returns once the item's last object has begun.
+func (b *batch) add(c ledger.Crawl, it item) error {
+	objects, err := it.Objects(b.reader(b.ctx))
+	for _, o := range objects {
+		if b.only(o.Name()) && b.ctx.Err() == nil {
+			b.objects.Go(func() error {
+				found, err := b.check(c, o)
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				b.found = b.found.Plus(found)
+				return err
+			})
+		}
+	}
+	return errors.Join(err, b.ctx.Err())
+}
+
+// end waits for all objects. It takes the error of the walk, and fails unless all that was added has been checked.
+func (b *batch) end(ctx context.Context, walked error) error {
+	err := b.objects.Wait()
+	if err == nil && !errors.Is(walked, errPause) {
+		err = walked
+	}
+	if b.found.Restored+b.found.Mended > 0 {
+		err = errors.Join(err, b.Term.CountRepairs(ctx, b.found))
+	}
+	return err
+}
+
+// check leaves a sound copy of an object on each side, or else gives its crawl a warning. It fails only if it cannot tell which.
+func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) {
+	found, replica := &wire.Findings{Objects: 1}, b.second()
+	if b.copies {
+		replica = b.replica
+	} else if suspects, absent := b.main.suspects(b.ctx, o, b.pace); len(suspects) > 0 {
+		written, lost, failure := b.repair(c, o, suspects, absent, b.main, replica)
+		if written {
+			found.Restored = 1
+			b.Log.Warn("an object was damaged or missing, and has been restored", "crawl", c.ID, "object", o.Name())
+		} else if failure != nil {
+			if damaged, err := b.confirm(c, slices.Concat(lost, suspects), failure); damaged || err != nil {
+				found.Damaged = 1
+				return found, err
+			}
+		}
+	}
+	if err := b.forgetDamage(c.ID, o.Name()); err != nil || replica == nil {
+		return found, err
+	}
+	suspects, absent := replica.suspects(b.ctx, o, b.pace)
+	written, lost, failure := b.repair(c, o, suspects, absent, replica, b.main)
+	switch {
+	case failure == nil:
+		if found.Replicated = 1; written && !absent {
+			found.Mended = 1
+			b.Log.Warn("an object of the replica was damaged, and has been mended", "crawl", c.ID, "object", o.Name())
+		}
+	case b.copies:
+		if damaged, err := b.confirm(c, lost, failure); !damaged || err != nil {
+			return found, errors.Join(failure, err)
+		}
+	default:
+		b.complain(b.ctx, "mend the replica", failure)
+	}
+	return found, nil
+}
+
+// repair writes an object again, unless its suspects prove sound. If it fails for lack of a piece, it returns that.
+func (b *batch) repair(c ledger.Crawl, o, suspects archive.Object, absent bool, to, from *side) (written bool, lost archive.Object, _ error) {
+	d := &draft{ctx: b.ctx, object: o, other: from, main: b.main}
+	if !absent {
+		d.old = to
+	}
+	wrong := slices.IndexFunc(suspects, func(p archive.Piece) bool { return soundPiece(b.ctx, p, p.Ref, d.old) == nil })
+	if wrong < 0 {
+		return false, nil, nil
+	}
+	err := to.alone(b.ctx, o.Name(), func() error {
+		if o[0].Shared { // The repair of another file may have come first.
+			if d.old = to; absent && !slices.ContainsFunc(o, func(p archive.Piece) bool { return soundPiece(b.ctx, p, p.Ref, to) == nil }) {
+				return nil
+			}
+		}
+		needed, err := b.needs(b.ctx, c, o.Name())
+		if !needed || err != nil {
+			return err
+		}
+		if _, err = d.chunkAt(suspects[wrong].Offset); err == nil {
+			err = d.measure()
+		}
+		if err != nil {
+			return err
+		}
+		failure := to.Put(b.ctx, o.Name(), d, d.size)
+		// The crawl may have lost the object meanwhile. That is seen to even if the term has ended.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(b.ctx), failureRest)
+		defer cancel()
+		if needed, err = b.needs(ctx, c, o.Name()); !needed && err == nil {
+			return to.Delete(ctx, o.Name())
+		}
+		written = failure == nil
+		return failure
+	})
+	return written, d.lost, err
+}
+
+// needs is false if a crawl has been deleted or thinned since it was read, and has lost an object for good.
+func (b *batch) needs(ctx context.Context, c ledger.Crawl, object string) (bool, error) {
+	if err := b.Ledger.Sync(ctx); err != nil || time.Since(b.began) < freshFor && !b.Ledger.IsKept(c.ID) && !b.Ledger.IsDeleted(c.ID) {
+		return true, err
+	}
+	now, err := b.catalog.Needed(ctx, "", c.ID)
+	if err == nil && slices.EqualFunc(now.Files, c.Files, func(a, b *wire.SealedFile) bool { return proto.Equal(a, b) }) {
+		return true, nil
+	} else if err == nil {
+		var names map[string]bool
+		if names, err = b.namesOf(ctx, now, func(it item) bool { return it.MayHave(object) }); names[object] || pack.IsDamage(err) {
+			return true, nil
+		}
+	}
+	if err != nil && !errors.Is(err, ledger.ErrNoCrawl) {
+		return true, err
+	}
+	return false, b.Term.AwaitWitness(ctx)
+}
+
+// namesOf returns the objects of some of a crawl's items, and their receipts. It fails unless it knows them all.
+func (k *keeper) namesOf(ctx context.Context, c ledger.Crawl, chosen func(item) bool) (map[string]bool, error) {
+	names, read := map[string]bool{}, k.reader(ctx)
+	if _, err := archive.Files(ctx, k.Store, c.Files, func(*wire.SealedFile) bool { return true }); err != nil {
+		return nil, err
+	}
+	return names, k.walk(ctx, c, after(""), func(it item) (unread error) {
+		if !chosen(it) {
+			return nil
+		}
+		objects, err := it.Objects(func(p archive.Piece) ([]byte, error) {
+			data, err := read(p)
+			unread = errors.Join(unread, err)
+			return data, err
+		})
+		for _, o := range objects {
+			names[o.Name()] = true
+		}
+		names[receiptOf(it.Name())] = true
+		return errors.Join(err, unread)
+	})
+}
+
+// confirm gives a crawl its warning if one of some pieces is damaged in the store.
+func (b *batch) confirm(c ledger.Crawl, suspects archive.Object, unrepaired error) (damaged bool, _ error) {
+	for _, p := range suspects {
+		_, damage := b.main.insist(b.ctx, p)
+		if damage == nil {
+			continue
+		} else if !pack.IsDamage(damage) {
+			return false, damage
+		} else if needed, err := b.needs(b.ctx, c, p.Object); !needed || err != nil {
+			return false, err
+		}
+		b.Log.Warn("an object is damaged or missing", "crawl", c.ID, "object", p.Object, "offset", p.Offset, "error", errors.Join(damage, unrepaired))
+		return true, b.Ledger.NoteDamage(b.ctx, c.ID, p.Ref)
+	}
+	return false, nil
+}
+
+// forgetDamage takes a sound object out of its crawl's warning. Upkeep would do so too, but later.
+func (b *batch) forgetDamage(id, object string) error {
+	for _, place := range b.Ledger.Damage(id) {
+		if place.Object == object && archive.IsSound(b.ctx, b.Store, place) {
+			return b.Term.ForgetDamage(b.ctx, id, place)
+		}
+	}
+	return nil
+}

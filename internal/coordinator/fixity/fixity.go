@@ -1,0 +1,105 @@
+// Package fixity is the leader's work that keeps sealed files whole for years. It checks them all in
+// turn (patrol.go) and when a user asks (verify.go), keeps a copy of them in a replica (replica.go), and restores
+// what it or a reader finds damaged. All of that is one operation on an object (check.go), which
+// goes by the checksums that were made when the object was written, and so trusts neither copy.
+//
+// Nothing else waits for it. Like upkeep it needs no fence: it writes only bytes that have
+// passed their checksums, and deletes only what a crawl has lost for good.
+//
+// Its tests are in package upkeep, which seals, thins and deletes the crawls.
+package fixity
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+const (
+	// DefaultPeriod is the longest that a file goes unchecked.
+	DefaultPeriod = 90 * 24 * time.Hour
+
+	lookInterval = time.Second
+	// After turnTime a task notes how far it has got, and lets others go first.
+	turnTime = 10 * time.Second
+
+	failureRest = 5 * time.Second
+)
+
+// Config is what Run needs.
+type Config struct {
+	Options
+	Ledger *ledger.Ledger
+	Term   *ledger.Term
+	Store  store.Store
+	// CheckStore returns nil if the store answers and is this cluster's.
+	CheckStore func(context.Context) error
+	Log        *slog.Logger
+}
+
+// Options are the part of that which outlasts a term.
+type Options struct {
+	Period  time.Duration          // zero: DefaultPeriod
+	Replica *Replica               // it may be nil
+	Cluster func() (string, error) // returns the identity that the store bears
+}
+
+// A keeper does the work of one term.
+type keeper struct {
+	Config
+	catalog       catalog.Catalog
+	main, replica *side
+	replicaIsUp   atomic.Bool
+	verifying     *rate.Limiter
+	running       sync.WaitGroup
+	complaints    rate.Sometimes
+}
+
+// Run works until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	if cfg.Period == 0 {
+		cfg.Period = DefaultPeriod
+	}
+	k := &keeper{
+		Config: cfg, catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store}, main: newSide(cfg.Store, cfg.CheckStore),
+		verifying: rate.NewLimiter(verifiedPerSecond, verifiedAtOnce), complaints: rate.Sometimes{Interval: time.Minute},
+	}
+	k.running.Go(func() { k.keepPatrolling(ctx) })
+	verifiers := k.newCrew("verify a crawl")
+	k.repeat(ctx, "verify crawls", func(ctx context.Context) error { k.startVerifying(ctx, verifiers); return nil })
+	if cfg.Replica != nil {
+		k.startReplicating(ctx)
+	} else if r, revision := k.Ledger.Replica(); r != nil {
+		k.Log.Warn("this coordinator has no --replica, so the cluster's is no longer kept", "replica", r.Store)
+		k.complain(ctx, "forget the replica", k.Term.SetReplica(ctx, nil, revision))
+	}
+	<-ctx.Done()
+	// A folder on a server that has gone can hang for ever, and the next term must not wait for that.
+	ended := wait.NewSignal()
+	go func() { k.running.Wait(); ended.Raise() }()
+	ended.Await(context.WithoutCancel(ctx), time.Now().Add(100*time.Millisecond))
+	return ctx.Err()
+}
+
+func (k *keeper) repeat(ctx context.Context, name string, step func(context.Context) error) {
+	k.running.Go(func() {
+		for wait.Sleep(ctx, lookInterval) {
+			k.complain(ctx, name, step(ctx))
+		}
+	})
+}
+
+func (k *keeper) complain(ctx context.Context, name string, err error) {
+	if err != nil && ctx.Err() == nil {
+		k.complaints.Do(func() { k.Log.Warn("cannot "+name+" for now", "error", err) })
+	}
+}

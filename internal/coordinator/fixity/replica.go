@@ -1,0 +1,318 @@
+package fixity
+
+// The replica has the objects of sealed files under their own names, and an empty receipt for each item that has been copied.
+//
+// The leader sees the files of the crawls in the ledger. When one retires, or is thinned or deleted, the same
+// transaction leaves a debt there. So the work follows the changes, and only a new replica is filled from the whole catalog.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	probeInterval = 10 * time.Second
+	// lagPatience is how long the replica may be behind before the ledger says so.
+	lagPatience = time.Minute
+	debtsAtOnce = 4096
+)
+
+// A Replica is a second store.
+type Replica struct {
+	Store store.Store
+	Name  string // tells it from one that the cluster had before
+}
+
+func receiptOf(object string) string { return "copied/" + strings.TrimPrefix(object, archive.Prefix) }
+
+// A replicator keeps the replica, for one term.
+type replicator struct {
+	*keeper
+	copiers, restorers *crew
+	probed             time.Time
+
+	mu      sync.Mutex
+	copied  map[string][]*wire.SealedFile // of the crawls in the ledger
+	waiting map[string]time.Time          // since when, by crawl
+	tried   map[string]time.Time          // to restore, by object
+}
+
+func (k *keeper) startReplicating(ctx context.Context) {
+	r := &replicator{
+		keeper: k, copiers: k.newCrew("bring the replica up to date"), restorers: k.newCrew("restore a damaged object"),
+		copied: map[string][]*wire.SealedFile{}, waiting: map[string]time.Time{}, tried: map[string]time.Time{},
+	}
+	k.replica = newSide(k.Replica.Store, r.answers)
+	k.running.Go(func() {
+		_ = r.connect(ctx) // at once, so that the term's first check can restore
+		k.repeat(ctx, "reach the replica", r.connect)
+	})
+	k.repeat(ctx, "note how far the replica is behind", r.noteLag)
+	for name, step := range map[string]func(context.Context) error{"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore} {
+		k.repeat(ctx, name, func(ctx context.Context) error {
+			if k.second() == nil {
+				return nil
+			}
+			return step(ctx)
+		})
+	}
+}
+
+// identity is not the store's own, so that neither passes for the other.
+func (r *replicator) identity() (string, error) {
+	cluster, err := r.Cluster()
+	return cluster + "-replica", err
+}
+
+func (r *replicator) answers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	identity, err := r.identity()
+	if err != nil {
+		return err
+	}
+	return store.CheckClaim(ctx, r.Replica.Store, identity)
+}
+
+// connect claims a replica that is new. From then on one without the claim is away, like a folder that is not mounted.
+func (r *replicator) connect(ctx context.Context) error {
+	if r.second() != nil && time.Since(r.probed) < probeInterval {
+		return nil
+	}
+	record, revision := r.Ledger.Replica()
+	if record.GetStore() != r.Replica.Name {
+		return r.Term.SetReplica(ctx, &wire.Replica{Store: r.Replica.Name}, revision)
+	}
+	r.await("")
+	identity, err := r.identity()
+	if err == nil && !record.Claimed {
+		if err = store.Claim(ctx, r.Replica.Store, identity); err == nil {
+			err = r.edit(ctx, func(record *wire.Replica) { record.Claimed = true })
+		}
+	}
+	if err == nil {
+		if r.probed.IsZero() {
+			store.Bind(r.Replica.Store, identity, r.Log.With("store", "replica"))
+		}
+		if r.probed, err = time.Now(), r.answers(ctx); errors.Is(err, store.ErrForeign) {
+			err = fmt.Errorf("%w; if it is lost, name another folder or prefix with --replica", err)
+		}
+	}
+	if r.replicaIsUp.Store(err == nil); err == nil {
+		r.arrived("")
+	}
+	return err
+}
+
+func (r *replicator) edit(ctx context.Context, change func(*wire.Replica)) error {
+	was, revision := r.Ledger.Replica()
+	if was == nil {
+		return nil
+	}
+	record := proto.CloneOf(was)
+	if change(record); proto.Equal(record, was) {
+		return nil
+	}
+	return r.Term.SetReplica(ctx, record, revision)
+}
+
+// await notes that the replica is behind with a crawl, or with all if the id is empty, until arrived is called.
+func (r *replicator) await(id string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waiting[id].IsZero() {
+		r.waiting[id] = time.Now()
+	}
+}
+
+func (r *replicator) arrived(id string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.waiting, id)
+}
+
+func (r *replicator) noteLag(ctx context.Context) error {
+	r.mu.Lock()
+	since := slices.MinFunc(slices.AppendSeq([]time.Time{time.Now()}, maps.Values(r.waiting)), time.Time.Compare)
+	r.mu.Unlock()
+	return r.edit(ctx, func(record *wire.Replica) {
+		if time.Since(since) < lagPatience {
+			record.BehindSince = 0
+		} else if since.Sub(time.Unix(0, record.BehindSince)) > lagPatience {
+			record.BehindSince = since.UnixNano()
+		}
+	})
+}
+
+// follow copies what the crawls in the ledger have sealed, and pays debts.
+func (r *replicator) follow(ctx context.Context) error {
+	sealed, debts := r.Ledger.SealedFiles(), r.Ledger.SomeDebts(debtsAtOnce)
+	r.mu.Lock()
+	maps.DeleteFunc(r.copied, func(id string, _ []*wire.SealedFile) bool { return sealed[id] == nil })
+	maps.DeleteFunc(sealed, func(id string, files []*wire.SealedFile) bool { return slices.Equal(files, r.copied[id]) })
+	for id := range debts {
+		sealed[id] = nil
+	}
+	maps.DeleteFunc(r.waiting, func(id string, _ time.Time) bool {
+		_, due := sealed[id]
+		return id != "" && !due && len(debts) < debtsAtOnce
+	})
+	r.mu.Unlock()
+	for id := range sealed {
+		r.await(id)
+	}
+	for id := range sealed {
+		r.copiers.start(ctx, id, func() error {
+			debt, owed := debts[id]
+			err := r.update(ctx, id, debt.Deleted, time.Now().Add(turnTime))
+			if err == nil && owed {
+				err = r.Term.DropDebt(ctx, debt)
+			}
+			if errors.Is(err, errPause) {
+				return nil
+			} else if err == nil {
+				r.arrived(id)
+			}
+			return err
+		})
+	}
+	return nil
+}
+
+// update makes the replica have what a crawl has now. A crawl whose record is lost stays, since that may be all that is left of it.
+func (r *replicator) update(ctx context.Context, id string, deleted bool, end time.Time) error {
+	began := time.Now()
+	c, err := r.catalog.Needed(ctx, "", id)
+	switch gone := errors.Is(err, ledger.ErrNoCrawl); {
+	case gone && deleted:
+		return r.prune(ctx, id)
+	case gone, catalog.IsRecordDamaged(err):
+		return nil
+	case err != nil:
+		return err
+	}
+	r.mu.Lock()
+	known := r.copied[id]
+	r.mu.Unlock()
+	lacks := func(it item) (bool, error) {
+		if slices.ContainsFunc(known, func(f *wire.SealedFile) bool { return archive.Item{f}.Name() == it.Name() }) {
+			return false, nil
+		} else if _, err := store.Read(ctx, r.replica, receiptOf(it.Name())); !errors.Is(err, store.ErrNotFound) {
+			return false, err
+		}
+		return true, nil
+	}
+	begun := false
+	err = r.walk(ctx, c, lacks, func(it item) error {
+		if begun && time.Now().After(end) {
+			return errPause
+		}
+		b := r.newBatch(ctx)
+		b.began, b.copies, begun = began, true, true
+		if err := b.end(ctx, b.add(c, it)); err != nil {
+			return err
+		}
+		return store.Write(ctx, r.replica, receiptOf(it.Name()), nil)
+	})
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	r.copied[id] = c.Files
+	r.mu.Unlock()
+	if r.Ledger.IsKept(id) && !r.Ledger.HasCrawl(id) {
+		return r.prune(ctx, id)
+	}
+	return nil
+}
+
+// prune deletes from the replica what a deleted crawl no longer has. It lists before it looks
+// at the crawl: whatever it finds then has been a part of that, and what has ceased to be never is again.
+func (r *replicator) prune(ctx context.Context, id string) error {
+	var names []string
+	for _, folder := range []string{receiptOf(archive.Folder(id)), archive.Folder(id)} {
+		for object, err := range r.replica.List(ctx, folder, "") {
+			if err != nil {
+				return err
+			}
+			names = append(names, object.Name)
+		}
+	}
+	var needed map[string]bool
+	c, err := r.catalog.Needed(ctx, "", id)
+	if err == nil {
+		needed, err = r.namesOf(ctx, c, func(item) bool { return true })
+	}
+	if pack.IsDamage(err) { // It all goes with the crawl.
+		return nil
+	} else if err == nil || errors.Is(err, ledger.ErrNoCrawl) {
+		err = r.Term.AwaitWitness(ctx)
+	}
+	deletes := store.NewGroup(ctx)
+	for _, name := range names {
+		if err == nil && !needed[name] {
+			deletes.Go(func(ctx context.Context) error { return r.replica.Delete(ctx, name) })
+		}
+	}
+	return errors.Join(err, deletes.Wait())
+}
+
+// fill goes through the catalog, and through the deletions that the cluster remembers.
+func (r *replicator) fill(ctx context.Context) error {
+	for {
+		was, _ := r.Ledger.Replica()
+		if was == nil || was.Filled {
+			return nil
+		}
+		page, err := r.catalog.Every(ctx, was.From, crawlsAtOnce)
+		if err != nil {
+			return err
+		}
+		deleted := map[string]bool{}
+		for _, c := range page.Crawls {
+			if !r.Ledger.HasCrawl(c.ID) {
+				deleted[c.ID] = false
+			}
+		}
+		for id := range r.Ledger.Deletions() { // before the tombstones, which take their place
+			if was.From <= id && (id < page.Next || page.Next == "") {
+				deleted[id] = true
+			}
+		}
+		tombstones, err := catalog.Tombstones(ctx, r.Store, was.From, page.Next)
+		for _, t := range tombstones {
+			deleted[t.ID] = true
+		}
+		var crawls errgroup.Group
+		crawls.SetLimit(crewSize)
+		for id := range deleted {
+			crawls.Go(func() error { return r.update(ctx, id, deleted[id], time.Now().Add(freshFor/2)) })
+		}
+		if err = errors.Join(err, crawls.Wait()); err == nil {
+			err = r.edit(ctx, func(record *wire.Replica) {
+				if record.Overflows == was.Overflows {
+					record.From, record.Filled = page.Next, page.Next == ""
+				}
+			})
+		}
+		if err != nil && !errors.Is(err, errPause) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package fixity
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+)
+
+// Damage that the replica cannot mend is tried again after restoreRest.
+const restoreRest = 10 * time.Minute
+
+// restore attends to the objects in which readers have met damage, or a check has while the replica was away.
+func (r *replicator) restore(ctx context.Context) error {
+	r.mu.Lock()
+	maps.DeleteFunc(r.tried, func(_ string, at time.Time) bool { return time.Since(at) > restoreRest })
+	r.mu.Unlock()
+	for _, id := range r.Ledger.SomeDamaged(crawlsAtOnce) {
+		if names := r.untried(id); len(names) > 0 {
+			r.restorers.start(ctx, id, func() error { return r.restoreSome(ctx, id, names) })
+		}
+	}
+	return nil
+}
+
+func (r *replicator) untried(id string) (names []string) {
+	places := r.Ledger.Damage(id)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, place := range places {
+		if r.tried[place.Object].IsZero() && strings.HasPrefix(place.Object, archive.Folder(id)) {
+			names = append(names, place.Object)
+		}
+	}
+	return names
+}
+
+// restoreSome has the whole crawl verified afterwards, since damage seldom comes alone, and a warning names only a few objects.
+func (r *replicator) restoreSome(ctx context.Context, id string, names []string) error {
+	b := r.newBatch(ctx)
+	b.only = func(object string) bool { return slices.Contains(names, object) }
+	c, err := r.catalog.Needed(ctx, "", id)
+	if err == nil {
+		err = r.walk(b.ctx, c, after(""), func(it item) error {
+			if !slices.ContainsFunc(names, it.MayHave) {
+				return nil
+			}
+			return b.add(c, it)
+		})
+	}
+	if err = b.end(ctx, err); err == nil && b.found.Restored > 0 {
+		err = r.Ledger.AskToVerify(ctx, id, c.Record.Tenant)
+	}
+	if err = errors.Join(err, r.answers(ctx)); err != nil {
+		return err
+	}
+	left := r.untried(id)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range names {
+		if slices.Contains(left, name) {
+			r.tried[name] = time.Now()
+		}
+	}
+	return nil
+}

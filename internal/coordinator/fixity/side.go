@@ -1,0 +1,133 @@
+package fixity
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	rereads, rereadPause = 7, 20 * time.Millisecond
+	// writesAtOnce bounds memory: each holds two pieces.
+	writesAtOnce = 16
+)
+
+// A side is the store, or the replica.
+type side struct {
+	store.Store
+	answers func(context.Context) error
+	writes  *semaphore.Weighted
+	// An object is written under one of these, or the repairs of two files that share it could undo each other.
+	locks [256]*semaphore.Weighted
+}
+
+func newSide(s store.Store, answers func(context.Context) error) *side {
+	made := &side{Store: s, answers: answers, writes: semaphore.NewWeighted(writesAtOnce)}
+	for i := range made.locks {
+		made.locks[i] = semaphore.NewWeighted(1)
+	}
+	return made
+}
+
+func (s *side) alone(ctx context.Context, name string, write func() error) error {
+	for _, held := range []*semaphore.Weighted{s.locks[uint8(pack.Checksum(0, []byte(name)))], s.writes} {
+		if err := held.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer held.Release(1)
+	}
+	return write()
+}
+
+// suspects reads an object with one request, and returns the pieces that it has not found sound, for whatever reason.
+func (s *side) suspects(ctx context.Context, o archive.Object, pace func(bytes int64)) (suspects archive.Object, absent bool) {
+	pace(requestBytes)
+	at := o[0].Offset
+	body, err := s.Get(ctx, o.Name(), at, o.End()-at)
+	if err != nil {
+		return o, errors.Is(err, store.ErrNotFound)
+	}
+	defer body.Close()
+	r, sum := bufio.NewReaderSize(body, int(min(o.End()-at, 256<<10))), crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	for i, p := range o {
+		pace(p.Length)
+		sum.Reset()
+		_, err := r.Discard(int(p.Offset - at))
+		var info []byte
+		if at = p.Offset + p.Length; err == nil && p.Info {
+			info, err = io.ReadAll(io.LimitReader(r, p.Length))
+		} else if err == nil {
+			_, err = io.CopyN(sum, r, p.Length)
+		}
+		if err != nil {
+			return append(suspects, o[i:]...), false
+		} else if p.Info && !p.IsSound(info) || !p.Info && sum.Sum32() != p.Crc {
+			suspects = append(suspects, p)
+		}
+	}
+	return suspects, false
+}
+
+func (s *side) get(ctx context.Context, ref *wire.Ref) ([]byte, error) {
+	body, err := s.Get(ctx, ref.Object, ref.Offset, ref.Length)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	data := make([]byte, ref.Length)
+	_, err = io.ReadFull(body, data)
+	return data, err
+}
+
+func isLacking(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// insist returns a piece, or its *pack.Damage, or another error if the fault may lie on the way.
+// A bad sector gives only errors, so a piece that cannot be read from a side that answers counts as damaged.
+func (s *side) insist(ctx context.Context, p archive.Piece) ([]byte, error) {
+	wrong := map[uint32]bool{}
+	for try := 0; ; try++ {
+		data, err := s.get(ctx, p.Ref)
+		switch {
+		case err == nil && p.IsSound(data):
+			return data, nil
+		case err == nil:
+			wrong[pack.Checksum(0, data)], err = true, errors.New("its checksum is wrong")
+		case !isLacking(err) && s.answers(ctx) != nil:
+			return nil, err
+		}
+		if len(wrong) > 1 && try == rereads {
+			return nil, fmt.Errorf("%s: %w", p.Object, pack.ErrGarbled)
+		} else if try == rereads || errors.Is(err, store.ErrNotFound) {
+			return nil, &pack.Damage{Place: p.Ref, Cause: fmt.Errorf("%w: %w", pack.ErrDamaged, err)}
+		} else if !wait.Sleep(ctx, wait.Backoff(try, rereadPause, time.Minute)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// size returns that of an object, but no less than its pieces need.
+func (s *side) size(ctx context.Context, o archive.Object) (int64, error) {
+	body, err := s.Get(ctx, o.Name(), o.End()-1, -1)
+	if isLacking(err) {
+		return o.End(), nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	n, err := io.Copy(io.Discard, body)
+	return o.End() + max(0, n-1), err
+}

@@ -1,0 +1,63 @@
+package fixity
+
+// Each tenant has one check at a time, and all tenants' checks share one pace. So asking more often, or for more, delays only its own.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	verifiedPerSecond, verifiedAtOnce = 128 << 20, 2 * pack.SpanBytes
+	// requestBytes is what a request, or a transaction, counts for.
+	requestBytes = 512 << 10
+)
+
+func (k *keeper) startVerifying(ctx context.Context, verifiers *crew) {
+	for _, tenant := range k.Ledger.VerifyingTenants() {
+		verifiers.start(ctx, tenant, func() (err error) {
+			for end, more := time.Now().Add(turnTime), true; more && err == nil && time.Now().Before(end); {
+				more, err = k.verify(ctx, tenant, end)
+			}
+			return err
+		})
+	}
+}
+
+// verify goes on with a tenant's check until about a time, and reports whether there was one.
+func (k *keeper) verify(ctx context.Context, tenant string, end time.Time) (bool, error) {
+	id, was, err := k.Term.BeginCheck(ctx, tenant)
+	if was == nil || err != nil {
+		return false, err
+	}
+	b := k.newBatch(ctx)
+	b.pace = func(bytes int64) { _ = k.verifying.WaitN(ctx, int(min(bytes, verifiedAtOnce))) } // It fails only with ctx, and so does what follows.
+	b.pace(8 * requestBytes)
+	check := &wire.Check{Began: was.Began, After: was.After}
+	c, err := k.catalog.Needed(ctx, "", id)
+	if errors.Is(err, ledger.ErrNoCrawl) || pack.IsDamage(err) { // or its tenant's other checks would wait for ever
+		b.found.Damaged, err = 1, nil
+	} else if err == nil {
+		err = k.walk(b.ctx, c, after(was.After), func(it item) error {
+			if check.After != was.After && time.Now().After(end) {
+				return errPause
+			}
+			check.After = it.Key()
+			return b.add(c, it)
+		})
+	}
+	ended := err == nil
+	if err := b.end(ctx, err); err != nil {
+		return false, err
+	}
+	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged == 0 && pack.AllSealed(c.Head) && len(k.Ledger.Damage(id)) == 0 {
+		_ = k.Store.Delete(ctx, archive.DamageMark(id)) // or later crawls only store more than they need
+	}
+	return true, k.Term.AdvanceCheck(ctx, id, tenant, check, ended)
+}

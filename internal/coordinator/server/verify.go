@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+// A call waits so long for its check, which is enough for most crawls.
+const verifyPatience, verifyPoll = 6 * time.Second, 50 * time.Millisecond
+
+func (s *Server) addVerifyRoute() {
+	add(s, route{id: "verify-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/verify", access: curator,
+		summary: "Check a crawl's sealed files now, and restore damaged ones from the replica",
+		details: "What cannot be restored gives the warning damaged. A tenant's crawls are checked one at a time.",
+		replies: map[string]*huma.Response{"202": {Description: "The same, but the check goes on for as long as the crawl shows fixity.verifying."}}}, s.verifyCrawl)
+}
+
+type verifyReply struct {
+	Status int
+	Body   api.Crawl
+}
+
+func (s *Server) verifyCrawl(ctx context.Context, caller Caller, in *CrawlPath) (*verifyReply, error) {
+	c, err := s.owned(ctx, caller, in.ID)
+	if err == nil {
+		err = s.cfg.Ledger.AskToVerify(ctx, in.ID, c.Record.Tenant)
+	}
+	if err != nil {
+		return nil, err
+	}
+	patience, cancel := context.WithTimeout(ctx, verifyPatience)
+	defer cancel()
+	for s.cfg.Ledger.Fixity(in.ID).Verifying && wait.Sleep(patience, verifyPoll) {
+	}
+	answer := &verifyReply{Status: http.StatusOK}
+	if answer.Body, err = s.Crawl(ctx, caller, in.ID); answer.Body.Fixity.Verifying {
+		answer.Status = http.StatusAccepted
+	}
+	return answer, err
+}
+
+func (s *Server) fixityOf(c ledger.Crawl) api.Fixity {
+	f := s.cfg.Ledger.Fixity(c.ID)
+	shown := api.Fixity{Verifying: f.Verifying}
+	if f.CheckedSince != 0 {
+		shown.CheckedAt = optionalTime(max(f.CheckedSince, c.Record.Created))
+	}
+	if found := f.Last.GetFindings(); f.Last != nil {
+		shown.Verified = &api.Verification{
+			At: timeOf(f.Last.Began), Objects: found.GetObjects(), Damaged: found.GetDamaged(), Restored: found.GetRestored(), Replicated: found.GetReplicated(),
+		}
+	}
+	return shown
+}

@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// This file has the calls for checks of sealed files, and for their replica. Package rules explains each.
+
+// Fixity describes the checks of a crawl.
+func (l *Ledger) Fixity(id string) rules.Fixity {
+	return view(l, func(s *rules.State) rules.Fixity { return s.Fixity(id) })
+}
+
+// AskToVerify has a check of a crawl begin after now.
+func (l *Ledger) AskToVerify(ctx context.Context, id, tenant string) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.AskToVerify(id, tenant) })
+}
+
+// VerifyingTenants returns those that await a check.
+func (l *Ledger) VerifyingTenants() []string { return view(l, (*rules.State).VerifyingTenants) }
+
+// BeginCheck returns the check with which to go on for a tenant, or nil.
+func (term *Term) BeginCheck(ctx context.Context, tenant string) (id string, check *wire.Check, err error) {
+	err = term.update(ctx, func(t *rules.Tx) { id, check = t.BeginCheck(tenant) })
+	return id, check, err
+}
+
+// AdvanceCheck notes how far that has got.
+func (term *Term) AdvanceCheck(ctx context.Context, id, tenant string, check *wire.Check, ended bool) error {
+	return term.update(ctx, func(t *rules.Tx) { t.AdvanceCheck(id, tenant, check, ended) })
+}
+
+// Patrol returns how far the round through all sealed files has got.
+func (l *Ledger) Patrol() *wire.Patrol { return view(l, (*rules.State).Patrol) }
+
+// SetPatrol replaces that.
+func (term *Term) SetPatrol(ctx context.Context, p *wire.Patrol) error {
+	return term.update(ctx, func(t *rules.Tx) { t.SetPatrol(p) })
+}
+
+// CountRepairs adds to the cluster's totals.
+func (term *Term) CountRepairs(ctx context.Context, f *wire.Findings) error {
+	return term.update(ctx, func(t *rules.Tx) { t.CountRepairs(f) })
+}
+
+// SealedFiles returns those of the crawls in the ledger.
+func (l *Ledger) SealedFiles() map[string][]*wire.SealedFile {
+	return view(l, (*rules.State).SealedFiles)
+}
+
+// IDsFrom returns the first n crawls in the ledger from an id on.
+func (l *Ledger) IDsFrom(from string, n int) []string {
+	return view(l, func(s *rules.State) []string { return s.IDsFrom(from, n) })
+}
+
+// DamagedCrawls returns all that have the warning, in no order.
+func (l *Ledger) DamagedCrawls() []string { return view(l, (*rules.State).DamagedCrawls) }
+
+// Replica returns the cluster's, or nil, and the revision for SetReplica.
+func (l *Ledger) Replica() (*wire.Replica, int64) { return view2(l, (*rules.State).Replica) }
+
+// SetReplica replaces or deletes the record, unless it has changed since a revision.
+func (term *Term) SetReplica(ctx context.Context, r *wire.Replica, revision int64) error {
+	return term.update(ctx, func(t *rules.Tx) { t.SetReplica(r, revision) })
+}
+
+// SomeDebts returns up to n of the crawls whose changes the replica has yet to follow.
+func (l *Ledger) SomeDebts(n int) map[string]rules.Debt {
+	return view(l, func(s *rules.State) map[string]rules.Debt { return s.SomeDebts(n) })
+}
+
+// DropDebt forgets one, unless its crawl has changed again.
+func (term *Term) DropDebt(ctx context.Context, debt rules.Debt) error {
+	return term.update(ctx, func(t *rules.Tx) { t.Drop(debt.Key) })
+}
