@@ -22,6 +22,7 @@ type Piece struct {
 	*wire.Ref
 	Twin   *wire.Ref // has the same bytes; it may be nil
 	Shared bool      // its object may have the records of other files too
+	Last   bool      // its object is known to end with it
 	Info   bool      // it is a file's warcinfo record, which has only gzip's checksum
 }
 
@@ -111,15 +112,23 @@ func Walk(files []*wire.SealedFile, read PieceReader, wanted func(Item) (bool, e
 
 // Objects returns all that were sealed with the item. A piece that is lost is among them, but not those that only it names.
 func (it Item) Objects(read PieceReader) ([]Object, error) {
-	byName := map[string]Object{}
+	byName, complete := map[string]Object{}, true
+	noting := func(p Piece) ([]byte, error) {
+		data, err := read(p)
+		complete = complete && err == nil
+		return data, err
+	}
 	for _, file := range it {
-		if err := eachPiece(file, read, func(p Piece) { byName[p.Object] = append(byName[p.Object], p) }); err != nil {
+		if err := eachPiece(file, noting, func(p Piece) { byName[p.Object] = append(byName[p.Object], p) }); err != nil {
 			return nil, err
 		}
 	}
 	var objects []Object
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		objects = append(objects, byName[name].joined())
+		o := byName[name].joined()
+		hasUnnamedRoot := it[0].Index == nil && name == it[0].Parts.GetObject()
+		o[len(o)-1].Last = complete && !o[0].Shared && !hasUnnamedRoot
+		objects = append(objects, o)
 	}
 	return objects, nil
 }

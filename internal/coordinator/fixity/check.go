@@ -122,13 +122,14 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 	found, replica := &wire.Findings{Objects: 1}, b.second()
 	if b.copies {
 		replica = b.replica
-	} else if suspects, absent := b.main.suspects(b.ctx, o, b.pace); len(suspects) > 0 {
-		written, lost, failure := b.repair(c, o, suspects, absent, b.main, replica)
+	} else {
+		doubt := b.main.scan(b.ctx, o, b.pace)
+		written, lost, failure := b.repair(c, o, doubt, b.main, replica)
 		if written {
 			found.Restored = 1
 			b.Log.Warn("an object was damaged or missing, and has been restored", "crawl", c.ID, "object", o.Name())
 		} else if failure != nil {
-			if damaged, err := b.confirm(c, slices.Concat(lost, suspects), failure); damaged || err != nil {
+			if damaged, err := b.confirm(c, slices.Concat(lost, doubt.suspects), failure); damaged || err != nil {
 				found.Damaged = 1
 				return found, err
 			}
@@ -137,11 +138,11 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 	if err := b.forgetDamage(c.ID, o.Name()); err != nil || replica == nil {
 		return found, err
 	}
-	suspects, absent := replica.suspects(b.ctx, o, b.pace)
-	written, lost, failure := b.repair(c, o, suspects, absent, replica, b.main)
+	doubt := replica.scan(b.ctx, o, b.pace)
+	written, lost, failure := b.repair(c, o, doubt, replica, b.main)
 	switch {
 	case failure == nil:
-		if found.Replicated = 1; written && !absent {
+		if found.Replicated = 1; written && !doubt.absent {
 			found.Mended = 1
 			b.Log.Warn("an object of the replica was damaged, and has been mended", "crawl", c.ID, "object", o.Name())
 		}
@@ -155,27 +156,28 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 	return found, nil
 }
 
-// repair writes an object again, unless its suspects prove sound. If it fails for lack of a piece, it returns that.
-func (b *batch) repair(c ledger.Crawl, o, suspects archive.Object, absent bool, to, from *side) (written bool, lost archive.Object, _ error) {
-	d := &draft{ctx: b.ctx, object: o, other: from, main: b.main}
-	if !absent {
-		d.old = to
-	}
-	wrong := slices.IndexFunc(suspects, func(p archive.Piece) bool { return soundPiece(b.ctx, p, p.Ref, d.old) == nil })
-	if wrong < 0 {
+// repair writes an object again, unless a doubt proves unfounded. If it fails for lack of a piece, it returns that.
+func (b *batch) repair(c ledger.Crawl, o archive.Object, doubt doubt, to, from *side) (written bool, lost archive.Object, _ error) {
+	if len(doubt.suspects) == 0 && !doubt.long {
 		return false, nil, nil
 	}
+	d := &draft{ctx: b.ctx, object: o, other: from, main: b.main}
+	if !doubt.absent || o[0].Shared { // The repair of another file may come first.
+		d.old = to
+	}
 	err := to.alone(b.ctx, o.Name(), func() error {
-		if o[0].Shared { // The repair of another file may have come first.
-			if d.old = to; absent && !slices.ContainsFunc(o, func(p archive.Piece) bool { return soundPiece(b.ctx, p, p.Ref, to) == nil }) {
-				return nil
-			}
+		wrong := slices.IndexFunc(doubt.suspects, func(p archive.Piece) bool { return soundPiece(b.ctx, p, p.Ref, d.old) == nil })
+		if wrong < 0 && !doubt.long {
+			return nil
 		}
 		needed, err := b.needs(b.ctx, c, o.Name())
 		if !needed || err != nil {
 			return err
 		}
-		if _, err = d.chunkAt(suspects[wrong].Offset); err == nil {
+		if wrong >= 0 { // Most uploads that would fail need not begin.
+			_, err = d.chunkAt(doubt.suspects[wrong].Offset)
+		}
+		if err == nil {
 			err = d.measure()
 		}
 		if err != nil {

@@ -49,7 +49,7 @@ func soundPiece(ctx context.Context, p archive.Piece, ref *wire.Ref, sides ...*s
 func (d *draft) measure() error {
 	d.size = d.object.End()
 	for i, s := range []*side{d.other, d.old} {
-		if s != nil && (i == 0 || d.object[0].Shared) {
+		if s != nil && (i == 0 && !d.object[len(d.object)-1].Last || d.object[0].Shared) {
 			size, err := s.size(d.ctx, d.object)
 			if d.size = max(d.size, size); err != nil {
 				return err

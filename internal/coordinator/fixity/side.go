@@ -51,13 +51,22 @@ func (s *side) alone(ctx context.Context, name string, write func() error) error
 	return write()
 }
 
-// suspects reads an object with one request, and returns the pieces that it has not found sound, for whatever reason.
-func (s *side) suspects(ctx context.Context, o archive.Object, pace func(bytes int64)) (suspects archive.Object, absent bool) {
+// A doubt is what one reading has found wrong with an object.
+type doubt struct {
+	suspects     archive.Object // the pieces that it has not found sound, for whatever reason
+	absent, long bool
+}
+
+// scan reads an object with one request.
+func (s *side) scan(ctx context.Context, o archive.Object, pace func(bytes int64)) (d doubt) {
 	pace(requestBytes)
-	at := o[0].Offset
-	body, err := s.Get(ctx, o.Name(), at, o.End()-at)
+	at, length := o[0].Offset, o.End()-o[0].Offset
+	if o[len(o)-1].Last {
+		length = -1
+	}
+	body, err := s.Get(ctx, o.Name(), at, length)
 	if err != nil {
-		return o, errors.Is(err, store.ErrNotFound)
+		return doubt{suspects: o, absent: errors.Is(err, store.ErrNotFound)}
 	}
 	defer body.Close()
 	r, sum := bufio.NewReaderSize(body, int(min(o.End()-at, 256<<10))), crc32.New(crc32.MakeTable(crc32.Castagnoli))
@@ -72,12 +81,14 @@ func (s *side) suspects(ctx context.Context, o archive.Object, pace func(bytes i
 			_, err = io.CopyN(sum, r, p.Length)
 		}
 		if err != nil {
-			return append(suspects, o[i:]...), false
+			return doubt{suspects: append(d.suspects, o[i:]...)}
 		} else if p.Info && !p.IsSound(info) || !p.Info && sum.Sum32() != p.Crc {
-			suspects = append(suspects, p)
+			d.suspects = append(d.suspects, p)
 		}
 	}
-	return suspects, false
+	_, err = r.ReadByte()
+	d.long = err == nil
+	return d
 }
 
 func (s *side) get(ctx context.Context, ref *wire.Ref) ([]byte, error) {
