@@ -699,6 +699,8 @@ type Import struct {
 	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`       // all that it keeps in the store, apart from its index
 	ArrivingBytes int64                  `protobuf:"varint,8,opt,name=arriving_bytes,json=arrivingBytes,proto3" json:"arriving_bytes,omitempty"` // of the file that is being fetched
 	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`                                   // with its WASAPI server, for which it was paused
+	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`                                     // of its captures, in Unix nanoseconds
+	Last          int64                  `protobuf:"varint,11,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +796,20 @@ func (x *Import) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Import) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Import) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
 }
 
 // ImportList is a page of files, or says where the pages lie.
@@ -3498,7 +3514,7 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x9c\x02\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xc6\x02\n" +
 	"\x06Import\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -3509,7 +3525,10 @@ const file_head_proto_rawDesc = "" +
 	"done_bytes\x18\x06 \x01(\x03R\tdoneBytes\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12%\n" +
 	"\x0earriving_bytes\x18\b \x01(\x03R\rarrivingBytes\x12\x18\n" +
-	"\aproblem\x18\t \x01(\tR\aproblem\"_\n" +
+	"\aproblem\x18\t \x01(\tR\aproblem\x12\x14\n" +
+	"\x05first\x18\n" +
+	" \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\v \x01(\x03R\x04last\"_\n" +
 	"\n" +
 	"ImportList\x12$\n" +
 	"\x05pages\x18\x01 \x03(\v2\x0e.fairshare.RefR\x05pages\x12+\n" +

@@ -65,9 +65,10 @@ func (s *State) memberOf(c Crawl) *wire.Member {
 }
 
 func ownMember(c Crawl) *wire.Member {
+	imported := c.Head.GetPosition().GetImport()
 	return &wire.Member{
 		Crawl: c.ID, Urls: c.Head.GetPosition().GetSaved(), Bytes: c.Head.GetPosition().GetArchiveBytes(),
-		Started: c.Record.Started, Ended: c.Record.Finished, Finished: c.Record.State == string(crawl.Finished),
+		Started: cmp.Or(imported.GetFirst(), c.Record.Started), Ended: cmp.Or(imported.GetLast(), c.Record.Finished), Finished: c.Record.State == string(crawl.Finished),
 		Secret: c.Spec.IsSignedIn(),
 	}
 }

@@ -200,7 +200,10 @@ func (x *indexer) commitStep(last bool) error {
 		}
 		spans = append(spans, more...)
 	}
+	var first, latest int64
 	for _, e := range x.step.entries {
+		at := min(max(e.Time.UnixMilli(), 1), time.Now().UnixMilli()) * int64(time.Millisecond)
+		first, latest = min(cmp.Or(first, at), at), max(latest, at)
 		end := spans[len(spans)-1]
 		end.Continued, end.LooseEntries = false, e.Append(end.LooseEntries)
 	}
@@ -209,6 +212,9 @@ func (x *indexer) commitStep(last bool) error {
 	x.rest()
 	return x.commit(x.ctx, change{spans: spans, edit: func(p *wire.Position) error {
 		p.Saved, p.Discovered, p.Import.StoredBytes = p.Saved+captures, p.Discovered+captures, p.Import.StoredBytes+copied
+		if captures > 0 {
+			p.Import.First, p.Import.Last = min(cmp.Or(p.Import.First, first), first), max(p.Import.Last, latest)
+		}
 		p.Import.Open = slices.DeleteFunc(p.Import.Open, func(f *wire.ImportFile) bool { return f.Number == file.Number })
 		if last {
 			return x.closeFile(x.ctx, p, file, crawl.WarnFileBroken)
