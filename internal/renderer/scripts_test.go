@@ -109,6 +109,23 @@ func TestPagesOfAListAreSavedWholeThoughAScriptAsksFirst(t *testing.T) {
 	}
 }
 
+func TestAPageIsSavedWholeThoughAScriptAsksForItBeforeAnyLink(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch forScript := r.Header.Get("X-Requested-With") != ""; {
+		case r.RequestURI == "/":
+			fmt.Fprint(w, `<!DOCTYPE html><script>for (u of ["/story", "/part"]) fetch(u, {headers: {"X-Requested-With": "XMLHttpRequest"}})</script>`)
+		case r.RequestURI == "/story" && !forScript, r.RequestURI == "/part" && forScript:
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="%s.png">`, r.RequestURI)
+		case r.RequestURI == "/part":
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	})
+	web.Finished(t, localtest.Hasty("http://a.test/"))
+	if got := web.take("GET"); !slices.Contains(got, "GET a.test/story.png") || !slices.Contains(got, "GET a.test/part.png") {
+		t.Errorf("it fetched %q", got)
+	}
+}
+
 func TestARetryHasAFailedPostMadeAgainByItsPage(t *testing.T) {
 	var well atomic.Bool
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {

@@ -76,7 +76,11 @@ func (p Page) details(q request, url string) (_ crawl.Details, ok bool) {
 	call := p.call(q, url)
 	if isGet {
 		changes := call.IsDisguised() || p.isAction(url)
-		return crawl.Details("").With(crawl.ScriptHeaders, scriptHeaders(call.Header, false)), !changes || p.mayChange(call)
+		field, headers := crawl.ScriptHeaders, scriptHeaders(call.Header, false)
+		if mayBeLinked(url, headers) {
+			field = crawl.HeldHeaders
+		}
+		return crawl.Details("").With(field, headers), !changes || p.mayChange(call)
 	}
 	if call.Body, ok = q.body(); !ok || method != http.MethodPost || p.Posts == crawl.PostsNone || call.Judge() == post.MayChange && !p.mayChange(call) {
 		return "", false
@@ -119,7 +123,15 @@ var (
 		`Accept-Encoding|Range|Cache-Control|Pragma|Priority)$)`)
 	// asksForPage matches those by which a router asks for a part of a page. A crawl has one answer for each URL, which must be the whole.
 	asksForPage = regexp.MustCompile(`^(X-Inertia|X-Pjax|Hx-Boosted|X-Barba|X-Up-Target|Turbo-Frame)$`)
+	// saysOnlyScript matches the headers of a request that differs from a visitor's only in that a script makes it.
+	saysOnlyScript = regexp.MustCompile(`^(Accept: text/html.*\n)?((Hx-[\w-]+|X-Requested-With): .*\n)+$`)
 )
+
+// mayBeLinked reports whether a script seems to ask for a part of a page to which some other page may link. Later pages of
+// a list do not count, since many sites give a script JSON for those, without which it would stop.
+func mayBeLinked(url, headers string) bool {
+	return saysOnlyScript.MatchString(headers) && !crawl.IsNamedLikeAFile(url) && !codeWords.senseOf(url).has(forScripts) && !senseOfURL(url).has(paging|onward)
+}
 
 // scriptHeaders returns crawl.ScriptHeaders. Only requests that may depend on the page's own cookies carry those.
 func scriptHeaders(header http.Header, isPost bool) string {

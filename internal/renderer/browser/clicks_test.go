@@ -52,6 +52,8 @@ func TestClicksFetchContentAndWithholdAllElse(t *testing.T) {
 		{"one listener for all", `<i data-q=1>x</i><script>onclick = e => e.target.dataset.q && show('/note')</script>`, "note", ""},
 		{"a router", `<nav onclick="event.preventDefault(); history.pushState(0, '', event.target.href); show('/data/' + event.target.text)"><a href=/a>1</a><a href=/b>2</a><a href=/excluded>3</a></nav>`, "data/1 data/2", ""},
 		{"a tab that reports its click", `<b role=tab onclick="fetch('/seen').then(() => show('/tab'))">Qux</b>`, "tab", "seen"},
+		{"a notice that reports its answer", `<dialog open id=d>Cookies<button onclick="fetch('/x?v=1').then(r => r.text()).then(() => (d.remove(), show('/gated')))">OK</button></dialog>`, "gated", "x?v=1"},
+		{"a notice that stores its answer", `<dialog open id=d>Cookies<button onclick="get('/consent?v=1').then(r => localStorage.id = r.tunnus)">OK</button></dialog>`, "", "consent?v=1"},
 		{"a synchronous request", `<b role=tab onclick="x = new XMLHttpRequest; x.open('GET', '/sync', false); x.send()">Qux</b>`, "sync", ""},
 
 		{"an answer that is not read", `<button onclick="get('/x').then(() => out.textContent = 'Zot')">Qux</button>`, "", "x"},

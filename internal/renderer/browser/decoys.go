@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/chromedp/cdproto/fetch"
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // settleWants judges what a click has made the page miss. It reports whether there was any, and whether the page has used a decoy.
@@ -32,6 +33,9 @@ func (r *reader) settleWants(c *control, p purpose) (waits, misled bool) {
 		}
 		for _, w := range wants {
 			used := r.useOf(w, marks[w.RequestID])
+			if c.onlyReports(w.URL, used) { // What the page asks for next does not come of the decoy.
+				used = ignored
+			}
 			misled = misled || used != ignored && w.isCall()
 			least, ok := r.requests.proofOf(w, c, p)
 			r.requests.rule(w, ok && used.reaches(least) && (least == ignored || !w.isCall() || !r.isReceipt(c, w.URL, used, least)), c.clicks > 0 || c.via != nil)
@@ -90,4 +94,11 @@ func (r *reader) isReceipt(c *control, url string, used, least use) (usedUp bool
 	}
 	isNamedChoice := c.Peers > 1 && len([]rune(c.Label)) > 1 // Stars have a digit at most.
 	return usedUp || used == counted || used == quoted && least == shown && !isNamedChoice && !strings.HasSuffix(url, ".json")
+}
+
+// onlyReports is true if a request tells the site what a reader has answered to a notice.
+func (c *control) onlyReports(url string, used use) bool {
+	program := path(url)
+	isNamedSo := codeWords.senseOf(program[strings.LastIndex(strings.TrimSuffix(program, "/"), "/"):]).has(privacy | assent)
+	return c.rank <= rankConsent && (used == taken && c.Overlaid || (used == taken || used == wasRead) && isNamedSo && !crawl.IsNamedLikeAFile(url))
 }

@@ -19,8 +19,9 @@ const (
 	assent
 	retreat // closing, or going back
 	zoom
-	paging  // a parameter that names a part of a list
-	command // a parameter whose value says what to do
+	paging     // a parameter that names a part of a list
+	command    // a parameter whose value says what to do
+	forScripts // a URL that no visitor is meant to open
 )
 
 func (s sense) has(any sense) bool { return s&any != 0 }
@@ -79,12 +80,13 @@ var codeWords = newVocabulary(map[sense]string{
 	change: `vote upvote downvote voting ballot like unlike dislike clap applaud kudos thumb-up thumbs-up thumb-down thumbs-down reaction rate recommend favorite favourite fav bookmark
 		follow unfollow subscribe unsubscribe signup register rsvp cart basket wishlist buy checkout donate reserve
 		add save delete remove destroy flag abuse submit send increment logout signout log-out sign-out`,
-	privacy: "cookie cookies consent cookieconsent gdpr cmp privacy onetrust didomi usercentrics",
-	assent:  "accept agree allow",
-	retreat: "close dismiss prev previous back reject decline deny",
-	paging:  "page paged pg offset start skip after before cursor since limit seite pagina strona stranka sida side sivu oldal sayfa halaman",
-	zoom:    "zoom",
-	command: "action act a do op cmd command task mode func method event e type",
+	privacy:    "cookie cookies consent cookieconsent gdpr cmp privacy onetrust didomi usercentrics",
+	assent:     "accept agree allow",
+	retreat:    "close dismiss prev previous back reject decline deny",
+	paging:     "page paged pg offset start skip after before cursor since limit seite pagina strona stranka sida side sivu oldal sayfa halaman",
+	zoom:       "zoom",
+	forScripts: "api ajax xhr rpc json data fragment fragments partial partials template templates widget widgets",
+	command:    "action act a do op cmd command task mode func method event e type",
 })
 
 var labelWords = newVocabulary(map[sense]string{

@@ -28,6 +28,8 @@ func askAgain(r *response) *wire.Result {
 	case details.Get(crawl.Method) != "" && r.Status < http.StatusBadRequest: // It may have changed something.
 	case r.PrefersHTTP2 && details.Get(crawl.HTTP2) == "":
 		return again(details.With(crawl.HTTP2, "1"))
+	case details.Get(crawl.HeldHeaders) != "" && (r.Status/100 != 2 || r.BodySize() == 0) && r.Status != http.StatusTooManyRequests && r.Status <= http.StatusInternalServerError:
+		return again(details.With(crawl.ScriptHeaders, details.Get(crawl.HeldHeaders)).With(crawl.HeldHeaders, ""))
 	case details.Get(crawl.InnerCookies) == partition.InnerCookiesKept && r.wantsCookies():
 		result := again(details)
 		result.WantsCookies = true
