@@ -43,6 +43,7 @@ const reading = `/graphql {"query": "{ a }"}
 	/api/comments {"story": 1, "cursor": null}
 	/api/search {"text": "harbour", "publish_date": "2026"}
 	/ajax/loadmoreposts.php
+	/api/getStoriesAndAuthors {}
 	/api/suche {"begriff": "a"}
 	/api/things {"from": 10, "size": 10}
 	/api/x {"q": "harbour"}
@@ -66,6 +67,9 @@ const others = `/graphql {"query": "mutation { a }"}
 	/trpc/story.get,story.like?batch=1 {}
 	/api/stories/12 {"pinned": true}
 	/api/stories/12/archive
+	/wp-admin/admin-ajax.php action=get_and_bump&id=3
+	/api/fetchStoryThenFrobnicate {}
+	/api/page-load {"url": "/"}
 	/api/stories {"title": "a"}
 	/api/stories?_method=DELETE {}
 	/api/stories _method=put

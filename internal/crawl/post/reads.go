@@ -223,12 +223,18 @@ func judgeCommands(names string) evidence {
 func judgeCommand(name string) (e evidence) {
 	var senses sense
 	onlyContent := true // so far. An unknown word beside that may be a verb, as in applaudStory.
-	for i, word := range wordsOf(name) {
+	words, mayDoMore := wordsOf(name), false
+	for i, word := range words {
 		s := senseOfWord(word)
+		if i > 0 && word == "load" && words[i-1] == "page" { // That is an event.
+			s = acts
+		}
+		mayDoMore = mayDoMore || i > 0 && vocabulary[words[i-1]].has(joins) && !s.has(reads|searches|content|filler)
 		e.changes = e.changes || s.has(changes) || s.has(acts) && !e.reads
 		e.reads = e.reads || s.has(reads|searches) || s.has(readsIfFirst) && i == 0
 		senses, onlyContent = senses|s, onlyContent && s.has(content|filler)
 	}
+	e.changes = e.changes || mayDoMore
 	e.verb, e.reads = e.reads, e.reads || onlyContent && senses.has(content)
 	return e
 }

@@ -15,6 +15,7 @@ const (
 	searches           // it reads, and so does all that lies below it in a path
 	content            // that readers can ask for, but not make
 	filler             // it adds nothing to the word before it
+	joins              // a second verb may follow it
 	changes
 	acts // it changes something, unless it is what a call reads, as in getVote
 )
@@ -47,8 +48,9 @@ var vocabulary = func() map[string]sense {
 			scores standings fixtures weather forecast menu navigation artikel nachrichten meldungen ergebnisse actualites resultats noticias articulos
 			resultados notizie articoli risultati nieuws artikelen nyheter wiadomosci wyniki`,
 		filler: "list page data detail details by id ids slug json php aspx ashx asmx jsp all ajax api top live new next author authors comments content tag tags topic topics",
+		joins:  "and then",
 		changes: `mutation mutate create add insert set put save saved write update upsert edit modify change patch delete del remove destroy drop purge clear reset
-			submit send upload publish import toggle mark increment increase decrement register signup signin login logout signout subscribe unsubscribe
+			submit send upload publish import toggle mark bump increment increase decrement register signup signin login logout signout subscribe unsubscribe
 			unlike unfollow upvote downvote cast cancel confirm approve reject accept dismiss buy purchase checkout pay donate enable disable revoke
 			speichern senden loeschen löschen aendern erstellen abstimmen anmelden abmelden bestellen abonnieren enregistrer envoyer supprimer modifier ajouter
 			creer voter guardar enviar eliminar borrar crear agregar votar actualizar salvar apagar excluir adicionar salva invia elimina aggiungi vota
