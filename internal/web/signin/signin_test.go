@@ -3,6 +3,7 @@ package signin
 import (
 	"encoding/base64"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -70,6 +71,23 @@ func TestPagesGetStandInsWhichOnlyTheirOwnSiteGetsRevealed(t *testing.T) {
 	for _, url := range []string{"http://news.test/", "https://mail.test/", "https://ads.test/"} {
 		if reveal := signed(s, url, "", false).Reveal; reveal != nil && reveal(shown) != shown {
 			t.Errorf("%s gets %s", url, reveal(shown))
+		}
+	}
+}
+
+func TestNoPieceOfASecretInBase64IsShown(t *testing.T) {
+	const secret, picture = "Zq3+a/Zq3xLongPiece/Zq3+pQ2wZq==", "/users/Avatars/Photo12.png"
+	items := []crawl.StorageItem{{Name: "a", Value: secret}, {Name: "b", Value: url.QueryEscape("s:" + strings.Replace(secret, "w", "v", 1))}, {Name: "c", Value: picture}}
+	s := New(&crawl.Spec{Session: &crawl.Session{Origins: []crawl.SessionOrigin{{Origin: "https://news.test", LocalStorage: items}}}}, []string{"https://news.test/"}, 1)
+	reveal := signed(s, "https://news.test/", "", false).Reveal
+	for i, shown := range s.ForPages().Origins[0].LocalStorage {
+		if strings.Contains(shown.Value, "Zq") || items[i].Value == picture && shown.Value != picture {
+			t.Errorf("pages get %s", shown.Value)
+		}
+		for _, write := range []func(string) string{strings.Clone, strings.NewReplacer("+", "%2B", "/", "%2F").Replace, strings.NewReplacer("%2B", "+", "%2F", "/").Replace} {
+			if got, want := reveal(write(shown.Value)), write(items[i].Value); got != want {
+				t.Errorf("its site gets %s, want %s", got, want)
+			}
 		}
 	}
 }

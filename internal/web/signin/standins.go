@@ -26,6 +26,32 @@ var (
 
 const minSecretBytes = 8
 
+// Base64 has marks that divide it into words, some too short to tell from others. So it is replaced whole, and keeps its marks.
+var (
+	base64Text    = regexp.MustCompile(`%[0-9A-Fa-f]{2}|([A-Za-z0-9+/]{16,})(=|%3[Dd])?`)
+	piece         = regexp.MustCompile(`%2[BbFf]|\w+`)
+	hasPlainWord  = regexp.MustCompile(`(^|[+/])[A-Z]?[a-z]{4,}($|[+/])`).MatchString
+	unescapeMarks = strings.NewReplacer("%2B", "+", "%2b", "+", "%2F", "/", "%2f", "/")
+)
+
+// spellings returns the ways in which a secret may be written in a cookie or a URL.
+func spellings(secret string) []string {
+	escaped := func(plus, slash string) string {
+		return strings.ReplaceAll(strings.ReplaceAll(secret, "+", plus), "/", slash)
+	}
+	return slices.Compact([]string{secret, escaped("%2B", "%2F"), escaped("%2b", "%2f"), escaped("%2B", "/")})
+}
+
+// findBase64 spares paths and the texts of forms.
+func findBase64(value string, named bool, found func(string)) {
+	for _, m := range base64Text.FindAllStringSubmatch(unescapeMarks.Replace(value), -1) {
+		text, padded := m[1], m[2] != ""
+		if strings.ContainsAny(text, "+/") && text != strings.ToLower(text) && (named || padded || isRandom(text) && !hasPlainWord(text)) {
+			found(text)
+		}
+	}
+}
+
 type standIns struct {
 	hide   *strings.Replacer
 	reveal map[string]*strings.Replacer // by site
@@ -40,14 +66,20 @@ func (s *Session) makeStandIns() *standIns {
 			bySite[site] = map[string]string{}
 		}
 		findSecrets(name, value, func(secret string) {
-			all[secret] = s.standIn(secret)
-			bySite[site][all[secret]] = secret
+			for _, written := range spellings(secret) {
+				all[written] = s.standIn(written)
+				bySite[site][all[written]] = written
+			}
 		})
 	}
 	made := &standIns{reveal: map[string]*strings.Replacer{}, stored: map[string]string{}}
 	for _, c := range s.given.Cookies {
 		if c.HTTPOnly { // No page has it, so none can have it revealed.
-			findSecrets(c.Name, c.Value, func(secret string) { all[secret] = s.standIn(secret) })
+			findSecrets(c.Name, c.Value, func(secret string) {
+				for _, written := range spellings(secret) {
+					all[written] = s.standIn(written)
+				}
+			})
 		} else {
 			note(strings.TrimPrefix(c.Domain, "."), c.Name, c.Value)
 		}
@@ -76,6 +108,16 @@ func replacer(words map[string]string) *strings.Replacer {
 
 // standIn has the secret's length and dashes, and passes for hexadecimal, base64 or a UUID.
 func (s *Session) standIn(secret string) string {
+	if whole := unescapeMarks.Replace(secret); strings.ContainsAny(whole, "+/") {
+		return piece.ReplaceAllStringFunc(secret, func(part string) string {
+			if part[0] == '%' {
+				return part
+			} else if len(part) >= minSecretBytes { // A script may use it alone.
+				return s.standIn(part)
+			}
+			return s.standIn(hex.EncodeToString([]byte(part + whole)))[:len(part)]
+		})
+	}
 	digits := hex.AppendEncode(nil, sha3.SumSHAKE256(append(s.key[:], secret...), len(secret)))[:len(secret)]
 	for i := range digits {
 		if secret[i] == '-' && i >= minSecretBytes {
@@ -105,6 +147,7 @@ func findSecrets(name string, value any, found func(string)) {
 			}
 		}
 		named := len(value) >= minSecretBytes && namesSecret(name[max(0, len(name)-16):])
+		findBase64(value, named, found)
 		for _, m := range word.FindAllStringSubmatch(value, -1) {
 			if signature, other := m[1], m[2]; len(signature) >= minSecretBytes || other != "" && !isDate(other) && (named || isRandom(other)) {
 				found(signature + other)
