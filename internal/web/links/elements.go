@@ -360,7 +360,8 @@ func relationHop(rel, mediaType, url []byte) crawl.Hop {
 	case hasWord(rel, "prefetch"):
 		return PrefetchHop(url)
 	case hasWord(rel, "next", "prev", "sitemap"),
-		hasWord(rel, "alternate") && hasWord(mediaType, "application/rss+xml", "application/atom+xml"):
+		hasWord(rel, "alternate") && hasWord(mediaType, "application/rss+xml", "application/atom+xml", "application/feed+json"),
+		hasWord(rel, "alternate") && hasWord(mediaType, "application/json") && mentions(url, "feed index.json"):
 		return crawl.HopLink
 	}
 	return 0

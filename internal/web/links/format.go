@@ -21,6 +21,7 @@ const (
 	formatScript
 	formatManifest
 	formatFeed // any other XML, or text, which is searched if it turns out to be a feed or a sitemap
+	formatJSONFeed
 	formatFilm
 	formatPDF
 )
@@ -43,6 +44,9 @@ func SaysOnlyFile(contentType string) bool {
 // or a film's manifest. Programs also send the last as any text or XML.
 func Sniff(contentType string, start func(size int64) []byte) string {
 	isFile := SaysOnlyFile(contentType)
+	if (isFile || slices.Contains([]string{"", "text/plain", "application/json"}, essence(contentType))) && isJSONFeed(start(startBytes)) {
+		return "application/feed+json"
+	}
 	if !isFile && !slices.Contains([]string{"", "text/plain", "text/xml", "application/xml"}, essence(contentType)) {
 		return contentType
 	}
@@ -72,6 +76,8 @@ func formatOf(url, contentType string) format {
 		return formatManifest
 	case "text/xml", "application/xml", "application/rss+xml", "application/atom+xml", "application/rdf+xml":
 		return formatFeed
+	case "application/feed+json":
+		return formatJSONFeed
 	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "audio/mpegurl", "audio/x-mpegurl", "application/dash+xml", "video/vnd.mpeg.dash.mpd":
 		return formatFilm
 	case "application/pdf", "application/x-pdf":

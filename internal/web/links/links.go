@@ -74,7 +74,7 @@ type Summary struct {
 	Withheld     int64 // links, because of nofollow
 	NeedsBrowser bool  // it has scripts, and nothing to see until they have run
 	CutShort     bool  // part of it could not be searched
-	IsList       bool  // it is a feed or a sitemap in XML, whatever its type says
+	IsList       bool  // it is a feed or a sitemap, whatever its type says
 	Live         bool  // it is the playlist of a stream that goes on
 	Protected    bool  // it is that of a film which plays only with a licence
 	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose controls,
@@ -122,7 +122,7 @@ func (f *Finder) Find(doc Document, yield func(url []byte, hop crawl.Hop)) Summa
 
 func (f *Finder) summarise() {
 	s, summary := &f.scanner, &f.summary
-	summary.Title, summary.Charset, summary.IsList = f.title(), f.charset.name, s.feed.open
+	summary.Title, summary.Charset, summary.IsList = f.title(), f.charset.name, summary.IsList || s.feed.open
 	if s.hasSheet && !f.charset.named && !s.isXML() {
 		// Chromium reads the sheets of such a page in windows-1252, unless its detector makes out another encoding
 		// than UTF-8. Only Chromium knows what that says, so the page is then rendered as if it had a script.
@@ -156,6 +156,8 @@ func (f *Finder) findInText(body []byte, format format) {
 		f.findInScript(body)
 	case formatManifest:
 		f.findInManifest(body)
+	case formatJSONFeed:
+		f.findInJSONFeed(body)
 	case formatFilm:
 		f.findInFilm(body)
 	case formatHTML, formatXHTML:

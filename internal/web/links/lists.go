@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tdewolff/parse/v2/js"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/web/film"
 	"github.com/harborlight/fairshare/internal/web/robots"
@@ -67,6 +69,20 @@ func (s *htmlScanner) urlText(at int) int {
 		s.add(span{int32(start), int32(start + length)}, syntax)
 	}
 	return start + length
+}
+
+// isJSONFeed also knows one whose keys are sorted, so that its version comes last.
+func isJSONFeed(start []byte) bool {
+	return bytes.HasPrefix(trimSpace(start), []byte("{")) && (bytes.Contains(start, []byte("jsonfeed.org")) || bytes.Contains(start, []byte(`"home_page_url"`)))
+}
+
+func (f *Finder) findInJSONFeed(json []byte) {
+	f.summary.IsList = true
+	for t := range f.tokens(json) {
+		if key := t[2].text; t[1].kind == js.ColonToken && (string(key) == `"url"` || string(key) == `"next_url"`) && len(t[0].value()) > 0 {
+			f.report(t[0].value(), crawl.HopLink)
+		}
+	}
 }
 
 // findInFilm reports the files of a film as embeds.

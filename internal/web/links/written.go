@@ -111,6 +111,7 @@ func (t *lastTokens) navigates() bool {
 
 func (f *Finder) reportWritten(ref, callee []byte, navigates bool) {
 	switch hop := hopByExtension(ref); {
+	case f.leavesToBrowser(ref, hop):
 	case navigates && len(ref) > 0:
 		f.report(ref, crawl.HopLink)
 	case isProse(ref), mentions(callee, actingWords), string(callee) == "ga":
@@ -119,6 +120,19 @@ func (f *Finder) reportWritten(ref, callee []byte, navigates bool) {
 	case isLocation(ref) && mentions(callee, showingWords):
 		f.report(ref, crawl.HopLink)
 	}
+}
+
+// leavesToBrowser reports whether a button's handler hands a program a number, as it would to fill a basket. A click tells more.
+func (f *Finder) leavesToBrowser(ref []byte, byExtension crawl.Hop) bool {
+	if byExtension != 0 {
+		_, ref, _ = bytes.Cut(ref, []byte("?"))
+	}
+	if f.doc.Unrendered || !f.anchor.present() || byExtension == crawl.HopEmbed || !bytes.ContainsAny(ref, "0123456789") {
+		return false
+	}
+	before := f.scanner.text[max(0, f.anchor.start-labelReach):f.anchor.start]
+	tag := before[bytes.LastIndexByte(before, '<')+1:]
+	return isTagName(tag, "button") || isTagName(tag, "input")
 }
 
 // A menu is what the handler of the latest select element does with the value that is chosen.

@@ -25,6 +25,30 @@ func TestURLsThatAreWrittenOutForScriptsAndPlugInsAreFollowed(t *testing.T) {
 	}
 }
 
+func TestAButtonThatMayActOnSomethingIsLeftToTheBrowser(t *testing.T) {
+	const page = `<button onclick="location.href='qux/3'"></button><INPUT type=button onclick="location='qux.php?id=3'">
+		<button onclick="location='a'"></button><button onclick="location='3.html'"></button><tr onclick="location='b/3'">`
+	for unrendered, want := range map[bool]string{false: "L:a L:3.html L:b/3", true: "L:qux/3 L:qux.php?id=3 L:a L:3.html L:b/3"} {
+		if got, _ := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(page), Unrendered: unrendered}); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAJSONFeedIsAList(t *testing.T) {
+	const feed = `{"items": [{"id": "no", "url": "a\/b", "content_text": "\"url\": \"no\""}], "next_url": "c", "version": "https:\/\/jsonfeed.org\/version\/1.1"}`
+	for body, want := range map[string]string{feed: "L:a/b L:c", `{"items": [{"url": "no"}]}`: ""} {
+		contentType := Sniff("application/json", func(int64) []byte { return []byte(body) })
+		if got, summary := findIn(Document{URL: dir, ContentType: contentType, Body: []byte(body)}); got != want || summary.IsList != (want != "") {
+			t.Errorf("%s: got %s, and a list: %t", body, got, summary.IsList)
+		}
+	}
+	const head = `<link rel=alternate type=application/feed+json href=a><link rel=alternate type=application/json href=feed.json><link rel=alternate type=application/json href=no>`
+	if got := find("text/html", head); got != "L:a L:feed.json" {
+		t.Errorf("a page leads to %s", got)
+	}
+}
+
 func TestASeedThatOnlyForwardsRedirects(t *testing.T) {
 	const to, forwards = "http://new.test/", "R:http://new.test/ E:http://new.test/"
 	for _, c := range [][2]string{
