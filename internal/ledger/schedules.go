@@ -39,10 +39,17 @@ func (l *Ledger) ScheduleOfKey(tenant, key string) string {
 	return l.CrawlOfKey("schedule/"+tenant, key)
 }
 
+func scheduleChange(id, key string) string { return requestDigest("schedule-change/"+id, key) }
+
+// HasScheduleChange reports whether a change with an idempotency key has been made.
+func (l *Ledger) HasScheduleChange(id, key string) bool {
+	return view(l, func(s *rules.State) bool { return s.MadeBy(scheduleChange(id, key)) != "" })
+}
+
 // EditSchedule is rules.Tx.EditSchedule. It may call edit more than once, with the spec's secrets decrypted.
 func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.ScheduleEdit) (Schedule, error) {
 	err := l.update(ctx, l.control, func(t *rules.Tx) error {
-		return t.EditSchedule(id, requestDigest("schedule-change/"+id, key), func(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
+		return t.EditSchedule(id, scheduleChange(id, key), func(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
 			s, first, err := edit(record, l.cipher.DecryptSpec(spec))
 			if s != nil {
 				s.Spec = l.cipher.EncryptSpec(s.Spec)

@@ -45,7 +45,12 @@ func TestARepeatedKeyFindsWhatItMadeAlthoughItsBaseHasBeenDeleted(t *testing.T) 
 		operator.want(200, fmt.Sprint("POST /v1/crawls/", base, "/cancel"), "")
 		body := fmt.Sprintf(format, fmt.Sprintf(`{"seeds": ["http://a.test/"], "dedup_against": %q}`, base))
 		made := operator.want(201, call, body, "Idempotency-Key", "k").json["id"]
+		patch := "PATCH " + operator.want(201, "POST /v1/schedules", `{"cron": "0 3 29 2 *", "crawl": {"seeds": ["http://a.test/"]}}`).Header.Get("Location")
+		change := fmt.Sprintf(`{"crawl": {"dedup_against": %q}}`, base)
+		operator.want(200, patch, change, "Idempotency-Key", "k")
 		operator.want(204, fmt.Sprint("DELETE /v1/crawls/", base), "")
+		operator.want(200, patch, change, "Idempotency-Key", "k")
+		operator.want(422, patch, change, "Idempotency-Key", "another")
 		operator.want(201, call, body, "Idempotency-Key", "k").has(t, fmt.Sprintf(`{"id": %q}`, made))
 		operator.want(422, call, body, "Idempotency-Key", "another")
 	}

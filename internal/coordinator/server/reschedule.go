@@ -49,6 +49,9 @@ func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateSc
 	} else if err = s.runCheck(ctx, caller, func() error { return change.check(shown.Crawl) }); err == nil {
 		err = s.prepare(ctx, caller, shown.Tenant, r.Spec(), write)
 	}
+	if err != nil && s.cfg.Ledger.HasScheduleChange(in.ID, change.caller.Key) { // What it named may have been deleted since.
+		schedule, err = s.cfg.Ledger.Schedule(ctx, in.ID)
+	}
 	if err != nil {
 		return nil, blameCrawl(err)
 	}
