@@ -49,6 +49,32 @@ func TestARunFetchesOnlyWhatIsNew(t *testing.T) {
 	})
 }
 
+func TestAJSONFeedIsFetchedByEveryRunAndANewTrackingParameterMakesNoArticleNew(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		for _, run := range [][3]string{
+			{"/a?utm_id=1", "/b?id=1", ""},
+			{"/a?utm_id=2", "/b?fbclid=2&id=1", "/items"},
+			{"/a?id=2&utm_id=1", "/b?id=2&utm_id=3", "/items /a /b"},
+		} {
+			n.edit(func() {
+				o.special = map[string][2]string{
+					"/":      {"text/html", `<link rel=alternate type=application/feed+json href=/items>`},
+					"/items": {"application/json", fmt.Sprintf(`{"version": "https://jsonfeed.org/version/1", "items": [{"url": %q}, {"url": %q}]}`, run[0], run[1])},
+					"/a":     {"text/html", "Floods"}, "/b": {"text/html", "Elections"},
+				}
+			})
+			if n.crawl(o, onlyNew); run[2] != "" {
+				n.wantAsked(o, run[2])
+			}
+		}
+		answer := n.ask(&n.public, "GET /library/news/2000id_/"+o.url("/a?utm_id=2"), "")
+		if answer.Body.String() != "Floods" {
+			n.Errorf("the link that was not fetched replays as %d %.200q", answer.Code, answer.Body)
+		}
+	})
+}
+
 func TestWhatFailedIsTriedByLaterRunsAlthoughNoLinkLeadsThereAnyMore(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())

@@ -68,6 +68,16 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	return e, verdict.Links
 }
 
+// judgeAgain is judge for a page that is read again.
+func (p *Partition) judgeAgain(e crawl.Entry, result *wire.Result) (crawl.Entry, crawl.Links) {
+	if !p.terms.Scope.JudgesContent() {
+		return e, result.Links
+	}
+	verdict := p.content.tracker.JudgeAgain(novelty.Page{Entry: e, Status: int(result.Status), Links: result.Links})
+	e.Details = e.Details.With(crawl.Trail, verdict.Trail)
+	return e, verdict.Links
+}
+
 // judgeRendered is judge for the links that only a browser has found. Each round reports them
 // all, so those that one drops come back if a later one shows something new.
 func (p *Partition) judgeRendered(page *wire.RenderPage, reply *wire.RenderReply) (crawl.Entry, crawl.Links) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/web/novelty"
@@ -36,6 +37,35 @@ func TestATrapEndsAtTheSamePageWhateverCrashes(t *testing.T) {
 		if got := b.head.Position; got.Saved != saved || got.Skips[string(crawl.SkipBarren)] != 1 || b.warnings()[crawl.WarnTrapSuspected] != fmt.Sprint("1 http://h0.test/", saved-1) {
 			t.Errorf("position %v, want %d saved", got, saved)
 		}
+	}
+}
+
+func TestATrapStaysEndedWhenTheScopeWidens(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) {
+		ignoringRobots(s)
+		s.Seeds, s.Scope.Exclude = []string{"http://h0.test/0", "http://h1.test/late"}, []string{"event"}
+	})
+	var last string
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Url == "http://h1.test/late" && last == "" {
+			return &wire.Result{Outcome: wire.Outcome_UNSENT}
+		}
+		result := emptyPages(task)
+		if result.Skips = map[string]int64{string(crawl.SkipExcluded): 1}; task.Url == last {
+			result.Links = append(result.Links, linking(crawl.HopLink, "http://h0.test/event").Links...)
+		}
+		return result
+	}
+	for b.head.Position == nil || b.warnings()[crawl.WarnTrapSuspected] == "" {
+		b.advance(100 * time.Millisecond)
+		b.visit()
+		b.commit()
+	}
+	saved := b.head.Position.Saved
+	last = fmt.Sprint("http://h0.test/", saved-1)
+	b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })
+	if b.runToEnd(); b.head.Position.Saved != saved+2 || b.archived()["http://h0.test/event"] != 1 {
+		t.Errorf("it saved %d pages, and then %d", saved, b.head.Position.Saved)
 	}
 }
 

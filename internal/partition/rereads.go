@@ -102,7 +102,8 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 		return
 	}
 	p.takeFromCollection(result)
-	p.frontier.AddAgain(e.InCharset(result.Charset), p.vetLinks(e, result.Links))
+	from, links := p.judgeAgain(e.InCharset(result.Charset), result)
+	p.frontier.AddAgain(from, p.vetLinks(e, links))
 	p.noteUnfollowed(e, result)
 	if why&frontier.NowASeed != 0 {
 		p.warnOfStatus(e, int(result.Status), hasTarget(result))

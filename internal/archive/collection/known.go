@@ -89,13 +89,18 @@ func (k *Known) Has(ctx context.Context, from crawl.Entry, name string, embed bo
 	cache, cached := k.reader.index.Cache(), knownKey{k.id, since.UnixMilli(), name, embed}
 	found, ok := cache.Get(cached).(Capture)
 	if !ok {
+		serves := func(c *Capture) bool { // Someone who is signed in is shown other pages, and the public may not see theirs.
+			return c.IsGood() && c.IsEmbed() == embed && c.Secret == k.spec.HasSecrets() && (!embed || !c.Deleted || needs.Names(c.Crawl))
+		}
 		err := k.back(ctx, name, since, func(c *Capture) bool {
-			// Someone who is signed in is shown other pages, and the public may not see theirs.
-			if c.IsGood() && c.IsEmbed() == embed && c.Secret == k.spec.HasSecrets() && (!embed || !c.Deleted || needs.Names(c.Crawl)) {
+			if serves(c) {
 				found = *c
 			}
 			return found.Crawl == ""
 		})
+		if err == nil && found.Crawl == "" && !embed && k.spec.Scope.SkipTraps {
+			found, _, err = k.reader.Namesake(ctx, name, k.made, func(c *Capture) (bool, error) { return serves(c) && !c.Time.Before(since), nil })
+		}
 		if err != nil {
 			return Capture{}, err
 		}

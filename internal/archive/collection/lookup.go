@@ -6,16 +6,21 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 )
 
 // parallelLookups is how many URLs of a batch are looked up at once.
 const parallelLookups = 8
+
+// maxNamesakes bounds the captures that are looked at in each place where the index may have one.
+const maxNamesakes = 100
 
 // spanOf covers the captures of all URLs that a replay tool takes for the same as a normalised one.
 func spanOf(url string) span {
@@ -130,6 +135,34 @@ func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter F
 		return nil
 	})
 	return best, err == nil && best.Crawl != "", err
+}
+
+// Namesake returns the good capture nearest to a time of a page whose URL differs from one only in session ids and
+// tracking parameters. It finds none for a URL that has no such parameter.
+func (r *Reader) Namesake(ctx context.Context, url string, at time.Time, filter Filter) (best Capture, found bool, _ error) {
+	bare := urlwords.Bare(url)
+	if bare == url {
+		return best, false, nil
+	}
+	key := strings.TrimSuffix(index.URLPrefix(bare), " ")
+	for _, mark := range []string{" ", "?", "/?", "&", ";"} {
+		seen := 0
+		for c, err := range r.Scan(ctx, key+mark, key+mark+"~", true) {
+			keep := err == nil && c.Status/100 == 2 && c.Name() == c.URL && urlwords.Bare(c.URL) == index.Printable(bare, "")
+			if keep {
+				keep, err = filter.keeps(&c)
+			}
+			if err != nil {
+				return Capture{}, false, err
+			} else if keep && (!found || c.Time.Sub(at).Abs() < best.Time.Sub(at).Abs()) {
+				best, found = c, true
+			}
+			if seen++; seen == maxNamesakes {
+				break
+			}
+		}
+	}
+	return best, found, nil
 }
 
 // Lookup answers a query with the lines of the captures that a filter keeps. It reads no further than the answer needs, also from the middle of a URL's captures.

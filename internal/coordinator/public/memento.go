@@ -194,6 +194,9 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 		wanted.SetPost(r.Header.Get("Content-Type"), string(body))
 	}
 	c, err := r.choose(ctx, wanted, at, r.exists)
+	if err == errNotArchived {
+		c, err = r.namesake(ctx, wanted, at)
+	}
 	if r.forViewer && !r.wantsPage() {
 		c, err = r.standIn(ctx, wanted, at, c, err)
 	}

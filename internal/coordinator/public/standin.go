@@ -35,6 +35,15 @@ func (r *request) standIn(ctx context.Context, wanted *index.Entry, at time.Time
 	return sound, err
 }
 
+// namesake is for a link that only_new has skipped, since the collection has its page under other tracking parameters.
+func (r *request) namesake(ctx context.Context, wanted *index.Entry, at time.Time) (*collection.Capture, error) {
+	c, found, err := r.captures.Namesake(ctx, wanted.ReplayURL(), at, r.exists)
+	if err == nil && !found {
+		return nil, errNotArchived
+	}
+	return &c, err
+}
+
 func (r *request) similar(ctx context.Context, url string, at time.Time) (best *collection.Capture, _ error) {
 	key := index.URLPrefix(url)
 	wanted := withoutChance(key, at)

@@ -6,13 +6,13 @@ package novelty
 // The first URL of each page is fetched as it was written, so no URL is made up, and a site that needs its ids gets them.
 
 import (
-	"iter"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
@@ -22,20 +22,10 @@ const (
 	pagesForToken, pagesForOther, valuesForOther = 2, 12, 5
 	// minSessionBytes is the least that a session's id has.
 	minSessionBytes = 12
-	// maxParameters of one URL are looked at.
-	maxParameters = 16
 )
-
-var idleNames = strings.Fields(`phpsessid jsessionid cfid cftoken oscsid zenid
-	fbclid gclid gbraid wbraid dclid msclkid yclid twclid ttclid igshid srsltid mc_cid mc_eid _ga _gl _hsenc _hsmi mkt_tok`)
-
-var idlePrefixes = []string{"utm_", "mtm_", "pk_campaign", "pk_kwd", "pk_source", "pk_medium", "aspsessionid", cookieless}
 
 // sourceNames may be idle although their values are numbers.
 var sourceNames = strings.Fields("ref referer referrer from src source via origin")
-
-// cookieless begins the segment in which ASP.NET keeps a session.
-const cookieless = "(s("
 
 // What is known of a parameter at one place of a site.
 const (
@@ -44,50 +34,17 @@ const (
 	changed
 )
 
-// A parameter is a part of a URL that may be idle. It begins with the mark that sets it apart.
-type parameter struct {
-	start, end  int
-	name, value string
-}
-
-// parameters yields those of a URL's query, those that follow a semicolon in its path, and ASP.NET's segment.
-func parameters(url string) iter.Seq[parameter] {
-	return func(yield func(parameter) bool) {
-		at, ends := len(url)-len(weburl.RequestURI(url)), "/;?"
-		for count := 0; at < len(url) && count < maxParameters; {
-			if url[at] == '?' {
-				ends = "&;"
-			}
-			end := len(url)
-			if i := strings.IndexAny(url[at+1:], ends); i >= 0 {
-				end = at + 1 + i
-			}
-			name, value, _ := strings.Cut(url[at+1:end], "=")
-			if url[at] != '/' || strings.HasPrefix(name, "(S(") && strings.HasPrefix(url[end:], "/") {
-				if count++; !yield(parameter{at, end, strings.ToLower(name), value}) {
-					return
-				}
-			}
-			at = end
-		}
-	}
-}
-
-func (p parameter) isIdleEverywhere() bool {
-	return slices.Contains(idleNames, p.name) || slices.ContainsFunc(idlePrefixes, func(prefix string) bool { return strings.HasPrefix(p.name, prefix) })
-}
-
-func (p parameter) looksRandom() bool {
-	value := []byte(p.value)
+func looksRandom(p urlwords.Parameter) bool {
+	value := []byte(p.Value)
 	end, has := pieceAt(value, 0)
 	return len(value) >= minSessionBytes && isToken(value[:end], has)
 }
 
-// keys returns the keys of what is known of the parameter: at its host, and at the script or the first folder that the URL
+// keysOf returns the keys of what is known of a parameter: at its host, and at the script or the first folder that the URL
 // names. One name may be a session's in the forum and a document's in the library, and one with a number is yet another.
-func (p parameter) keys(url string) (atHost, atPlace uint64) {
-	atHost = mix(xxh3.HashString(weburl.Host(url))+parameterKey, xxh3.HashString(p.name))
-	if p.looksRandom() {
+func keysOf(p urlwords.Parameter, url string) (atHost, atPlace uint64) {
+	atHost = mix(xxh3.HashString(weburl.Host(url))+parameterKey, xxh3.HashString(p.Name))
+	if looksRandom(p) {
 		atHost++
 	}
 	path := weburl.RequestURI(url)[1:]
@@ -98,41 +55,21 @@ func (p parameter) keys(url string) (atHost, atPlace uint64) {
 	return atHost, mix(atHost, xxh3.HashString(place))
 }
 
-func (t *Tracker) isIdle(url string, p parameter) bool {
-	if p.isIdleEverywhere() {
+func (t *Tracker) isIdle(url string, p urlwords.Parameter) bool {
+	if p.IsIdleEverywhere() {
 		return true
 	}
-	atHost, atPlace := p.keys(url)
+	atHost, atPlace := keysOf(p, url)
 	if t.scores.get(atPlace) != leftAlone {
 		return false
 	}
 	pages := t.scores.get(atHost)
-	return p.looksRandom() && pages >= pagesForToken || pages >= pagesForOther && t.scores.get(^atHost) >= valuesForOther
-}
-
-// without returns a URL without the parameters that drop accepts.
-func without(url string, drop func(parameter) bool) string {
-	if !strings.Contains(url, "?") && !strings.Contains(url, ";") && !strings.Contains(url, "(") {
-		return url
-	}
-	var kept strings.Builder
-	at, needsMark := 0, false
-	for p := range parameters(url) {
-		switch {
-		case drop(p):
-			kept.WriteString(url[at:p.start])
-			at, needsMark = p.end, needsMark || url[p.start] == '?'
-		case needsMark:
-			kept.WriteByte('?')
-			at, needsMark = p.start+1, false
-		}
-	}
-	return kept.String() + url[at:]
+	return looksRandom(p) && pages >= pagesForToken || pages >= pagesForOther && t.scores.get(^atHost) >= valuesForOther
 }
 
 // Name returns a URL without its idle parameters. URLs with the same name are the same page.
 func (t *Tracker) Name(url string) string {
-	return without(url, func(p parameter) bool { return t.isIdle(url, p) })
+	return urlwords.Without(url, func(p urlwords.Parameter) bool { return t.isIdle(url, p) })
 }
 
 // Original returns the URL under which the page of that Name was saved, if the Tracker remembers one.
@@ -163,7 +100,7 @@ func (t *Tracker) noteAliases(p *page) {
 	// A shell's parameters are for its scripts, which have not run.
 	if name := t.Name(url); p.flags == 0 {
 		t.marks.keep(witness(name, p))
-		for candidate := range parameters(name) {
+		for candidate := range urlwords.Parameters(name) {
 			t.learn(p, name, candidate)
 		}
 		t.learnFromBare(p, name)
@@ -177,18 +114,18 @@ func witness(name string, p *page) uint64 {
 }
 
 // learn compares a page with those whose URLs differ from its own in one parameter.
-func (t *Tracker) learn(p *page, name string, candidate parameter) {
-	atHost, atPlace := candidate.keys(name)
+func (t *Tracker) learn(p *page, name string, candidate urlwords.Parameter) {
+	atHost, atPlace := keysOf(candidate, name)
 	if t.scores.get(atPlace) == changed || mayChoose(candidate) {
 		return
 	}
-	rest := without(name, func(other parameter) bool { return other.start == candidate.start })
+	rest := urlwords.Without(name, func(other urlwords.Parameter) bool { return other.Start == candidate.Start })
 	firstValue := t.marks.keep(mix(atHost, xxh3.HashString(rest)))
 	if firstValue { // It will be the original if the parameter turns out to be idle.
 		t.noteOriginal(rest, p.Entry.URL)
 	}
 	if t.marks.keep(mix(atHost, witness(rest, p))) && !t.marks.has(witness(rest, p)) {
-		if original, _ := t.Original(rest); !firstValue || original == rest && !candidate.looksRandom() {
+		if original, _ := t.Original(rest); !firstValue || original == rest && !looksRandom(candidate) {
 			t.scores.put(atPlace, changed)
 		}
 		return
@@ -199,30 +136,30 @@ func (t *Tracker) learn(p *page, name string, candidate parameter) {
 // learnFromBare compares a page with an earlier one whose URL had one parameter more.
 func (t *Tracker) learnFromBare(p *page, name string) {
 	earlier, _ := t.originals.get(xxh3.HashString(name))
-	for candidate := range parameters(earlier) {
-		if atHost, atPlace := candidate.keys(earlier); t.marks.has(mix(atHost, witness(name, p))) && t.scores.get(atPlace) != changed {
+	for candidate := range urlwords.Parameters(earlier) {
+		if atHost, atPlace := keysOf(candidate, earlier); t.marks.has(mix(atHost, witness(name, p))) && t.scores.get(atPlace) != changed {
 			t.noteLeftAlone(p, earlier, candidate)
 		}
 	}
 }
 
-func (t *Tracker) noteLeftAlone(p *page, url string, candidate parameter) {
-	atHost, atPlace := candidate.keys(url)
+func (t *Tracker) noteLeftAlone(p *page, url string, candidate urlwords.Parameter) {
+	atHost, atPlace := keysOf(candidate, url)
 	t.scores.put(atPlace, leftAlone)
 	if t.marks.keep(mix(atHost, uint64(p.identity))) {
 		t.addScore(atHost, 1, pagesForOther)
 	}
-	if t.marks.keep(mix(^atHost, xxh3.HashString(candidate.value))) {
+	if t.marks.keep(mix(^atHost, xxh3.HashString(candidate.Value))) {
 		t.addScore(^atHost, 1, valuesForOther)
 	}
 }
 
 // mayChoose reports whether a value is a number, a date, or a language such as en or pt-BR. No run of equal pages
 // shows that those are idle: a site may have an event on only one day, or have translated only its last page.
-func mayChoose(p parameter) bool {
-	value := p.value
+func mayChoose(p urlwords.Parameter) bool {
+	value := p.Value
 	if !strings.ContainsFunc(value, unicode.IsLetter) {
-		return !p.looksRandom() && !slices.Contains(sourceNames, p.name)
+		return !looksRandom(p) && !slices.Contains(sourceNames, p.Name)
 	}
 	code, rest := nextRun([]byte(value), lower)
 	return len(code) == len("en") && (len(value) == len(code) || len(rest) == len("-BR") && classes[rest[0]] == joiner)

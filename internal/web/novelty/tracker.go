@@ -24,7 +24,7 @@ const (
 type Tracker struct {
 	marks     markSet // all that has been seen
 	scores    scores  // of families, kinds of link, and parameters
-	originals notes   // see aliases.go
+	originals notes   // see aliases.go; and the trails of pages that have lost links
 
 	host string // the latest
 	site uint64 // of that host
@@ -64,6 +64,7 @@ const (
 	editionKey
 	hostKey
 	bareHostsKey
+	cutKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
@@ -184,7 +185,26 @@ func (t *Tracker) Judge(saved Page) Verdict {
 		p.own.withheld = 1
 	}
 	verdict.Trail, verdict.Barren = p.own.encode(), p.own.grade == barren
+	if verdict.Dropped > 0 && !p.Rendered {
+		t.originals.put(p.key(cutKey, xxh3.HashString(saved.Entry.URL)), verdict.Trail)
+	}
 	return verdict
+}
+
+// JudgeAgain is for a page that is read again from the archive. One that has lost links goes by its family's account as before, or its trap would begin anew.
+func (t *Tracker) JudgeAgain(saved Page) Verdict {
+	p := &t.page
+	*p = page{Page: saved, site: t.siteOf(saved.Entry), at: p.at, via: p.via}
+	defer func() { p.Page = Page{} }()
+	trail, wasCut := t.originals.get(p.key(cutKey, xxh3.HashString(saved.Entry.URL)))
+	if !wasCut {
+		return Verdict{Trail: saved.Entry.Details.Get(crawl.Trail), Links: saved.Links}
+	}
+	p.own = decodeTrail(trail)
+	p.source = p.own.source
+	p.at.parse([]byte(saved.Entry.URL))
+	links, _ := t.sift(p)
+	return Verdict{Trail: trail, Links: links}
 }
 
 // siteOf goes by the registered domain, since a trap may make up names of hosts. An embed belongs to its page's site.
