@@ -1,9 +1,6 @@
 package gate
 
-import (
-	"cmp"
-	"container/heap"
-)
+import "github.com/harborlight/fairshare/internal/sys/heaps"
 
 // A place is where its owner stands in at most one queue. Owners embed their
 // places, so that queueing allocates nothing.
@@ -14,10 +11,14 @@ type place[T any] struct {
 	index int
 }
 
+func (p *place[T]) Before(other *place[T]) bool { return p.key < other.key }
+func (p *place[T]) MovedTo(index int)           { p.index = index }
+
 // leave takes p out of its queue, if it is in one.
 func (p *place[T]) leave() {
 	if p.in != nil {
-		heap.Remove(p.in, p.index)
+		heaps.Remove(p.in, p.index)
+		p.in = nil
 	}
 }
 
@@ -35,9 +36,10 @@ func (q *queue[T]) put(p *place[T], key instant) {
 	p.key = key
 	switch {
 	case p.in == q:
-		heap.Fix(q, p.index)
+		heaps.Fix(q, p.index)
 	case key != never:
-		heap.Push(q, p)
+		p.in = q
+		heaps.Push(q, p)
 	}
 }
 
@@ -73,92 +75,8 @@ func (q queue[T]) appendBefore(owners []*T, i int, key instant) []*T {
 	return q.appendBefore(q.appendBefore(append(owners, q[i].owner), 2*i+1, key), 2*i+2, key)
 }
 
-func (q *queue[T]) pop() *T { return heap.Pop(q).(*place[T]).owner }
-
-func (q queue[T]) Len() int           { return len(q) }
-func (q queue[T]) Less(i, j int) bool { return q[i].key < q[j].key }
-
-func (q queue[T]) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *queue[T]) Push(x any) {
-	p := x.(*place[T])
-	p.in, p.index = q, len(*q)
-	*q = append(*q, p)
-}
-
-func (q *queue[T]) Pop() any {
-	last := len(*q) - 1
-	p := (*q)[last]
-	p.in, (*q)[last] = nil, nil
-	*q = (*q)[:last]
-	return p
-}
-
-const (
-	// maxBatch bounds the reports in a request and the orders in a reply.
-	maxBatch = 1024
-	// smallTable is the number of hosts up to which a table's claims are urgent.
-	smallTable = 64
-)
-
-// urgency says how soon a claim must be spoken of.
-type urgency uint8
-
-const (
-	unposted urgency = iota
-	bulk             // a large table taking and returning exclusive grants
-	routine          // a crawl that is under way taking its next turn
-	urgent           // a small crawl is starting, or the gate must stop or slow somebody
-)
-
-// An outbox lists the claims that the next messages must speak of, urgent ones
-// first. Each claim has a mark, which keeps it from being listed twice.
-type outbox[T any] struct {
-	lists [urgent + 1][]posting[T]
-	size  int
-}
-
-type posting[T any] struct {
-	claim *T
-	mark  *urgency
-}
-
-func (o *outbox[T]) post(claim *T, mark *urgency, u urgency) {
-	if *mark == unposted {
-		o.size++
-	}
-	if *mark < u {
-		*mark = u
-		o.lists[u] = append(o.lists[u], posting[T]{claim, mark})
-	}
-}
-
-// take returns the claims for one message. Bulk always gets part of it, so that
-// a stream of urgent claims cannot keep a new gate from relearning. Unless allowance
-// is zero, it bounds the routine claims, and the bulk.
-func (o *outbox[T]) take(allowance int) []*T {
-	allowance = cmp.Or(allowance, maxBatch)
-	batch := o.drain(nil, urgent, maxBatch/2)
-	batch = o.drain(batch, routine, min(len(batch)+allowance, maxBatch*3/4))
-	batch = o.drain(batch, urgent, maxBatch*3/4)
-	return o.drain(batch, bulk, min(len(batch)+allowance, maxBatch))
-}
-
-func (o *outbox[T]) drain(batch []*T, u urgency, limit int) []*T {
-	list := o.lists[u]
-	for ; len(list) > 0 && len(batch) < limit; list = list[1:] {
-		if p := list[0]; *p.mark == u {
-			*p.mark = unposted
-			o.size--
-			batch = append(batch, p.claim)
-		}
-	}
-	if len(list) == 0 {
-		list = nil
-	}
-	o.lists[u] = list
-	return batch
+func (q *queue[T]) pop() *T {
+	p := (*q)[0]
+	p.leave()
+	return p.owner
 }

@@ -1,7 +1,6 @@
 package frontier
 
 import (
-	"container/list"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
 // errDisk marks a failure to write to the cache.
@@ -29,8 +30,7 @@ type cache struct {
 	mu         sync.Mutex
 	limitBytes int64
 	usedBytes  int64
-	files      map[cacheKey]*cachedFile
-	byUse      list.List // of *cachedFile, the most recent first
+	files      lru.Map[cacheKey, *cachedFile]
 }
 
 type cacheKey struct {
@@ -45,7 +45,6 @@ type cachedFile struct {
 	// Guarded by the cache's lock.
 	has     []bool // for each piece
 	bytes   int64
-	use     *list.Element
 	passing bool // only the lap has used it
 }
 
@@ -77,7 +76,7 @@ func newCache(dir string, limitBytes int64) (*cache, error) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())))
 		}
 	}
-	return &cache{dir: dir, limitBytes: limitBytes, files: map[cacheKey]*cachedFile{}}, err
+	return &cache{dir: dir, limitBytes: limitBytes}, err
 }
 
 func (f *cachedFile) holds(s span) bool {
@@ -86,7 +85,9 @@ func (f *cachedFile) holds(s span) bool {
 }
 
 func (c *cache) noteUse(f *cachedFile, j *job) {
-	c.byUse.MoveToFront(f.use)
+	if c.files.Peek(f.key) == f { // or it has been evicted
+		c.files.Get(f.key)
+	}
 	f.passing = f.passing && j == j.f.lapper
 }
 
@@ -96,7 +97,7 @@ func (c *cache) find(j *job, s span, open *cachedFile) *cachedFile {
 	defer c.mu.Unlock()
 	f := open
 	if !f.holds(s) {
-		f = c.files[cacheKey{j.f, s.object.name}]
+		f = c.files.Peek(cacheKey{j.f, s.object.name})
 	}
 	if !f.holds(s) {
 		return nil
@@ -109,7 +110,7 @@ func (c *cache) find(j *job, s span, open *cachedFile) *cachedFile {
 func (c *cache) lacks(pieces []span, j *job, s span) []span {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f := c.files[cacheKey{j.f, s.object.name}]
+	f := c.files.Peek(cacheKey{j.f, s.object.name})
 	if f != nil {
 		c.noteUse(f, j)
 	}
@@ -127,7 +128,7 @@ func (c *cache) add(j *job, s span, content io.Reader) error {
 	err := c.write(f.path, s, content)
 	c.mu.Lock()
 	c.usedBytes -= s.end - s.offset
-	evicted := c.files[f.key] != f
+	evicted := c.files.Peek(f.key) != f
 	for n, end := s.pieces(); n < end && err == nil && !evicted; n++ {
 		if piece := s.object.piece(n); n < len(f.has) && !f.has[n] {
 			f.has[n] = true
@@ -167,14 +168,14 @@ func (c *cache) reserve(j *job, s span) *cachedFile {
 	key := cacheKey{j.f, s.object.name}
 	for ; ; c.evict() {
 		c.mu.Lock()
-		f := c.files[key]
+		f := c.files.Peek(key)
 		if f == nil {
 			_, pieces := s.object.whole().pieces()
 			f = &cachedFile{key: key, path: filepath.Join(c.dir, rand.Text()+cacheSuffix), has: make([]bool, pieces), passing: true}
-			c.files[key], f.use = f, c.byUse.PushFront(f)
+			c.files.Put(key, f)
 		}
 		c.noteUse(f, j)
-		fits := c.usedBytes+s.end-s.offset <= c.limitBytes || len(c.files) == 1
+		fits := c.usedBytes+s.end-s.offset <= c.limitBytes || c.files.Len() == 1
 		if fits {
 			c.usedBytes += s.end - s.offset
 		}
@@ -188,16 +189,16 @@ func (c *cache) reserve(j *job, s span) *cachedFile {
 // evict removes the least recently used file.
 func (c *cache) evict() {
 	c.mu.Lock()
-	e := c.byUse.Back()
+	_, oldest := c.files.Oldest()
 	c.mu.Unlock()
-	if e != nil {
-		c.remove(e.Value.(*cachedFile))
+	if oldest != nil {
+		c.remove(oldest)
 	}
 }
 
 func (c *cache) drop(owner *Frontier, o *object) {
 	c.mu.Lock()
-	f := c.files[cacheKey{owner, o.name}]
+	f := c.files.Peek(cacheKey{owner, o.name})
 	c.mu.Unlock()
 	if f != nil {
 		c.remove(f)
@@ -208,7 +209,7 @@ func (c *cache) drop(owner *Frontier, o *object) {
 func (c *cache) dropAll(owner *Frontier, onlyPassing bool) {
 	var own []*cachedFile
 	c.mu.Lock()
-	for key, f := range c.files {
+	for key, f := range c.files.All() {
 		if key.owner == owner && (f.passing || !onlyPassing) {
 			own = append(own, f)
 		}
@@ -221,10 +222,9 @@ func (c *cache) dropAll(owner *Frontier, onlyPassing bool) {
 
 func (c *cache) remove(f *cachedFile) {
 	c.mu.Lock()
-	present := c.files[f.key] == f
+	present := c.files.Peek(f.key) == f
 	if present {
-		delete(c.files, f.key)
-		c.byUse.Remove(f.use)
+		c.files.Delete(f.key)
 		c.usedBytes -= f.bytes
 	}
 	c.mu.Unlock()

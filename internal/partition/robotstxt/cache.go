@@ -3,12 +3,12 @@
 package robotstxt
 
 import (
-	"container/list"
 	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -52,33 +52,25 @@ func (e *Entry) Encode() *wire.RobotsRules {
 // A Cache forgets the origins that were used longest ago.
 type Cache struct {
 	memory   *memory.Charge
-	byOrigin map[string]*list.Element
-	recent   list.List
+	byOrigin lru.Map[string, *Entry]
 	bytes    int
 	fetched  []*wire.RobotsRules // since the last commit
 }
 
 // NewCache returns an empty cache.
 func NewCache(account *memory.Account) *Cache {
-	return &Cache{memory: account.Charge(memory.Elastic, 0), byOrigin: map[string]*list.Element{}}
+	return &Cache{memory: account.Charge(memory.Elastic, 0)}
 }
 
 // Get returns nil if the origin is not known. The entry may have expired.
-func (c *Cache) Get(origin string) *Entry {
-	element := c.byOrigin[origin]
-	if element == nil {
-		return nil
-	}
-	c.recent.MoveToFront(element)
-	return element.Value.(*Entry)
-}
+func (c *Cache) Get(origin string) *Entry { return c.byOrigin.Get(origin) }
 
 // Put adds or replaces an entry.
 func (c *Cache) Put(e *Entry) {
-	if old := c.byOrigin[e.Origin]; old != nil {
+	if old := c.byOrigin.Peek(e.Origin); old != nil {
 		c.remove(old)
 	}
-	c.byOrigin[e.Origin] = c.recent.PushFront(e)
+	c.byOrigin.Put(e.Origin, e)
 	c.bytes += e.Size()
 	c.Trim()
 }
@@ -87,8 +79,9 @@ func (c *Cache) Put(e *Entry) {
 func (c *Cache) Trim() {
 	least := min(int64(c.bytes), loggedBytes)
 	allowance := min(c.memory.Ask(memory.Request{Least: least, Need: int64(c.bytes)}), maxCacheBytes)
-	for int64(c.bytes) > allowance && c.recent.Len() > 1 {
-		c.remove(c.recent.Back())
+	for int64(c.bytes) > allowance && c.byOrigin.Len() > 1 {
+		_, oldest := c.byOrigin.Oldest()
+		c.remove(oldest)
 	}
 	c.memory.Resize(int64(c.bytes))
 }
@@ -96,9 +89,8 @@ func (c *Cache) Trim() {
 // Free gives the cache's memory back.
 func (c *Cache) Free() { c.memory.Withdraw() }
 
-func (c *Cache) remove(element *list.Element) {
-	e := c.recent.Remove(element).(*Entry)
-	delete(c.byOrigin, e.Origin)
+func (c *Cache) remove(e *Entry) {
+	c.byOrigin.Delete(e.Origin)
 	c.bytes -= e.Size()
 }
 
@@ -118,8 +110,7 @@ func (c *Cache) Take(checkpoint bool) []*wire.RobotsRules {
 	}
 	var kept []*wire.RobotsRules
 	size := 0
-	for element := c.recent.Front(); element != nil; element = element.Next() {
-		e := element.Value.(*Entry)
+	for _, e := range c.byOrigin.All() {
 		size += e.Size()
 		if size > loggedBytes {
 			break

@@ -1,10 +1,7 @@
-// Package lru is a cache whose bound is the bytes that its values hold.
+// Package lru has a cache whose bound is the bytes that its values hold, and the map in order of use that it is made from.
 package lru
 
-import (
-	"container/list"
-	"sync"
-)
+import "sync"
 
 // A Cache drops the values that were used longest ago. It is safe for concurrent use.
 // Keys of different types never collide, so several users can share one bound.
@@ -12,13 +9,12 @@ type Cache struct {
 	mu         sync.Mutex
 	limitBytes int64
 	roomBytes  int64
-	byKey      map[any]*list.Element
-	order      list.List // of item, the latest used first
+	items      Map[any, item]
 }
 
 type item struct {
-	key, value any
-	bytes      int64
+	value any
+	bytes int64
 }
 
 // bytesPerItem is what the cache itself spends on a value and its key.
@@ -26,7 +22,7 @@ const bytesPerItem = 256
 
 // New returns a Cache of about limitBytes.
 func New(limitBytes int64) *Cache {
-	return &Cache{limitBytes: limitBytes, roomBytes: limitBytes, byKey: map[any]*list.Element{}}
+	return &Cache{limitBytes: limitBytes, roomBytes: limitBytes}
 }
 
 // Size returns the bytes that the cache holds.
@@ -42,8 +38,8 @@ func (c *Cache) SetLimit(bytes int64) {
 	defer c.mu.Unlock()
 	c.roomBytes += bytes - c.limitBytes
 	c.limitBytes = bytes
-	for c.roomBytes < 0 && c.order.Len() > 1 {
-		c.removeLocked(c.order.Back())
+	for c.roomBytes < 0 && c.items.Len() > 1 {
+		c.evictLocked()
 	}
 }
 
@@ -51,26 +47,19 @@ func (c *Cache) SetLimit(bytes int64) {
 func (c *Cache) Get(key any) any {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e := c.byKey[key]
-	if e == nil {
-		return nil
-	}
-	c.order.MoveToFront(e)
-	return e.Value.(item).value
+	return c.items.Get(key).value
 }
 
 // Put adds or replaces a value. It stays until the next Put even if it alone exceeds the bound.
 func (c *Cache) Put(key, value any, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e := c.byKey[key]; e != nil {
-		c.removeLocked(e)
-	}
+	c.roomBytes += c.items.Delete(key).bytes
 	bytes += bytesPerItem
-	for c.roomBytes < bytes && c.order.Len() > 0 {
-		c.removeLocked(c.order.Back())
+	for c.roomBytes < bytes && c.items.Len() > 0 {
+		c.evictLocked()
 	}
-	c.byKey[key] = c.order.PushFront(item{key, value, bytes})
+	c.items.Put(key, item{value, bytes})
 	c.roomBytes -= bytes
 }
 
@@ -78,13 +67,10 @@ func (c *Cache) Put(key, value any, bytes int64) {
 func (c *Cache) Delete(key any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e := c.byKey[key]; e != nil {
-		c.removeLocked(e)
-	}
+	c.roomBytes += c.items.Delete(key).bytes
 }
 
-func (c *Cache) removeLocked(e *list.Element) {
-	it := c.order.Remove(e).(item)
-	delete(c.byKey, it.key)
-	c.roomBytes += it.bytes
+func (c *Cache) evictLocked() {
+	oldest, _ := c.items.Oldest()
+	c.roomBytes += c.items.Delete(oldest).bytes
 }
