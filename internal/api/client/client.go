@@ -23,13 +23,11 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -102,38 +100,6 @@ func checkRedirect(next *http.Request, earlier []*http.Request) error {
 			earlier[0].URL.Host, next.URL.Scheme, next.URL.Host)}
 	}
 	return nil
-}
-
-// Problem is an error that the API reported.
-type Problem struct {
-	Type   string `json:"type"`
-	Status int    `json:"status"`
-	Detail string `json:"detail"`
-}
-
-func (p *Problem) Error() string { return p.Detail }
-
-// StatusOf returns the HTTP status behind an error, or zero.
-func StatusOf(err error) int {
-	if p, ok := errors.AsType[*Problem](err); ok {
-		return p.Status
-	}
-	return 0
-}
-
-// IsDamage reports whether a call failed because an object in the cluster's store is damaged or missing.
-func IsDamage(err error) bool {
-	p, ok := errors.AsType[*Problem](err)
-	return ok && p.Type == api.ProblemDamaged
-}
-
-func readProblem(resp *http.Response) *Problem {
-	var p Problem
-	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&p) != nil || p.Detail == "" {
-		p.Detail = "the server answered " + resp.Status // a proxy, perhaps
-	}
-	p.Status = resp.StatusCode
-	return &p
 }
 
 // finalError is a failure on this side, which no other coordinator would cure.
@@ -332,177 +298,4 @@ func (c *Client) remove(ctx context.Context, path string) error {
 	return err
 }
 
-func crawlPath(id string) string    { return "/v1/crawls/" + url.PathEscape(id) }
-func tenantPath(name string) string { return "/v1/tenants/" + url.PathEscape(name) }
-func hostPath(host string) string   { return "/v1/hosts/" + url.PathEscape(host) }
-
 func newKey() http.Header { return http.Header{"Idempotency-Key": {rand.Text()}} }
-
-// Health returns nil once a coordinator can serve.
-func (c *Client) Health(ctx context.Context) error {
-	_, err := get[api.Health](ctx, c, "/healthz")
-	return err
-}
-
-// Cluster describes the live workers.
-func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
-	return get[api.Cluster](ctx, c, "/v1/cluster")
-}
-
-// CreateCrawl submits one crawl, however many tries that takes.
-func (c *Client) CreateCrawl(ctx context.Context, r api.CrawlRequest) (api.Crawl, error) {
-	post := request{method: http.MethodPost, path: "/v1/crawls", header: newKey(), body: r}
-	if len(r.Seeds) > crawl.MaxInlineSeeds {
-		return call[api.Crawl](ctx, c, post)
-	}
-	return hedge[api.Crawl](ctx, c, post)
-}
-
-// RetryCrawl makes one crawl of the URLs that went wrong in another, with the patch applied to that one's settings.
-func (c *Client) RetryCrawl(ctx context.Context, id string, patch api.CrawlPatch) (api.Crawl, error) {
-	// The coordinator reads the crawl's whole index.
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/retry", header: newKey(), body: patch, extraTime: time.Hour})
-}
-
-// A seedText has one URL a line, and may be gzipped.
-type seedText []byte
-
-// CreateSeedList uploads seeds, one URL a line and perhaps gzipped. If the answer
-// to one try was lost, the list that it made is left to expire.
-func (c *Client) CreateSeedList(ctx context.Context, text []byte) (api.SeedList, error) {
-	return call[api.SeedList](ctx, c, request{method: http.MethodPost, path: "/v1/seed-lists", header: newKey(), body: seedText(text)})
-}
-
-// DeleteSeedList deletes a list. The crawls that have named it still get its seeds.
-func (c *Client) DeleteSeedList(ctx context.Context, id string) error {
-	return c.remove(ctx, "/v1/seed-lists/"+url.PathEscape(id))
-}
-
-// AddSeeds adds seeds to a crawl that has not ended, once, however many tries that takes.
-func (c *Client) AddSeeds(ctx context.Context, id string, text []byte) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/seeds", header: newKey(), body: seedText(text)})
-}
-
-// Crawl returns a crawl and its progress.
-func (c *Client) Crawl(ctx context.Context, id string) (api.Crawl, error) {
-	return get[api.Crawl](ctx, c, crawlPath(id))
-}
-
-// ListCrawls returns one page of crawls, newest first.
-func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPage, error) {
-	query := url.Values{"limit": {strconv.Itoa(q.Limit)}}
-	for name, value := range map[string]string{
-		"state": string(q.State), "tenant": q.Tenant, "name": q.Name, "schedule": q.Schedule, "collection": q.Collection,
-		"warning": string(q.Warning), "cursor": q.Cursor,
-	} {
-		if value != "" {
-			query.Set(name, value)
-		}
-	}
-	return get[api.CrawlPage](ctx, c, "/v1/crawls?"+query.Encode())
-}
-
-// ReadToken makes a token that can only read one crawl's archive.
-func (c *Client) ReadToken(ctx context.Context, id string) (api.ReadToken, error) {
-	return call[api.ReadToken](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/read-token"})
-}
-
-// CrawlURL returns a crawl's address at the coordinator that answered last.
-func (c *Client) CrawlURL(id string) *url.URL {
-	address, _ := url.Parse(c.cfg.URLs[c.preferred.Load()] + crawlPath(id)) // New has checked it.
-	return address
-}
-
-// UpdateCrawl changes a crawl, also while it runs.
-func (c *Client) UpdateCrawl(ctx context.Context, id string, patch api.CrawlPatch) (api.Crawl, error) {
-	return hedge[api.Crawl](ctx, c, request{method: http.MethodPatch, path: crawlPath(id), header: newKey(), body: patch})
-}
-
-// SuspendCrawl stops a crawl's fetching until it is resumed.
-func (c *Client) SuspendCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return hedge[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/suspend", header: newKey()})
-}
-
-// ResumeCrawl carries on with a suspended or paused crawl.
-func (c *Client) ResumeCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return hedge[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/resume", header: newKey()})
-}
-
-// CancelCrawl ends a crawl, and keeps what it has saved.
-func (c *Client) CancelCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return hedge[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/cancel"})
-}
-
-// DeleteCrawl deletes a crawl that has ended. If the answer to one try was lost,
-// the next reports a 404.
-func (c *Client) DeleteCrawl(ctx context.Context, id string) error {
-	return c.remove(ctx, crawlPath(id))
-}
-
-// Await polls a crawl until it has ended or is paused, and shows each reading to
-// observe. It waits through a suspension, which some person means to lift.
-func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) (api.Crawl, error) {
-	// Noticing the end adds a fiftieth to the wait, and a long crawl costs a call a second.
-	for began := time.Now(); ; {
-		current, err := c.Crawl(ctx, id)
-		if err != nil {
-			return current, err
-		}
-		observe(current)
-		if current.State.Ended() || current.State == crawl.Paused {
-			return current, nil
-		}
-		if !wait.Sleep(ctx, min(max(time.Since(began)/50, firstPause), time.Second)) {
-			return current, ctx.Err()
-		}
-	}
-}
-
-// CreateTenant adds a tenant. If the answer to one try was lost, the next
-// reports a 409, and RotateToken yields a token.
-func (c *Client) CreateTenant(ctx context.Context, r api.TenantRequest) (api.Credentials, error) {
-	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: "/v1/tenants", header: newKey(), body: r})
-}
-
-// ListTenants returns every tenant.
-func (c *Client) ListTenants(ctx context.Context) ([]api.Tenant, error) {
-	list, err := get[api.TenantList](ctx, c, "/v1/tenants")
-	return list.Tenants, err
-}
-
-// UpdateTenant changes a tenant's limits.
-func (c *Client) UpdateTenant(ctx context.Context, name string, patch api.TenantPatch) (api.Tenant, error) {
-	return call[api.Tenant](ctx, c, request{method: http.MethodPatch, path: tenantPath(name), header: newKey(), body: patch})
-}
-
-// RotateToken replaces a tenant's token.
-func (c *Client) RotateToken(ctx context.Context, name string) (api.Credentials, error) {
-	for {
-		// A 409 says that a try took effect, and that its answer was lost.
-		fresh, err := call[api.Credentials](ctx, c, request{method: http.MethodPost, path: tenantPath(name) + "/token", header: newKey()})
-		if StatusOf(err) != http.StatusConflict {
-			return fresh, err
-		}
-	}
-}
-
-// RevokeToken leaves a tenant without a token.
-func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	return c.remove(ctx, tenantPath(name)+"/token")
-}
-
-// SetHostPolicy sets the most that all crawls together may ask of a host.
-func (c *Client) SetHostPolicy(ctx context.Context, host string, r api.HostRequest) (api.HostPolicy, error) {
-	return call[api.HostPolicy](ctx, c, request{method: http.MethodPut, path: hostPath(host), header: newKey(), body: r})
-}
-
-// ListHostPolicies returns the hosts that have a politeness of their own.
-func (c *Client) ListHostPolicies(ctx context.Context) ([]api.HostPolicy, error) {
-	list, err := get[api.HostList](ctx, c, "/v1/hosts")
-	return list.Hosts, err
-}
-
-// DeleteHostPolicy leaves a host's politeness to the crawls again.
-func (c *Client) DeleteHostPolicy(ctx context.Context, host string) error {
-	return c.remove(ctx, hostPath(host))
-}
