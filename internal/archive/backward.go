@@ -18,7 +18,7 @@ func (v *View) RowsBefore(ctx context.Context, until string) index.Rows {
 		return v.byOffsetBefore(ctx, until)
 	}
 	var sources []index.Rows
-	for _, p := range v.parts {
+	for _, p := range v.stretches {
 		if p.batch != nil {
 			sources = append(sources, index.Reversed(v.rowsOf(ctx, p, kind), until))
 		} else {
@@ -30,7 +30,7 @@ func (v *View) RowsBefore(ctx context.Context, until string) index.Rows {
 
 func (v *View) byOffsetBefore(ctx context.Context, until string) index.Rows {
 	wanted := func(f *wire.SealedFile) bool { return index.NumberKey(index.ByOffset, v.base+f.Start) < until }
-	return v.inTurn(ctx, slices.Backward(v.parts), func(p part) (sources []index.Rows, _ error) {
+	return v.inTurn(ctx, slices.Backward(v.stretches), func(p stretch) (sources []index.Rows, _ error) {
 		if p.batch != nil {
 			return []index.Rows{index.Reversed(p.batch.Rows(index.ByOffset, p.end), until)}, nil
 		}

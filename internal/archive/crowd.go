@@ -16,8 +16,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// ErrCrowded says that a key has too many entries to keep them all in memory. View.Rows yields them.
-var ErrCrowded = errors.New("too many URLs have this key")
+// ErrCommonKey says that a key has too many entries to keep them all in memory. View.Rows yields them.
+var ErrCommonKey = errors.New("too many URLs have this key")
 
 // A crowd is the URLs of one key in one table.
 type crowd struct {
@@ -41,7 +41,7 @@ type crowdKey string
 // lookUpInCrowd returns the entries of exactly this name.
 func (v *View) lookUpInCrowd(ctx context.Context, wanted *index.Entry) (found []index.Entry, _ error) {
 	prefix, name := index.URLPrefix(wanted.ReplayURL()), wanted.Name()
-	for _, p := range v.parts {
+	for _, p := range v.stretches {
 		keys := []string{prefix}
 		if p.batch == nil {
 			c, err := v.crowd(ctx, p.file, prefix)

@@ -76,7 +76,7 @@ func (v *View) knownDigests(ctx context.Context) (digested, []*wire.SealedFile, 
 		known = digested{}
 	}
 	var among []*wire.SealedFile
-	for _, p := range v.parts {
+	for _, p := range v.stretches {
 		if p.file.GetDigests() != nil && p.end > known.end {
 			known = digested{p.end, p.file.Digests}
 		} else if p.file != nil {

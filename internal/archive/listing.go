@@ -66,16 +66,16 @@ func hasListing(files []*wire.SealedFile) bool { return len(files) > 0 && files[
 // addListing turns to the records if the listing is damaged. They may be more than it had.
 func (v *View) addListing(ctx context.Context, files []*wire.SealedFile) error {
 	if v.index.hasTable(files[0]) {
-		v.parts = []part{{start: v.base, end: v.Version, file: &wire.SealedFile{Index: files[0].Index}}}
+		v.stretches = []stretch{{start: v.base, end: v.Version, file: &wire.SealedFile{Index: files[0].Index}}}
 		return nil
 	}
-	v.parts, v.skipGaps = nil, true
+	v.stretches, v.skipGaps = nil, true
 	for _, file := range files {
 		batch, err := v.index.scanFile(ctx, file, v.base)
 		if err != nil {
 			return err
 		}
-		v.parts = append(v.parts, part{start: v.base + file.Start, end: v.base + fileEnd(file), batch: batch})
+		v.stretches = append(v.stretches, stretch{start: v.base + file.Start, end: v.base + fileEnd(file), batch: batch})
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func (x *Index) Find(ctx context.Context, source Source, url string) (latest ind
 func (v *View) latest(ctx context.Context, url string) (latest index.Entry, found bool, _ error) {
 	wanted := index.Named(url)
 	entries, err := v.Lookup(ctx, wanted.ReplayURL())
-	if errors.Is(err, ErrCrowded) {
+	if errors.Is(err, ErrCommonKey) {
 		entries, err = v.lookUpInCrowd(ctx, wanted)
 	}
 	for _, e := range entries {
@@ -90,19 +90,19 @@ func (x *Index) Latest(ctx context.Context, source Source) (*View, error) {
 }
 
 // Lookup returns the entries of all URLs that a replay tool takes for the same as this one, oldest
-// first, or else ErrCrowded. They lack what only a log needs.
+// first, or else ErrCommonKey. They lack what only a log needs.
 func (v *View) Lookup(ctx context.Context, url string) ([]index.Entry, error) {
-	prefix, found := index.URLPrefix(url), make([][]index.Entry, len(v.parts))
+	prefix, found := index.URLPrefix(url), make([][]index.Entry, len(v.stretches))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelReads)
-	for i, p := range v.parts {
+	for i, p := range v.stretches {
 		reads.Go(func() error {
 			for row, err := range index.Each(v.lookup(ctx, p, prefix)) {
 				if err != nil || !strings.HasPrefix(row.Key, prefix) {
 					return err
 				}
 				if len(found[i]) == maxMatches {
-					return ErrCrowded
+					return ErrCommonKey
 				}
 				// A copy, or the entry would keep its whole block alive.
 				if e := index.Decode(strings.Clone(row.Value)); e.End() <= v.Version {

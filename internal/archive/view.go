@@ -36,14 +36,14 @@ type View struct {
 	compute  func(work func()) error
 	skipGaps bool
 
-	damaged DamageReporter
-	crawl   string
-	base    int64 // the length of the warcinfo record
-	parts   []part
+	damaged   DamageReporter
+	crawl     string
+	base      int64 // the length of the warcinfo record
+	stretches []stretch
 }
 
-// A part is a run of the WARC, and where its index is: in a table, or in a batch.
-type part struct {
+// A stretch is a run of the WARC, and where its index is: in a table, or in a batch.
+type stretch struct {
 	start, end int64
 	file       *wire.SealedFile // with its Index
 	batch      *index.Batch     // it may go on beyond end
@@ -59,7 +59,7 @@ func (x *Index) View(ctx context.Context, source Source, version int64, giveUp <
 	return v, v.open(ctx)
 }
 
-// open finds the parts of the view's version, or of the latest if that is zero.
+// open finds the stretches of the view's version, or of the latest if that is zero.
 func (v *View) open(ctx context.Context) error {
 	if v.compute == nil {
 		v.compute = func(work func()) error { work(); return nil }
@@ -69,7 +69,7 @@ func (v *View) open(ctx context.Context) error {
 		if err != nil {
 			return finalError{err}
 		}
-		v.crawl, v.base, v.parts = m.Crawl, int64(len(m.info())), nil
+		v.crawl, v.base, v.stretches = m.Crawl, int64(len(m.info())), nil
 		v.damaged = m.Damaged
 		end := m.Head.GetPosition().GetArchiveBytes()
 		v.Version = cmp.Or(v.Version, v.base+end)
@@ -83,8 +83,8 @@ func (v *View) open(ctx context.Context) error {
 		if err := v.addFiles(ctx, m.Files); err != nil {
 			return finalError{err} // these never move
 		}
-		slices.SortFunc(v.parts, func(a, b part) int { return cmp.Compare(a.start, b.start) })
-		if !v.skipGaps && v.Version != v.base && !slices.ContainsFunc(v.parts, v.endsWith) {
+		slices.SortFunc(v.stretches, func(a, b stretch) int { return cmp.Compare(a.start, b.start) })
+		if !v.skipGaps && v.Version != v.base && !slices.ContainsFunc(v.stretches, v.endsWith) {
 			return finalError{ErrNoVersion}
 		}
 		return nil
@@ -92,13 +92,13 @@ func (v *View) open(ctx context.Context) error {
 	return v.damaged.Check(ctx, err)
 }
 
-func (v *View) endsWith(p part) bool {
+func (v *View) endsWith(p stretch) bool {
 	return p.end == v.Version && (p.batch == nil || p.batch.EndsRecord(p.end))
 }
 
 func (v *View) addUnsealed(ctx context.Context, m Manifest, runs []*wire.Gap) error {
 	for _, run := range runs {
-		p := part{start: v.base + run.Start, end: min(v.Version, v.base+run.Start+run.Length)}
+		p := stretch{start: v.base + run.Start, end: min(v.Version, v.base+run.Start+run.Length)}
 		if p.start >= p.end {
 			continue
 		}
@@ -107,7 +107,7 @@ func (v *View) addUnsealed(ctx context.Context, m Manifest, runs []*wire.Gap) er
 		if err != nil {
 			return err
 		}
-		v.parts = append(v.parts, p)
+		v.stretches = append(v.stretches, p)
 	}
 	return nil
 }
@@ -119,12 +119,12 @@ func (v *View) addFiles(ctx context.Context, files []*wire.SealedFile) error {
 	}
 	for _, file := range files {
 		var err error
-		switch p := (part{start: v.base + file.Start, end: v.base + fileEnd(file), file: file}); {
+		switch p := (stretch{start: v.base + file.Start, end: v.base + fileEnd(file), file: file}); {
 		case p.start >= v.Version:
 		case file.Parts == nil:
 			err = v.addFile(ctx, p)
 		case v.index.hasTable(file) && p.end <= v.Version:
-			v.parts = append(v.parts, p)
+			v.stretches = append(v.stretches, p)
 		default:
 			var parts []*wire.SealedFile
 			parts, err = readParts(ctx, v.index.store, file)
@@ -139,7 +139,7 @@ func (v *View) addFiles(ctx context.Context, files []*wire.SealedFile) error {
 	return nil
 }
 
-func (v *View) addFile(ctx context.Context, p part) error {
+func (v *View) addFile(ctx context.Context, p stretch) error {
 	if !v.index.hasTable(p.file) {
 		root, err := v.index.lateTable(ctx, p.file, v.base, v.giveUp)
 		if root == nil {
@@ -164,7 +164,7 @@ func (v *View) addFile(ctx context.Context, p part) error {
 		}
 		p.end, p.file = v.Version, nil
 	}
-	v.parts = append(v.parts, p)
+	v.stretches = append(v.stretches, p)
 	return nil
 }
 
@@ -174,7 +174,7 @@ func (v *View) Rows(ctx context.Context, from string) index.Rows {
 		return v.byOffset(ctx, from)
 	}
 	var sources []index.Rows
-	for _, p := range v.parts {
+	for _, p := range v.stretches {
 		sources = append(sources, v.rowsOf(ctx, p, from))
 	}
 	return index.Merge(sources...)
@@ -182,7 +182,7 @@ func (v *View) Rows(ctx context.Context, from string) index.Rows {
 
 // Batches returns the entries that the view keeps in memory. Other views may have the same.
 func (v *View) Batches() (batches []*index.Batch) {
-	for _, p := range v.parts {
+	for _, p := range v.stretches {
 		if p.batch != nil {
 			batches = append(batches, p.batch)
 		}
@@ -201,8 +201,8 @@ func (v *View) Find(ctx context.Context, url string) (index.Entry, error) {
 	return index.Entry{}, err
 }
 
-// IsOnePart reports whether the rows of the kind Busiest were chosen from the whole archive at once, and so are exact.
-func (v *View) IsOnePart() bool { return len(v.parts) <= 1 }
+// IsOneStretch reports whether the rows of the kind Busiest were chosen from the whole archive at once, and so are exact.
+func (v *View) IsOneStretch() bool { return len(v.stretches) <= 1 }
 
 // sorted is a batch's rows of one kind, for the version that was last asked for.
 type sorted struct {
@@ -212,7 +212,7 @@ type sorted struct {
 
 type sortedKey struct{ crawl, kind string }
 
-func (v *View) rowsOf(ctx context.Context, p part, from string) index.Rows {
+func (v *View) rowsOf(ctx context.Context, p stretch, from string) index.Rows {
 	if p.batch == nil {
 		return v.tableRows(ctx, p.file, from, p.file)
 	}
@@ -228,7 +228,7 @@ func (v *View) rowsOf(ctx context.Context, p part, from string) index.Rows {
 	return index.From(last.rows, from)
 }
 
-func (v *View) lookup(ctx context.Context, p part, prefix string) index.Rows {
+func (v *View) lookup(ctx context.Context, p stretch, prefix string) index.Rows {
 	if p.batch != nil {
 		return p.batch.Lookup(prefix)
 	}
@@ -238,7 +238,7 @@ func (v *View) lookup(ctx context.Context, p part, prefix string) index.Rows {
 // byOffset has nothing to merge, but must find the files in each volume.
 func (v *View) byOffset(ctx context.Context, from string) index.Rows {
 	wanted := func(end int64) bool { return index.NumberKey(index.ByOffset, end) >= from }
-	sourcesOf := func(p part) (sources []index.Rows, _ error) {
+	sourcesOf := func(p stretch) (sources []index.Rows, _ error) {
 		switch {
 		case p.batch != nil:
 			return []index.Rows{p.batch.Rows(from, p.end)}, nil
@@ -253,13 +253,13 @@ func (v *View) byOffset(ctx context.Context, from string) index.Rows {
 		}
 		return sources, err
 	}
-	return v.inTurn(ctx, slices.All(v.parts), sourcesOf)
+	return v.inTurn(ctx, slices.All(v.stretches), sourcesOf)
 }
 
-// inTurn yields the rows of some parts' sources, one after another.
-func (v *View) inTurn(ctx context.Context, parts iter.Seq2[int, part], sourcesOf func(part) ([]index.Rows, error)) index.Rows {
+// inTurn yields the rows of some stretches' sources, one after another.
+func (v *View) inTurn(ctx context.Context, stretches iter.Seq2[int, stretch], sourcesOf func(stretch) ([]index.Rows, error)) index.Rows {
 	return func(yield func([]index.Row, error) bool) {
-		for _, p := range parts {
+		for _, p := range stretches {
 			sources, err := sourcesOf(p)
 			if err != nil {
 				yield(nil, v.damaged.Check(ctx, err))

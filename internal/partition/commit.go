@@ -297,6 +297,6 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 		p.logBytes = l.size()
 		p.chargeState()
 		sealable := l.spans.count - l.gapSpans
-		p.awaitsSealing = sealable > maxUnsealedSpans || sealable > crowdedUnsealedSpans && p.cfg.Memory.Crowded()
+		p.awaitsSealing = sealable > maxUnsealedSpans || sealable > unsealedSpansOverBudget && p.cfg.Memory.OverBudget()
 	}
 }

@@ -30,7 +30,7 @@ func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 	limit := cookies.LargeJar
 	if p.spec.SharesCookies() {
 		limit = cookies.SmallJar
-	} else if p.cfg.Memory.Crowded() { // It may grow no further.
+	} else if p.cfg.Memory.OverBudget() { // It may grow no further.
 		limit = max(cookies.SmallJar, before)
 	}
 	for _, site := range p.cookies.Trim(limit) {

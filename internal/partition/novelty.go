@@ -56,7 +56,7 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	}
 	c := &p.content
 	delete(c.fetching, digest(c.tracker.Name(e.URL)))
-	c.tracker.SetCrowded(p.cfg.Memory.Crowded())
+	c.tracker.SetOverBudget(p.cfg.Memory.OverBudget())
 	page := novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links}
 	page.WithholdsCookies = len(result.Cookies) > 0 && !e.IsSeed() && !p.spec.SharesCookies()
 	verdict := c.tracker.Judge(page)

@@ -83,7 +83,7 @@ func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool
 	}
 	r := &heldRedirect{item: t.item, result: result, awaits: to, unlikely: capture.IsPermanent(int(result.Status)) && len(chain.Cookies) == 0}
 	needsRoom := !p.redirects.reclaim(now, to) && !r.unlikely && len(result.Redirect.Records) > 0 && len(result.Links) > 0
-	if len(chain.Earlier) == 1 && needsRoom && p.redirects.isFull(p.cfg.Memory.Crowded()) {
+	if len(chain.Earlier) == 1 && needsRoom && p.redirects.isFull(p.cfg.Memory.OverBudget()) {
 		p.frontier.PutOff(t.item)
 		p.drop(t)
 		return true
@@ -95,7 +95,7 @@ func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool
 	switch awaited := p.redirects.isAwaited(r.awaits); {
 	case t.checkKey != 0:
 		p.redirects.passOn(t.checkKey, r.awaits)
-	case awaited && p.redirects.hold(r, p.cfg.Memory.Crowded()):
+	case awaited && p.redirects.hold(r, p.cfg.Memory.OverBudget()):
 		p.drop(t)
 		return true
 	default:

@@ -24,7 +24,7 @@ const (
 	maxChecks       = 2048
 	maxRedirectWait = 15 * time.Minute
 	// Targets at dead hosts must not take all the room.
-	crowdedRedirectWait = time.Minute
+	redirectWaitIfFull = time.Minute
 )
 
 // A heldRedirect is a response that is not saved yet. Its item stays taken from the frontier.

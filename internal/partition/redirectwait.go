@@ -95,8 +95,8 @@ func (p *Partition) expireTargets(now time.Time) {
 		all.renew(r.key, all.awaited[r.awaits].since)
 	}
 	patience, unread := maxRedirectWait, p.frontier.Stats().Unread
-	if all.isFull(p.cfg.Memory.Crowded()) {
-		patience = crowdedRedirectWait
+	if all.isFull(p.cfg.Memory.OverBudget()) {
+		patience = redirectWaitIfFull
 	}
 	for key, to := range all.awaited {
 		if unread {
@@ -110,17 +110,17 @@ func (p *Partition) expireTargets(now time.Time) {
 // bringBack lets some of the pages go on that were put off. They may redirect again, so they leave room for those that are on their way.
 func (p *Partition) bringBack() {
 	all := &p.redirects
-	if room := all.room(p.cfg.Memory.Crowded()); room > len(all.awaited) && p.frontier.CountPutOff() > 0 {
+	if room := all.room(p.cfg.Memory.OverBudget()); room > len(all.awaited) && p.frontier.CountPutOff() > 0 {
 		p.frontier.BringBack(room / 4)
 		p.cfg.Wake()
 	}
 }
 
 // takeRescued keeps a large frontier from putting awaited targets behind all the pages that would be held for them,
-// and a crowded one from putting embeds behind all its other hosts.
+// and one whose window is full from putting embeds behind all its other hosts.
 func (p *Partition) takeRescued(now time.Time) {
 	room := 0
-	if p.queue.window.crowded {
+	if p.queue.window.full {
 		room = max(maxTasks/4-p.queue.tasks, 0)
 	} else if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
 		room = maxAwaited

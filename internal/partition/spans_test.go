@@ -134,13 +134,13 @@ func TestDamagedSpansDoNotMakeACrawlWaitBecauseOfOthersSpans(t *testing.T) {
 			t.Errorf("%s, its limit is %q", when, b.p.Demand(b.now).Limit)
 		}
 	}
-	b.commitSpans(crowdedUnsealedSpans + 1)
+	b.commitSpans(unsealedSpansOverBudget + 1)
 	wantWait(true, "before sealing has tried its spans")
 	b.head.SealedBytes = b.head.Position.ArchiveBytes
 	b.head.Gaps = []*wire.Gap{{Length: b.head.SealedBytes}}
 	wantWait(false, "once they lie in a gap")
 	b.takeOver()
-	b.commitSpans(crowdedUnsealedSpans)
+	b.commitSpans(unsealedSpansOverBudget)
 	wantWait(false, "under a new holder")
 	b.commitSpans(1)
 	wantWait(true, "with too many beyond the gap")

@@ -16,7 +16,7 @@ const (
 	maxUnsealedSpans      = 50_000
 	// While the spans of all a worker's crawls take too much memory, each stops at twice the number at which sealing is due.
 	// Those in gaps do not count, since no sealing would end that wait.
-	crowdedUnsealedSpans = 4000
+	unsealedSpansOverBudget = 4000
 
 	// Failures need no request, so a want of memory must stop the whole crawl, borrowers and all. A few do not.
 	freeFailureBytes = 16 << 10

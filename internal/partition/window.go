@@ -61,7 +61,7 @@ type stay struct {
 type window struct {
 	reviewAt  time.Time
 	postponed [frontier.Classes]int64 // hosts, as of the last refresh
-	crowded   bool                    // likewise
+	full      bool                    // likewise
 	recallAll [frontier.Classes]bool
 
 	// Turns are counted by line, for this second and the last, while there are reviews.
@@ -121,9 +121,9 @@ func (w waiter) isWorthLeaving() bool {
 // reviewWindow postpones hosts if others need their places, and says which are to come back. It returns when to look again, or zero.
 func (p *Partition) reviewWindow(now time.Time) time.Time {
 	q, w, stats := &p.queue, &p.queue.window, p.frontier.Stats()
-	w.postponed, w.crowded = stats.Postponed, stats.Crowded
+	w.postponed, w.full = stats.Postponed, stats.WindowFull
 	handsFull := q.tasks > maxTasks/2
-	if !stats.Crowded && !handsFull && w.postponed == [frontier.Classes]int64{} {
+	if !stats.WindowFull && !handsFull && w.postponed == [frontier.Classes]int64{} {
 		w.turns, w.earlierTurns = nil, nil
 		return time.Time{}
 	}
@@ -155,7 +155,7 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 	if handsFull || stats.HandFull {
 		keep = 0
 	}
-	if stats.Crowded || handsFull {
+	if stats.WindowFull || handsFull {
 		p.makeRoom(now, waiters, keep, mostProbes)
 		w.postponed = p.frontier.Stats().Postponed
 	}

@@ -133,7 +133,7 @@ func median(workers []*worker, of func(*worker) float64) float64 {
 }
 
 func (w *worker) lends() bool {
-	return slices.ContainsFunc(w.held, func(a *account) bool { return len(a.parts) > 2 })
+	return slices.ContainsFunc(w.held, func(a *account) bool { return len(a.bookings) > 2 })
 }
 
 // withhold changes the offer of workers that share cores, by a step of so many requests' time.

@@ -38,7 +38,7 @@ func (p *Planner) planMoves(now time.Time) {
 		if now.Sub(a.ordered) > orphanTime {
 			a.successor = nil
 		}
-		if len(a.parts) <= 1 || !a.narrow() {
+		if len(a.bookings) <= 1 || !a.narrow() {
 			a.fitted = now
 		}
 		if a.successor != nil {
@@ -104,15 +104,15 @@ func (w *worker) ailing() bool {
 // watchLoans notes whether the crawl's loans lie idle while it takes all that it can at home.
 func (a *account) watchLoans(now time.Time) {
 	idle := 0
-	for _, pt := range a.parts[1:] {
-		if pt.usage.GetBusy() > 0 {
+	for _, bk := range a.bookings[1:] {
+		if bk.usage.GetBusy() > 0 {
 			a.idleLoansAt = time.Time{}
 			return
-		} else if pt.usage.GetFull() {
+		} else if bk.usage.GetFull() {
 			idle++
 		}
 	}
-	if home := a.parts[0]; home.usage.GetBusy() < (1-margin)*home.booked {
+	if home := a.bookings[0]; home.usage.GetBusy() < (1-margin)*home.booked {
 		a.idleLoansAt = time.Time{}
 	} else if a.holder.unreachedBy >= 2 { // That is proof, and needs no watching.
 		a.idleLoansAt = now.Add(-3 * reactionTime)
@@ -136,11 +136,11 @@ func extremes(homes []*worker) (roomiest, emptiest *worker) {
 // betterHome returns the worker that the crawl should move to, or nil.
 func (a *account) betterHome(now time.Time, roomiest, emptiest *worker) *worker {
 	fits := func(w *worker) bool { return w != a.holder && w.vacancy > (1+margin)*a.target }
-	crowded := a.holder.shedding || a.holder.partitions > 2*(emptiest.partitions+2)
+	overloaded := a.holder.shedding || a.holder.partitions > 2*(emptiest.partitions+2)
 	switch {
 	case now.Sub(a.fitted) > reactionTime && fits(roomiest):
 		return roomiest
-	case crowded && now.Sub(a.since) >= settleTime && fits(emptiest):
+	case overloaded && now.Sub(a.since) >= settleTime && fits(emptiest):
 		return emptiest
 	}
 	return nil

@@ -304,7 +304,7 @@ func TestALookupHasTheIndexMadeAgainHoweverManyTablesAreDamaged(t *testing.T) {
 			}
 			return &wire.CollectionManifest{Tables: s.tables}, nil
 		}
-		err := r.read(s.ctx, func(parts []part) error {
+		err := r.read(s.ctx, func(parts []indexPart) error {
 			if len(parts) == 0 {
 				return nil
 			}

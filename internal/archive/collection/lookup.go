@@ -40,7 +40,7 @@ func (r *Reader) Scan(ctx context.Context, from, until string, backward bool) it
 			held = held[:0]
 			return !stopped
 		}
-		err := r.read(ctx, func(parts []part) error {
+		err := r.read(ctx, func(parts []indexPart) error {
 			held = held[:0]
 			// It takes no turns, since its caller may wait for a client.
 			return r.scan(ctx, parts, rest, pace{math.MaxInt, rowsPerTurn}, func(row index.Row) (bool, error) {
@@ -71,7 +71,7 @@ func (r *Reader) Each(ctx context.Context, url string) iter.Seq2[Capture, error]
 // The filter is called from several goroutines.
 func (r *Reader) Latest(ctx context.Context, urls []string, filter Filter) ([]Capture, error) {
 	found := make([]Capture, len(urls))
-	return found, r.read(ctx, func(parts []part) error {
+	return found, r.read(ctx, func(parts []indexPart) error {
 		lookups, ctx := errgroup.WithContext(ctx)
 		lookups.SetLimit(parallelLookups)
 		for i, url := range urls {
@@ -92,7 +92,7 @@ func (r *Reader) Latest(ctx context.Context, urls []string, filter Filter) ([]Ca
 }
 
 // first returns the best of the captures that a filter keeps under the first key in a span that has any.
-func (r *Reader) first(ctx context.Context, parts []part, s span, better func(a, b *Capture) bool, filter Filter) (best Capture, err error) {
+func (r *Reader) first(ctx context.Context, parts []indexPart, s span, better func(a, b *Capture) bool, filter Filter) (best Capture, err error) {
 	err = r.scan(ctx, parts, s, usualPace(), func(row index.Row) (bool, error) {
 		if best.Crawl != "" && row.Key != best.Key {
 			return false, nil
@@ -122,7 +122,7 @@ func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter F
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), a.Time.Compare(b.Time), cmp.Compare(a.Crawl, b.Crawl), cmp.Compare(a.Offset, b.Offset)) < 0
 	}
 	middle := s.from + at.UTC().Format(index.TimeLayout)
-	err = r.read(ctx, func(parts []part) error {
+	err = r.read(ctx, func(parts []indexPart) error {
 		best = Capture{}
 		for _, half := range []span{{s.from, middle, true}, {middle, s.until, false}} {
 			c, err := r.first(ctx, parts, half, better, filter)
@@ -175,7 +175,7 @@ func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line fu
 		p.free = 0
 	}
 	var selection cdx.Selection
-	err := r.read(ctx, func(parts []part) error {
+	err := r.read(ctx, func(parts []indexPart) error {
 		selection = cdx.Selection{Query: q}
 		for _, walk := range q.Walks() {
 			enough := selection.Begin(walk)

@@ -41,7 +41,7 @@ func (g Merger) Merge(ctx context.Context, name string, m Merge) (*wire.Collecti
 		return nil, err
 	}
 	table := &wire.CollectionTable{Name: name, Totals: new(wire.MemberTotals)}
-	var parts []part
+	var parts []indexPart
 	var sources []index.Rows
 	for _, t := range m.Tables {
 		p := &renumbering{tablePart: tablePart{CollectionTable: t, reader: g.Index.Tables()}, numbers: make([]int32, t.Members)}

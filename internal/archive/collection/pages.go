@@ -34,7 +34,7 @@ func (r *Reader) Pages(ctx context.Context, q PageQuery, filter Filter) (found [
 	}
 	words, s := strings.Fields(strings.ToLower(q.Words)), allOf(pages)
 	s.from += string(cursor)
-	err = r.read(ctx, func(parts []part) error {
+	err = r.read(ctx, func(parts []indexPart) error {
 		found, next = nil, ""
 		places, began, rows, size := map[string]int{}, time.Now(), 0, 0
 		return r.scan(ctx, parts, s, usualPace(), func(row index.Row) (bool, error) {

@@ -50,8 +50,8 @@ func (s span) clip(rows index.Rows, convert func(index.Row) (index.Row, bool)) i
 	}
 }
 
-// A part is a table, or a crawl that is in none. It yields the rows of its captures that count.
-type part interface {
+// An indexPart is a table, or a crawl that is in none. It yields the rows of its captures that count.
+type indexPart interface {
 	rows(context.Context, span) index.Rows
 }
 

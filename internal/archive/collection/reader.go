@@ -49,7 +49,7 @@ type Reader struct {
 	maxAge   time.Duration
 
 	opening *semaphore.Weighted // guards these two
-	parts   []part
+	parts   []indexPart
 	opened  time.Time
 }
 
@@ -65,10 +65,10 @@ func (u unread) Error() string { return fmt.Sprintf("%v: %v", ErrUnreadable, u.c
 func (u unread) Unwrap() error { return ErrUnreadable }
 
 // read calls look with the collection's parts, and again with later ones if one of them fails.
-func (r *Reader) read(ctx context.Context, look func([]part) error) (err error) {
+func (r *Reader) read(ctx context.Context, look func([]indexPart) error) (err error) {
 	var suspects []string // A table that is missing once has most likely been merged.
 	for try, damaged := 0, ""; try < readTries+min(len(suspects), maxSuspects); try++ {
-		var parts []part
+		var parts []indexPart
 		if parts, err = r.open(ctx, try, damaged); err == nil {
 			err = look(parts)
 		}
@@ -85,7 +85,7 @@ func (r *Reader) read(ctx context.Context, look func([]part) error) (err error) 
 	return err
 }
 
-func (r *Reader) open(ctx context.Context, try int, damaged string) ([]part, error) {
+func (r *Reader) open(ctx context.Context, try int, damaged string) ([]indexPart, error) {
 	if err := r.opening.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -110,13 +110,13 @@ func (r *Reader) open(ctx context.Context, try int, damaged string) ([]part, err
 	}
 }
 
-func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest, afresh bool) ([]part, error) {
+func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest, afresh bool) ([]indexPart, error) {
 	joined := slices.DeleteFunc(slices.Clone(manifest.Memberships), func(m *wire.Membership) bool { return m.Now == nil })
 	if len(joined) > maxParts {
 		return nil, ErrBehind
 	}
 	o := &opener{index: r.index, archives: r.archives}
-	parts := make([]part, len(joined))
+	parts := make([]indexPart, len(joined))
 	opens, ctx := errgroup.WithContext(ctx)
 	opens.SetLimit(parallelReads)
 	for i, m := range joined {
@@ -139,14 +139,14 @@ func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest,
 	for _, table := range manifest.Tables {
 		parts = append(parts, tablePart{table, r.index.Tables(), stale})
 	}
-	return slices.DeleteFunc(parts, func(p part) bool { return p == nil }), err
+	return slices.DeleteFunc(parts, func(p indexPart) bool { return p == nil }), err
 }
 
 type viewKey string
 
 // An openedCrawl spares later lookups the crawl's record. An ended crawl changes only with its membership.
 type openedCrawl struct {
-	part       part // nil if it is lost
+	part       indexPart // nil if it is lost
 	membership *wire.Membership
 	until      time.Time // zero unless it is lost, or not sealed yet
 }
@@ -156,7 +156,7 @@ func (o openedCrawl) serves(m *wire.Membership) bool {
 }
 
 // openCrawl returns no part for a crawl whose index and records are both lost, or it would close the whole collection.
-func (r *Reader) openCrawl(ctx context.Context, o *opener, m *wire.Membership) (part, error) {
+func (r *Reader) openCrawl(ctx context.Context, o *opener, m *wire.Membership) (indexPart, error) {
 	c, err := o.open(ctx, m.Now)
 	known, bytes := openedCrawl{membership: m}, int64(1<<10)
 	if pack.IsDamage(err) {
@@ -175,7 +175,7 @@ func (r *Reader) openCrawl(ctx context.Context, o *opener, m *wire.Membership) (
 }
 
 // merged yields the rows of all parts in a span. It first has each find its place at the same time, which the cache then knows.
-func merged(ctx context.Context, parts []part, s span) index.Rows {
+func merged(ctx context.Context, parts []indexPart, s span) index.Rows {
 	sources := make([]index.Rows, len(parts))
 	var seeks sync.WaitGroup
 	for i, p := range parts {
@@ -205,7 +205,7 @@ type pace struct{ free, perTurn int }
 func usualPace() pace { return pace{freeRows, rowsPerTurn} }
 
 // scan calls see with each row of a span, until it says that it has had enough.
-func (r *Reader) scan(ctx context.Context, parts []part, s span, p pace, see func(index.Row) (more bool, err error)) (failure error) {
+func (r *Reader) scan(ctx context.Context, parts []indexPart, s span, p pace, see func(index.Row) (more bool, err error)) (failure error) {
 	more := true
 	for rows, err := range merged(ctx, parts, s) {
 		if err != nil {

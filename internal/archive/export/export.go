@@ -131,7 +131,7 @@ type job struct {
 	ctx   context.Context
 	crawl Crawl
 	view  *archive.View // of its own records, which are the last part
-	parts []part
+	parts []crawlPart
 	apart bool // Each part is a file of its own, whose digests are known without reading it.
 }
 

@@ -44,8 +44,8 @@ func (e *Exporter) lookUpExactly(ctx context.Context, c Crawl, l *lookup) error 
 		return err
 	}
 	entries, err := view.Lookup(ctx, l.Query.URL)
-	if errors.Is(err, archive.ErrCrowded) || l.Query.HasFilters() { // Either can take long.
-		return job{Exporter: e, ctx: ctx, crawl: c, view: view, parts: []part{{Crawl: c, view: view}}}.scan(l)
+	if errors.Is(err, archive.ErrCommonKey) || l.Query.HasFilters() { // Either can take long.
+		return job{Exporter: e, ctx: ctx, crawl: c, view: view, parts: []crawlPart{{Crawl: c, view: view}}}.scan(l)
 	}
 	for _, entry := range entries {
 		l.add(c.ID, entry)

@@ -83,7 +83,7 @@ func pages(from, until string) text {
 }
 
 func (j job) sourceOf(id string) archive.Source {
-	if i := slices.IndexFunc(j.parts, func(p part) bool { return p.ID == id }); i >= 0 {
+	if i := slices.IndexFunc(j.parts, func(p crawlPart) bool { return p.ID == id }); i >= 0 {
 		return j.parts[i].Source
 	}
 	return j.crawl.Text.Originals(id)

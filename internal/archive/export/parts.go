@@ -12,19 +12,20 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 )
 
-type part struct {
+// A crawlPart is one crawl's WARC within a whole archive.
+type crawlPart struct {
 	Crawl
 	view  *archive.View
 	start int64
 }
 
-func (p part) end() int64 { return p.start + p.view.Version }
+func (p crawlPart) end() int64 { return p.start + p.view.Version }
 
 // size is the length of all parts.
 func (j job) size() int64 { return j.parts[len(j.parts)-1].end() }
 
 // openParts opens the job's crawl at a version, and those before it whole.
-func (j job) openParts(version int64, giveUp <-chan time.Time) (parts []part, _ error) {
+func (j job) openParts(version int64, giveUp <-chan time.Time) (parts []crawlPart, _ error) {
 	own := j.crawl
 	own.Version = version
 	var start int64
@@ -33,7 +34,7 @@ func (j job) openParts(version int64, giveUp <-chan time.Time) (parts []part, _ 
 		if err != nil {
 			return nil, err
 		}
-		parts, start = append(parts, part{c, view, start}), start+view.Version
+		parts, start = append(parts, crawlPart{c, view, start}), start+view.Version
 	}
 	return parts, nil
 }
@@ -90,7 +91,7 @@ func (j job) shiftedRows(i int, from string) index.Rows {
 
 // isReplaced reports whether a response went wrong, and a later part has one that is no error. A replay tool
 // prefers the capture that is nearest in time, so links would otherwise lead to the broken one.
-func (j job) isReplaced(e *index.Entry, later []part) (bool, error) {
+func (j job) isReplaced(e *index.Entry, later []crawlPart) (bool, error) {
 	if !e.NeedsRetry() || e.Failure != "" {
 		return false, nil
 	}

@@ -165,7 +165,7 @@ func (e *Exporter) Summary(ctx context.Context, c Crawl, top int, giveUp <-chan 
 	r.ReportHead, err = j.reportHead(ranking, top)
 	r.Version = c.Version
 	for _, kept := range ranking {
-		r.Approximate = r.Approximate || len(kept) >= index.BusiestRows && !j.view.IsOnePart()
+		r.Approximate = r.Approximate || len(kept) >= index.BusiestRows && !j.view.IsOneStretch()
 	}
 	r.Seeds, r.MIMETypes, r.Hosts = []SeedRow{}, rowsOf(ranking.Top(index.Types, top)), rowsOf(ranking.Top(index.Hosts, top))
 	r.Domains = rowsOf(ranking.Top(index.Domains, top))

@@ -32,14 +32,14 @@ type Cache struct {
 
 	mu        sync.RWMutex
 	usedBytes int64
-	byTenant  map[string][]*entry // in order of id; the tenant "" has all
-	parts     map[string]*part    // by tenant
-	unseen    string              // the newest crawl that retired before the ledger was loaded
-	evicted   map[listKey]string  // the newest of each list for which there was no more room
+	byTenant  map[string][]*entry   // in order of id; the tenant "" has all
+	uses      map[string]*tenantUse // by tenant
+	unseen    string                // the newest crawl that retired before the ledger was loaded
+	evicted   map[listKey]string    // the newest of each list for which there was no more room
 }
 
-// A part is what one tenant's crawls take.
-type part struct {
+// A tenantUse is what one tenant's crawls take.
+type tenantUse struct {
 	queue []*entry // in order of retirement; a deleted crawl keeps its place
 	bytes int64
 }
@@ -75,7 +75,7 @@ func Unheard() *Cache {
 func (c *Cache) Loaded(newestRetired string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.usedBytes, c.parts, c.unseen = 0, map[string]*part{}, newestRetired
+	c.usedBytes, c.uses, c.unseen = 0, map[string]*tenantUse{}, newestRetired
 	c.byTenant, c.evicted = map[string][]*entry{}, map[listKey]string{}
 }
 
@@ -94,9 +94,9 @@ func (c *Cache) Retired(retired ledger.Crawl) {
 		i, _ := position(c.byTenant[tenant], id)
 		c.byTenant[tenant] = slices.Insert(c.byTenant[tenant], i, e)
 	}
-	own := cmp.Or(c.parts[e.tenant], &part{})
+	own := cmp.Or(c.uses[e.tenant], &tenantUse{})
 	own.queue, own.bytes = append(own.queue, e), own.bytes+e.bytes()
-	c.parts[e.tenant], c.usedBytes = own, c.usedBytes+e.bytes()
+	c.uses[e.tenant], c.usedBytes = own, c.usedBytes+e.bytes()
 	for c.usedBytes > c.limitBytes {
 		c.evict()
 	}
@@ -105,8 +105,8 @@ func (c *Cache) Retired(retired ledger.Crawl) {
 func (e *entry) bytes() int64 { return bytesPerEntry + int64(cap(e.data)+len(e.name)) }
 
 func (c *Cache) evict() {
-	var largest *part
-	for _, p := range c.parts {
+	var largest *tenantUse
+	for _, p := range c.uses {
 		if largest == nil || p.bytes > largest.bytes || p.bytes == largest.bytes && p.queue[0].id < largest.queue[0].id {
 			largest = p
 		}
@@ -115,7 +115,7 @@ func (c *Cache) evict() {
 	largest.queue[0], largest.queue = nil, largest.queue[1:]
 	largest.bytes, c.usedBytes = largest.bytes-oldest.bytes(), c.usedBytes-oldest.bytes()
 	if len(largest.queue) == 0 {
-		delete(c.parts, oldest.tenant)
+		delete(c.uses, oldest.tenant)
 	}
 	if c.remove(oldest.id) {
 		c.raiseFloors(oldest)

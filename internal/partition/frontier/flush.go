@@ -63,9 +63,9 @@ func (f *Frontier) flush(j *job) error {
 func (f *Frontier) awaitMerges(j *job) error {
 	for {
 		f.mu.Lock()
-		crowded := f.trees.longest() >= maxRuns
+		tooManyRuns := f.trees.longest() >= maxRuns
 		f.mu.Unlock()
-		if !crowded {
+		if !tooManyRuns {
 			return nil
 		}
 		if err := j.sleep(minBackoff); err != nil {

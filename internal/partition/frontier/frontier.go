@@ -59,7 +59,7 @@ type Stats struct {
 	Dirty            bool             // a commit would hold something
 	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
 	Spilled          bool
-	Crowded          bool           // hosts wait for a place in the window, so those that cannot be fetched should be postponed
+	WindowFull       bool           // hosts wait for a place in the window, so those that cannot be fetched should be postponed
 	Places           int            // in the window
 	Postponed        [Classes]int64 // hosts
 	HandFull         bool           // the URLs that are taken and not done use up their part of its memory
@@ -332,22 +332,22 @@ func (f *Frontier) Stats() Stats {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return Stats{
-		Pending:   f.pending,
-		Again:     f.ranks.again,
-		Shallower: f.ranks.shallower,
-		Widened:   f.delta.widened,
-		Unsieved:  f.unsieved(),
-		Filed:     f.filed.links,
-		Unread:    f.lists.unread() != nil,
-		Exhausted: f.pending+f.ranks.putOff == 0 && f.unsieved() == 0 && f.lists.unread() == nil,
-		Dirty:     f.dirty(),
-		Throttled: f.throttled(),
-		Spilled:   f.spilled,
-		Crowded:   f.crowded(),
-		Places:    f.budget.windowHosts(),
-		Postponed: f.window.postponed.hosts,
-		HandFull:  f.spilled && f.takenBytes > f.budget.windowBytes(),
-		Err:       f.err,
+		Pending:    f.pending,
+		Again:      f.ranks.again,
+		Shallower:  f.ranks.shallower,
+		Widened:    f.delta.widened,
+		Unsieved:   f.unsieved(),
+		Filed:      f.filed.links,
+		Unread:     f.lists.unread() != nil,
+		Exhausted:  f.pending+f.ranks.putOff == 0 && f.unsieved() == 0 && f.lists.unread() == nil,
+		Dirty:      f.dirty(),
+		Throttled:  f.throttled(),
+		Spilled:    f.spilled,
+		WindowFull: f.isWindowFull(),
+		Places:     f.budget.windowHosts(),
+		Postponed:  f.window.postponed.hosts,
+		HandFull:   f.spilled && f.takenBytes > f.budget.windowBytes(),
+		Err:        f.err,
 	}
 }
 

@@ -53,7 +53,7 @@ func (p *Pool) nextMerge(k kind, t tree) (m merge, ok bool) {
 	for i := len(t) - 1; i >= max(free, len(t)-maxInputs); i-- {
 		bytes := t[i].bytes()
 		ripeness := float64(newerBytes) / float64(max(bytes, 1)) / mergeRatio(k, large && bytes > p.largeRunBytes())
-		if crowded := len(t)-free >= maxInputs; ripeness >= 1 || crowded && ripeness > ripest {
+		if tooManyRuns := len(t)-free >= maxInputs; ripeness >= 1 || tooManyRuns && ripeness > ripest {
 			first, ripest = i, ripeness
 		}
 		newerBytes += bytes

@@ -39,12 +39,12 @@ func search(j *job, runs tree, probes []probe, found answer, within *reach) (_ [
 	}
 	p := prober{found: found}
 	for i := range runs {
-		parts, err := j.divide(runs[i:i+1], probes)
+		searches, err := j.divide(runs[i:i+1], probes)
 		if err != nil {
 			return nil, err
 		}
-		for _, part := range parts {
-			if err := p.searchTable(j, part.table, part.probes); err != nil {
+		for _, next := range searches {
+			if err := p.searchTable(j, next.table, next.probes); err != nil {
 				return nil, err
 			}
 		}
@@ -111,27 +111,27 @@ func firstAtLeast(probes []probe, k key) int {
 	return sort.Search(len(probes), func(i int) bool { return !probes[i].least().less(k) })
 }
 
-// A part is the probes that may find keys in one table.
-type part struct {
+// A tableSearch is the probes that may find keys in one table.
+type tableSearch struct {
 	table
 	probes []probe
 }
 
-func appendParts(parts []part, tables []table, probes []probe) []part {
+func appendSearches(searches []tableSearch, tables []table, probes []probe) []tableSearch {
 	for _, t := range tables {
 		probes = probes[firstAtLeast(probes, t.first.least()):]
 		if n := sort.Search(len(probes), func(i int) bool { return t.last.less(probes[i].least()) }); n > 0 {
-			parts = append(parts, part{t, probes[:n]})
+			searches = append(searches, tableSearch{t, probes[:n]})
 		}
 	}
-	return parts
+	return searches
 }
 
-// divide returns the parts of sorted probes in some runs. None is a shelf.
-func (j *job) divide(runs tree, probes []probe) (parts []part, _ error) {
-	var outer []part
+// divide returns the searches for sorted probes in some runs. None is a shelf.
+func (j *job) divide(runs tree, probes []probe) (searches []tableSearch, _ error) {
+	var outer []tableSearch
 	for _, r := range runs {
-		outer = appendParts(outer, r.tables, probes[firstAtLeast(probes, r.floor.least()):])
+		outer = appendSearches(outer, r.tables, probes[firstAtLeast(probes, r.floor.least()):])
 	}
 	var shelves []span
 	for _, p := range outer {
@@ -144,16 +144,16 @@ func (j *job) divide(runs tree, probes []probe) (parts []part, _ error) {
 	}
 	for _, p := range outer {
 		if !p.isShelf() {
-			parts = append(parts, p)
+			searches = append(searches, p)
 			continue
 		}
 		tables, err := j.unshelve(p.table)
 		if err != nil {
 			return nil, err
 		}
-		parts = appendParts(parts, tables, p.probes)
+		searches = appendSearches(searches, tables, p.probes)
 	}
-	return parts, nil
+	return searches, nil
 }
 
 func (p *prober) searchTable(j *job, t table, probes []probe) (err error) {

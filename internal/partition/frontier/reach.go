@@ -91,7 +91,7 @@ func (r *reach) prepare(j *job, runs tree, probes []probe) ([]probe, error) {
 }
 
 // appendBlockNeeds appends one for the probes that begin in each piece of a table.
-func (j *job) appendBlockNeeds(needs []need, p part, x index) []need {
+func (j *job) appendBlockNeeds(needs []need, p tableSearch, x index) []need {
 	for probes := p.probes; len(probes) > 0; {
 		n := inOnePiece(x, probes)
 		blocks := p.object.span(x.extent(x.find(probes[0].least())))

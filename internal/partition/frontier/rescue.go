@@ -1,6 +1,6 @@
 package frontier
 
-// A flush would put the early URLs that are still waiting behind their hosts' whole queues. In a crowded frontier most of those hosts
+// A flush would put the early URLs that are still waiting behind their hosts' whole queues. If the window is full, most of those hosts
 // are outside the window too, and the sweep may take hours to come to them. So a flush first takes such URLs for the caller, if that has room.
 
 import (
@@ -10,8 +10,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// maxCrowdedEarly is maxEarly for a crowded frontier, in which thousands of records may have so many.
-const maxCrowdedEarly = 512
+// maxEarlyIfWindowFull takes the place of maxEarly then, since thousands of records may have so many.
+const maxEarlyIfWindowFull = 512
 
 // A rescue is the early URLs that flushes have taken for the caller.
 type rescue struct {
@@ -32,7 +32,7 @@ func (f *Frontier) Rescued(room int) []Item {
 func (f *Frontier) prepareRescue(j *job) error {
 	var ids []uint64
 	f.locked(func() {
-		if !f.crowded() || f.rescue.room == 0 {
+		if !f.isWindowFull() || f.rescue.room == 0 {
 			return
 		}
 		for id, h := range f.hosts {
@@ -59,12 +59,12 @@ func (f *Frontier) rescueEarly() {
 	if f.rescue.room == 0 {
 		return
 	}
-	crowded := f.crowded()
+	windowFull := f.isWindowFull()
 	for _, h := range f.hosts {
 		room := f.rescue.room - len(f.rescue.items)
 		switch {
 		case len(h.embeds) == 0 || !h.whole:
-		case crowded:
+		case windowFull:
 			f.rescueInCrowd(h, room)
 		case h.active && h.name != "" && room > 0:
 			f.rescueFromWindow(h, min(h.earlyEmbeds(), room))
@@ -91,7 +91,7 @@ func (f *Frontier) rescueInCrowd(h *host, room int) {
 		}
 		return
 	}
-	n := min(h.earlyEmbeds(), room, maxCrowdedEarly-len(h.early)-len(h.skipped))
+	n := min(h.earlyEmbeds(), room, maxEarlyIfWindowFull-len(h.early)-len(h.skipped))
 	if f.takenBytes > f.budget.windowBytes()/2 {
 		n = 0
 	}

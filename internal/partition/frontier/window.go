@@ -96,8 +96,8 @@ func (f *Frontier) hasRoomBelow(limit int) bool {
 	return f.window.hosts < limit && !full
 }
 
-// crowded reports whether hosts wait for a place in the window, and it has few to give.
-func (f *Frontier) crowded() bool {
+// isWindowFull reports whether hosts wait for a place in the window, and it has few to give.
+func (f *Frontier) isWindowFull() bool {
 	return f.spilled && (f.window.waiting > 0 || f.postponedAreDue()) && !f.hasRoomBelow(f.budget.windowHosts()*7/8)
 }
 

@@ -83,7 +83,7 @@ func (q *Queue) hasRoomForJob() bool {
 
 // mayRemember reports whether an open page may come to remember more URLs. The one that has most always may, so the crawl goes on.
 func (q *Queue) mayRemember(o *openPage) bool {
-	if !q.crowded {
+	if !q.overBudget {
 		return true
 	}
 	sum, most := 0, 0
@@ -93,13 +93,13 @@ func (q *Queue) mayRemember(o *openPage) bool {
 			most = max(most, bytes)
 		}
 	}
-	return sum <= crowdedMissedBytes || missedBytes(o.RenderPage) >= most
+	return sum <= missedBytesOverBudget || missedBytes(o.RenderPage) >= most
 }
 
 // hasTurn lets deferred pages go one at a time, or all but one would be deferred again.
 func (q *Queue) hasTurn(o *openPage) bool {
 	repeating := func(other *openPage) bool { return other.deferred && other.job != nil && !other.failing() }
-	return q.mayRemember(o) && !(q.crowded && o.deferred && slices.ContainsFunc(q.open, repeating))
+	return q.mayRemember(o) && !(q.overBudget && o.deferred && slices.ContainsFunc(q.open, repeating))
 }
 
 // prepareJob reports whether it is time to ask a renderer about a page.

@@ -222,7 +222,7 @@ func (q *Queue) judge(page *wire.RenderPage) {
 
 // bound returns what is left of a bound on what is known of classes. A crawl that forgets some only renders more pages.
 func (q *Queue) bound(most int) int {
-	if q.crowded {
+	if q.overBudget {
 		return most / 32
 	}
 	return most

@@ -22,15 +22,15 @@ import (
 const (
 	// MaxAwaitingBytes bounds the memory of the pages that wait, which is about 5,000 of them. Further ones wait in the store.
 	MaxAwaitingBytes = 1 << 20
-	// crowdedAwaitingBytes takes its place while the crawl has more than its part of a worker that is full.
-	crowdedAwaitingBytes = 64 << 10
-	pageOverhead         = 128
+	// awaitingBytesOverBudget takes its place while the crawl has more than its part of a worker that is full.
+	awaitingBytesOverBudget = 64 << 10
+	pageOverhead            = 128
 
 	// MaxOpenPages is how many pages a crawl may have begun and not finished.
 	MaxOpenPages = 16
-	// Each remembers up to 72 KiB of URLs between rounds. While the crawl is crowded, and
+	// Each remembers up to 72 KiB of URLs between rounds. While the crawl is over budget, and
 	// they have more than this, they take turns.
-	crowdedMissedBytes = 64 << 10
+	missedBytesOverBudget = 64 << 10
 
 	// Retry is how long a page waits after a call has failed.
 	Retry = time.Second
@@ -81,9 +81,9 @@ type Queue struct {
 	open      []*openPage
 	committed *wire.Position
 
-	account *memory.Account
-	memory  *memory.Charge
-	crowded bool // as of the latest charge
+	account    *memory.Account
+	memory     *memory.Charge
+	overBudget bool // as of the latest charge
 
 	failures
 
@@ -110,7 +110,7 @@ func Document(page *wire.RenderPage) crawl.Entry {
 // charge brings the crawl's account up to date.
 func (q *Queue) charge() {
 	q.memory.Resize(q.size())
-	q.crowded = q.account.Crowded()
+	q.overBudget = q.account.OverBudget()
 }
 
 // size is the memory that the queue takes. A page or a class takes about twice its overhead.

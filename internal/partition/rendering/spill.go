@@ -25,7 +25,7 @@ const (
 	// lists their parts. Further ones are left out with a warning.
 	MaxQueuedBytes = 32 << 20
 	// partBytes of pages are the least that is read back at once.
-	partBytes = crowdedAwaitingBytes / 2
+	partBytes = awaitingBytesOverBudget / 2
 )
 
 // spill is the pages that lie in the store, oldest first.
@@ -112,8 +112,8 @@ func (q *Queue) waitingBytes() int {
 }
 
 func (q *Queue) roomBytes() int {
-	if q.crowded {
-		return crowdedAwaitingBytes
+	if q.overBudget {
+		return awaitingBytesOverBudget
 	}
 	return MaxAwaitingBytes
 }

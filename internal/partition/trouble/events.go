@@ -247,6 +247,6 @@ func (h *Host[T]) isFinal(now time.Time, p *Page, f *Failure) bool {
 		return h.hasOneTryLeft(p) && (f.Status == 0 || f.Robots)
 	}
 	// A page that is always refused must make room at last, at a host that serves others.
-	crowded := len(h.Retries)+1 >= maxRefused || f.Cramped
-	return crowded && p.refusals >= MaxTries && now.Sub(p.refusedAt) > f.Patience
+	outOfRoom := len(h.Retries)+1 >= maxRefused || f.Cramped
+	return outOfRoom && p.refusals >= MaxTries && now.Sub(p.refusedAt) > f.Patience
 }

@@ -28,13 +28,13 @@ const (
 
 // A census is what is known of a jail's processes. The zero value is empty.
 type census struct {
-	mu       sync.Mutex
-	proc     *os.File
-	known    map[string]*process // by their folders
-	threads  int
-	crowded  bool // some threads are not known, for maxThreads
-	lastBusy *thread
-	buffer   [4096]byte
+	mu             sync.Mutex
+	proc           *os.File
+	known          map[string]*process // by their folders
+	threads        int
+	tooManyThreads bool // some threads are not known, for maxThreads
+	lastBusy       *thread
+	buffer         [4096]byte
 }
 
 type process struct {
@@ -111,7 +111,7 @@ func (j *jail) recount() {
 	for _, folder := range folders {
 		p := j.known[folder]
 		if p == nil {
-			if j.crowded = j.crowded || j.threads == maxThreads; j.crowded {
+			if j.tooManyThreads = j.tooManyThreads || j.threads == maxThreads; j.tooManyThreads {
 				continue
 			}
 			p = &process{open(unix.AT_FDCWD, folder+"/stat"), open(unix.AT_FDCWD, folder+"/status"), open(unix.AT_FDCWD, folder+"/task"), map[string]*thread{}}
@@ -138,7 +138,7 @@ func (c *census) listThreads(folder string, p *process) {
 		if p.threads[entry.Name()] != nil {
 			continue
 		}
-		if c.crowded = c.crowded || c.threads == maxThreads; !c.crowded {
+		if c.tooManyThreads = c.tooManyThreads || c.threads == maxThreads; !c.tooManyThreads {
 			p.threads[entry.Name()], c.threads = &thread{stat: open(p.tasks, entry.Name()+"/stat")}, c.threads+1
 		}
 	}
@@ -241,7 +241,7 @@ func (j *jail) hasManyThreads() bool {
 			}
 		}
 	}
-	return workers > maxWorkers || j.crowded
+	return workers > maxWorkers || j.tooManyThreads
 }
 
 // read returns a file of a process, or nothing if that has ended.

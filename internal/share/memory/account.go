@@ -167,8 +167,8 @@ func (a *Account) NearLimit(leaving int64) bool {
 	return held-leaving > MaxPagesBytes/2 || t.used.of(inTransit) > t.ceiling(inTransit)/2 && !a.isOwed(inTransit, 2*held)
 }
 
-// Crowded reports whether the crawl has more state than its part, on a worker that has no room for that.
-func (a *Account) Crowded() bool {
+// OverBudget reports whether the crawl has more state than its part, on a worker that has no room for that.
+func (a *Account) OverBudget() bool {
 	a.tree.mu.Lock()
 	defer a.tree.mu.Unlock()
 	return !a.hasRoom(lasting)

@@ -6,7 +6,7 @@
 //   - Records, links and unflushed URLs are in transit to the store. A crawl that has more than
 //     its part of them fetches no more until some have arrived: see [Account.MayFetch].
 //   - State stays until the crawl's work has used it up. A crawl that has more than its part
-//     lets none grow that could wait: see [Account.Crowded].
+//     lets none grow that could wait: see [Account.OverBudget].
 //   - Frontiers and caches work in any amount. They say how much they could use, and keep within
 //     what they are allowed: see [Charge.Ask]. They divide all that the others leave.
 //

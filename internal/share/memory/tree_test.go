@@ -46,7 +46,7 @@ func TestAPageForEachOfManyCrawlsDoesNotOverdrawTheCeiling(t *testing.T) {
 
 func TestManyCrawlsThatPassACeilingHoldBackOnlyTheirTenant(t *testing.T) {
 	for kind, goesOn := range map[Kind]func(*Account) bool{
-		Records: (*Account).MayFetch, Unflushed: (*Account).MayFetch, State: func(a *Account) bool { return !a.Crowded() },
+		Records: (*Account).MayFetch, Unflushed: (*Account).MayFetch, State: func(a *Account) bool { return !a.OverBudget() },
 	} {
 		tree := NewTree(192 << 20)
 		for range 40 {

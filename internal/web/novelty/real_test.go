@@ -247,7 +247,7 @@ func TestATranslationIsFoundBehindPagesThatAreNotTranslated(t *testing.T) {
 
 func TestCopiesAreKnownForAsLongAsTheirText(t *testing.T) {
 	tracker := New(nil)
-	tracker.SetCrowded(true)
+	tracker.SetOverBudget(true)
 	scope, _ := crawl.NewScope(crawl.DefaultSpec().Scope, []string{"http://valley.test/"})
 	for n := range 20 {
 		edition := "http://valley.test/" + word(n) + "/"

@@ -17,7 +17,7 @@ const (
 	mostOriginalBytes = 512 << 10
 
 	// A Tracker whose tenant is short of memory has this part of them.
-	crowdedPart = 8
+	partOverBudget = 8
 )
 
 // A Tracker is one crawl's memory of what its sites have shown. It is not safe for concurrent use.
@@ -70,7 +70,7 @@ const (
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
 func New(stored [][]byte) *Tracker {
 	t := new(Tracker)
-	t.SetCrowded(false)
+	t.SetOverBudget(false)
 	for _, data := range stored {
 		for _, restore := range []func([]byte){t.marks.restore, t.scores.restore, t.originals.restore} {
 			size, n := binary.Uvarint(data)
@@ -101,11 +101,11 @@ func (t *Tracker) Bytes() int64 {
 	return int64(t.marks.bytes() + t.scores.bytes() + t.originals.bytes())
 }
 
-// SetCrowded says whether memory is short. The tables shrink as their generations turn.
-func (t *Tracker) SetCrowded(crowded bool) {
+// SetOverBudget says whether memory is short. The tables shrink as their generations turn.
+func (t *Tracker) SetOverBudget(overBudget bool) {
 	part := 1
-	if crowded {
-		part = crowdedPart
+	if overBudget {
+		part = partOverBudget
 	}
 	t.marks.most, t.scores.most, t.originals.most = mostMarks/part, mostScoreBytes/part, mostOriginalBytes/part
 }

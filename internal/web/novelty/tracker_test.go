@@ -12,9 +12,9 @@ import (
 )
 
 func TestATrackerAndItsCheckpointsStayBounded(t *testing.T) {
-	for crowded, most := range map[bool]int64{false: 3 << 20, true: 3 << 20 / crowdedPart} {
+	for crowded, most := range map[bool]int64{false: 3 << 20, true: 3 << 20 / partOverBudget} {
 		tracker, random := New(nil), rand.New(rand.NewPCG(1, 2))
-		tracker.SetCrowded(crowded)
+		tracker.SetOverBudget(crowded)
 		for i := range 30_000 {
 			var s sketch
 			for range 20 {
@@ -144,7 +144,7 @@ func TestACatalogueLosesNoLinksToAShapeThatHasNotBeenFetchedForLong(t *testing.T
 	}
 	for _, firstToLink := range []int{0, items - 200} {
 		tracker := New(nil)
-		tracker.SetCrowded(true)
+		tracker.SetOverBudget(true)
 		judge := func(folder string, n int, links []string) int64 {
 			e := crawl.Entry{URL: fmt.Sprint(seed, folder, n), Via: seed + "item/500", Path: "L", Depth: 1}
 			return tracker.Judge(read(e, answer{title: fmt.Sprint(n), links: links}, scope, nil)).Dropped

@@ -200,9 +200,9 @@ func (s *Shipper) closeLocked(sh *shipment) {
 func (s *Shipper) sendShared(sh *shipment, after time.Duration) {
 	wait.Sleep(sh.ctx, after)
 	s.mu.Lock()
-	crowded := s.open == sh && len(sh.crawls) >= crowd
+	lingers := s.open == sh && len(sh.crawls) >= crowd
 	s.mu.Unlock()
-	if crowded {
+	if lingers {
 		wait.Sleep(sh.ctx, crowdLinger)
 	}
 	if s.shared.Acquire(sh.ctx, 1) == nil {
