@@ -106,13 +106,6 @@ func (m *cpuMeter) run(ctx context.Context, nap Nap, read func() Cores) {
 	}
 }
 
-// Wait returns the worker's mean wait for a CPU, lately.
-func (m *cpuMeter) Wait() time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.wait
-}
-
 func (m *cpuMeter) report(usage *wire.Usage) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -167,7 +167,7 @@ func wasapiFilters(u user) {
 }
 
 func noDiskForOutputs(in *installation) {
-	in.start(coordinators, "--export-disk", "64KiB") // which older releases needed
+	in.start(coordinators)
 	in.start(workers)
 	in.awaitService()
 	j := in.tenant("large", "").submit(in.web.site("large.test", broad(12000, 0)), `"politeness": {"delay_ms": 0, "connections": 8}`)

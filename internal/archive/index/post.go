@@ -71,13 +71,6 @@ func (e *Entry) ReplayURL() string {
 	return WithMethod(e.URL, e.Method) + "&" + query
 }
 
-// ReplayURL is that of the entry which a POST would have.
-func ReplayURL(url, contentType, body string) string {
-	e := Entry{URL: url}
-	e.SetPost(contentType, body)
-	return e.ReplayURL()
-}
-
 // WithMethod marks a URL as replay tools do, unless the method is empty.
 func WithMethod(url, method string) string {
 	switch {
