@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 
@@ -69,6 +70,9 @@ func explainDamage(p *huma.ErrorModel, err error) {
 func (s *Server) deliver(w http.ResponseWriter, r *http.Request, send func(http.ResponseWriter) error) {
 	held := &heldWriter{ResponseWriter: patientWriter{w}, status: http.StatusOK}
 	err := send(held)
+	if len(held.first) > 0 && givesSoundBeginning(w, r, err) {
+		_ = held.release() // it fails only if the client has gone
+	}
 	switch {
 	case err == nil:
 		_ = held.release() // it fails only if the client has gone
@@ -85,6 +89,13 @@ func (s *Server) deliver(w http.ResponseWriter, r *http.Request, send func(http.
 		}
 		panic(http.ErrAbortHandler) // the way to make net/http reset the stream
 	}
+}
+
+// givesSoundBeginning reports whether a download has met damage, and what lies before that is of use, however little it is.
+// That is so for a crawl's WARC, if the client can resume it and thus learn why it broke off.
+func givesSoundBeginning(w http.ResponseWriter, r *http.Request, err error) bool {
+	isWhole, canResume := r.Header.Get("Range") == "", w.Header().Get("ETag") != ""
+	return pack.IsDamage(err) && !errors.Is(err, archive.ErrIndexDamaged) && path.Base(r.URL.Path) == "warc" && isWhole && canResume
 }
 
 // A heldWriter sends nothing until it has heldBytes, or is released.

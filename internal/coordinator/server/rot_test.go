@@ -108,6 +108,9 @@ func TestEveryWayOutOfADamagedFileNamesItAndWarns(t *testing.T) {
 				if !bytes.HasPrefix(whole, a.raw) || !operator.warnsOfDamage(path) {
 					t.Errorf("%s: %s served a wrong byte, or left no warning", name, way)
 				}
+				if way == path+"/warc" && len(a.raw) == 0 {
+					t.Errorf("%s: %s gave nothing of what lies before the damage", name, way)
+				}
 			})
 		}
 		calls.Go(func() {
