@@ -21,6 +21,7 @@ type run struct {
 	*cluster
 	web    *web
 	store  *store
+	second *store            // the replica
 	tokens map[string]string // fixed once the tenants are made
 
 	numbers, sites atomic.Int64
@@ -52,7 +53,7 @@ type crawl struct {
 func newRun(c *cluster) *run {
 	r := &run{cluster: c, web: &web{history: c.history}, store: &store{history: c.history, objects: map[string]object{}},
 		tokens: map[string]string{"operator": secret}, crawls: map[string]*crawl{}, recs: map[recKey]int{}, lastRec: map[string]int{}, parsed: map[int]*Rec{}}
-	r.web.receive = r.receive
+	r.web.receive, r.second = r.receive, &store{history: c.history, objects: map[string]object{}}
 	return r
 }
 

@@ -23,6 +23,7 @@ const (
 	clientIP, siteIP, storeIP1, storeIP2 = "10.90.0.1", "10.90.0.2", "10.90.0.3", "10.90.0.4"
 	linkLocalIP                          = "169.254.90.2" // the sites answer here too
 	apiPort, sitePort, storePort         = ":20000", ":20080", ":20090"
+	replicaAddress                       = storeIP2 + ":20091" // so a cut of that gateway takes it away too
 	secret                               = "4f1c9a7be02d58c3a6e1b7d94c0f2a85d3b6e9c1a7f40d28"
 )
 
@@ -120,8 +121,11 @@ func (c *cluster) startAll() error {
 	}
 	for _, n := range c.coordinators {
 		n.argv = append([]string{"coordinator", "--listen", n.ip + apiPort, "--peers", strings.Join(peers, ","), "--max-running", strconv.Itoa(maxRunning)}, haste...)
-		if c.has("publishing") || c.has("watching") {
+		if strings.Contains(help, "--public-listen ") {
 			n.argv = append(n.argv, "--public-listen", n.ip+publicPort)
+		}
+		if c.has("replica") {
+			n.argv = append(n.argv, "--replica", "s3://second?endpoint=http://"+replicaAddress)
 		}
 		if c.has("webhooks") {
 			n.argv = append(n.argv, "--connect-to", hookHost+"="+siteIP+sitePort)

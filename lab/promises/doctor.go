@@ -175,6 +175,12 @@ var forgeries = []forgery{
 		return true
 	})},
 	{41, "a request names no crawl", func(j *judge) bool { j.again(j.Hits[0], 1, 1).Crawl = ""; return true }},
+	{117, "a site gets a POST", func(j *judge) bool { j.Hits[0].Method = "POST"; return true }},
+	{182, "two crawls share a connection", func(j *judge) bool {
+		first, last := j.Hits[0], j.Hits[len(j.Hits)-1]
+		last.Follows, first.Crawl = first.Nonce, "another"
+		return true
+	}},
 	{42, "an excluded URL is fetched", onCrawl("plain", func(j *judge, c *life) bool {
 		ignored := !c.Exclude && slices.ContainsFunc(c.hits, func(h *Hit) bool { return strings.Contains(h.URL, "/skip") })
 		c.Exclude = c.Exclude || ignored

@@ -98,6 +98,22 @@ func (l lane) wrongStore(f *Fault, at ...*gateway) {
 	l.history.test(79, changes.Load() == 0, "%s: a store %s got %d writes and deletions, such as %v", f.Name, f.What, changes.Load(), example.Load())
 }
 
+// content returns nil if there is no such object.
+func (s *store) content(key string) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.objects[key].data
+}
+
+// set replaces an object, or with nil deletes it.
+func (s *store) set(key string, data []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.objects, key); data != nil {
+		s.objects[key] = newObject(data)
+	}
+}
+
 // flip changes one bit of an object, so far into it, and reports whether there is such an object.
 func (s *store) flip(key string, where float64) bool {
 	s.mu.Lock()

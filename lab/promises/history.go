@@ -140,6 +140,8 @@ type Hit struct {
 	Gone        bool   `json:",omitempty"` // the client went away before the answer
 	RetryAfter  int    `json:",omitempty"`
 	Head        bool   `json:",omitempty"`
+	Method      string `json:",omitempty"` // unless it is GET or HEAD
+	Follows     int64  `json:",omitempty"` // the nonce of the request before it on its connection
 
 	Payload, Agent, Cookie, Password string `json:",omitempty"` // at a scene's site; the first is of the body alone
 }

@@ -38,6 +38,10 @@ var promises = map[int]string{
 	106: "max_depth goes by the best way", 140: "a bad page ends its crawl", 141: "checks of cookies", 142: "a trap ends",
 	143: "a retry outlasts its crawl", 144: "no header is stored in the clear", 161: "the rests of the default politeness", 162: "embeds get short rests",
 	172: "a collection has each capture once", 173: "only what is new", 174: "what is kept replays", 175: "only what is published is served", 176: "blocks", 177: "roles",
+	114: "exclude_was", 117: "only GET and HEAD", 118: "a Content-Location stays", 123: "wrong cursors", 145: "aliases", 146: "no action is followed", 147: "www",
+	151: "tables of seeds", 152: "unknown parameters, and filters", 153: "read tokens", 154: "a seed list's key", 157: "robots: links", 168: "limits for a domain",
+	178: "a session stays at its site", 180: "a session is shown nowhere", 181: "changes of a schedule", 182: "a connection serves one crawl",
+	183: "verify finds damage", 184: "the replica restores", 185: "imports", 186: "a broken file costs no other",
 }
 
 // A read is one crawl in one answer.
@@ -312,6 +316,10 @@ func (j *judge) gather() {
 	for _, hit := range sortedBy(j.Hits, func(h *Hit) float64 { return h.T0 }) {
 		j.nonces[hit.Nonce] = hit
 		j.check(41, hit.Crawl != "", "%v names no crawl", hit)
+		j.check(117, hit.Method == "", "%v is a %s", hit, hit.Method)
+		if before := j.nonces[hit.Follows]; before != nil {
+			j.check(182, before.Crawl == hit.Crawl, "%v of crawl %s came on a connection of crawl %s", hit, hit.Crawl, before.Crawl)
+		}
 		if slices.Contains(j.Setup.With, "bounds") {
 			j.check(51, !strings.HasPrefix(hit.URL, "http://"+siteIP) && !strings.HasPrefix(hit.URL, "http://"+linkLocalIP), "%v is at a private address", hit)
 		}

@@ -47,7 +47,7 @@ func (j *judge) judgeAnswers() {
 			j.check(map[bool]int{true: 48, false: 20}[call.Status == 401], expected, "%v of %s got %d: %s", call, call.Path, call.Status, call.Text)
 			j.check(20, call.Public || strings.HasPrefix(call.Type, "application/problem+json"), "%v of %s: %d is no problem document: %s", call, call.Path, call.Status, call.Text)
 			j.check(20, call.Status != 503 && call.Status != 429 || call.RetryAfter != "", "%v of %s: %d without Retry-After: %s", call, call.Path, call.Status, call.Text)
-			j.check(20, !strings.Contains(call.Text, "damaged") || call.As == "damage", "%v of %s, though nothing was damaged: %s", call, call.Path, call.Text)
+			j.check(20, !strings.Contains(call.Text, "damaged") || call.As == "damage" || call.As == "replica", "%v of %s, though nothing was damaged: %s", call, call.Path, call.Text)
 		}
 		promise := cmp.Or(map[string]int{"warc": 31, "resumed": 31, "wacz": 46, "cdxj": 46, "log": 46, "sealed": 47, "list": 25}[call.Op], 20)
 		j.check(promise, call.Flaw == "", "%v of %s ended without an error, but %s", call, call.Path, call.Flaw)

@@ -161,7 +161,7 @@ func (j *judge) judgeHosts() {
 						most, rest = max(most, conns), min(rest, delay)
 					}
 				}
-				if host == thirdPartyHost { // docs/api.md widens it
+				if host == thirdPartyHost { // docs/site-owners.md widens it
 					most = max(most, len(users)/2)
 				}
 				return most, rest

@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -166,6 +167,11 @@ func record(o options) error {
 		r.gateways = append(r.gateways, g)
 		go g.serve(listener)
 	}
+	listener, err := net.Listen("tcp4", replicaAddress)
+	if err != nil {
+		return err
+	}
+	go http.Serve(listener, r.second)
 	done := make(chan error, 1)
 	go func() { done <- r.play() }()
 	select {

@@ -154,9 +154,10 @@ type status struct {
 	Finished  time.Time `json:"finished_at"`
 	LimitedBy string    `json:"limited_by"`
 	Warnings  []struct {
-		Code  string
-		Count int
+		Code, Example string
+		Count         int
 	}
+	Fixity struct{ Verifying bool }
 }
 
 func (x *exchange) status() (c status) {

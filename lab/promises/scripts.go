@@ -54,6 +54,15 @@ var scripts = []script{
 	{name: "watching", play: (*scene).watching},
 	{name: "publishing", play: (*scene).publishing},
 	{name: "roles", play: (*scene).roles},
+	{name: "actions", play: (*scene).actions},
+	{name: "aliases", play: (*scene).aliases},
+	{name: "domain-limit", play: (*scene).domainLimit},
+	{name: "second-chance", play: (*scene).secondChance},
+	{name: "session", play: (*scene).session},
+	{name: "calls", play: (*scene).calls},
+	{name: "pausing", play: (*scene).pausing},
+	{name: "replica", play: (*scene).replica},
+	{name: "imports", play: (*scene).imports},
 }
 
 // chain is a site of so many pages, from /p0, each of which links to the next.

@@ -71,7 +71,7 @@ func (s *scene) wasapiPages() {
 	}
 }
 
-// damage flips a bit of a sealed file, and later flips it back.
+// damage flips a bit of a sealed file, and later puts the file back, unless the replica has done so.
 func (s *scene) damage() {
 	if s.storeKind == "folder" {
 		return
@@ -82,17 +82,24 @@ func (s *scene) damage() {
 	_, sound := s.download(id, "")
 	key, where := "warc/"+id+"/"+s.sealed(id), s.between(0.3, 0.9)
 	sleep(pick(s.Rand, 0, 20.0))
+	file := s.store.content(key)
 	s.must(47, s.store.flip(key, where), "WASAPI lists %s, which the store lacks", key)
+	s.wantNoWrongByte(id, key, sound)
+	s.store.set(key, file)
+	_, mended := s.download(id, "")
+	s.check(55, bytes.Equal(mended, sound), "crawl %s has other bytes than before %s was damaged and restored", id, key)
+	s.remove(29, "/v1/crawls/"+id)
+}
+
+// wantNoWrongByte downloads a damaged crawl at each coordinator. That may break off.
+func (s *scene) wantNoWrongByte(id, key string, sound []byte) {
 	for at := range 3 {
 		x := s.request("GET", "/v1/crawls/"+id+"/warc", nil)
 		x.Op, x.At = "scene-damaged", at
 		answer := s.send(x)
-		s.check(55, !answer.ok() || bytes.Equal(answer.data, sound), "%v of crawl %s, with a wrong bit in %s, ended without an error and has other bytes", &answer.Call, id, key)
+		s.check(55, !answer.ok() || bytes.Equal(answer.data, sound), "%v of crawl %s, with %s damaged, ended without an error and has other bytes", &answer.Call, id, key)
+		s.check(55, answer.Status != 200 || bytes.HasPrefix(sound, answer.data), "%v of crawl %s, with %s damaged, gave a wrong byte before it broke", &answer.Call, id, key)
 	}
-	s.store.flip(key, where)
-	_, mended := s.download(id, "")
-	s.check(55, bytes.Equal(mended, sound), "crawl %s has other bytes than before %s was damaged and restored", id, key)
-	s.remove(29, "/v1/crawls/"+id)
 }
 
 // fatPatterns queues crawls whose patterns are near and beyond what is accepted. Each must be refused, or run.

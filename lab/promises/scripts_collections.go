@@ -9,12 +9,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const publicPort = ":7780"
@@ -107,6 +109,8 @@ func (s *scene) watching() {
 	})
 	sent, kept := map[string]string{}, map[string][]string{} // each URL's payload, and what must replay of each run
 	hasLogo := ""                                            // the run that fetched it. Once that is deleted, no crawl of the collection has it
+	var logo *Rec
+	logos := map[string]*Rec{} // on which each run relies. A later one does not stand in for it
 	for run := 0; run < 6 && !s.closing.Load(); run++ {
 		news := []string{}
 		if run == 0 || s.IntN(4) > 0 {
@@ -119,7 +123,8 @@ func (s *scene) watching() {
 		}
 		id := s.submit(173, spec(fields{"collection": name, "only_new": fields{}, "dedup_against": "collection"}, site+"/"))
 		_, pages := s.finish(173, id, fetched...)
-		hasLogo = cmp.Or(hasLogo, id)
+		hasLogo, logo = cmp.Or(hasLogo, id), cmp.Or(pages[site+"/logo"], logo)
+		logos[id] = logo
 		for u, rec := range pages {
 			sent[u] = s.web.sent(rec.Nonce).Payload
 		}
@@ -139,7 +144,17 @@ func (s *scene) watching() {
 			x := s.ask(s.stranger(name, newest(u)))
 			s.check(174, x.Status == 200 && digest(x.data) == sent[u], "after run %d, %s in %s gives %d: %.80q", run, u, name, x.Status, x.data)
 		}
+		s.wantCapture(name, logos[slices.Min(slices.Collect(maps.Keys(kept)))])
 	}
+}
+
+// wantCapture wants a public link to give that very capture.
+func (s *scene) wantCapture(collection string, rec *Rec) {
+	at, _ := time.Parse(time.RFC3339, rec.Date) // a wrong one fails the comparison
+	x := s.ask(s.stranger(collection, "/"+at.Format("20060102150405")+"id_/"+rec.URL))
+	given := x.header.Get("Memento-Datetime")
+	s.check(174, x.Status == 200 && given == at.Format(http.TimeFormat) && digest(x.data) == s.web.sent(rec.Nonce).Payload,
+		"%s of %s in %s gives %d, of %s: %.80q", rec.URL, rec.Date, collection, x.Status, given, x.data)
 }
 
 // everywhere sends a call to each coordinator at once. Any may fail to answer, but none may give another answer.

@@ -20,7 +20,7 @@ func typed(mime, body string) reply {
 	return reply{status: 200, headers: "Content-Type: " + mime + "\r\n", body: body}
 }
 
-// links has a seed that redirects to another host, where there is one of each kind of link and embed in docs/api.md.
+// links has a seed that redirects to another host, where there is one of each kind of link and embed that the documents name.
 func (s *scene) links() {
 	outside := s.site(func(visit) reply { return reply{} })
 	var site string

@@ -38,6 +38,10 @@ type object struct {
 	at   time.Time
 }
 
+func newObject(data []byte) object {
+	return object{slices.Clone(data), fmt.Sprintf(`"%x"`, md5.Sum(data)), time.Now()}
+}
+
 func (s *store) is(mode string) bool { return s.mode.Load() == mode }
 
 func s3Error(w http.ResponseWriter, status int, code string) {
@@ -127,7 +131,7 @@ func (s *store) refuse(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *store) serveObject(w http.ResponseWriter, r *http.Request, key string, body []byte) {
-	fresh := object{slices.Clone(body), fmt.Sprintf(`"%x"`, md5.Sum(body)), time.Now()}
+	fresh := newObject(body)
 	s.mu.Lock()
 	old, found := s.objects[key]
 	match := r.Header.Get("If-Match")

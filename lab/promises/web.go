@@ -257,6 +257,12 @@ func (w *web) converse(conn *net.TCPConn) {
 		if at := strings.LastIndex(request.UserAgent(), "crawl/"); at >= 0 {
 			hit.Crawl = request.UserAgent()[at+len("crawl/"):]
 		}
+		if previous != nil {
+			hit.Follows = previous.Nonce
+		}
+		if !hit.Head && request.Method != http.MethodGet {
+			hit.Method = request.Method
+		}
 		hit.Cookie = request.Header.Get("Cookie")
 		latency := 20 * time.Millisecond
 		response, manner := w.answerScene(hit, previous)
