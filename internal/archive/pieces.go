@@ -151,6 +151,9 @@ func eachPiece(file *wire.SealedFile, read PieceReader, add func(Piece)) error {
 		}
 	}
 	for _, span := range list.Spans {
+		if pack.IsImported(span.Ref.Object) && !pack.IsExtent(span.Ref.Object) { // It is checked whole, as a piece of its imported file.
+			continue
+		}
 		add(Piece{Ref: span.Ref, Shared: span.Ref.Object != OwnObject(file)})
 	}
 	if file.Index == nil {

@@ -33,6 +33,9 @@ type item interface {
 
 // walk visits the wanted items of a crawl, in the order of their keys.
 func (k *keeper) walk(ctx context.Context, c ledger.Crawl, wanted func(item) (bool, error), visit func(item) error) error {
+	if err := walkImport(c.Head.GetPosition().GetImport(), k.reader(ctx), wanted, visit); err != nil {
+		return err
+	}
 	return archive.Walk(c.Files, k.reader(ctx), func(it archive.Item) (bool, error) { return wanted(it) }, func(it archive.Item) error { return visit(it) })
 }
 

@@ -94,7 +94,7 @@ func (u *Upload) Read(p []byte) (int, error) {
 	n, err := u.body.Read(p)
 	u.workFrom = time.Now().Add(-time.Duration(n)) // Receiving a byte takes about a nanosecond.
 	if u.opaque {
-		u.workFrom, err = time.Time{}, cmp.Or(u.pay(time.Duration(2*n)), err)
+		u.workFrom, err = time.Time{}, cmp.Or(u.pay(time.Duration(3*n)), err)
 	} else if n == 0 {
 		u.workFrom = time.Time{}
 	} else if err == io.EOF {

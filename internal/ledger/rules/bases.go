@@ -45,6 +45,9 @@ func (t *Tx) isBase(doomed Crawl) bool {
 // mayBeNeeded is false if no crawl in the catalog follows or needs one, and none in the ledger can need it.
 // It takes the LastRetirement from before the catalog was found to have none, or else -1.
 func (t *Tx) mayBeNeeded(doomed Crawl, asked int64) bool {
+	if doomed.Spec.IsImport() {
+		return false
+	}
 	if len(t.catalog.needers[doomed.ID]) > 0 || len(t.catalog.readers[doomed.Record.Tenant]) > 0 {
 		return true
 	}

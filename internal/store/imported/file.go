@@ -38,18 +38,29 @@ func patiently(ctx context.Context, call func(context.Context) error) (err error
 	return err
 }
 
+// Twin returns where the second copy of a list lies. Without the lists no file could be found.
+func Twin(list *wire.Ref) *wire.Ref {
+	return &wire.Ref{Object: list.Object + ".twin", Length: list.Length, Crc: list.Crc}
+}
+
 func write(ctx context.Context, s store.Store, name string, m proto.Message) (*wire.Ref, error) {
 	data, err := proto.Marshal(m)
 	if err != nil {
 		return nil, err
 	}
 	w := pack.NewWriter(name)
-	return w.Section(data), patiently(ctx, func(ctx context.Context) error { return w.Upload(ctx, s) })
+	ref := w.Section(data)
+	return ref, patiently(ctx, func(ctx context.Context) error {
+		return cmp.Or(w.Upload(ctx, s), store.Write(ctx, s, Twin(ref).Object, data))
+	})
 }
 
 func read(ctx context.Context, s store.Store, ref *wire.Ref, into proto.Message) error {
 	return patiently(ctx, func(ctx context.Context) error {
 		data, err := pack.Read(ctx, s, ref)
+		if pack.IsDamage(err) {
+			data, err = pack.Read(ctx, s, Twin(ref))
+		}
 		if err == nil && proto.Unmarshal(data, into) != nil {
 			err = &pack.Damage{Place: ref, Cause: pack.ErrDamaged}
 		}

@@ -2,7 +2,6 @@ package imported
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/store"
@@ -56,7 +55,7 @@ func with[T any](list []T, i int64, element T) []T {
 func (l *List) SetPage(ctx context.Context, name string, n int64, files []*wire.ImportFile) error {
 	ref, err := write(ctx, l.store, name, &wire.ImportList{Files: files})
 	if err == nil {
-		l.root.Pages, l.Written = with(l.root.Pages, n, ref), l.Written+ref.Length
+		l.root.Pages, l.Written = with(l.root.Pages, n, ref), l.Written+2*ref.Length
 	}
 	return err
 }
@@ -73,45 +72,6 @@ func (l *List) Set(ctx context.Context, name string, file *wire.ImportFile) erro
 // Save stores the root, under a name that is new.
 func (l *List) Save(ctx context.Context, name string) (*wire.Ref, error) {
 	ref, err := write(ctx, l.store, name, &l.root)
-	l.Written += ref.GetLength()
+	l.Written += 2 * ref.GetLength()
 	return ref, err
-}
-
-// Objects yields every object that an import needs, whole. It reads none before it has yielded it.
-func Objects(ctx context.Context, s store.Store, state *wire.Import) iter.Seq2[*wire.Ref, error] {
-	return func(yield func(*wire.Ref, error) bool) {
-		if state.GetFiles() == 0 || state.List != nil && !yield(state.List, nil) {
-			return
-		}
-		l, err := ReadList(ctx, s, state)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		for n := range max(len(l.root.Pages), 1) {
-			if state.List != nil && !yield(l.root.Pages[n], nil) {
-				return
-			}
-			files, err := l.Page(ctx, int64(n))
-			if err != nil && !yield(nil, err) {
-				return
-			}
-			for _, file := range files {
-				if file.Pieces != nil && !objectsOf(ctx, s, file, yield) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func objectsOf(ctx context.Context, s store.Store, file *wire.ImportFile, yield func(*wire.Ref, error) bool) bool {
-	if !yield(file.Pieces, nil) {
-		return false
-	}
-	f, err := Open(ctx, s, file)
-	if err != nil {
-		return yield(nil, err)
-	}
-	return !slices.ContainsFunc(f.pieces, func(piece *wire.Span) bool { return !yield(piece.Ref, nil) })
 }
