@@ -17,9 +17,11 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
 // oldURL is long, so that a few hundred captures make several commits.
@@ -210,6 +212,40 @@ func TestImportsKeepToRolesAndQuotas(t *testing.T) {
 		n.call("POST /v1/imports", fmt.Sprintf(`{"wasapi": %q, "collection": "news", "delay_ms": 30000}`, o.url("/list/0")), &list)
 		if n.awaitImport(&list, crawl.Paused); *list.Reason != crawl.ReasonQuota {
 			n.Errorf("it is paused for %s", *list.Reason)
+		}
+	})
+}
+
+func TestAllThatAnImportKeepsIsRestoredFromTheReplica(t *testing.T) {
+	t.Parallel()
+	files := map[string]string{"gzip": oldWARC("gzip", "response", 5, true), "junk": "Dear reader", "plain": oldWARC("plain", "response", 5, false)}
+	policy := upkeep.DefaultPolicy()
+	policy.KeepEnded = 10 * second
+	inNewsroom(t, policy, func(n *newsroom) {
+		n.fixity.Replica = &fixity.Replica{Store: storetest.New(), Name: "second"}
+		n.restart("c0")
+		var c api.Crawl
+		n.call("POST /v1/imports", fmt.Sprintf(`{"wasapi": %q, "collection": "news"}`, n.offer(files).url("/list/0")), &c)
+		n.awaitImport(&c, crawl.Finished)
+		n.await("all is sealed", func() bool { time.Sleep(10 * second); return n.storedBytes("data/") == 0 })
+		verify := func() api.Verification {
+			n.call("POST /v1/crawls/"+c.ID+"/verify", "", nil)
+			n.await("it is verified", func() bool { n.awaitImport(&c, crawl.Finished); return !c.Fixity.Verifying })
+			return *c.Fixity.Verified
+		}
+		verify() // This leaves a copy of everything.
+		for _, harm := range []func(string){func(name string) { check(n.store.Delete(n.ctx, name)) }, func(name string) { n.store.Corrupt(name, 4) }} {
+			for _, object := range n.store.Objects() {
+				if strings.HasPrefix(object.Name, "warc/") {
+					harm(object.Name)
+				}
+			}
+			if found := verify(); found.Damaged > 0 || found.Restored == 0 {
+				n.Errorf("the check found %+v", found)
+			}
+			n.wantImported(c.ID, files, "gzip done 5, junk broken 0, plain done 5")
+			n.wantOld("gzip", 1998, 5)
+			n.wantOld("plain", 1998, 5)
 		}
 	})
 }

@@ -31,6 +31,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
@@ -143,6 +144,7 @@ type newsroom struct {
 	kv      *ledgertest.Cluster
 	store   *storetest.Store
 	policy  upkeep.Policy
+	fixity  fixity.Options
 	started int
 	kills   map[string]func()
 	dead    sync.Map // processes
@@ -196,7 +198,7 @@ func (n *newsroom) restart(node string) {
 	n.kills[node] = func() { n.dead.Store(id, true); cancel(); server.Stop() }
 	switch node[0] {
 	case 'c':
-		c := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: network, Upkeep: n.policy, OperatorToken: "operator", Log: log})
+		c := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: network, Upkeep: n.policy, Fixity: n.fixity, OperatorToken: "operator", Log: log})
 		c.Register(server)
 		n.api, n.public = c.Server().Handler(prometheus.NewRegistry()), c.NewPublic()
 		kv := n.kv.Client(uint64(n.started))

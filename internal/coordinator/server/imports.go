@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/imported"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -172,7 +173,9 @@ func (s *Server) ImportFile(ctx context.Context, caller Caller, in FileToImport)
 	if err != nil {
 		return c, err
 	}
-	err = imported.Store(ctx, s.cfg.Store, imported.FilePrefix(c.ID, 0)+"upload", body, file)
+	arriving, cancel := context.WithTimeout(ctx, rules.UploadTime)
+	defer cancel()
+	err = imported.Store(arriving, s.cfg.Store, imported.FilePrefix(c.ID, 0)+"upload", body, file)
 
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()

@@ -144,6 +144,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "check the catalog", checkInterval, strays.checkCatalog) })
 	loops.Go(func() error { return k.repeat(ctx, "move webhooks' backlogs", retireInterval, k.moveBacklogs) })
 	loops.Go(func() error { return k.repeat(ctx, "delete delivered events", strayListsEvery, k.sweepBacklogs) })
+	loops.Go(func() error {
+		return k.repeat(ctx, "delete abandoned uploads", strayListsEvery, func(ctx context.Context) error { return k.deleteAbandonedUploads(ctx, pruner.catalog) })
+	})
 	lists := &listSweeper{cfg: k.cfg}
 	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })
 	return loops.Wait()

@@ -5,6 +5,8 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -71,4 +73,17 @@ func (a *Admission) CompleteUpload(id, request string, file *wire.ImportFile) (s
 	}
 	a.noteRequest(request, record.Tenant, id)
 	return id, nil
+}
+
+// UploadTime is how long a file may take to arrive.
+const UploadTime = 24 * time.Hour
+
+// AbandonedUploads returns the imports whose coordinator has failed while their file was arriving.
+func (s *State) AbandonedUploads(now time.Time) (ids []string) {
+	for _, id := range slices.Concat(s.lists[listKey{"", crawl.Paused}], s.lists[listKey{"", crawl.Cancelled}]) {
+		if c := s.crawls[id]; c.awaitsUpload() && now.Sub(time.Unix(0, c.record.Created)) > UploadTime+time.Hour {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

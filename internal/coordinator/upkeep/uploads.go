@@ -1,0 +1,21 @@
+package upkeep
+
+import (
+	"context"
+
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+)
+
+// deleteAbandonedUploads removes what no tenant is charged for.
+func (k *Keeper) deleteAbandonedUploads(ctx context.Context, crawls catalog.Catalog) error {
+	for _, id := range k.cfg.Ledger.AbandonedUploads() {
+		c, err := k.cfg.Ledger.Cancel(ctx, id)
+		if err == nil && c.Head.Position.GetImport().GetFiles() == 0 {
+			err = crawls.Delete(ctx, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
