@@ -64,6 +64,9 @@ func (a *Admission) CompleteUpload(id, request string, file *wire.ImportFile) (s
 	} else if err != nil {
 		return "", err
 	}
+	if limits := a.tenant(c.record.Tenant).GetLimits(); limits != nil && limits.MaxBytes != nil && a.stored[c.record.Tenant]+file.Size >= *limits.MaxBytes {
+		return "", fmt.Errorf("%w: the tenant's max_bytes no longer leaves room for the file; delete some crawls", ErrRefused)
+	}
 	record, head := proto.CloneOf(c.record), copyHead(c.head)
 	head.Position = &wire.Position{Import: &wire.Import{Files: 1, Taken: 1, Open: []*wire.ImportFile{file}, Bytes: file.Size, StoredBytes: file.Size}}
 	if a.moved[id] = true; c.state() == crawl.Suspended {

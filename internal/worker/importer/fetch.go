@@ -98,13 +98,17 @@ func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) e
 	}})
 }
 
-// take stores the next file, or warns that it cannot be had. If its server fails for the list too, that is not the file's fault.
+// take stores the next file, or warns that it cannot be had. If its server fails for the list too, or has for the file before, that is not the file's fault.
 func (j *job) take(ctx context.Context, s *source, file *wire.ImportFile) error {
 	listedBytes, err := file.Size, blameSource("it has no http or https location")
 	for i := 0; i < len(file.Locations) && errors.As(err, new(sourceError)); i++ {
 		err = s.get(ctx, file.Locations[i], func(body io.Reader) error { return j.store(ctx, file, body) })
 	}
-	if errors.As(err, new(sourceError)) {
+	failure, failed := errors.AsType[sourceError](err)
+	if failure.tries == troubleTries && s.troubled {
+		return blameSource("%s: %w", file.Name, err)
+	}
+	if s.troubled = failure.tries == troubleTries; failed {
 		file.Problem = wire.ErrorText(err)
 		if _, err = j.clearAttempts(ctx, file); err == nil {
 			_, err = s.page(ctx, s.list)
@@ -172,11 +176,11 @@ func (j *job) store(ctx context.Context, file *wire.ImportFile, body io.Reader) 
 	if err != nil {
 		return err
 	} else if arrived < max(file.Size, 1) {
-		return sourceError{fmt.Errorf("it has %d bytes, and the list says %d", arrived, file.Size), arrived == file.Size}
+		return sourceError{fmt.Errorf("it has %d bytes, and the list says %d", arrived, file.Size), wrongTries}
 	}
 	for name, h := range hashes {
 		if sum := h.Sum(nil); !spells(file.Checksums[name], sum) {
-			return sourceError{fmt.Errorf("its %s checksum is %x, and the list says %s", name, sum, file.Checksums[name]), false}
+			return sourceError{fmt.Errorf("its %s checksum is %x, and the list says %s", name, sum, file.Checksums[name]), wrongTries}
 		}
 	}
 	file.Size, file.Sha256, file.Pieces = stored.Size, stored.Sha256, stored.Pieces

@@ -36,28 +36,37 @@ import (
 const (
 	maxPageBytes, maxPageFiles = 16 << 20, 20_000
 	maxLocations               = 3
-	// A request is tried so often, after pauses that double.
-	tries, firstPause, longestPause = 4, time.Second, 10 * time.Minute
-	stallTimeout                    = 2 * time.Minute
+	// A request is tried again after pauses that double: for a minute if the server is in trouble, and less often if it sends a wrong file.
+	troubleTries, wrongTries = 7, 3
+	firstPause, longestPause = time.Second, 10 * time.Minute
+	stallTimeout             = 2 * time.Minute
 )
 
 // A sourceError is the server's fault, and not ours.
 type sourceError struct {
 	error
-	final bool // no other try would help
+	tries int // that such a request is worth
 }
 
 func blameSource(format string, args ...any) error {
-	return sourceError{fmt.Errorf(format, args...), true}
+	return sourceError{fmt.Errorf(format, args...), 1}
+}
+
+func troubleUnless(final bool, err error) error {
+	if final {
+		return sourceError{err, 1}
+	}
+	return sourceError{err, troubleTries}
 }
 
 // A source makes one request at a time, with the crawl's delay in between.
 type source struct {
 	list, userAgent string
-	headers         crawl.Headers // only for the list's origin
+	headers         crawl.Headers // see RoundTrip
 	delay           time.Duration
 	transport       http.RoundTripper
 	notBefore       time.Time
+	troubled        bool // the last file was given up for the server's trouble
 }
 
 func newSource(spec *crawl.Spec, dialer *fetch.Dialer, userAgent string) *source {
@@ -70,7 +79,7 @@ func newSource(spec *crawl.Spec, dialer *fetch.Dialer, userAgent string) *source
 	}
 }
 
-// RoundTrip sees each redirect too, so that no other origin gets the password.
+// RoundTrip sees each redirect too, so that no stranger gets the password.
 func (s *source) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header = http.Header{"User-Agent": {s.userAgent}}
@@ -90,14 +99,14 @@ func isSibling(u *url.URL, list string) bool {
 
 // get calls use with a body, and again with another if the failure may pass.
 func (s *source) get(ctx context.Context, url string, use func(body io.Reader) error) (err error) {
-	for try := range tries {
+	for try := range troubleTries {
 		if !wait.Sleep(ctx, time.Until(s.notBefore)) {
 			break
 		}
 		var rest time.Duration
 		rest, err = s.try(ctx, url, use)
 		failure, failed := errors.AsType[sourceError](err)
-		if s.notBefore = time.Now().Add(max(s.delay, rest)); !failed || failure.final || try == tries-1 {
+		if s.notBefore = time.Now().Add(max(s.delay, rest)); !failed || try+1 >= failure.tries {
 			break
 		}
 		s.notBefore = s.notBefore.Add(wait.Backoff(try, firstPause, longestPause))
@@ -116,17 +125,17 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 	}
 	response, err := (&http.Client{Transport: s}).Do(request)
 	if err != nil { // Its URL may be signed, and is not shown.
-		return 0, sourceError{cmp.Or(errors.Unwrap(err), err), errors.Is(err, fetch.ErrRefused)}
+		return 0, troubleUnless(errors.Is(err, fetch.ErrRefused), cmp.Or(errors.Unwrap(err), err))
 	}
 	defer response.Body.Close()
 	if status := response.StatusCode; status != http.StatusOK {
 		seconds, _ := strconv.ParseInt(response.Header.Get("Retry-After"), 10, 32)
 		return min(time.Duration(seconds)*time.Second, longestPause),
-			sourceError{fmt.Errorf("the server answered %d %s", status, http.StatusText(status)), status < 500 && status != http.StatusTooManyRequests}
+			troubleUnless(status < 500 && status != http.StatusTooManyRequests, fmt.Errorf("the server answered %d %s", status, http.StatusText(status)))
 	}
 	body := &counter{Reader: response.Body, count: func(int) error { watchdog.Reset(stallTimeout); return nil }}
 	if err = use(body); err != nil && unlessEOF(body.err) != nil {
-		err = sourceError{fmt.Errorf("it broke off after %d bytes: %w", body.n, body.err), false}
+		err = sourceError{fmt.Errorf("it broke off after %d bytes: %w", body.n, body.err), troubleTries}
 	}
 	return 0, err
 }
