@@ -40,6 +40,10 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	if v := p.checkExcluded(now, t); v != allowed {
 		return v
 	}
+	if p.content.segments.givesUp(t.item.Entry) {
+		p.fail(now, t, crawl.FailFetch, "hundreds of the film's segments before it are missing")
+		return givenUp
+	}
 	if wasForbidden(t) {
 		p.fail(now, t, crawl.FailRobots, "")
 		return givenUp

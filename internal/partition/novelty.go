@@ -28,6 +28,7 @@ type content struct {
 	fetching map[uint64]fetching // by the digests of their names
 	swept    time.Time           // when those that never got an answer were last removed
 	vote     trapVote
+	segments missingSegments
 }
 
 type fetching struct {
@@ -43,7 +44,9 @@ func (p *Partition) restoreContent(log []*wire.LogEntry) {
 	p.content = content{tracker: novelty.New(stored), fetching: map[uint64]fetching{}}
 }
 
-func (c *content) size() int64 { return c.tracker.Bytes() + int64(len(c.fetching))*fetchingBytes }
+func (c *content) size() int64 {
+	return c.tracker.Bytes() + int64(len(c.fetching)*fetchingBytes+len(c.segments)*trackBytes)
+}
 
 // judge returns the links to follow from a page that is being saved, and the page with the trail that they inherit.
 func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links) (crawl.Entry, crawl.Links) {
@@ -55,6 +58,7 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 		return e, links
 	}
 	c := &p.content
+	c.segments.note(e, result.Status)
 	delete(c.fetching, digest(c.tracker.Name(e.URL)))
 	c.tracker.SetOverBudget(p.cfg.Memory.OverBudget())
 	page := novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links}
