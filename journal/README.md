@@ -112,6 +112,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 91 | [Requests as scripts make them](91-requests-as-scripts-make-them.md) |
 | 92 | [Pages get stand-ins for a session's secrets](92-stand-ins-for-a-session.md) |
 | 94 | [Click everything, and fetch only what proves to be content](94-clicks-without-a-network.md) |
+| 122 | [Ask for the whole page first, and other requests that were misjudged](122-misjudged-requests.md) |
 | 95 | [A warm window, frames on demand, and a cgroup for each jail](95-a-warm-window.md) |
 
 | | Indexes, outputs and the dashboard |
@@ -133,6 +134,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 86 | [Any run can be deleted](86-any-run-can-be-deleted.md) |
 | 107 | [Only what is new](107-only-what-is-new.md) |
 | 108 | [Deleting and pruning runs](108-deleting-and-pruning-runs.md) |
+| 121 | [A moved crawl stays a guest where its embeds are needed](121-guests-of-a-collection.md) |
 | 109 | [Runs give way, schedules change, and events wait in the store](109-runs-give-way.md) |
 | 115 | [A late copy, and a new holder's quick probes](115-a-late-copy-and-quick-probes.md) |
 
