@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -30,6 +29,9 @@ func isDamage(err error) bool { return pack.IsDamage(err) }
 
 // DamageMark names an empty object, which says that a Reader has met damage in a crawl. No new revisit then names an original there.
 func DamageMark(crawl string) string { return Folder(crawl) + "damaged" }
+
+// IsLateTable reports whether an object belongs to a table that was made after its file was sealed.
+func IsLateTable(object string) bool { return strings.Contains(object, ".index-") }
 
 // A doubt is damage that the attempts at one read have met.
 type doubt struct {
@@ -69,5 +71,5 @@ func (report DamageReporter) Check(ctx context.Context, err error) error {
 // IsSound reports whether a place that was reported as damaged can be read now.
 func IsSound(ctx context.Context, s store.Store, place *wire.Ref) bool {
 	mayBeInfo := place.Offset == 0 && strings.HasSuffix(place.Object, ".warc.gz") // A file's warcinfo record has only gzip's checksum.
-	return pack.IsSound(ctx, s, place) || mayBeInfo && readMember(ctx, s, place.Object, 0, make([]byte, place.Length), warc.IsInfo) == nil
+	return pack.IsSound(ctx, s, place) || mayBeInfo && readMember(ctx, s, place.Object, 0, make([]byte, place.Length), isInfoOf(place.Object)) == nil
 }

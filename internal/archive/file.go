@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -37,7 +39,7 @@ func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile, damaged
 		return r, nil
 	}
 	err = retry(r.ctx, func(int) error {
-		err := readMember(ctx, s, OwnObject(file), 0, r.info, warc.IsInfo)
+		err := readMember(ctx, s, OwnObject(file), 0, r.info, isInfoOf(file.Object))
 		if isDamage(err) {
 			return &pack.Damage{Place: &wire.Ref{Object: OwnObject(file), Length: file.HeaderBytes}, Cause: err}
 		}
@@ -48,6 +50,12 @@ func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile, damaged
 		return nil, fmt.Errorf("header of %s: %w", file.Object, damaged.Check(ctx, err))
 	}
 	return r, nil
+}
+
+// isInfoOf returns a test for the warcinfo record in a file's own object. That of another file has a sound checksum too.
+func isInfoOf(object string) func([]byte) bool {
+	field := "\r\nWARC-Filename: " + strings.TrimSuffix(path.Base(object), ".own.warc.gz") + "\r\n"
+	return func(data []byte) bool { return warc.IsInfo(data) && bytes.Contains(data, []byte(field)) }
 }
 
 // readMember fills data with whole records of an object, and checks them.

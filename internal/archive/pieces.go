@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
-	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -29,7 +28,7 @@ type Piece struct {
 // IsSound reports whether data is what the piece should hold.
 func (p Piece) IsSound(data []byte) bool {
 	if p.Info {
-		return warc.IsInfo(data)
+		return isInfoOf(p.Object)(data)
 	}
 	return pack.Checksum(0, data) == p.Crc
 }

@@ -71,8 +71,7 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 		return nil, err
 	}
 	if !indexed {
-		_, err = w.Write()
-		return volume, err
+		return volume, store.Write(ctx, s.Store, volume.Parts.Object, list)
 	}
 	// The rows by offset are in order already, so they stay with their files.
 	// Each kind begins at the tables' roots, and in a small table the root is all there is, so those are kept.

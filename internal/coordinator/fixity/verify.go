@@ -56,8 +56,20 @@ func (k *keeper) verify(ctx context.Context, tenant string, end time.Time) (bool
 	if err := b.end(ctx, err); err != nil {
 		return false, err
 	}
-	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged == 0 && pack.AllSealed(c.Head) && len(k.Ledger.Damage(id)) == 0 {
-		_ = k.Store.Delete(ctx, archive.DamageMark(id)) // or later crawls only store more than they need
+	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged == 0 && pack.AllSealed(c.Head) {
+		k.complain(ctx, "clear a sound crawl", k.clear(ctx, id))
 	}
 	return true, k.Term.AdvanceCheck(ctx, id, tenant, check, ended)
+}
+
+// clear lets later crawls use a sound one's pages again. A table that a reader has made is no loss: the next makes another.
+func (k *keeper) clear(ctx context.Context, id string) error {
+	for _, place := range k.Ledger.Damage(id) {
+		if !archive.IsLateTable(place.Object) {
+			return nil
+		} else if err := k.Term.ForgetDamage(ctx, id, place); err != nil {
+			return err
+		}
+	}
+	return k.Store.Delete(ctx, archive.DamageMark(id))
 }
