@@ -49,7 +49,9 @@ func (h *holder) takeCharges() []*memory.Charge {
 
 // commit returns nil if the pages are saved and the partition is still held here.
 func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit) error {
-	if !h.cfg.Session.Starved() { // All its commits are late.
+	if h.cfg.Session.Starved() { // All its commits are late, and what borrowers have stored waits for them.
+		h.cfg.Shipper.Names.UseHeadStart()
+	} else {
 		defer time.AfterFunc(copyIfLate, h.standby.Send).Stop()
 	}
 	hopeless := func(err error) bool {
