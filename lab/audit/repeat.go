@@ -66,7 +66,7 @@ func (s *story) checkOutputs() {
 	}
 	for name, output := range s.Outputs {
 		own := output.Pages
-		if name == record.WithOriginals {
+		if name == record.WithOriginals || name == record.WithoutBase {
 			own = own[:min(len(own), len(s.pages()))]
 			s.checkOriginals(Outputs, name, output.Pages[len(own):])
 		}

@@ -209,6 +209,9 @@ func (d *Driver) Collect(ctx context.Context) error {
 	if err := inParallel(ctx, 8, len(d.tenants), d.checkListing); err != nil {
 		return err
 	}
+	if err := d.deleteBases(ctx); err != nil {
+		return err
+	}
 	d.polls.CloseIdleConnections()
 	d.others.CloseIdleConnections()
 	return ctx.Err()

@@ -26,20 +26,28 @@ func (c *crawl) readOutputs(ctx context.Context) {
 		return
 	}
 	if c.Base != "" {
-		ways[record.WithOriginals] = func(ctx context.Context) ([]byte, error) { return c.output(ctx, "/warc?originals=true") }
+		ways[record.WithOriginals] = c.readWithOriginals
 	}
 	if rand.Float64() < c.driver.Workload.Watch.Outputs {
 		ways["WACZ"], ways["CDXJ"], ways["WASAPI"] = c.readWACZ, c.readByIndex, c.readSealed
 	}
 	c.Outputs = map[string]*record.Archive{}
+	for name, read := range ways {
+		c.readOutput(ctx, name, read)
+	}
+}
+
+func (c *crawl) readOutput(ctx context.Context, name string, read func(context.Context) ([]byte, error)) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for name, read := range ways {
-		warc, err := read(ctx)
-		if c.Outputs[name] = digestArchive(bytes.NewReader(warc), c.Plan.Site.Graph()); err != nil {
-			c.Outputs[name].Flaws = []string{err.Error()}
-		}
+	warc, err := read(ctx)
+	if c.Outputs[name] = digestArchive(bytes.NewReader(warc), c.Plan.Site.Graph()); err != nil {
+		c.Outputs[name].Flaws = []string{err.Error()}
 	}
+}
+
+func (c *crawl) readWithOriginals(ctx context.Context) ([]byte, error) {
+	return c.output(ctx, "/warc?originals=true")
 }
 
 func (c *crawl) output(ctx context.Context, suffix string) ([]byte, error) {

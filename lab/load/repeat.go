@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/lab/internal/wait"
+	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/workload"
 )
 
@@ -25,16 +26,26 @@ func (c *crawl) begin(ctx context.Context) bool {
 	default:
 		await(ctx, c.before.settled)
 	}
-	if ctx.Err() != nil || c.before.id() == "" || !c.submit(ctx) {
-		return false
-	}
-	if c.Plan.How != workload.Retry {
-		r := c.before.request("delete", http.MethodDelete, "")
-		if a := c.driver.persist(ctx, r, nil); a.status != http.StatusConflict && ctx.Err() == nil {
-			c.driver.surprise(r, a)
+	return ctx.Err() == nil && c.before.id() != "" && c.submit(ctx)
+}
+
+// deleteBases deletes the first crawl of each chain, and reads the next with its originals again, which must all have stayed.
+func (d *Driver) deleteBases(ctx context.Context) error {
+	var heirs []*crawl
+	for _, c := range d.crawls {
+		if c.Outputs[record.WithOriginals] == nil || c.before == nil || c.before.ID != c.Base || c.before.Base != "" || !c.before.last().Ended() {
+			continue
 		}
+		r := c.before.request("delete", http.MethodDelete, "")
+		if a := d.persist(ctx, r, nil); a.status != http.StatusNoContent {
+			d.surprise(r, a)
+		}
+		heirs = append(heirs, c)
 	}
-	return true
+	return inParallel(ctx, 8, len(heirs), func(ctx context.Context, i int) error {
+		heirs[i].readOutput(ctx, record.WithoutBase, heirs[i].readWithOriginals)
+		return nil
+	})
 }
 
 // A schedule is shared by its runs. The first of them creates it.

@@ -72,6 +72,9 @@ type Crawl struct {
 // WithOriginals names the output that has a crawl's own records, and then the originals of its revisits.
 const WithOriginals = "the download with originals"
 
+// WithoutBase is the same download, once the crawl that had the originals is deleted.
+const WithoutBase = "the download with originals, after its base was deleted"
+
 // An Event is a request with a good signature at the receiver of a webhook.
 type Event struct {
 	Received  time.Duration
