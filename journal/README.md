@@ -124,6 +124,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 105 | [The text of pages](105-the-text-of-pages.md) |
 | 106 | [Small downloads waited for polls](106-small-downloads.md) |
 | 110 | [Links to cite](110-links-to-cite.md) |
+| 120 | [An import is a crawl, and its records stay in their files](120-an-import-is-a-crawl.md) |
 | 113 | [The dashboard in its users' words](113-the-dashboard-in-its-users-words.md) |
 
 | | Crawls that repeat |
