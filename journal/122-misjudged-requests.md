@@ -16,7 +16,7 @@ So those can still be saved as the script got them. A script that pastes the ans
 ## Smaller faults
 | fault | what was done |
 |---|---|
-| a button's `onclick="location=..."` was withheld by the browser, and followed by the search for links | that search leaves a button to the browser if it hands a program a number. Leaving all would cost old sites their menus |
+| a button's `onclick="location=..."` was withheld by the browser, and followed by the search for links | that search leaves a button to the browser if it hands a program a number, and no word says that it shows something. Leaving all would cost old sites their menus |
 | consent was reported by GET | a notice's request is a report if its answer is read as text and never shown, or if it is named for consent. The page still gets a decoy, so what it loads next is found |
 | `get_and_bump` passed for a read | an unknown word after "and" or "then" may be a verb |
 | base64 fell into words too short to be hidden | it is replaced whole, in each of its escaped spellings |

@@ -27,6 +27,9 @@ const (
 	showingWords = "open pop win show view go nav jump load link redirect page url zoom assign"
 )
 
+// contentWords in a function's name or in a URL say that a button only shows something.
+const contentWords = "open pop show view page detail article story news photo image gallery archive"
+
 // hopByExtension returns how the file that a reference names is followed, or zero if it does not look like one.
 func hopByExtension(ref []byte) crawl.Hop {
 	if end := bytes.IndexAny(ref, "?#"); end >= 0 {
@@ -111,7 +114,7 @@ func (t *lastTokens) navigates() bool {
 
 func (f *Finder) reportWritten(ref, callee []byte, navigates bool) {
 	switch hop := hopByExtension(ref); {
-	case f.leavesToBrowser(ref, hop):
+	case f.leavesToBrowser(ref, hop) && !mentions(callee, contentWords) && !mentions(ref, contentWords):
 	case navigates && len(ref) > 0:
 		f.report(ref, crawl.HopLink)
 	case isProse(ref), mentions(callee, actingWords), string(callee) == "ga":

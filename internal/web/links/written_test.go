@@ -27,8 +27,8 @@ func TestURLsThatAreWrittenOutForScriptsAndPlugInsAreFollowed(t *testing.T) {
 
 func TestAButtonThatMayActOnSomethingIsLeftToTheBrowser(t *testing.T) {
 	const page = `<button onclick="location.href='qux/3'"></button><INPUT type=button onclick="location='qux.php?id=3'">
-		<button onclick="location='a'"></button><button onclick="location='3.html'"></button><tr onclick="location='b/3'">`
-	for unrendered, want := range map[bool]string{false: "L:a L:3.html L:b/3", true: "L:qux/3 L:qux.php?id=3 L:a L:3.html L:b/3"} {
+		<button onclick="location='a'"></button><button onclick="location='story/3'; window.open('c/3')"></button><button onclick="location='3.html'"></button><tr onclick="location='b/3'">`
+	for unrendered, want := range map[bool]string{false: "L:a L:story/3 L:c/3 L:3.html L:b/3", true: "L:qux/3 L:qux.php?id=3 L:a L:story/3 L:c/3 L:3.html L:b/3"} {
 		if got, _ := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(page), Unrendered: unrendered}); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
