@@ -153,10 +153,17 @@ func (s *scene) secondChance() {
 	}
 	other, _ := s.newCollection(174, "public")
 	s.want(172, s.api("PATCH", "/v1/crawls/"+runs[1], fields{"collection": other}), 200)
-	s.wantCapture(other, logo)
+	moved := now()
+	sleep(pick(s.Rand, 0, 2.0))
 	s.remove(174, "/v1/crawls/"+runs[0])
-	sleep(pick(s.Rand, 0, 30.0)) // so that garbage is collected
-	s.wantCapture(other, logo)
+	// The contract gives captures five seconds to reach a collection. Faults may cost more time.
+	s.until(func() bool {
+		return s.ask(s.stranger(other, newest(logo.URL))).Status == 200 || now() > moved+5 && !s.stormBegun.Load()
+	})
+	for _, wait := range []float64{0, 30} { // before and after garbage is collected
+		sleep(wait)
+		s.wantCapture(other, logo)
+	}
 }
 
 // session signs a crawl in. Its pages embed another site's picture, by way of a redirect too.
