@@ -34,3 +34,15 @@ tests:
       - {series: 'fairshare_crawls_paused{job="fairshare",reason="max_frontier"}', values: 3+0x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: FairshareCrawlDamaged}
+
+  - name: damage that is restored in time wakes nobody, and damage that stays does
+    interval: 1m
+    input_series:
+      - {series: 'fairshare_crawls_damaged{job="fairshare"}', values: 1 1 0+0x7 1+0x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: FairshareArchiveDamaged}
+      - eval_time: 17m
+        alertname: FairshareArchiveDamaged
+        exp_alerts:
+          - exp_labels: {job: fairshare, severity: page, promise: saved-once}
+            exp_annotations: {summary: "Saved pages are damaged or missing, and no replica has restored them. Run 'fairshare list --warning damaged'."}

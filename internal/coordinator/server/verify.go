@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"reflect"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -19,7 +20,11 @@ func (s *Server) addVerifyRoute() {
 	add(s, route{id: "verify-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/verify", access: curator,
 		summary: "Check a crawl's sealed files now, and restore damaged ones from the replica",
 		details: "What cannot be restored gives the warning damaged. A tenant's crawls are checked one at a time.",
-		replies: map[string]*huma.Response{"202": {Description: "The same, but the check goes on for as long as the crawl shows fixity.verifying."}}}, s.verifyCrawl)
+		replies: map[string]*huma.Response{
+			"202": {Description: "The same, but the check goes on for as long as the crawl shows fixity.verifying.",
+				Content: map[string]*huma.MediaType{"application/json": {Schema: s.schema(reflect.TypeFor[api.Crawl]())}}},
+			"default": {Description: "Error", Content: map[string]*huma.MediaType{problemType: {Schema: s.schema(reflect.TypeFor[huma.ErrorModel]())}}},
+		}}, s.verifyCrawl)
 }
 
 type verifyReply struct {

@@ -178,6 +178,19 @@ func TestAnyHarmToEitherCopyOfAnySealedObjectIsUndone(t *testing.T) {
 	})
 }
 
+func TestNoFileIsServedOrPassedWithTheHeaderOfAnother(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		h := v.ofEveryKind("library")
+		files := must(archive.Files(v.ctx, v.store, must(v.catalog.Crawl(v.ctx, h.id)).Files, func(*wire.SealedFile) bool { return true }))
+		v.store.LetReplace(archive.OwnObject(files[0]))
+		check(store.Write(v.ctx, v.store, archive.OwnObject(files[0]), must(store.Read(v.ctx, v.store, archive.OwnObject(files[1])))))
+		v.lead()
+		if _, err := archive.OpenFile(v.ctx, v.store, files[0], nil); !pack.IsDamage(err) || v.verify(h.id, "library").Damaged != 1 {
+			v.Errorf("opening it gave %v, and the check %v", err, v.ledger.Fixity(h.id))
+		}
+	})
+}
+
 func TestThePatrolReadsEveryObjectOnceInEachPeriodWhoeverLeads(t *testing.T) {
 	simulateVault(t, func(v *vault) {
 		ids := []string{v.ofEveryKind("library").id, v.ofEveryKind("museum").id}
