@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -45,6 +46,7 @@ func TestAnElectionCutsNoRequestOfAHolderOrABorrower(t *testing.T) {
 }
 
 func TestAWorkerThatIsAnsweredSlowlyKeepsItsLeaseThroughALongerSilence(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, 3, oneBusyCrawl(300, 400*ms), func(r *run, _ *dice) {
 		r.sleep(5 * second)
 		holder := r.holderOf(r.users[0])
@@ -67,6 +69,7 @@ func TestAWorkerThatIsAnsweredSlowlyKeepsItsLeaseThroughALongerSilence(t *testin
 
 // The holder can renew nothing. Its beats and the leader's questions reach some coordinators, in a pattern that keeps changing.
 func TestNoRequestOutlastsALeaseThatLivesOnBeats(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t), oneBusyCrawl(150, 500*ms), func(r *run, d *dice) {
 		r.sleep(d.between(5*second, 6*second))
 		holder, ended := r.holderOf(r.users[0]), time.Duration(0)

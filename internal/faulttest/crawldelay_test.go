@@ -3,10 +3,13 @@ package faulttest
 import (
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // The crawl has no delay of its own, so it goes on although the store has witnessed no living worker's lease.
 func TestACrawlDelayIsNoReasonToWaitForTheStore(t *testing.T) {
+	long.AndWithRace(t)
 	const delay = 5 * second
 	manyPages := func(r *run) {
 		timidCrawl(0, 0)(r)

@@ -51,6 +51,7 @@ func TestRecordsThatAreSealedWhereTheyLieOutlastDeletionsAndThinning(t *testing.
 }
 
 func TestAnExtentThatWasNeverCommittedGoesWhileItsCrawlRests(t *testing.T) {
+	long.AndWithRace(t)
 	const rest = 12 * time.Minute // A new leader looks for strays after ten.
 	onlyRest := func(r *run) {
 		u := r.users[0]

@@ -26,6 +26,7 @@ func (r *run) cpuWait(bearable int) time.Duration {
 // A giant with slow requests could fill four times the slots that the machine can serve.
 // Were it to, the calls between workers would take so long that every loan lapsed.
 func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
+	long.AndWithRace(t)
 	const bearable, latency = 32, 6 * second
 	const from, judgedFrom, until, recovered = 50 * second, 65 * second, 110 * second, 125 * second
 	oneGiant := func(r *run) {
@@ -123,6 +124,7 @@ func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
 // The calls between starved workers take longer than an ordinary loan lasts. Then the holder is lost
 // with its loans open, and the run's own checks show that no host is given away meanwhile.
 func TestALateLoanAbortsNothingWhileWorkersAreStarved(t *testing.T) {
+	long.AndWithRace(t)
 	const latency, starved, late, punctual, lost = 6 * second, 50 * second, 60 * second, 74 * second, 84 * second
 	oneGiant := func(r *run) {
 		r.users = r.users[:1]

@@ -6,10 +6,12 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // Each crawl's depth is raised step by step, and then lifted, unless it has finished by then.
 func TestCrawlsWhoseDepthIsLiftedAreCompleteAmidAStormOfFaults(t *testing.T) {
+	long.AndWithRace(t)
 	var broughtBack atomic.Int64
 	t.Cleanup(func() {
 		if broughtBack.Load() == 0 {

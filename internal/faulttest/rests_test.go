@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -72,6 +73,7 @@ func TestTimidCrawlsStartInTimeBesideWorkersThatJoinedWhileTheStoreIsAway(t *tes
 
 // The gate that hears of the change is not the one that heard of the delay, or it hears from another holder.
 func TestIgnoringRobotsLiftsACrawlDelayThroughFaults(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	const delay = time.Minute
 	fivePages := func(r *run) {
@@ -126,6 +128,7 @@ func newsSites(r *run) {
 }
 
 func TestShortRestsHoldThroughAStormOfFaults(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, newsSites, func(r *run, d *dice) {
 		r.storm(d, stormFaults())
 		short, last := 0, map[string]time.Duration{}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -100,6 +101,7 @@ func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsA
 }
 
 func TestAStandbyGivesACrawlUpIfItIsCutFromTheStoreButNotForOneLongUpload(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, 2, oneLargeCrawl, func(r *run, _ *dice) {
 		u, cut := r.users[0], r.seed%2 == 0
 		r.awaitSpill(u)
@@ -126,6 +128,7 @@ func TestAStandbyGivesACrawlUpIfItIsCutFromTheStoreButNotForOneLongUpload(t *tes
 }
 
 func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
+	long.AndWithRace(t)
 	twoCrawls := func(r *run) {
 		other := r.users[1]
 		oneLargeCrawl(r)
@@ -154,6 +157,7 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 }
 
 func TestACrawlFetchesOnWhileItsHolderDrainsAndUploadsHang(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, max(2, seeds(t)/4), oneLargeCrawl, func(r *run, d *dice) {
 		r.upkeep.Grace = time.Minute // Otherwise the collector overtakes a commit that hangs.
 		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -87,6 +88,7 @@ func TestAPageThatNoDiskHoldsIsAskedForEverMoreRarelyAndThenFails(t *testing.T) 
 
 // Each parked host's robots.txt redirects to the same host, which answers once a second.
 func TestHostsThatWaitForARedirectedRobotsFileStopNoOthersAndLoseNothing(t *testing.T) {
+	long.AndWithRace(t)
 	const parked, good = 1000, 100
 	for _, crashEvery := range []time.Duration{time.Hour, 200 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -431,6 +432,7 @@ func TestPagesThatAlwaysFailGetThreeTriesAndCostLittleTime(t *testing.T) {
 
 // Neither another page nor a HEAD shows that their host is well, or else the host says that the fault is not theirs.
 func TestPagesThatMayNotBeBadWaitForTheHostsPatienceAndNoLonger(t *testing.T) {
+	long.AndWithRace(t)
 	const patience = 10 * time.Minute
 	for name, c := range map[string]struct {
 		bad      []int
@@ -890,6 +892,7 @@ func TestRobotsFileThatRedirectsToADeadHostFailsItsOwn(t *testing.T) {
 
 // The frontier here has room for 6,000 hosts in its window, and for as many that rest.
 func TestDeadHostsKeepNoLiveOneWaitingAndAreHeldInBoundedMemory(t *testing.T) {
+	long.AndWithRace(t)
 	const live, dead = 100, 20_000
 	synctest.Test(t, func(t *testing.T) {
 		w := newTroubledWeb(t, 1, 0, nil)

@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -136,6 +137,7 @@ func TestFileThatLandsAfterItsCrawlWasRetiredIsRemoved(t *testing.T) {
 }
 
 func TestCollectionWithoutGraceRemovesNothingNeededAndAllTheRest(t *testing.T) {
+	long.AndWithRace(t)
 	seeds, err := strconv.ParseUint(os.Getenv("FAIRSHARE_SEEDS"), 10, 64)
 	if err != nil {
 		seeds = 20

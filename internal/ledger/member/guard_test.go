@@ -174,6 +174,7 @@ func TestALoneCoordinatorRestartsFromItsLogAlone(t *testing.T) {
 }
 
 func TestACrashWhileConveningLosesNothing(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	for _, step := range []string{"promised", "beginning an epoch", "switched to a new identity", "seated"} {
 		t.Run(step, func(t *testing.T) {
@@ -200,6 +201,7 @@ func TestACrashWhileConveningLosesNothing(t *testing.T) {
 }
 
 func TestASecondCrashDuringARejoinDoesNotWedge(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	for _, step := range []string{"joining as a learner", "switched to a new identity", "changed the voters", "seated"} {
 		t.Run(step, func(t *testing.T) {
