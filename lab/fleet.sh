@@ -19,6 +19,7 @@
 #   FLEET_DATA   the nodes' data (.cache/fleet/data)
 #   FLEET_LOGS   their logs, and the record of a load (.cache/fleet/logs)
 #   FLEET_FLAGS  more flags for the coordinators
+#   FLEET_WORKER each worker's cores, slots and memory (1 64 512MiB)
 #   FLEET_DNS    if set, workers look the sites up, as a workload with "dns: true" expects. That needs root
 #                and iptables, and leaves a route and rules for 240.0.0.0/4 on the workers' machines.
 #                The first machine with sites then serves the third parties, and the others all else
@@ -33,6 +34,7 @@ data=${FLEET_DATA:-$repository/.cache/fleet/data}
 logs=${FLEET_LOGS:-$repository/.cache/fleet/logs}
 export PATH=${FLEET_BIN:+$FLEET_BIN:}$PATH
 export FAIRSHARE_TOKEN=0123456789abcdef0123456789abcdef AWS_ACCESS_KEY_ID=fairshare AWS_SECRET_ACCESS_KEY=fairshare-tests
+read -r cores slots memory <<<"${FLEET_WORKER:-1 64 512MiB}"
 mkdir -p "$data" "$logs"
 
 commas() { local IFS=, && echo "$*"; }
@@ -92,7 +94,7 @@ start_workers() {
 	for ((i = 1; i <= $2; i++)); do
 		name=$3-$1-$i
 		if [[ ${FLEET_DNS:-} ]]; then reach=(--allow-net 240.0.0.0/4 --resolver "${resolvers[($1 * $2 + i) % ${#resolvers[@]}]}"); fi
-		GOMAXPROCS=1 spawn "$name" fairshare worker --name "$name" --rack "$3" --data "$data/$name" \
+		GOMAXPROCS=$cores spawn "$name" fairshare worker --name "$name" --rack "$3" --data "$data/$name" --slots "$slots" --memory "$memory" \
 			--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $(($1 * $2 + i)) 4)" "${reach[@]}"
 	done
 }
@@ -156,7 +158,7 @@ all_up() {
 	for gateway in "${cephs[@]}"; do curl -fsm 2 -o /dev/null "http://$gateway:6840" || return; done
 	workers=$(awk '$1 == "workers" {n += $3} END {print n}' "$fleet")
 	view=$(curl -fsm 2 -H "Authorization: Bearer $FAIRSHARE_TOKEN" "http://${coordinators[0]}:7700/v1/cluster") &&
-		grep -Eq "\"slots\": ?$((64 * workers))\b" <<<"$view" &&
+		grep -Eq "\"slots\": ?$((slots * workers))\b" <<<"$view" &&
 		(($(grep -Eo '"name": ?"r[0-9]+"' <<<"$view" | wc -l) == $(addresses renderer | wc -l)))
 }
 
