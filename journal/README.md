@@ -158,6 +158,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 28 | [A lab web like the real one](28-a-lab-web-like-the-real-one.md) |
 | 63 | [The changed tests, checked](63-changed-tests-checked.md) |
 | 90 | [The short rests, checked independently](90-politeness-checked.md) |
+| 123 | [Bugs are planted by failpoints, and little code was needless](123-failpoints-and-what-could-go.md) |
 
 ## Bugs
 A bug stands at the end of the decision that it changed, with its cause, fix, test and cost. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.
