@@ -14,7 +14,7 @@ The build with the next `wire.Format` still edits one line, since no failpoint c
 
 ### Are they still caught?
 `TestAuditCatchesPlantedBugs` caught its four, in one run. We ran each of the 59 in `faulttest` against the tests that seemed likeliest to show it, on one core, for up to 25 s.
-That caught 46. Other tests or seeds, for up to two minutes a try, caught seven more. **Six did not show:**
+That caught 45. Other tests or seeds, for up to two minutes a try, caught eight more. **Six did not show:**
 
 | bug | |
 |---|---|
