@@ -116,7 +116,7 @@ func (c *client) open(ctx context.Context, via *http.Client, at *coordinator, r 
 func (c *client) once(ctx context.Context, r request, result any) answer {
 	timeout := callTimeout
 	if r.text != nil {
-		timeout = patience
+		timeout = patience + time.Duration(len(r.text)>>20)*3*time.Second // 20 million seeds take a minute
 	}
 	attempt, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
