@@ -236,7 +236,7 @@ func (r *replicator) update(ctx context.Context, id string, deleted bool, end ti
 	r.mu.Lock()
 	r.copied[id] = c.Files
 	r.mu.Unlock()
-	if r.Ledger.IsKept(id) && !r.Ledger.HasCrawl(id) {
+	if r.Ledger.IsKept(id) && !r.Ledger.HasCrawl(id) && len(r.Ledger.Damage(id)) == 0 { // Its old files may have what the new ones have lost.
 		return r.prune(ctx, id)
 	}
 	return nil
