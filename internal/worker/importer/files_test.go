@@ -58,6 +58,8 @@ func zipped(method uint16, warcs ...[]byte) []byte {
 	var all bytes.Buffer
 	w := zip.NewWriter(&all)
 	must(w.Create("datapackage.json")).Write([]byte("{}"))
+	must(w.Create("archive/.DS_Store")).Write([]byte("Bud1"))
+	must(w.Create("__MACOSX/archive/._0.warc.gz")).Write([]byte("Mac OS X"))
 	for i, warc := range warcs {
 		must(w.CreateHeader(&zip.FileHeader{Name: fmt.Sprintf("archive/%d.warc.gz", i), Method: method})).Write(warc)
 	}
@@ -86,7 +88,7 @@ func packed(how int, records [][]byte) []byte {
 func readFile(t *testing.T, file []byte, from cursor) (entries []*index.Entry, cursors []cursor, problems []string) {
 	var copies bytes.Buffer
 	r := reader{
-		file: io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), copies: &copies, at: from, pace: func() error { return nil },
+		file: io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), copies: &copies, at: from, pace: func(int) error { return nil },
 		broken: func(problem string) error { problems = append(problems, problem); return nil },
 		found: func(s stretch, e *index.Entry, next cursor) error {
 			data := map[bool][]byte{false: file, true: copies.Bytes()}[s.copied][s.from:s.to]

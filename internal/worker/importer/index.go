@@ -29,6 +29,9 @@ import (
 // A step is committed once it has so many bytes of records, about so many of entries, or so many stretches.
 const stepBytes, stepEntryBytes, stepStretches = 64 << 20, 1 << 20, 256
 
+// turnBytes may be read, unpacked and written in one turn at a lane. A step alone is no bound, since a file need have no captures.
+const turnBytes = 4 * stepBytes
+
 // A step is records that end with a capture, as a run of an archive's spans must.
 type step struct {
 	stretches         []stretch
@@ -54,6 +57,7 @@ type indexer struct {
 	fail     context.CancelCauseFunc // for the store's errors, which must not pass for the file's
 	seat     *bulkhead.Seat
 	inLane   bool
+	worked   int // bytes, since it took the lane
 	file     *wire.ImportFile
 	original *imported.File
 	copies   *imported.Writer
@@ -108,8 +112,15 @@ func titleFinder() func(url string, response []byte) string {
 	}
 }
 
-// pace waits for a lane and a turn, unless the indexer has them.
-func (x *indexer) pace() error {
+// pace counts work, and waits for a lane and a turn, unless the indexer has them.
+func (x *indexer) pace(bytes int) error {
+	if x.worked += bytes; x.worked > turnBytes {
+		x.seat.Leave()
+		if err := x.copies.Flush(); err != nil {
+			x.fail(err)
+		}
+		x.rest()
+	}
 	if !x.inLane {
 		x.inLane = x.lanes.Acquire(x.ctx, 1) == nil
 	}
@@ -125,11 +136,11 @@ func (x *indexer) rest() {
 	if x.copies.Rest(); x.inLane {
 		x.lanes.Release(1)
 	}
-	x.inLane = false
+	x.inLane, x.worked = false, 0
 }
 
-func (x *indexer) atStore(call func() (int, error)) (int, error) {
-	if err := x.pace(); err != nil {
+func (x *indexer) atStore(bytes int, call func() (int, error)) (int, error) {
+	if err := x.pace(bytes); err != nil {
 		return 0, err
 	}
 	x.seat.Leave()
@@ -143,12 +154,12 @@ func (x *indexer) atStore(call func() (int, error)) (int, error) {
 
 // ReadAt reads the file.
 func (x *indexer) ReadAt(p []byte, offset int64) (int, error) {
-	return x.atStore(func() (int, error) { return x.original.ReadAt(p, offset) })
+	return x.atStore(len(p), func() (int, error) { return x.original.ReadAt(p, offset) })
 }
 
 // Write adds to the copies.
 func (x *indexer) Write(p []byte) (int, error) {
-	return x.atStore(func() (int, error) { return x.copies.Write(p) })
+	return x.atStore(len(p), func() (int, error) { return x.copies.Write(p) })
 }
 
 func (x *indexer) broken(problem string) error {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 	"strings"
 
@@ -45,8 +46,8 @@ type reader struct {
 	found func(stretch, *index.Entry, cursor) error
 	// broken is told of what is passed over. Its error, which is that of the store if that was the cause, ends the reading.
 	broken func(problem string) error
-	// pace is called after each piece of work.
-	pace func() error
+	// pace is called after each piece of work, with its size.
+	pace func(bytes int) error
 
 	at     cursor
 	within string // the name of the part
@@ -70,7 +71,7 @@ func (r *reader) read() error {
 			return err
 		}
 	}
-	return r.pace()
+	return r.pace(0)
 }
 
 func (r *reader) report(err error) error {
@@ -94,7 +95,7 @@ func (r *reader) spend(bytes int) error {
 	if r.at.unpacked += int64(bytes); r.at.unpacked > freeBytes+maxRatio*r.file.Size() {
 		return errBomb
 	}
-	return r.pace()
+	return r.pace(bytes)
 }
 
 // warcsIn goes by a WACZ's files, and not by its index, which may be wrong about them.
@@ -107,7 +108,8 @@ func warcsIn(file *io.SectionReader) ([]*zip.File, error) {
 	bounded.left = 2*file.Size() + maxDirectoryBytes // Its files may overlap.
 	parts := slices.DeleteFunc(archive.File, func(f *zip.File) bool {
 		name := strings.TrimSuffix(strings.ToLower(f.Name), ".gz")
-		return !strings.HasSuffix(name, ".warc") && !strings.HasPrefix(name, "archive/") || f.UncompressedSize64 == 0 || strings.HasPrefix(name, "__macosx/")
+		isLitter := slices.Contains([]string{".ds_store", "thumbs.db", "desktop.ini"}, path.Base(name)) || strings.HasPrefix(path.Base(name), "._")
+		return !strings.HasSuffix(name, ".warc") && !strings.HasPrefix(name, "archive/") || f.UncompressedSize64 == 0 || isLitter
 	})
 	if len(parts) == 0 {
 		return nil, errors.New("it holds no WARC file")
