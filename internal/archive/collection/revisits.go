@@ -2,7 +2,6 @@ package collection
 
 import (
 	"context"
-	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 )
@@ -10,12 +9,15 @@ import (
 // OriginalOf returns the capture that has the payload of an imported revisit, among those that a filter keeps.
 func (r *Reader) OriginalOf(ctx context.Context, revisit *Capture, filter Filter) (_ Capture, found bool, _ error) {
 	url, at, dated := revisit.Referent()
+	wanted := index.UsualDigest(revisit.Digest)
 	isOriginal := func(c *Capture) bool {
 		switch {
 		case c.Kind == index.KindRevisit:
 			return false
+		case index.UsualDigest(c.Digest) == wanted:
+			return true
 		case len(c.Digest) == len(revisit.Digest): // Otherwise one lacks it, or has it by another algorithm or in another base.
-			return strings.EqualFold(c.Digest, revisit.Digest)
+			return false
 		case dated:
 			return c.Time.Unix() == at.Unix() && c.Status == revisit.Status
 		}

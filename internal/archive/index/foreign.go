@@ -7,7 +7,11 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha1"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -44,7 +48,19 @@ var (
 func (e *Entry) IsImported() bool { return e.Hops == HopImported }
 
 // HasNoPayload goes by the digest.
-func (e *Entry) HasNoPayload() bool { return e.Digest == warc.Digest(sha1.Sum(nil)).String() }
+func (e *Entry) HasNoPayload() bool {
+	digest := UsualDigest(e.Digest)
+	return digest == warc.Digest(sha1.Sum(nil)).String() || digest == UsualDigest(fmt.Sprintf("sha256:%x", sha256.Sum256(nil)))
+}
+
+// UsualDigest spells a digest in base 32, since some programs write it in hexadecimal.
+func UsualDigest(digest string) string {
+	algorithm, value, _ := strings.Cut(strings.ToLower(digest), ":")
+	if sum, err := hex.DecodeString(value); err == nil && (len(sum) == sha1.Size || len(sum) == sha256.Size) {
+		value = base32.StdEncoding.EncodeToString(sum)
+	}
+	return strings.ReplaceAll(algorithm, "-", "") + ":" + strings.ToUpper(strings.TrimRight(value, "="))
+}
 
 // Referent returns the URL and the time at which to look for the original of an entry of KindRevisit, and whether its record has named that time.
 func (e *Entry) Referent() (url string, at time.Time, dated bool) {
@@ -65,14 +81,14 @@ type Foreign struct {
 	last          foreignRecord
 }
 
-// A foreignRecord is what it takes to pair a POST with its response, which may come before it or after.
+// A foreignRecord is what it takes to pair any request but a GET with its response, which may come before it or after.
 type foreignRecord struct {
-	id, concurrent string
-	capture, post  *Entry
+	id, concurrent   string
+	capture, request *Entry
 }
 
 // Read reads a record, and writes the same to echo. It returns nil if that is no capture of an http or https
-// URL, and io.EOF if there is none. An entry has no place yet, and the next call may add a POST to it.
+// URL, and io.EOF if there is none. An entry has no place yet, and the next call may add a method to it.
 func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 	header, err := f.readHeader(text)
 	if err != nil {
@@ -94,6 +110,7 @@ func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 	if f.start = start.Bytes(); err != nil {
 		return nil, err
 	}
+	f.start = slices.Delete(f.start, 0, warc.InterimBytes(f.start))
 	head, body := cutHead(f.start)
 	record, unusable := f.describe(header, head, body)
 	e, digest := record.capture, sha1.New()
@@ -209,9 +226,8 @@ func dateOf(field string) (_ time.Time, ok bool) {
 func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRecord, error) {
 	record := foreignRecord{id: header.get("WARC-Record-ID"), concurrent: header.get("WARC-Concurrent-To")}
 	kind := strings.ToLower(header.get("WARC-Type"))
-	if kind == warc.TypeRequest && strings.HasPrefix(head, http.MethodPost+" ") {
-		record.post = new(Entry)
-		record.post.SetPost(fieldsOf(head).get("Content-Type"), string(body[:min(len(body), post.MaxBodyBytes)]))
+	if kind == warc.TypeRequest {
+		record.request = requestOf(head, body)
 	}
 	if !slices.Contains([]string{warc.TypeResponse, warc.TypeResource, warc.TypeRevisit}, kind) {
 		return record, nil
@@ -228,7 +244,7 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRe
 	if contentType, ok := fieldsOf(head)["content-type"]; ok {
 		e.SetType(strings.Clone(contentType[:min(len(contentType), maxWordBytes)]))
 	}
-	if e.Status = int64(status); kind == warc.TypeRevisit {
+	if e.Status = int64(status); kind == warc.TypeRevisit || status == http.StatusNotModified { // A browser has had the page from its cache.
 		e.setRevisit(header)
 	}
 	var dated bool
@@ -240,6 +256,21 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRe
 	}
 	record.capture = e
 	return record, nil
+}
+
+// requestOf returns nil for a GET. The answer to any other request, such as a browser's OPTIONS, must not pass for the page.
+func requestOf(head string, body []byte) *Entry {
+	var e Entry
+	method, _, _ := strings.Cut(head, " ")
+	switch method {
+	case http.MethodPost, http.MethodPut, http.MethodPatch:
+		e.SetPost(fieldsOf(head).get("Content-Type"), string(body[:min(len(body), post.MaxBodyBytes)]))
+	case http.MethodHead, http.MethodOptions, http.MethodDelete:
+	default:
+		return nil
+	}
+	e.Method = strings.Clone(method)
+	return &e
 }
 
 func (e *Entry) setRevisit(header fieldMap) {
@@ -261,7 +292,7 @@ func (e *Entry) setRevisit(header fieldMap) {
 func (f *Foreign) pair(next foreignRecord) {
 	last := f.last
 	f.last = next
-	capture, request := cmp.Or(last.capture, next.capture), cmp.Or(last.post, next.post)
+	capture, request := cmp.Or(last.capture, next.capture), cmp.Or(last.request, next.request)
 	if capture != nil && request != nil && (last.concurrent == next.id || next.concurrent == last.id) {
 		capture.Method, capture.BodyDigest, capture.Query, capture.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
 		f.last = foreignRecord{}

@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-// Block returns the block of a record, and for a resource an HTTP head before it.
+// Block returns the block of a record without any interim responses, and for a resource an HTTP head before it.
 func Block(record io.Reader) (io.Reader, error) {
 	member, err := gzip.NewReader(record)
 	if err != nil {
@@ -32,7 +32,9 @@ func Block(record io.Reader) (io.Reader, error) {
 			if strings.EqualFold(fields["warc-type"], TypeResource) {
 				return io.MultiReader(strings.NewReader(ResourceHead(fields["content-type"])), io.LimitReader(text, length)), err
 			}
-			return io.LimitReader(text, length), err
+			start, _ := text.Peek(int(min(max(length, 0), maxInterimBytes))) // The next read meets the error again.
+			skipped, _ := text.Discard(InterimBytes(start))
+			return io.LimitReader(text, length-int64(skipped)), err
 		}
 	}
 }

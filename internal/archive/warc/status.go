@@ -1,6 +1,7 @@
 package warc
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -49,3 +50,21 @@ func MendStatusLine(head string) (mended, odd string) {
 }
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
+
+const maxInterimBytes = 4096
+
+// InterimBytes is the size of the heads, such as "103 Early Hints", that other programs keep before a response.
+func InterimBytes(block []byte) (size int) {
+	end := 0
+	for line := range bytes.Lines(block[:min(len(block), maxInterimBytes)]) {
+		if end == size {
+			if _, status := StatusLine(string(line)); status/100 != 1 || status == 101 {
+				break
+			}
+		}
+		if end += len(line); string(line) == "\r\n" || string(line) == "\n" {
+			size = end
+		}
+	}
+	return size
+}

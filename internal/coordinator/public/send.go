@@ -88,7 +88,11 @@ func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
 	if err != nil {
 		return fetch.Saved{}, err
 	}
-	return fetch.OpenSaved(response)
+	saved, err := fetch.OpenSaved(response)
+	if c.IsImported() && saved.Decoded && saved.Status != http.StatusPartialContent { // Some programs decode a body, and keep its head.
+		saved.Header.Del("Content-Encoding")
+	}
+	return saved, err
 }
 
 // copyFields passes on the fields that describe the body. Any other could act on our origin, and is renamed as the Wayback Machine does.

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -22,7 +24,10 @@ func ParseSaved(wire []byte, limit int) (status int, header http.Header, content
 	if _, x.Status = warc.StatusLine(x.head); x.Status == 0 {
 		return 0, nil, nil
 	}
-	x.framing, _ = x.chooseFraming()
+	body := wire[len(x.head):]
+	if x.framing, _ = x.chooseFraming(); x.framing.chunked && !beginsChunk(body) {
+		x.framing = exactly(untilClose)
+	}
 	content, _ = x.Content(limit)
 	return x.Status, x.fields(), bytes.Clone(content) // The buffer may be far larger.
 }
@@ -32,6 +37,7 @@ type Saved struct {
 	Status  int
 	Header  http.Header // the well-formed fields, with any transfer coding but chunked as a Content-Encoding
 	Chunked bool
+	Decoded bool      // the payload plainly lacks the Content-Encoding that the header names
 	Payload io.Reader // without chunk framing
 }
 
@@ -52,8 +58,12 @@ func OpenSaved(wire io.Reader) (Saved, error) {
 		return Saved{}, ErrNoResponse
 	}
 	framing, _ := x.chooseFraming()
-	framing.chunked = framing.chunked && beginsChunk(rest)
-	saved := Saved{x.Status, x.fields(), framing.chunked, rest}
+	start, err := rest.Peek(tellingBytes)
+	if err != nil && err != io.EOF {
+		return Saved{}, err
+	}
+	framing.chunked = framing.chunked && beginsChunk(start)
+	saved := Saved{x.Status, x.fields(), framing.chunked, !framing.chunked && isDecoded(start, x.codings()), rest}
 	if framing.chunked {
 		saved.Payload = &dechunker{framing: framing, wire: rest}
 	}
@@ -80,12 +90,20 @@ func (x *Exchange) fields() http.Header {
 	return header
 }
 
-// beginsChunk is false where a program has saved a body without its chunks, and kept the field that announces them.
-func beginsChunk(body *bufio.Reader) bool {
-	start, err := body.Peek(20)
-	if err != nil && err != io.EOF {
-		return true
+// tellingBytes at the start of a body show how it was saved.
+const tellingBytes = 32
+
+// isDecoded goes by gzip's magic number. Brotli has none, but does not begin like a text.
+func isDecoded(start []byte, codings []string) bool {
+	if slices.Equal(codings, []string{"gzip"}) {
+		return len(start) >= len(gzipMagic) && !bytes.HasPrefix(start, []byte(gzipMagic))
 	}
+	return len(start) == tellingBytes && !bytes.ContainsFunc(start, func(r rune) bool { return r > '~' || r < ' ' && !unicode.IsSpace(r) })
+}
+
+// beginsChunk is false where a program has saved a body without its chunks, and kept the field that announces them.
+func beginsChunk(body []byte) bool {
+	start := body[:min(len(body), tellingBytes)]
 	after := bytes.TrimLeft(start, "0123456789abcdefABCDEF")
 	digits := len(start) - len(after)
 	after = bytes.TrimLeft(after, " \t")
