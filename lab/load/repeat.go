@@ -29,6 +29,9 @@ func (c *crawl) begin(ctx context.Context) bool {
 	return ctx.Err() == nil && c.before.id() != "" && c.submit(ctx)
 }
 
+// collectionTime lets a cluster with the mixed workloads' short --gc-grace free what a deleted crawl had.
+const collectionTime = 45 * time.Second
+
 // deleteBases deletes the first crawl of each chain, and reads the next with its originals again, which must all have stayed.
 func (d *Driver) deleteBases(ctx context.Context) error {
 	var heirs []*crawl
@@ -41,6 +44,9 @@ func (d *Driver) deleteBases(ctx context.Context) error {
 			d.surprise(r, a)
 		}
 		heirs = append(heirs, c)
+	}
+	if len(heirs) > 0 {
+		wait.Sleep(ctx, collectionTime)
 	}
 	return inParallel(ctx, 8, len(heirs), func(ctx context.Context, i int) error {
 		heirs[i].readOutput(ctx, record.WithoutBase, heirs[i].readWithOriginals)
