@@ -51,6 +51,11 @@ On a small `lab run cost`, on one core, seven runs each gave a mean of 1,209 pag
 - **That polite crawls should bear their part.** They then last longer, and each running crawl costs CPU. With 150 workers on the core, the offer fell to its floor while running crawls piled up.
 - **That idle cores show a worker which is starved alone.** On cores that were nearly busy it was never noticed.
 
+## A giant on a large worker
+A giant left its fetching to borrowers only if its holder's cores were 80% busy. In `national-day` on workers of four cores and 960 slots, the national crawl's backlog of responses filled at 67%.
+It then used 650 slots of the 4,800 that it was owed. Its share followed its use, so that fitted on the holder, and no loan was ever made. Every earlier run at scale had workers of one core.
+Now a crawl also sheds when it leaves its slots unused and its holder names the CPU as the reason. We changed the coordinators in the middle of that run, and it went from 770 pages a second to 1,900.
+
 ## What stays open
 - When calls that keep workers alive take the whole core, no offer helps, and starts take seconds. Run fewer, larger workers.
 - A real quota of a cgroup was not tried, only a worker that is stopped and continued. One that waits for less than 150 ms is not taken for starved.

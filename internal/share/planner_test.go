@@ -316,3 +316,39 @@ func TestCrawlThatUsesLessThanItAsksKeepsThatAsItsDemandFalls(t *testing.T) {
 		}
 	}
 }
+
+func TestGiantThatCannotUseAllCoresOfItsHolderStillGetsItsShare(t *testing.T) {
+	leases := []string{"holder", "a", "b", "c", "d", "e", "f"}
+	p := plannerOf(960, leases...)
+	const demand, mostAtHome = 4000, 650
+	var mean float64 // after the first half minute
+	for i := range 240 {
+		var reports []*wire.Usage
+		var used float64
+		for _, lease := range leases {
+			u, booked := holds(lease), grantFor(p, lease, "giant").GetSlots()
+			flow := &wire.FlowUsage{Crawl: "giant", Busy: booked, Earned: booked}
+			if lease == "holder" {
+				giant := wants("giant", 100, demand)
+				if i < 20 { // Its first hosts all fit at home.
+					giant.Slots = 900
+				}
+				if giant.CpuLoad, u.CpuLoad = 0.3, 0.65; booked > mostAtHome {
+					giant.Limit, flow.Busy, flow.Earned, flow.Full = "cpu", mostAtHome, mostAtHome, true
+				}
+				u.Demands = []*wire.Demand{giant}
+			} else if lease == "a" {
+				u.Demands = []*wire.Demand{wants("rival", 1, 10_000)}
+			}
+			rival := grantFor(p, lease, "rival").GetSlots()
+			u.Flows = []*wire.FlowUsage{flow, {Crawl: "rival", Busy: rival, Earned: rival}}
+			reports, used = append(reports, u), used+flow.Busy
+		}
+		if round(p, float64(i)/2, reports...); i >= 60 {
+			mean += used / 180
+		}
+	}
+	if mean < 0.9*demand {
+		t.Errorf("it used %.0f slots, of the %d that it is owed", mean, demand)
+	}
+}
