@@ -92,6 +92,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 47 | [A HEAD as the control](47-a-head-as-the-control.md) |
 | 54 | [A URL is archived as a visitor from its seed gets it](54-cookies-and-redirects.md) |
 | 88 | [Proxies, Amazon's habits, and other people's machines](88-proxies-and-other-machines.md) |
+| 119 | [Fixity, and a second copy](119-fixity-and-a-replica.md) |
 | 97 | [An answer that is not the page is asked for again](97-second-requests.md) |
 | 98 | [Whole films, and HTTP/2 only where it is needed](98-films-and-http2.md) |
 | 99 | [We still ask only for gzip](99-brotli-and-zstd.md) |
