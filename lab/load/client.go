@@ -143,7 +143,7 @@ func (c *client) once(ctx context.Context, r request, result any) answer {
 		at.shunnedUntil.Store(int64(a.Received + shunFor))
 	}
 	c.count(r.kind, a)
-	if a.status/100 == 2 && json.Unmarshal(a.body, result) != nil || a.status == 500 || a.status == 429 && a.retryAfter == 0 {
+	if a.status/100 == 2 && (a.status != http.StatusNoContent || r.method != http.MethodDelete) && json.Unmarshal(a.body, result) != nil || a.status == 500 || a.status == 429 && a.retryAfter == 0 {
 		c.surprise(r, a)
 		a.status = 0
 	}

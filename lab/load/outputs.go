@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/workload"
 )
 
 // readOutputs reads an ended crawl in the other ways that archivists do. Each way yields a WARC.
@@ -70,7 +71,11 @@ func (c *crawl) fetch(ctx context.Context, path string) ([]byte, error) {
 }
 
 func (c *crawl) readWACZ(ctx context.Context) (warc []byte, err error) {
-	data, err := c.output(ctx, "/wacz")
+	suffix := "/wacz"
+	if c.Plan.How == workload.Retry { // or it has the pages of the crawl that it retries too
+		suffix += "?originals=false"
+	}
+	data, err := c.output(ctx, suffix)
 	if err != nil {
 		return nil, err
 	}
