@@ -26,7 +26,8 @@ An end therefore travels with the time that the server took, and not with its re
 | who waits for a page | They rest in the same queue, and the fair queue's clock stands while embeds fill the gap | A second fair queue. With a running clock, all who wait fall equally far behind, and weights are lost. Now weights of 10 and 30 get 137 and 411 pages beside 13,207 embeds |
 | the round trip | The kernel's least for the connection, on Linux; elsewhere none | The time to connect includes our own scheduling, and would shorten rests just when we are overloaded |
 
-The test machine had no `netem`, so no real round trip has been tried.
+Real round trips were first met in `national-day`, on separate VMs. There 130 rests, among the national crawl's million requests, were too short. The five that the audit printed lacked 0.5 to 4 ms of 900, each after robots.txt.
+Our reading is that a new connection has only one or two samples, and that the request travelled faster than those. A fiftieth of a response's time is now kept as slack. We did not run that workload again.
 
 ## Short rests must not multiply
 A widened host or a crowded address has one quick connection. Any other request *holds* a connection for the full rest, although its crawl may go on after a short rest on another one.

@@ -273,7 +273,8 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 		return false, errOutOfStep
 	}
 	reusable, err = x.readBody(reader, reader.beginSample(x, maxBodyBytes))
-	x.Took = max(time.Since(sending)-conn.roundTrip(), 0)
+	elapsed := time.Since(sending)
+	x.Took = min(max(elapsed+elapsed/50-conn.roundTrip(), 0), elapsed) // This round trip may have been shorter than the few that are known.
 	x.closedByProxy = conn.proxied && x.framing.left == untilClose && (conn.records == nil || conn.records.ended)
 	x.Live = reader.tookSample(x)
 	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.
