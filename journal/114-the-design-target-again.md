@@ -39,6 +39,17 @@ The two worst that we looked at stood still together for up to 17 s at one addre
 
 **The store stalled for tens of seconds in both runs**, and seals timed out in hundreds. We have two suspects and no proof. Giants that are spread over many borrowers are still sealed by copying. And each crawl that retires costs a listing, which Ceph sends to all of its 241 or 305 shards.
 
+## A third run, which we gave up
+We gave Ceph 38 machines of its own, so that no worker could take its cores. The machines were then only 30% to 50% busy, but their hosts took a tenth of the median one's CPU, and 61% of one that had a disk of Ceph's.
+That one had 700 MB waiting in its sockets, and the others had about 6. With one copy, every listing and a part of all reads and writes wait for it. The rate fell from 48,000 pages a second to 10,000, and then the ledger's changes no longer reached the store.
+We stopped after three minutes, without an audit. The stalls of the first two runs looked the same, so a starved disk is now a likelier cause than our two suspects. Eight workers' machines also lost a quarter or more of their CPU, so another try could not have told whose the missed shares are.
+
+## The national crawl on Ceph
+[The report](../lab/reports/design-target.md#a-national-domain-beside-the-ordinary-day) has the figures. The frontier's benchmark had kept 3,500 pages a second on one core, but it fetched nothing. A real holder also hands out the visits, and in a national crawl's first minutes every page is a new host, with its name, its address, its robots.txt and its domain's budget.
+On one core its profile was flat: 32% for the frontier, 25% for the borrowers' exchanges, 13% for garbage collection. On four cores it used 2.3, and its goroutines waited for the partition's lock. So that lock is the next thing to split. The run also found [a share that stayed at a seventh](78-cpu-as-slots.md#a-giant-on-a-large-worker).
+
 ## Mistakes
+- The lab gave an upload a minute, and 20 million seeds take just over that. One run had no national crawl.
+- The mixed workloads still expected that a base cannot be deleted. So the first run with losses of power deleted 306 crawls before it had judged them, and failed for that.
 - The lab now saves its record before the downloads too. That saved the second run, whose store we took away while they were still going on.
 - The audit compared two servers' clocks without their error, and so saw an image asked for 4 ms before its page had ended.
