@@ -26,6 +26,18 @@ func (t *Table) WaitAt(now time.Time, host string) Wait {
 	return w
 }
 
+// SiblingHosts counts the hosts that the tenant's other crawls have on this worker.
+func (t *Table) SiblingHosts() (hosts int) {
+	t.agent.mu.Lock()
+	defer t.agent.mu.Unlock()
+	for _, other := range t.agent.tables {
+		if other != t && !other.closed && other.idle == t.idle {
+			hosts += len(other.entries)
+		}
+	}
+	return hosts
+}
+
 // Leave is for a host that the crawl will not want for a while, and whose Wait.RetryAt it will pass to RetryAfter if it
 // comes back sooner. The gate keeps that too. So once there are very many the table does not, or the tenant would reach maxIdle.
 func (t *Table) Leave(now time.Time, host string) {

@@ -23,6 +23,8 @@ const (
 
 	// A review takes time for each host, so a large window has them more rarely, and more rarely still while no host waits.
 	windowReview, windowReviewPerHost = 100 * time.Millisecond, 30 * time.Microsecond
+	// The hosts of a tenant's other crawls add up to maxSiblingPause, or many small windows would cost far more than one large one.
+	maxSiblingPause = time.Second
 
 	// Hosts in trouble wait in probeLine. The other lines are digests of what their hosts wait for.
 	probeLine frontier.Line = 1
@@ -141,7 +143,7 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 	if len(waiters) == 0 && w.postponed == [frontier.Classes]int64{} {
 		pause *= 4
 	}
-	w.reviewAt = now.Add(windowReview + pause)
+	w.reviewAt = now.Add(windowReview + pause + min(time.Duration(p.table.SiblingHosts())*windowReviewPerHost, maxSiblingPause))
 	keep := max(stats.Places/waitersPart, 2)
 	mostProbes := keep
 	if p.isShortOfSlots(now) {
