@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -145,11 +144,12 @@ func (j *importJob) upload(ctx context.Context, c *client.Client, file *os.File,
 	path, _ := filepath.Abs(file.Name())
 	key, content := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, path, info.Size(), info.ModTime().UnixNano()))), io.NewSectionReader(file, 0, info.Size())
 	name := clip(printable(strings.ToValidUTF8(info.Name(), "?")), 240)
-	made, err := c.ImportFile(ctx, j.request.Collection, name, key, content, progress)
-	if client.StatusOf(err) == http.StatusNotFound { // It was imported, and has been deleted.
-		return c.ImportFile(ctx, j.request.Collection, name, rand.Text(), content, progress)
+	for deleted := 0; ; deleted++ { // Each import of the file that has been deleted has used up a key.
+		made, err := c.ImportFile(ctx, j.request.Collection, name, fmt.Sprint(key, "-", deleted), content, progress)
+		if client.StatusOf(err) != http.StatusNotFound || !strings.Contains(err.Error(), "Idempotency-Key") {
+			return made, err
+		}
 	}
-	return made, err
 }
 
 func (j *importJob) submitList(ctx context.Context, c *client.Client, url string) (made []api.Crawl, _ error) {
