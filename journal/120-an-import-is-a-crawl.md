@@ -56,3 +56,19 @@ Wget, py-wacz and Heritrix 3.13.0 wrote the files of `interop/imports_test.go`, 
   A request is now tried for a minute, and a second file in a row that fails so pauses the import.
 - A collection's `first` and `last` showed the day of the import. They now go by its captures.
 - Heritrix's revisit for a 304 has the digest of its original. We had expected that of an empty body, and ignored it.
+
+## What a review found
+It imported the sample archives of pywb and warcio, and records written as other programs write them. These are mended, and `go test ./internal/faulttest -run Habits` has the first four.
+
+| defect | now |
+|---|---|
+| The answer to a `HEAD`, `OPTIONS` or `PUT` replayed as the page, and so did a 304 response | The former are filed under their method, and the latter is a revisit |
+| `100 Continue` or `103 Early Hints` made the real head a part of the body | Up to 4 KiB of interim heads are passed over |
+| A body that was saved decoded was served with its `Content-Encoding` | Its first bytes decide. A decoded binary body that claims Brotli, zstd or deflate is still not recognised |
+| An undated revisit in hexadecimal found no original in base 32 | Digests are compared in one base |
+| A lane was given up only at a commit. Four files without captures, of 53 MB each, made another tenant's small import take 9.9 s in place of 0.15 s | A lane is also given up after 256 MiB of work. That import then took 3.2 s of the 24 s that the four needed, in one run on busier cores |
+| Once an import was deleted, each repeat of the command imported its file again | The command's keys are numbered, and never random |
+| A `.DS_Store` made a WACZ count as broken | It is passed over |
+
+Four files of 40,000 captures, each packed in another way, had every capture once after 17 kills of their holders. `verify` then found no damage that it could not restore, after half of all objects were flipped, cut or deleted.
+A plain WARC is still read only as far as its first wrong `Content-Length`, where warcio goes on. Two of the samples have one, and get the warning.

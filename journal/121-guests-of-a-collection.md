@@ -25,5 +25,7 @@ Deleting a run raises no doubt, since that would add up to 256 keys for each cra
 We also ran 150 seeds of 40 random runs, moves among three collections, deletions and restarts of the coordinator, once. After each step every article replayed whole that had been in its collection for five seconds, or for ten after a restart, and at the end nothing was stored or charged.
 
 ## What is left
+- Needs are at most 256 runs of offsets, whose shortest holes count as needed. That was harmless for keeping records, but a guest shows them. A later run that needed every second of 600 pictures
+  left 256 of the other 300 public, after the first run had moved to a private collection. Serving no guest of a private collection would leave published runs without their styles. A fix needs exact needs, kept outside the head.
 - A deleted crawl's own collection also lists the embeds that only other collections need.
 - An embed that a later run fetched for an earlier run's page moves with the later run, since the earlier one's needs do not name it.
