@@ -35,7 +35,7 @@ The whole run, with 400 seeds, was not repeated:
 | fields that nothing reads, and names that nothing uses | keys of maps, what templates and codecs read, and a few things for tests |
 | runs of six like lines | 124 pairs. The 70 largest have at most 14 lines, and most are imports and declarations |
 | code for builds that were never released | a webhook's count `dropped`. It stays, since the API of 2d4cedb documents it. Secrets in the clear are still read, too |
-| code that only keeps old programs running | the flag `--export-disk`, which went |
+| code that only keeps old programs running | the flag `--export-disk`, which went, and came back because an upgraded coordinator that still names it would not start |
 
 So a quarter less would take fewer features, or other designs.
 

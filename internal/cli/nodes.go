@@ -130,6 +130,8 @@ func coordinatorCommand() *cobra.Command {
 	cfg.WarmRate = leader.DefaultWarmRate
 	flags.Var((*byteSize)(&cfg.WarmRate), "warm-rate",
 		"how much all workers together may read each second to cache the frontiers that they take over")
+	flags.Var(new(byteSize), "export-disk", "")
+	_ = flags.MarkDeprecated("export-disk", "outputs no longer take any disk") // it fails only for an unknown flag
 	addNetworkFlags(flags, &cfg.AllowNets, &cfg.ConnectTo, &cfg.Resolver, &cfg.Proxy)
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")
