@@ -159,6 +159,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 28 | [A lab web like the real one](28-a-lab-web-like-the-real-one.md) |
 | 63 | [The changed tests, checked](63-changed-tests-checked.md) |
 | 90 | [The short rests, checked independently](90-politeness-checked.md) |
+| 116 | [Chance failures of the simulations](116-chance-failures-of-simulations.md) |
 | 118 | [The old bugs and the promises, checked on format 8](118-old-bugs-and-promises-checked.md) |
 | 123 | [Bugs are planted by failpoints, and little code was needless](123-failpoints-and-what-could-go.md) |
 
