@@ -161,6 +161,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 90 | [The short rests, checked independently](90-politeness-checked.md) |
 | 116 | [Chance failures of the simulations](116-chance-failures-of-simulations.md) |
 | 118 | [The old bugs and the promises, checked on format 8](118-old-bugs-and-promises-checked.md) |
+| 117 | [The tests on real clocks, repeated](117-repeats-on-real-clocks.md) |
 | 123 | [Bugs are planted by failpoints, and little code was needless](123-failpoints-and-what-could-go.md) |
 
 ## Bugs
