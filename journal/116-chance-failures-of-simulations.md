@@ -31,7 +31,7 @@ A rare failure needs many runs, but a near miss needs few. So for these runs a s
 
 | test | usually | at worst | bound |
 |---|---|---|---|
-| `TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite` | 96% | 91.4%, once in 31 runs | 90% |
+| `TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite` | 96% | 91.4%, once in 59 runs | 90% |
 | the two recoveries within three seconds | 2.3 s | 2.6 s | 3 s |
 | a status while the store is away | 3 ms | 0.83 s | 1 s |
 | a worker's calls in one second after an outage | | 91 | 120 |
