@@ -151,6 +151,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 89 | [No work twice on a real URL](89-no-work-twice.md) |
 | 101 | [The CPU of a real URL](101-the-cpu-of-a-real-url.md) |
 | 114 | [The design target, again](114-the-design-target-again.md) |
+| 125 | [Format 8 against two earlier versions](125-format-8-timed.md) |
 
 | | Tests and the code |
 |---|---|
