@@ -32,6 +32,7 @@ A crawl's WARC does so again (11e53e4), and the client that resumes gets the 503
 The [review of a crawl's window](82-postponed-hosts.md) pauses for 30 µs a host. That bounds one crawl's cost, but 25 crawls cost 25 times as much. The hosts of the tenant's other crawls on that worker now count too, for up to a second.
 Counting all tenants' hosts would let one slow another's reviews. We guessed that the rest was a full machine, but it stayed on nine cores. The largest other difference from a22cef2 is garbage collection, at 21% of a core against 13%, and it was not traced.
 So this attack is at its bar, and fails about every other run. The other ten attacks do no harm, one at a time on three cores.
+On 16 quiet cores, at 314992e, this attack did no harm in the one run. The script failed all the same, for another: a crawl went from 93.3 pages a second to 75.2. Its site allows 80, so the first figure, taken over six seconds, had one commit too many.
 
 ## Old clusters, and a proxy
 Clusters of f72ae09, 2d4cedb and a22cef2 carry on, stopped or killed, from a folder and from Ceph: `TestContractOfUpgrading` passed in all 18 cases.
