@@ -66,7 +66,7 @@ This and the next two sections ran side by side, each on cores of its own, with 
 | KB of archive for a URL in `fast` | 56.3 | 56.2 |
 
 ## A news page
-The sites and the script are those of [entry 65](65-short-rests.md), with a limit of 120 s. No site had two requests open, and `delay_ms` and `Crawl-delay` were kept.
+The sites are those of [entry 65](65-short-rests.md), and each crawl had 120 s. The script that serves them is not in this repository. No site had two requests open, and `delay_ms` and `Crawl-delay` were kept.
 
 | | 2d4cedb | 314992e |
 |---|---|---|
@@ -88,15 +88,17 @@ The crawls are those of [entry 95](95-a-warm-window.md), and so are the numbers 
 ## The first working version
     lab run bench --seed 46601
 
-All audits passed.
+This ran twice, for 21e83bd and then for 314992e. All audits passed. The second time, the cores waited for their host for 316, 50 and 11 s in the runs of f51a815, and for 208, 3 and 0 s in the others.
+That favours the new version, and the first comparison shows no clear gain in pages per CPU-second.
 
-| | f51a815 | 21e83bd |
-|---|---|---|
-| start at p50, ms | 10, 10, 10 | 14, 15, 15 |
-| start at p99, ms | 61, 59, 80 | 61, 65, 59 |
-| recovery at p50, s | 3.62, 3.48, 3.70 | 2.21, 2.12, 1.81 |
-| recovery at p99, s | 4.37, 4.27, 3.90 | 3.87, 4.48, 2.35 |
-| worst share in 30 s, % | 87.6, 90.6, 79.8 | 96.8, 95.4, 96.7 |
-| status at p99, ms | 8, 8, 7 | 22, 23, 23 |
-| pages per CPU-second | 758, 773, 766 | 838, 779, 768 |
-| a coordinator's peak MiB | 70 | 167 to 174 |
+| | f51a815 | 21e83bd | f51a815 again | 314992e |
+|---|---|---|---|---|
+| start at p50, ms | 10, 10, 10 | 14, 15, 15 | 25, 14, 12 | 33, 14, 15 |
+| start at p99, ms | 61, 59, 80 | 61, 65, 59 | 116, 88, 84 | 114, 59, 57 |
+| recovery at p50, s | 3.62, 3.48, 3.70 | 2.21, 2.12, 1.81 | 3.40, 3.39, 3.42 | 1.87, 1.97, 2.18 |
+| recovery at p99, s | 4.37, 4.27, 3.90 | 3.87, 4.48, 2.35 | 4.28, 4.09, 4.33 | 3.73, 4.46, 4.67 |
+| worst share in 30 s, % | 87.6, 90.6, 79.8 | 96.8, 95.4, 96.7 | 93.7, 94.4, 95.3 | 96.8, 95.3, 96.3 |
+| status at p99, ms | 8, 8, 7 | 22, 23, 23 | 52, 15, 10 | 32, 23, 23 |
+| pages per CPU-second | 758, 773, 766 | 838, 779, 768 | 606, 626, 687 | 602, 790, 790 |
+| a coordinator's peak MiB | 70 | 167 to 174 | 71, 71, 69 | 176, 174, 169 |
+| the store's size, in times the archives | | | 1.07, 1.07, 1.08 | 1.35, 1.51, 1.53 |
