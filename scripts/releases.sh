@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-releases=(f72ae09 2d4cedb a22cef2) # formats 2, 6 and 7
+releases=(f72ae09 2d4cedb a22cef2 059d430) # formats 2, 6, 7 and 8
 
 if [[ $(git rev-parse --is-shallow-repository) == true ]]; then
 	git fetch --quiet --unshallow
