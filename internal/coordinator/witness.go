@@ -18,7 +18,7 @@ import (
 func (c *Coordinator) witnessed(data kv.KV) kv.KV {
 	w := witness.New(witness.Config{
 		KV: data, Store: cmp.Or(c.parts.LedgerStore, c.parts.Store), CheckStore: c.checkStore,
-		Coordinators: slices.Sorted(maps.Keys(c.parts.Names)), Tell: c.tellReplaced, Ask: c.askHolds, Convening: c.parts.Convening, Log: c.parts.Log,
+		Coordinators: slices.Sorted(maps.Keys(c.parts.Names)), Tell: c.tellReplaced, Convening: c.parts.Convening, Log: c.parts.Log,
 	})
 	c.witness.Store(w)
 	return w
@@ -32,28 +32,12 @@ func (c *Coordinator) tellReplaced(ctx context.Context, address string, group ui
 	return reply.GetConcerned(), err
 }
 
-func (c *Coordinator) askHolds(ctx context.Context, address string, group uint64, revision int64) error {
-	if address == c.parts.Address {
-		return nil
-	}
-	_, err := rpc.NewWitnessClient(c.parts.Network.Conn(address)).Holds(ctx, &rpc.HoldsRequest{Group: group, Revision: revision})
-	return err
-}
-
 // witnessService is rpc.WitnessServer.
 type witnessService struct{ *Coordinator }
 
 func (s witnessService) Doubt(_ context.Context, request *rpc.DoubtRequest) (*rpc.DoubtReply, error) {
 	w := s.witness.Load()
 	return &rpc.DoubtReply{Concerned: w != nil && w.Doubt(request.Group)}, nil
-}
-
-func (s witnessService) Holds(ctx context.Context, request *rpc.HoldsRequest) (*rpc.HoldsReply, error) {
-	err := kv.ErrUnavailable
-	if w := s.witness.Load(); w != nil {
-		err = w.Holds(ctx, request.Group, request.Revision)
-	}
-	return withStatus(&rpc.HoldsReply{}, err)
 }
 
 // openLedgerStore returns the store for the ledger's copy.

@@ -199,8 +199,7 @@ func (l *Ledger) admit(ctx context.Context, waiting []*applicant, tries int) (re
 			decided = untilFull(t, batch, func(a *applicant) {
 				verdicts[a] = a.ctx.Err()
 				if verdicts[a] == nil {
-					signReceipt(a.ctx, t.State)
-					verdicts[a] = a.decide(admission)
+					verdicts[a] = decideFor(a.ctx, t, func() error { return a.decide(admission) })
 				}
 			})
 		})

@@ -25,10 +25,9 @@ func (l *Ledger) try(ctx context.Context, lane *kv.Lane, tries int, decide func(
 		if conflicts == tries {
 			return kv.Txn{}, errContended
 		}
-		signReceipt(ctx, s)
 		return s.Decide(rules.Env{
 			Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: l.capacity.Load(), Contended: conflicts >= triesTogether && tries == triesAlone,
-		}, decide)
+		}, func(t *rules.Tx) error { return decideFor(ctx, t, func() error { return decide(t) }) })
 	})
 	if errors.Is(err, kv.ErrTooLarge) {
 		l.log.Error("a change is given up", "error", err)

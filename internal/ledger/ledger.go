@@ -68,9 +68,6 @@ const SafeRunning = rules.SafeRunning
 // leaves time for the rest of a call within the second that the API promises.
 const witnessPatience = 900 * time.Millisecond
 
-// confirmTimeout is how much longer the answer to a change waits if a coordinator lacks it too.
-const confirmTimeout = 3 * time.Second
-
 // Config is what a Ledger needs.
 type Config struct {
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
@@ -111,7 +108,6 @@ type witness interface {
 	StoreIsFull() bool
 	StoreHasFailed() bool
 	CheckInCharge() error
-	CheckEverywhere(ctx context.Context, group uint64, revision int64) error
 }
 
 // sharedSource makes a rand.Rand that is safe for concurrent use.
@@ -172,61 +168,6 @@ func (l *Ledger) witnessedBy(ctx context.Context, change rules.Mark, deadline ti
 	defer cancel()
 	return l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessedMark(change) }) == nil
 }
-
-// A receipt has the raft group in which a call's last change was decided, or zero.
-type (
-	receipt    = atomic.Uint64
-	receiptKey struct{}
-)
-
-// WithReceipt returns a context for a change and its Confirm, which then fails if the coordinators have convened in between.
-func WithReceipt(ctx context.Context) context.Context {
-	return context.WithValue(ctx, receiptKey{}, new(receipt))
-}
-
-func signReceipt(ctx context.Context, s *rules.State) {
-	if r, ok := ctx.Value(receiptKey{}).(*receipt); ok {
-		change, _ := s.LastChange()
-		r.Store(change.Group)
-	}
-}
-
-// Confirm returns nil once all that this coordinator knows will outlast any convening that has one good
-// disk. That is when the store has it, or after AllowWitness has given up, when every coordinator has.
-func (l *Ledger) Confirm(ctx context.Context) error {
-	change, since := view2(l, (*rules.State).LastChange)
-	if r, ok := ctx.Value(receiptKey{}).(*receipt); ok && r.Load() != 0 && r.Load() != change.Group {
-		return errConvened
-	}
-	w := l.witness.Load()
-	if l.witnessedBy(ctx, change, since.Add(witnessPatience)) || w == nil {
-		return nil
-	}
-	if err := (*w).CheckInCharge(); err != nil { // Coordinators that have taken over the store would lack the change.
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	var everywhere atomic.Bool
-	var asking sync.WaitGroup
-	asking.Go(func() {
-		if wait.RetryEvery(ctx, witnessPatience/4, nil, func() error { return (*w).CheckEverywhere(ctx, change.Group, change.Revision) }) == nil {
-			everywhere.Store(true)
-			cancel()
-		}
-	})
-	witnessed := l.witnessedBy(ctx, change, time.Now().Add(confirmTimeout))
-	cancel()
-	if asking.Wait(); !witnessed && !everywhere.Load() {
-		return ErrUnconfirmed
-	}
-	return nil
-}
-
-// ErrUnconfirmed is the ErrUnavailable of Confirm.
-var ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store lacks it, so it could still be lost", ErrUnavailable)
-
-var errConvened = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 
 // CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening. That ends only when the
 // store has the epoch's first snapshot, since no crawl can be shown before. If the store fails, it serves what it can.

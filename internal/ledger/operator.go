@@ -9,27 +9,13 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-type orderKey struct{}
-
-// WithKey gives an idempotency key to the change of a tenant or a host that is made with the context. It may be empty.
-func WithKey(ctx context.Context, key string) context.Context {
-	return context.WithValue(ctx, orderKey{}, key)
-}
-
-// order makes such a change, and reports whether an earlier call with its key has made it.
-func (l *Ledger) order(ctx context.Context, decide func(*rules.Tx) error) (repeated bool, err error) {
-	key, _ := ctx.Value(orderKey{}).(string)
-	digest, id := requestDigest("order/", key), newID()
-	err = l.update(ctx, l.control, func(t *rules.Tx) (err error) {
-		repeated, err = t.Once(digest, id, decide)
-		return err
-	})
-	return repeated, err
-}
-
 // CreateTenant returns the new tenant's token, of which only a hash is kept.
 func (l *Ledger) CreateTenant(ctx context.Context, name string, limits *wire.TenantLimits) (string, error) {
-	key, _ := ctx.Value(orderKey{}).(string)
+	return l.CreateTenantOnce(ctx, name, limits, "")
+}
+
+// CreateTenantOnce is CreateTenant with an idempotency key. A repeat gives the same token, unless that has been replaced.
+func (l *Ledger) CreateTenantOnce(ctx context.Context, name string, limits *wire.TenantLimits, key string) (string, error) {
 	token := l.keyedToken("tenant's token", key)
 	return token, l.update(ctx, l.control, func(t *rules.Tx) error { return t.CreateTenant(name, hashToken(token), limits) })
 }
@@ -46,23 +32,25 @@ func (l *Ledger) Tenants(ctx context.Context) ([]Tenant, error) {
 
 // SetLimits replaces a tenant's limits with what edit makes of them. It may call edit more than once.
 func (l *Ledger) SetLimits(ctx context.Context, name string, edit func(*wire.TenantLimits) *wire.TenantLimits) error {
-	_, err := l.order(ctx, func(t *rules.Tx) error { return t.SetLimits(name, edit) })
-	return err
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetLimits(name, edit) })
 }
 
 // SetHost records the operator's politeness for a host, or removes it if policy is nil.
 func (l *Ledger) SetHost(ctx context.Context, host string, policy *wire.HostRecord) error {
-	_, err := l.order(ctx, func(t *rules.Tx) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
 		t.SetHost(host, policy)
 		return nil
 	})
-	return err
 }
 
-// EditHost replaces a host's politeness with what edit makes of it, or of nil if it has none. It may call edit more than once.
-func (l *Ledger) EditHost(ctx context.Context, host string, edit func(*wire.HostRecord) (*wire.HostRecord, error)) error {
-	_, err := l.order(ctx, func(t *rules.Tx) error { return t.EditHost(host, edit) })
-	return err
+// EditHost replaces the politeness under each of a host's names with what edit makes of it. Nil stands for none. It may call edit more than once.
+func (l *Ledger) EditHost(ctx context.Context, names []string, edit func(*wire.HostRecord) (*wire.HostRecord, error)) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) (err error) {
+		for i := 0; err == nil && i < len(names); i++ {
+			err = t.EditHost(names[i], edit)
+		}
+		return err
+	})
 }
 
 // Host returns the operator's politeness for a host, or ErrNotFound.

@@ -81,28 +81,19 @@ func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord
 	return made, secret, nil
 }
 
-// DeleteToken ends a named token, if the tenant has it. It succeeds only once the store knows that the token
-// is gone: a restore goes by the store, and would otherwise bring the token back.
+// DeleteToken ends a named token, if the tenant has it.
 func (l *Ledger) DeleteToken(ctx context.Context, tenant, id string) error {
-	ctx = WithReceipt(ctx)
-	err := l.update(ctx, l.control, func(t *rules.Tx) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
 		t.DeleteToken(tenant, id)
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	if change, _ := view2(l, (*rules.State).LastChange); !l.witnessedBy(ctx, change, time.Now().Add(confirmTimeout)) {
-		return fmt.Errorf("%w. The token has stopped working; repeat this call once the store is back", ErrUnconfirmed)
-	}
-	return l.Confirm(ctx)
 }
 
 // RotateToken gives a tenant a new token, in place of all others.
 func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
 	token := newToken()
-	repeated, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, hashToken(token)) })
-	if err == nil && repeated {
+	err := l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetToken(name, hashToken(token)) })
+	if _, repeated := callOf(ctx).outcome(); err == nil && repeated {
 		return "", fmt.Errorf("%w: an earlier try has replaced the token, which is shown only once; replace it again, with a new Idempotency-Key", ErrConflict)
 	}
 	return token, err
@@ -110,6 +101,5 @@ func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
 
 // RevokeToken leaves a tenant without any token.
 func (l *Ledger) RevokeToken(ctx context.Context, name string) error {
-	_, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, nil) })
-	return err
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetToken(name, nil) })
 }

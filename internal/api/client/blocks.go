@@ -25,10 +25,10 @@ func (c *Client) DeleteBlock(ctx context.Context, id string) error {
 
 // ReleaseCrawl lets the captures of a crawl that had secrets be public.
 func (c *Client) ReleaseCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/release"})
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/release", header: newKey()})
 }
 
 // WithholdCrawl takes a release back.
 func (c *Client) WithholdCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodDelete, path: crawlPath(id) + "/release"})
+	return call[api.Crawl](ctx, c, request{method: http.MethodDelete, path: crawlPath(id) + "/release", header: newKey()})
 }

@@ -138,12 +138,16 @@ func (c *Client) persist(ctx context.Context, attempt func(base string) (progres
 func (c *Client) persistFrom(ctx context.Context, first int, attempt func(base string) (progressed bool, err error)) error {
 	deadline, rounds := time.Now().Add(c.cfg.Patience), 0
 	count := len(c.cfg.URLs)
+	var unconfirmed error // It says more than any failure that follows it.
 	for try := 0; ; try++ {
 		index := (first + try) % count
 		progressed, err := attempt(c.cfg.URLs[index])
 		if err == nil || !worthRepeating(err) {
 			c.preferred.Store(int64(index))
 			return err
+		}
+		if IsUnconfirmed(err) {
+			unconfirmed = err
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -155,7 +159,7 @@ func (c *Client) persistFrom(ctx context.Context, first int, attempt func(base s
 			continue
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%w: %w", ErrUnreachable, err)
+			return cmp.Or(unconfirmed, fmt.Errorf("%w: %w", ErrUnreachable, err))
 		}
 		pause := wait.Backoff(rounds, firstPause, longestPause)
 		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {

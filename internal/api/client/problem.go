@@ -32,6 +32,12 @@ func IsDamage(err error) bool {
 	return ok && p.Type == api.ProblemDamaged
 }
 
+// IsUnconfirmed reports whether a change is in force, although the cluster's store lacks it.
+func IsUnconfirmed(err error) bool {
+	p, ok := errors.AsType[*Problem](err)
+	return ok && p.Type == api.ProblemUnconfirmed
+}
+
 func readProblem(resp *http.Response) *Problem {
 	var p Problem
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&p) != nil || p.Detail == "" {

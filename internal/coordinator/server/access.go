@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // access is who may do something. Each includes those that follow it. The zero value is
@@ -59,27 +59,54 @@ func (c Caller) mustBe(least access, deed string) error {
 	return fmt.Errorf("%w: only %s may %s", errForbidden, least.holders(), deed)
 }
 
+// reserve refuses a deed to all but admins while something holds. The call's transactions check that again.
+func (s *Server) reserve(ctx context.Context, caller Caller, deed string, holds func(*rules.Tx) bool) error {
+	if caller.is(admin) {
+		return nil
+	}
+	return s.cfg.Ledger.Require(ctx, func(t *rules.Tx) error {
+		if holds(t) {
+			return caller.mustBe(admin, deed)
+		}
+		return nil
+	})
+}
+
+const publishing = "change what a collection holds that is not private"
+
+func isPublished(t *rules.Tx, tenant, collection string) bool {
+	return cmp.Or(t.AccessTo(tenant, collection), api.AccessPrivate) != api.AccessPrivate
+}
+
 // checkPublishing lets only an admin decide what a collection holds, unless that is private. A curator
 // who could not move a crawl into it would otherwise just make the same crawl there.
 func (s *Server) checkPublishing(ctx context.Context, caller Caller, tenant, collection string) error {
-	if collection == "" || caller.is(admin) {
+	if collection == "" {
 		return nil
 	}
-	found, err := s.cfg.Ledger.Collection(ctx, tenant, collection)
-	if errors.Is(err, ledger.ErrNoCollection) || err == nil && found.Record.Access == api.AccessPrivate {
-		return nil
-	}
-	return cmp.Or(err, caller.mustBe(admin, "change what a collection holds that is not private"))
+	return s.reserve(ctx, caller, publishing, func(t *rules.Tx) bool { return isPublished(t, tenant, collection) })
+}
+
+// checkFeeding is checkPublishing for whichever collection a crawl is in that has not ended.
+func (s *Server) checkFeeding(ctx context.Context, caller Caller, id string) error {
+	return s.reserve(ctx, caller, publishing, func(t *rules.Tx) bool { return isPublished(t, caller.Tenant, t.Destination(caller.Tenant, id)) })
+}
+
+// checkScheduling is checkPublishing for whichever collection a schedule's runs go into.
+func (s *Server) checkScheduling(ctx context.Context, caller Caller, id string) error {
+	return s.reserve(ctx, caller, publishing, func(t *rules.Tx) bool {
+		schedule := t.CurrentSchedule(id)
+		if schedule.Record == nil {
+			return false
+		}
+		spec, err := schedule.Spec()
+		return err != nil || isPublished(t, caller.Tenant, spec.Collection)
+	})
 }
 
 // checkPruning lets only an admin move a run that keep_days will delete, since its collection decides which of its pages stay.
 func (s *Server) checkPruning(ctx context.Context, caller Caller, run ledger.Crawl) error {
-	if run.Record.Schedule == "" || caller.is(admin) {
-		return nil
-	}
-	schedule, err := s.cfg.Ledger.Schedule(ctx, run.Record.Schedule)
-	if errors.Is(err, ledger.ErrNoSchedule) || err == nil && schedule.Record.KeepDays == 0 {
-		return nil
-	}
-	return cmp.Or(err, caller.mustBe(admin, "move a run of a schedule that has keep_days"))
+	return s.reserve(ctx, caller, "move a run of a schedule that has keep_days", func(t *rules.Tx) bool {
+		return run.Record.Schedule != "" && t.CurrentSchedule(run.Record.Schedule).Record.GetKeepDays() > 0
+	})
 }

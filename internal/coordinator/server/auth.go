@@ -25,7 +25,7 @@ type Caller struct {
 	Operator bool     // sees every crawl, and has no tenant limits
 	Role     api.Role // of its token; without one it may do nothing that a handler checks
 	Name     string   // of its token
-	// Key, unless it is empty, names the change to a crawl that is asked for. The change is then made only once.
+	// Key, unless it is empty, names the change that is asked for, which is then made only once. See route.notesKey.
 	Key string
 
 	token     *wire.TokenRecord // its own, or the one that made its link; nil for the operator's
@@ -71,13 +71,14 @@ func (s *Server) identify(r *http.Request, rt route, now time.Time) (Caller, err
 }
 
 // cutOnRecall ends a long call if its token or link is recalled, until stop is called. A link may expire meanwhile.
+// A download also ends if this coordinator cannot tell. An upload goes on, since its transaction will find out.
 func (s *Server) cutOnRecall(r *http.Request, rt route, arrived time.Time) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	r = r.Clone(ctx) // handlers change their headers
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for wait.Sleep(ctx, recheckEvery) {
-			if _, err := s.identify(r, rt, arrived); errors.Is(err, errUnauthorized) {
+			if _, err := s.identify(r, rt, arrived); errors.Is(err, errUnauthorized) || err != nil && ctx.Err() == nil && !rt.changes() {
 				connOf(r).cut()
 				return
 			}

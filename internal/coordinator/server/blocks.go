@@ -15,7 +15,7 @@ import (
 )
 
 func (s *Server) addBlockRoutes() {
-	add(s, route{id: "create-block", access: admin, method: http.MethodPost, path: "/v1/blocks", status: http.StatusCreated,
+	add(s, route{id: "create-block", access: admin, notesKey: true, method: http.MethodPost, path: "/v1/blocks", status: http.StatusCreated,
 		summary: "Keep some captures out of all your public collections. Their links answer 451, and the files stay as they are"}, s.createBlock)
 	add(s, route{id: "list-blocks", access: reader, method: http.MethodGet, path: "/v1/blocks", summary: "List blocks"}, s.listBlocks)
 	add(s, route{id: "get-block", access: reader, method: http.MethodGet, path: "/v1/blocks/{id}", summary: "Get a block"}, s.getBlock)
@@ -26,7 +26,6 @@ func (s *Server) addBlockRoutes() {
 }
 
 type createBlockInput struct {
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the block that it made."`
 	Body api.BlockRequest
 }
 
@@ -44,7 +43,7 @@ func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlock
 			return nil, err
 		}
 	}
-	if block, err = s.cfg.Ledger.CreateBlock(ctx, block, in.Key); err != nil {
+	if block, err = s.cfg.Ledger.CreateBlock(ctx, block, caller.Key); err != nil {
 		return nil, err
 	}
 	return &created[api.Block]{Location: "/v1/blocks/" + block.Id, Body: describeBlock(block)}, nil

@@ -29,30 +29,22 @@ const recentCancel = time.Minute
 // cancelPoll is how often a cancel looks whether the holder has let go.
 const cancelPoll = 20 * time.Millisecond
 
-// ChangeInput is what the changes to a crawl that a later one can undo have in common.
-// It is exported because huma reads only such embedded fields.
-type ChangeInput struct {
-	CrawlPath
-	Key string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key returns the crawl as it is, so a try that arrives late undoes nothing."`
-}
-
-// keyed gives the caller the change's key. The change's content is part of that, so that
-// a key which is used again by mistake loses no change.
-func (in ChangeInput) keyed(caller Caller, content string) Caller {
-	if in.Key != "" {
-		caller.Key = in.Key + "\x00" + content
+// asking makes a change's content part of its key, so that a key which is used again by mistake loses no change.
+func (c Caller) asking(content string) Caller {
+	if c.Key != "" {
+		c.Key += "\x00" + content
 	}
-	return caller
+	return c
 }
 
-func onChange(verb string, call crawlCall) func(context.Context, Caller, *ChangeInput) (*reply[api.Crawl], error) {
-	return func(ctx context.Context, caller Caller, in *ChangeInput) (*reply[api.Crawl], error) {
-		return replyWith(call(ctx, in.keyed(caller, verb), in.ID))
+func onChange(verb string, call crawlCall) func(context.Context, Caller, *CrawlPath) (*reply[api.Crawl], error) {
+	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.Crawl], error) {
+		return replyWith(call(ctx, caller.asking(verb), in.ID))
 	}
 }
 
 type updateCrawlInput struct {
-	ChangeInput
+	CrawlPath
 	Body api.CrawlPatch
 }
 
@@ -65,7 +57,7 @@ func (s *Server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawl
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(s.PatchCrawl(ctx, in.keyed(caller, string(content)), in.ID, in.Body))
+	return replyWith(s.PatchCrawl(ctx, caller.asking(string(content)), in.ID, in.Body))
 }
 
 // UpdateCrawl applies edit to a crawl's spec, atomically. It may call edit more than once.
@@ -82,12 +74,17 @@ func (s *Server) SuspendCrawl(ctx context.Context, caller Caller, id string) (ap
 
 // ResumeCrawl carries on with a suspended or paused crawl.
 func (s *Server) ResumeCrawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
+	if err := s.checkFeeding(ctx, caller, id); err != nil {
+		return api.Crawl{}, err
+	}
 	return s.changeState(ctx, caller, id, s.cfg.Ledger.Resume, crawl.Finished)
 }
 
 // CancelCrawl ends a crawl, and keeps what it has saved.
 func (s *Server) CancelCrawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
-	// It needs no key, since nothing can follow it that a late try would undo.
+	if err := s.checkFeeding(ctx, caller, id); err != nil { // Its collection shows it once it has ended.
+		return api.Crawl{}, err
+	}
 	return s.changeState(ctx, caller, id, s.cancel, crawl.Finished, crawl.Cancelled)
 }
 

@@ -14,13 +14,13 @@ import (
 )
 
 func (s *Server) addCollectionRoutes() {
-	add(s, route{id: "create-collection", access: curator, method: http.MethodPost, path: "/v1/collections", status: http.StatusCreated,
+	add(s, route{id: "create-collection", access: curator, notesKey: true, method: http.MethodPost, path: "/v1/collections", status: http.StatusCreated,
 		summary: "Make a collection, which crawls can then name"}, s.createCollection)
 	add(s, route{id: "list-collections", access: reader, method: http.MethodGet, path: "/v1/collections",
 		summary: "List collections, by name"}, s.listCollections)
 	add(s, route{id: "get-collection", access: reader, method: http.MethodGet, path: "/v1/collections/{name}",
 		summary: "Get a collection, and how much it holds"}, s.getCollection)
-	add(s, route{id: "update-collection", access: curator, method: http.MethodPatch, path: "/v1/collections/{name}",
+	add(s, route{id: "update-collection", access: curator, notesKey: true, method: http.MethodPatch, path: "/v1/collections/{name}",
 		summary: "Change a collection's title, access or metadata"}, s.updateCollection)
 	add(s, route{id: "delete-collection", access: admin, method: http.MethodDelete, path: "/v1/collections/{name}",
 		summary: "Delete a collection. Its crawls stay, in no collection",
@@ -75,12 +75,11 @@ func patchCollection(caller Caller, record *wire.CollectionRecord, patch api.Col
 }
 
 type createCollectionInput struct {
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the collection that it made."`
 	Body api.CollectionRequest
 }
 
 func (s *Server) createCollection(ctx context.Context, caller Caller, in *createCollectionInput) (*created[api.Collection], error) {
-	c, err := s.CreateCollection(ctx, caller, in.Body, in.Key)
+	c, err := s.CreateCollection(ctx, caller, in.Body, caller.Key)
 	return &created[api.Collection]{Location: "/v1/collections/" + c.Name, Body: c}, err
 }
 
@@ -121,7 +120,6 @@ func (s *Server) listCollections(ctx context.Context, caller Caller, query *api.
 
 type updateCollectionInput struct {
 	CollectionPath
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key returns the collection as it is, so a try that arrives late undoes nothing."`
 	Body api.CollectionPatch
 }
 
@@ -130,7 +128,7 @@ func (s *Server) updateCollection(ctx context.Context, caller Caller, in *update
 	if err != nil {
 		return nil, err
 	}
-	tenant, key := cmp.Or(caller.listsFor(in.Tenant), caller.Tenant), ChangeInput{Key: in.Key}.keyed(caller, string(content)).Key
+	tenant, key := cmp.Or(caller.listsFor(in.Tenant), caller.Tenant), caller.asking(string(content)).Key
 	return replyWith(s.describeCollection(s.cfg.Ledger.EditCollection(ctx, tenant, in.Name, key, func(record *wire.CollectionRecord) error {
 		return patchCollection(caller, record, in.Body)
 	})))

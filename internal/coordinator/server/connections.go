@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/lobby"
@@ -192,6 +193,20 @@ func (c *conn) belongsTo(caller Caller) {
 	}
 	c.listener.strangers.Leave(c.socket)
 	c.listener.callers.Enter(c.socket, party)
+}
+
+// hungUp reports whether the client has closed the connection, without waiting for net/http to read that far.
+func (c *conn) hungUp() (closed bool) {
+	if c == nil {
+		return false
+	}
+	if socket, ok := c.socket.(syscall.Conn); ok {
+		raw, err := socket.SyscallConn()
+		if err != nil || raw.Control(func(fd uintptr) { closed = peerHasClosed(fd) }) != nil {
+			return true
+		}
+	}
+	return closed
 }
 
 // cut ends a call, even one that waits for its client.

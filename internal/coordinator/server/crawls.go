@@ -15,25 +15,25 @@ import (
 )
 
 func (s *Server) addCrawlRoutes() {
-	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", access: curator, status: http.StatusCreated,
+	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", access: curator, notesKey: true, status: http.StatusCreated,
 		summary: "Submit a crawl. It is durable when this returns",
 		details: "If the tenant's min_delay_ms is above a default delay, that is the default."}, s.createCrawl)
 	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls", access: reader,
 		summary: "List crawls, newest first"}, s.listCrawls)
 	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}", access: reader,
 		summary: "Get a crawl and its progress"}, onCrawl(s.Crawl))
-	add(s, route{id: "update-crawl", method: http.MethodPatch, path: "/v1/crawls/{id}", access: curator,
+	add(s, route{id: "update-crawl", method: http.MethodPatch, path: "/v1/crawls/{id}", access: curator, notesKey: true,
 		summary: "Change a crawl, also while it runs"}, s.updateCrawl)
 	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}", access: admin,
 		summary: "Delete a crawl that has ended, and its archive",
 		details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them."}, s.deleteCrawl)
-	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend", access: curator,
+	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend", access: curator, notesKey: true,
 		summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
-	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume", access: curator,
+	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume", access: curator, notesKey: true,
 		summary: "Carry on with a suspended or paused crawl"}, onChange("resume", s.ResumeCrawl))
-	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel", access: curator,
+	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel", access: curator, final: true,
 		summary: "End a crawl, and keep what it has saved"}, onCrawl(s.CancelCrawl))
-	add(s, route{id: "retry-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/retry", access: curator, status: http.StatusCreated, long: true,
+	add(s, route{id: "retry-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/retry", access: curator, notesKey: true, status: http.StatusCreated, long: true,
 		summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass",
 		details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
 			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
@@ -81,7 +81,6 @@ func (s *Server) confirmShown(ctx context.Context, crawls ...ledger.Crawl) {
 }
 
 type createCrawlInput struct {
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the crawl that it made."`
 	Body api.CrawlRequest
 }
 
@@ -93,7 +92,7 @@ func (s *Server) createCrawl(ctx context.Context, caller Caller, in *createCrawl
 	if !caller.Operator { // Checking its token has brought this coordinator up to date, and doing so again would delay the start.
 		ctx = kv.Synced(ctx)
 	}
-	c, err := s.CreateCrawl(ctx, caller, spec, in.Key)
+	c, err := s.CreateCrawl(ctx, caller, spec, caller.Key)
 	return &created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
 }
 

@@ -32,7 +32,7 @@ func (s *Server) addDownloadRoutes() {
 	add(s, route{id: "download-warc", method: http.MethodGet, path: "/v1/crawls/{id}/warc", access: reader, basic: true, download: true, readToken: true,
 		summary: "Download all that is saved so far as one .warc.gz, which only ever grows at its end",
 		details: resuming + " Version and Prefer apply only with originals.", replies: s.outputReplies(warcType, nil)}, s.downloadWARC)
-	add(s, route{id: "create-download-link", method: http.MethodPost, path: "/v1/crawls/{id}/download-link", access: reader,
+	add(s, route{id: "create-download-link", method: http.MethodPost, path: "/v1/crawls/{id}/download-link", access: reader, harmless: true,
 		summary: "Make a link that downloads the archive, or another output, without a token for 15 minutes"}, s.createDownloadLink)
 }
 

@@ -79,7 +79,6 @@ func (s *Server) listHosts(ctx context.Context, _ Caller, _ *struct{}) (*reply[a
 
 type setHostInput struct {
 	HostPath
-	OrderKey
 	IfNoneMatch string `header:"If-None-Match" enum:"*" doc:"Answer 409, and change nothing, if the host has a politeness already."`
 	Body        api.HostRequest
 }
@@ -96,7 +95,7 @@ func (s *Server) setHost(ctx context.Context, _ Caller, in *setHostInput) (*repl
 	if err != nil {
 		return nil, err
 	}
-	err = s.cfg.Ledger.EditHost(in.keyed(ctx, "host", host, in.Body), host, func(old *wire.HostRecord) (*wire.HostRecord, error) {
+	err = s.cfg.Ledger.EditHost(ctx, []string{host}, func(old *wire.HostRecord) (*wire.HostRecord, error) {
 		if old != nil && in.IfNoneMatch != "" {
 			return nil, fmt.Errorf("%w: %s has a politeness already; change that", ledger.ErrConflict, host)
 		}
@@ -114,7 +113,6 @@ func storedHost(r api.HostRequest) (*wire.HostRecord, error) {
 
 type updateHostInput struct {
 	HostPath
-	OrderKey
 	Body api.HostPatch
 }
 
@@ -124,16 +122,17 @@ func (s *Server) updateHost(ctx context.Context, caller Caller, in *updateHostIn
 		return nil, err
 	}
 	names, err := s.storedNames(ctx, host)
-	for i := 0; err == nil && i < len(names); i++ {
-		err = s.cfg.Ledger.EditHost(in.keyed(ctx, "change host", names[i], in.Body), names[i], func(old *wire.HostRecord) (*wire.HostRecord, error) {
-			if old == nil {
-				return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
-			}
-			policy := api.HostRequest{DelayMS: old.DelayMs, Connections: int(old.Connections), Widen: old.Widen}
-			in.Body.ApplyTo(&policy)
-			return storedHost(policy)
-		})
+	if err != nil {
+		return nil, err
 	}
+	err = s.cfg.Ledger.EditHost(ctx, names, func(old *wire.HostRecord) (*wire.HostRecord, error) {
+		if old == nil {
+			return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
+		}
+		policy := api.HostRequest{DelayMS: old.DelayMs, Connections: int(old.Connections), Widen: old.Widen}
+		in.Body.ApplyTo(&policy)
+		return storedHost(policy)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -153,13 +152,7 @@ func (s *Server) getHost(ctx context.Context, _ Caller, in *HostPath) (*reply[ap
 	return replyWith(describeHost(host, record), err)
 }
 
-type deleteHostInput struct {
-	HostPath
-	OrderKey
-}
-
-// deleteHost leaves its key even if there is nothing to delete, or a late copy could delete a later setting.
-func (s *Server) deleteHost(ctx context.Context, _ Caller, in *deleteHostInput) (*struct{}, error) {
+func (s *Server) deleteHost(ctx context.Context, _ Caller, in *HostPath) (*struct{}, error) {
 	host, err := in.name()
 	if err != nil {
 		return nil, err
@@ -169,14 +162,9 @@ func (s *Server) deleteHost(ctx context.Context, _ Caller, in *deleteHostInput) 
 		return nil, err
 	}
 	if len(names) == 0 {
-		names, err = []string{host}, fmt.Errorf("host policy %w", ledger.ErrNotFound)
+		return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
 	}
-	for _, name := range names {
-		if err := s.cfg.Ledger.SetHost(in.keyed(ctx, "no host", name), name, nil); err != nil {
-			return nil, err
-		}
-	}
-	return nil, err
+	return nil, s.cfg.Ledger.EditHost(ctx, names, func(*wire.HostRecord) (*wire.HostRecord, error) { return nil, nil })
 }
 
 func describeHost(host string, record *wire.HostRecord) api.HostPolicy {

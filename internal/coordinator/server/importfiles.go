@@ -28,7 +28,7 @@ func (s *Server) addImportFileRoutes() {
 		summary: "List an import's files, and what became of each"}, s.listImportFiles)
 	add(s, route{id: "download-import-file", method: http.MethodGet, path: "/v1/imports/{id}/files/{number}", access: reader, download: true,
 		summary: "Download an imported file, byte for byte as it came", replies: s.downloadReplies(opaqueType, nil)}, s.downloadImportFile)
-	add(s, route{id: "create-import-file-link", method: http.MethodPost, path: "/v1/imports/{id}/files/{number}/download-link", access: reader,
+	add(s, route{id: "create-import-file-link", method: http.MethodPost, path: "/v1/imports/{id}/files/{number}/download-link", access: reader, harmless: true,
 		summary: "Make a link that downloads an imported file without a token for 15 minutes"}, s.linkToImportFile)
 }
 

@@ -35,7 +35,7 @@ import (
 var errNoImport = fmt.Errorf("import %w", ledger.ErrNotFound)
 
 func (s *Server) addImportRoutes() {
-	add(s, route{id: "create-import", method: http.MethodPost, path: "/v1/imports", access: curator, status: http.StatusCreated, archive: true,
+	add(s, route{id: "create-import", method: http.MethodPost, path: "/v1/imports", access: curator, notesKey: true, status: http.StatusCreated, archive: true,
 		upload: &huma.RequestBody{Content: map[string]*huma.MediaType{
 			"application/octet-stream": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary", Description: "One WARC, gzipped or not, or one WACZ, of up to 256 GiB."}},
 			"application/json":         {Schema: s.schema(reflect.TypeFor[api.ImportRequest]())},
@@ -48,7 +48,7 @@ func (s *Server) addImportRoutes() {
 		summary: "Get an import and its progress"}, onCrawl(func(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
 		return s.answer(s.ownedImport(ctx, caller, id))
 	}))
-	add(s, route{id: "delete-import", method: http.MethodDelete, path: "/v1/imports/{id}", access: admin,
+	add(s, route{id: "delete-import", method: http.MethodDelete, path: "/v1/imports/{id}", access: admin, final: true,
 		summary: "Delete an import with its files and captures, also while it runs",
 		details: "The revisits of other imports no longer replay if their originals were only in this one."}, s.deleteImport)
 	s.addImportFileRoutes()
@@ -58,7 +58,6 @@ type createImportInput struct {
 	Upload
 	Collection string `query:"collection" maxLength:"100"`
 	Name       string `query:"name" maxLength:"255" doc:"That of the file."`
-	Key        string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the import that it made."`
 }
 
 // createImport tells JSON from a file by its first bytes.
@@ -76,7 +75,7 @@ func (s *Server) createImport(ctx context.Context, caller Caller, in *createImpo
 	case bytes.HasPrefix(start, []byte("--")) && bytes.Contains(bytes.ToLower(start), []byte("content-disposition: form-data")):
 		err = invalid("body", "it is a form; send the file itself, as curl --data-binary @FILE does")
 	default:
-		c, err = s.ImportFile(ctx, caller, FileToImport{in.Collection, in.Name, in.key(), in.request.ContentLength, body})
+		c, err = s.ImportFile(ctx, caller, FileToImport{in.Collection, in.Name, in.key(caller), in.request.ContentLength, body})
 	}
 	return &created[api.Crawl]{Location: "/v1/imports/" + c.ID, Body: c}, err
 }
@@ -135,15 +134,15 @@ func (s *Server) importList(ctx context.Context, caller Caller, in *createImport
 	if err := hidePassword(&spec); err != nil {
 		return api.Crawl{}, err
 	}
-	return s.CreateCrawl(ctx, caller, spec, in.key())
+	return s.CreateCrawl(ctx, caller, spec, in.key(caller))
 }
 
 // key is apart from those of crawls, and has the names in it, so that one which is used again by mistake loses no file.
-func (in *createImportInput) key() string {
-	if in.Key == "" {
+func (in *createImportInput) key(caller Caller) string {
+	if caller.Key == "" {
 		return ""
 	}
-	return strings.Join([]string{in.Key, "import", in.Collection, in.Name}, "\x00")
+	return strings.Join([]string{caller.Key, "import", in.Collection, in.Name}, "\x00")
 }
 
 // A FileToImport is one that a client sends.
@@ -177,11 +176,11 @@ func (s *Server) ImportFile(ctx context.Context, caller Caller, in FileToImport)
 	defer cancel()
 	err = imported.Store(arriving, s.cfg.Store, imported.FilePrefix(c.ID, 0)+"upload", body, file)
 
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	ctx, cancel = context.WithTimeout(ledger.Unattended(ctx), callTimeout)
 	defer cancel()
 	var made string
-	if err == nil { // The collection may have been published meanwhile.
-		err = s.checkPublishing(ctx, caller, caller.Tenant, spec.Collection)
+	if err == nil { // The import may have been moved meanwhile.
+		err = s.checkFeeding(ctx, caller, c.ID)
 	}
 	if err == nil {
 		if made, err = s.cfg.Ledger.CompleteUpload(ctx, caller.Tenant, c.ID, in.Key, file); errors.Is(err, ledger.ErrUnavailable) {
@@ -189,7 +188,7 @@ func (s *Server) ImportFile(ctx context.Context, caller Caller, in FileToImport)
 		}
 	}
 	if made != c.ID {
-		_ = s.discard(ctx, caller, c.ID) // If this fails, the import says that it lacks its file.
+		_ = s.discard(ledger.WithoutCall(ctx), caller, c.ID) // If this fails, the import says that it lacks its file.
 	}
 	if err != nil {
 		return c, err

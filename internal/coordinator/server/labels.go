@@ -20,9 +20,8 @@ func (s *Server) PatchCrawl(ctx context.Context, caller Caller, id string, patch
 			return c, err
 		}
 	}
-	if !patch.HasOnlyLabels() && !caller.is(admin) {
-		old, err := s.owned(ctx, caller, id)
-		if err = cmp.Or(err, s.checkPublishing(ctx, caller, caller.Tenant, old.Spec.Collection)); err != nil {
+	if !patch.HasOnlyLabels() {
+		if err := s.checkFeeding(ctx, caller, id); err != nil {
 			return c, err
 		}
 	}

@@ -80,7 +80,7 @@ func Status(err error) int {
 	switch {
 	case blamedField(err) != nil:
 		return http.StatusUnprocessableEntity
-	case errors.Is(err, errUnauthorized):
+	case errors.Is(err, errUnauthorized), errors.Is(err, ledger.ErrCallerEnded):
 		return http.StatusUnauthorized
 	case errors.Is(err, errForbidden):
 		return http.StatusForbidden
@@ -101,7 +101,7 @@ func (s *Server) problemFor(operation string, err error) *huma.ErrorModel {
 	switch {
 	case field != nil:
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.location, Message: field.message}}
-	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete), errors.Is(err, ledger.ErrUnconfirmed),
+	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete),
 		errors.Is(err, ledger.ErrReindexing), errors.Is(err, collection.ErrBehind):
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, context.Canceled):
 		p.Detail = errUnavailable.Error()

@@ -22,7 +22,7 @@ import (
 const readTokenPrefix, readTokenPath = "fairshare-read-", "the archive of "
 
 func (s *Server) addReadTokenRoute() {
-	add(s, route{id: "create-read-token", method: http.MethodPost, path: "/v1/crawls/{id}/read-token", access: reader,
+	add(s, route{id: "create-read-token", method: http.MethodPost, path: "/v1/crawls/{id}/read-token", access: reader, harmless: true,
 		summary: "Make a token for pywb, which can only read this crawl's /cdx and /warc",
 		details: "It lasts until the tenant's own token changes."}, s.createReadToken)
 }

@@ -16,7 +16,7 @@ import (
 const replayLife = 12 * time.Hour
 
 func (s *Server) addReplayRoutes() {
-	add(s, route{id: "create-replay-link", method: http.MethodPost, path: "/v1/crawls/{id}/replay-link", access: reader,
+	add(s, route{id: "create-replay-link", method: http.MethodPost, path: "/v1/crawls/{id}/replay-link", access: reader, harmless: true,
 		summary: "Make a link from which ReplayWeb.page replays what is saved so far, without a token for 12 hours"}, s.createReplayLink)
 	// ReplayWeb.page knows the format by the end of the path.
 	add(s, route{id: "get-replay", method: http.MethodGet, path: "/v1/crawls/{id}/replay.json", access: reader, download: true,

@@ -18,14 +18,13 @@ import (
 
 type updateScheduleInput struct {
 	ID   string `path:"id"`
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key returns the schedule as it is."`
 	Body api.SchedulePatch
 }
 
 func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateScheduleInput) (*reply[api.Schedule], error) {
 	shown, err := s.Schedule(ctx, caller, in.ID)
-	if err == nil && in.Body.Crawl != nil {
-		err = s.checkPublishing(ctx, caller, shown.Tenant, shown.Crawl.Collection)
+	if err == nil && !onlyPauses(in.Body) {
+		err = s.checkScheduling(ctx, caller, in.ID)
 	}
 	if err != nil {
 		return nil, err
@@ -35,7 +34,7 @@ func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateSc
 		return nil, err
 	}
 	var schedule ledger.Schedule
-	change := &scheduleChange{SchedulePatch: in.Body, caller: ChangeInput{Key: in.Key}.keyed(caller, string(content))}
+	change := &scheduleChange{SchedulePatch: in.Body, caller: caller.asking(string(content))}
 	write := func(sent crawl.Spec, list string) (err error) {
 		change.seeds, change.list = sent.Seeds, list
 		schedule, err = s.cfg.Ledger.EditSchedule(ctx, in.ID, change.caller.Key, change.apply)
@@ -57,6 +56,11 @@ func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateSc
 	}
 	s.chargeRewrite(caller, writes, schedule.Record)
 	return replyWith(describeSchedule(schedule))
+}
+
+// onlyPauses reports whether a patch can lead to no run, and to no other content of one.
+func onlyPauses(patch api.SchedulePatch) bool {
+	return patch == api.SchedulePatch{Paused: patch.Paused} && *cmp.Or(patch.Paused, new(true))
 }
 
 // A scheduleChange is a patch on its way into the ledger.
@@ -93,12 +97,12 @@ func hidePassword(spec *crawl.Spec) error {
 
 // apply is a rules.ScheduleEdit.
 func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
-	kept := record.KeepDays
+	kept, resumes := record.KeepDays, record.Paused && c.Paused != nil && !*c.Paused // Nothing is pruned during a pause.
 	if c.KeepDays.Sent {
 		record.KeepDays = *cmp.Or(c.KeepDays.Value, new(0.0))
 	}
-	if record.KeepDays != kept || record.KeepDays > 0 && c.Crawl != nil {
-		if err := c.caller.mustBe(admin, "change keep_days, or the crawl of a schedule that has it"); err != nil {
+	if record.KeepDays != kept || record.KeepDays > 0 && (c.Crawl != nil || resumes) {
+		if err := c.caller.mustBe(admin, "change keep_days, or resume a schedule that has it, or change its crawl"); err != nil {
 			return nil, time.Time{}, err
 		}
 	}

@@ -21,7 +21,6 @@ import (
 
 type retryInput struct {
 	CrawlPath
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the crawl that it made."`
 	Body *api.CrawlPatch
 }
 
@@ -32,7 +31,7 @@ func (s *Server) retryCrawl(ctx context.Context, caller Caller, in *retryInput) 
 	}
 	var c api.Crawl
 	err := s.runCharged(ctx, caller, uploadWork, func() (err error) {
-		c, err = s.RetryCrawl(ctx, caller, in.ID, patch, in.Key)
+		c, err = s.RetryCrawl(ctx, caller, in.ID, patch, caller.Key)
 		return err
 	})
 	return &created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
@@ -21,6 +21,9 @@ type route struct {
 
 	status    int                       // of success; zero: 200, or 204 without a body
 	access    access                    // required
+	harmless  bool                      // it changes nothing, although it is no GET
+	notesKey  bool                      // its transaction keeps Caller.Key with what it makes or changes; the door notes any other's
+	final     bool                      // nothing can follow it that a repeat would undo, and a repeat must finish its steps, so its key is not noted
 	download  bool                      // it may last long, and a signature will do for a token
 	basic     bool                      // the token may come as a password, which is how WASAPI's clients and pywb send it
 	readToken bool                      // a read token of the crawl will do
@@ -50,6 +53,8 @@ func replyWith[T any](body T, err error) (*reply[T], error) { return &reply[T]{b
 // An admission is a call that admit has let through.
 type admission struct {
 	caller  Caller
+	key     string // its Idempotency-Key
+	conn    *conn
 	decoded func()                         // says that its body is, or will never be; it may be called twice
 	leave   func()                         // frees its place in the limiter; it may be called twice
 	pay     func(work time.Duration) error // returns once its tenant has paid for that
@@ -80,6 +85,9 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 	if rt.download {
 		s.mux.HandleFunc("OPTIONS "+rt.path, answerPreflight)
 	}
+	if rt.changes() {
+		op.Parameters, handler = []*huma.Param{keyParameter()}, throughDoor(s, rt, handler)
+	}
 	rt.access.document(&op)
 	huma.Register(s.routes, op, func(ctx context.Context, in *I) (*O, error) {
 		if !rt.download && !rt.long && rt.upload == nil {
@@ -91,13 +99,10 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 		if admitted.decoded != nil {
 			admitted.decoded()
 		}
-		ctx = ledger.WithReceipt(ctx)
 		out, err := handler(ctx, admitted.caller, in)
-		if err == nil && (rt.kind() == writes || rt.kind() == uploads || rt.archive) {
-			admitted.leave() // or the tenant's next crawls would wait for the store before they start
-			err = s.Confirm(ctx)
-		}
-		if err != nil {
+		if p, ok := errors.AsType[*unconfirmed](err); ok {
+			return nil, huma.ErrorWithHeaders(p, adviceFor(p.Status))
+		} else if err != nil {
 			p := s.problemFor(rt.id, s.unlessDeleted(ctx, admitted.caller, in, err))
 			return nil, huma.ErrorWithHeaders(p, adviceFor(p.Status))
 		}
@@ -109,10 +114,6 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 		path.Post.RequestBody = rt.upload
 	}
 }
-
-// Confirm must follow each change, before it is answered. It returns once the store has
-// witnessed the change, or within a second if the store is away and every coordinator has it.
-func (s *Server) Confirm(ctx context.Context) error { return s.cfg.Ledger.Confirm(ctx) }
 
 // admit lets a call through once its caller is known and has a turn.
 func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
@@ -139,7 +140,7 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			s.refuse(ctx, err)
 			return
 		}
-		admitted := admission{caller: caller, leave: func() {}, pay: func(time.Duration) error { return nil }}
+		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
 		if !caller.Operator {
 			limiter := s.limiters.of(caller.Tenant, rt.kind())
 			if caller.byLink {

@@ -16,26 +16,25 @@ import (
 )
 
 func (s *Server) addScheduleRoutes() {
-	add(s, route{id: "create-schedule", method: http.MethodPost, path: "/v1/schedules", access: curator, status: http.StatusCreated,
+	add(s, route{id: "create-schedule", method: http.MethodPost, path: "/v1/schedules", access: curator, notesKey: true, status: http.StatusCreated,
 		summary: "Make a crawl again and again, at the times of a cron line",
 		details: "Each run is made exactly once, and one is skipped while the last has not ended."}, s.createSchedule)
 	add(s, route{id: "list-schedules", method: http.MethodGet, path: "/v1/schedules", access: reader,
 		summary: "List schedules, newest first"}, s.listSchedules)
 	add(s, route{id: "get-schedule", method: http.MethodGet, path: "/v1/schedules/{id}", access: reader,
 		summary: "Get a schedule, and what became of its last run"}, s.getSchedule)
-	add(s, route{id: "update-schedule", method: http.MethodPatch, path: "/v1/schedules/{id}", access: curator,
+	add(s, route{id: "update-schedule", method: http.MethodPatch, path: "/v1/schedules/{id}", access: curator, notesKey: true,
 		summary: "Change or pause a schedule. The runs that it has made carry on as they are"}, s.updateSchedule)
 	add(s, route{id: "delete-schedule", method: http.MethodDelete, path: "/v1/schedules/{id}", access: admin,
 		summary: "Delete a schedule. Its crawls stay, and carry on"}, s.deleteSchedule)
 }
 
 type createScheduleInput struct {
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the schedule that it made."`
 	Body api.ScheduleRequest
 }
 
 func (s *Server) createSchedule(ctx context.Context, caller Caller, in *createScheduleInput) (*created[api.Schedule], error) {
-	schedule, err := s.CreateSchedule(ctx, caller, in.Body, in.Key)
+	schedule, err := s.CreateSchedule(ctx, caller, in.Body, caller.Key)
 	return &created[api.Schedule]{Location: "/v1/schedules/" + schedule.ID, Body: schedule}, err
 }
 

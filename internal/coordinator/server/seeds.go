@@ -41,17 +41,17 @@ func (s *Server) addSeedRoutes() {
 	const lines = "One URL or name a line, or a table with a column of them; perhaps gzipped; up to 50 million. Headings and notes are passed over."
 	text := &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString, Description: lines}}
 	object := &huma.MediaType{Schema: s.schema(reflect.TypeFor[api.SeedsRequest]())}
-	add(s, route{id: "create-seed-list", method: http.MethodPost, path: "/v1/seed-lists", access: curator, status: http.StatusCreated,
+	add(s, route{id: "create-seed-list", method: http.MethodPost, path: "/v1/seed-lists", access: curator, notesKey: true, status: http.StatusCreated,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		summary: "Upload a list of seeds, which crawls can name for a week"}, s.createSeedList)
-	add(s, route{id: "preview-seed-list", method: http.MethodPost, path: "/v1/seed-lists/preview", access: curator,
+	add(s, route{id: "preview-seed-list", method: http.MethodPost, path: "/v1/seed-lists/preview", access: curator, harmless: true,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		summary: "See how a text of seeds is read, without storing it"}, s.previewSeedList)
 	add(s, route{id: "list-seed-lists", method: http.MethodGet, path: "/v1/seed-lists", access: reader,
 		summary: "List your seed lists"}, s.listSeedLists)
 	add(s, route{id: "delete-seed-list", method: http.MethodDelete, path: "/v1/seed-lists/{id}", access: admin,
 		summary: "Delete a seed list. Crawls that have named it still get all its seeds"}, s.deleteSeedList)
-	add(s, route{id: "add-seeds", method: http.MethodPost, path: "/v1/crawls/{id}/seeds", access: curator,
+	add(s, route{id: "add-seeds", method: http.MethodPost, path: "/v1/crawls/{id}/seeds", access: curator, notesKey: true,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text, "application/json": object}},
 		summary: "Add seeds to a crawl that has not ended. It cannot finish without them once this has returned"}, s.addSeeds)
 }
@@ -111,19 +111,18 @@ func (u *Upload) drain() { _, _ = io.Copy(io.Discard, u) }
 
 type createSeedListInput struct {
 	Upload
-	Key string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key with the same text returns the list that it made."`
 }
 
 func (s *Server) createSeedList(ctx context.Context, caller Caller, in *createSeedListInput) (*reply[api.SeedList], error) {
 	defer in.drain()
 	digest := sha256.New()
 	list, err := s.CreateSeedList(ctx, caller, io.TeeReader(&in.Upload, digest))
-	if err != nil || in.Key == "" {
+	if err != nil || caller.Key == "" {
 		return replyWith(list, err)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout) // A client that has gone will ask again.
+	ctx, cancel := context.WithTimeout(ledger.Unattended(ctx), callTimeout) // A client that has gone will ask again.
 	defer cancel()
-	id, record, err := s.cfg.Ledger.FirstSeedList(ctx, caller.Tenant, list.ID, in.Key+string(digest.Sum(nil)))
+	id, record, err := s.cfg.Ledger.FirstSeedList(ctx, caller.Tenant, list.ID, caller.Key+string(digest.Sum(nil)))
 	list.ID, list.ExpiresAt = id, timeOf(record.GetExpires())
 	return replyWith(list, err)
 }
@@ -184,7 +183,7 @@ func (s *Server) previewSeedList(_ context.Context, _ Caller, in *struct{ Upload
 
 // closeSeedList is for a list whose id no user has. If it fails, the list expires soon anyway.
 func (s *Server) closeSeedList(ctx context.Context, id string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	ctx, cancel := context.WithTimeout(ledger.WithoutCall(context.WithoutCancel(ctx)), time.Second)
 	defer cancel()
 	_ = s.cfg.Ledger.CloseSeedList(ctx, id)
 }
@@ -229,7 +228,7 @@ func (s *Server) DeleteSeedList(ctx context.Context, caller Caller, id string) e
 }
 
 type addSeedsInput struct {
-	ChangeInput
+	CrawlPath
 	Upload
 }
 
@@ -239,7 +238,7 @@ func (s *Server) addSeeds(ctx context.Context, caller Caller, in *addSeedsInput)
 	if _, err := s.owned(ctx, caller, in.ID); err != nil {
 		return nil, err
 	}
-	caller = in.keyed(caller, "seeds")
+	caller = caller.asking("seeds")
 	body := bufio.NewReader(&in.Upload)
 	if start, _ := body.Peek(body.Size()); !strings.HasPrefix(strings.TrimSpace(string(start)), "{") {
 		return replyWith(s.AddSeeds(ctx, caller, in.ID, body, ""))
@@ -264,7 +263,7 @@ func (s *Server) addSeeds(ctx context.Context, caller Caller, in *addSeedsInput)
 func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io.Reader, list string) (api.Crawl, error) {
 	c, err := s.owned(ctx, caller, id)
 	if err == nil {
-		err = s.checkPublishing(ctx, caller, c.Record.Tenant, c.Spec.Collection)
+		err = s.checkFeeding(ctx, caller, id)
 	}
 	if err != nil {
 		return api.Crawl{}, err
@@ -284,7 +283,7 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 	if _, err := io.Copy(io.Discard, text); err != nil {
 		return api.Crawl{}, err
 	}
-	if caller.Key != "" { // See ChangeInput.keyed.
+	if caller.Key != "" { // See Caller.asking.
 		caller.Key = string(content.Sum([]byte(caller.Key)))
 	}
 	switch {

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Server) addTenantRoutes() {
-	add(s, route{id: "create-tenant", method: http.MethodPost, path: "/v1/tenants", access: operator, status: http.StatusCreated,
+	add(s, route{id: "create-tenant", method: http.MethodPost, path: "/v1/tenants", access: operator, notesKey: true, status: http.StatusCreated,
 		summary: "Add a tenant. Its token is shown only now"}, s.createTenant)
 	add(s, route{id: "list-tenants", method: http.MethodGet, path: "/v1/tenants", access: operator,
 		summary: "List tenants"}, s.listTenants)
@@ -31,25 +31,6 @@ type TenantPath struct {
 	Name string `path:"name"`
 }
 
-// OrderKey is the idempotency key of a change to a tenant or a host. It is exported because huma reads only such embedded fields.
-type OrderKey struct {
-	Key string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key does nothing, so a try that arrives late undoes nothing."`
-}
-
-// keyed makes the change's content part of its key, like ChangeInput.keyed.
-func (k OrderKey) keyed(ctx context.Context, content ...any) context.Context {
-	if k.Key == "" {
-		return ctx
-	}
-	text, _ := json.Marshal(content) // it came as JSON
-	return ledger.WithKey(ctx, k.Key+"\x00"+string(text))
-}
-
-type tokenInput struct {
-	TenantPath
-	OrderKey
-}
-
 func unbounded() api.TenantLimits {
 	return api.TenantLimits{MayIgnoreRobots: true, MaySendChanges: true}
 }
@@ -60,17 +41,17 @@ func defaultLimits() api.TenantLimits {
 }
 
 type createTenantInput struct {
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating the call with its key gives the same token, unless that has been replaced."`
 	Body api.TenantRequest
 }
 
-func (s *Server) createTenant(ctx context.Context, _ Caller, in *createTenantInput) (*reply[api.Credentials], error) {
+func (s *Server) createTenant(ctx context.Context, caller Caller, in *createTenantInput) (*reply[api.Credentials], error) {
 	if in.Body.Name == api.OperatorTenant {
 		return nil, fmt.Errorf("%w: the name %q is reserved", ledger.ErrConflict, api.OperatorTenant)
 	}
 	limits := defaultLimits()
 	in.Body.ApplyTo(&limits)
-	token, err := s.cfg.Ledger.CreateTenant(OrderKey{in.Key}.keyed(ctx, "tenant", in.Body), in.Body.Name, storedLimits(limits))
+	content, _ := json.Marshal([]any{"tenant", in.Body}) // it came as JSON
+	token, err := s.cfg.Ledger.CreateTenantOnce(ctx, in.Body.Name, storedLimits(limits), caller.asking(string(content)).Key)
 	return replyWith(api.Credentials{Name: in.Body.Name, Token: token}, err)
 }
 
@@ -93,12 +74,11 @@ func (s *Server) getTenant(ctx context.Context, _ Caller, in *TenantPath) (*repl
 
 type updateTenantInput struct {
 	TenantPath
-	OrderKey
 	Body api.TenantPatch
 }
 
 func (s *Server) updateTenant(ctx context.Context, caller Caller, in *updateTenantInput) (*reply[api.Tenant], error) {
-	err := s.cfg.Ledger.SetLimits(in.keyed(ctx, "limits", in.Name, in.Body), in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
+	err := s.cfg.Ledger.SetLimits(ctx, in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
 		limits := publicLimits(stored)
 		in.Body.ApplyTo(&limits)
 		return storedLimits(limits)
@@ -109,13 +89,13 @@ func (s *Server) updateTenant(ctx context.Context, caller Caller, in *updateTena
 	return s.getTenant(ctx, caller, &in.TenantPath)
 }
 
-func (s *Server) rotateToken(ctx context.Context, _ Caller, in *tokenInput) (*reply[api.Credentials], error) {
-	token, err := s.cfg.Ledger.RotateToken(in.keyed(ctx, "rotate", in.Name), in.Name)
+func (s *Server) rotateToken(ctx context.Context, _ Caller, in *TenantPath) (*reply[api.Credentials], error) {
+	token, err := s.cfg.Ledger.RotateToken(ctx, in.Name)
 	return replyWith(api.Credentials{Name: in.Name, Token: token}, err)
 }
 
-func (s *Server) revokeToken(ctx context.Context, _ Caller, in *tokenInput) (*struct{}, error) {
-	return nil, s.cfg.Ledger.RevokeToken(in.keyed(ctx, "revoke", in.Name), in.Name)
+func (s *Server) revokeToken(ctx context.Context, _ Caller, in *TenantPath) (*struct{}, error) {
+	return nil, s.cfg.Ledger.RevokeToken(ctx, in.Name)
 }
 
 // account returns a tenant. The operator has no record, and gets one without bounds.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -15,7 +14,7 @@ import (
 )
 
 func (s *Server) addTokenRoutes() {
-	add(s, route{id: "create-token", method: http.MethodPost, path: "/v1/tokens", access: admin, status: http.StatusCreated,
+	add(s, route{id: "create-token", method: http.MethodPost, path: "/v1/tokens", access: admin, notesKey: true, status: http.StatusCreated,
 		summary: "Make a token with a name and a role. It is shown only now"}, s.createToken)
 	add(s, route{id: "list-tokens", method: http.MethodGet, path: "/v1/tokens", access: admin,
 		summary: "List the named tokens, oldest first"}, s.listTokens)
@@ -24,7 +23,6 @@ func (s *Server) addTokenRoutes() {
 }
 
 type createTokenInput struct {
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the token that it made, or 409 if that has ended."`
 	Body api.TokenRequest
 }
 
@@ -44,7 +42,7 @@ func (s *Server) createToken(ctx context.Context, caller Caller, in *createToken
 	default:
 		token.ExpiresUnixMs = at.UnixMilli()
 	}
-	made, secret, err := s.cfg.Ledger.CreateToken(ctx, token, caller.token, in.Key)
+	made, secret, err := s.cfg.Ledger.CreateToken(ctx, token, caller.token, caller.Key)
 	if errors.Is(err, ledger.ErrNoToken) {
 		return nil, errUnauthorized
 	} else if err != nil {
@@ -75,14 +73,13 @@ func (s *Server) listTokens(ctx context.Context, caller Caller, _ *struct{}) (*r
 	return replyWith(list, err)
 }
 
-// deleteToken also deletes one that is gone, since its 404 tells a client that repeats the call that the token can never come back.
 func (s *Server) deleteToken(ctx context.Context, caller Caller, in *idPath) (*struct{}, error) {
 	tokens, err := s.cfg.Ledger.Tokens(ctx, caller.Tenant)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(tokens, func(token *wire.TokenRecord) bool { return token.Id == in.ID }) {
-		err = ledger.ErrNoToken
+		return nil, ledger.ErrNoToken
 	}
-	return nil, cmp.Or(s.cfg.Ledger.DeleteToken(ctx, caller.Tenant, in.ID), err)
+	return nil, s.cfg.Ledger.DeleteToken(ctx, caller.Tenant, in.ID)
 }

@@ -22,7 +22,7 @@ import (
 )
 
 func (s *Server) addWebhookRoutes() {
-	add(s, route{id: "create-webhook", method: http.MethodPost, path: "/v1/webhooks", access: admin, status: http.StatusCreated,
+	add(s, route{id: "create-webhook", method: http.MethodPost, path: "/v1/webhooks", access: admin, notesKey: true, status: http.StatusCreated,
 		summary: "Have changes of your crawls' states posted to a URL. Its secret is shown only now"}, s.createWebhook)
 	add(s, route{id: "list-webhooks", method: http.MethodGet, path: "/v1/webhooks", access: reader,
 		summary: "List webhooks"}, s.listWebhooks)
@@ -41,12 +41,11 @@ func (s *Server) addWebhookRoutes() {
 }
 
 type createWebhookInput struct {
-	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the webhook that it made."`
 	Body api.WebhookRequest
 }
 
 func (s *Server) createWebhook(ctx context.Context, caller Caller, in *createWebhookInput) (*created[api.Webhook], error) {
-	hook, err := s.CreateWebhook(ctx, caller, in.Body, in.Key)
+	hook, err := s.CreateWebhook(ctx, caller, in.Body, caller.Key)
 	return &created[api.Webhook]{Location: "/v1/webhooks/" + hook.ID, Body: hook}, err
 }
 

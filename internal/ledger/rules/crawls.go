@@ -138,7 +138,10 @@ func changeKeyDigest(key string) uint64 {
 // For the same reason, a change that is not needed must still leave its key.
 func (t *Tx) recordForChange(c *crawlState, key string, needed bool) (*wire.CrawlRecord, error) {
 	digest, keyed := changeKeyDigest(key), key != ""
-	if keyed && (slices.Contains(c.record.Orders, digest) || t.requests[olderChange(c.id, digest)] != nil) || !keyed && !needed {
+	if keyed && (slices.Contains(c.record.Orders, digest) || t.requests[olderChange(c.id, digest)] != nil) {
+		t.repeats = t.stamps[keyCrawl+c.id].revision
+		return nil, nil
+	} else if !keyed && !needed {
 		return nil, nil
 	}
 	record := proto.CloneOf(c.record)

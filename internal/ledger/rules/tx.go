@@ -43,6 +43,8 @@ type Tx struct {
 	placed map[*leaseState]placed // partitions that this decision has given out
 	bytes  int                    // of the values that it writes
 	err    error
+
+	repeats int64 // see Repeats
 }
 
 // Decide calls decide with a new Tx, and returns the transaction that it has built. If decide fails
@@ -139,20 +141,11 @@ func (t *Tx) putRecord(id string, record *wire.CrawlRecord) {
 	t.put(keyCrawl+id, record)
 }
 
-// Once makes an order of the operator's, under a new id, unless it has been made with the same idempotency key.
-// It reports whether another call did that.
-func (t *Tx) Once(digest, id string, decide func(*Tx) error) (repeated bool, err error) {
-	if earlier := t.earlierRequest(digest); earlier != "" {
-		return earlier != id, nil
-	}
-	t.noteRequest(digest, "", id)
-	return false, decide(t)
-}
-
 // earlierRequest returns the id of what was made with an idempotency key, if there is one and it has been used.
 func (t *Tx) earlierRequest(digest string) string {
 	if digest != "" {
 		t.depend(keyRequest + digest)
+		t.repeats = max(t.repeats, t.stamps[keyRequest+digest].revision)
 	}
 	return t.MadeBy(digest)
 }

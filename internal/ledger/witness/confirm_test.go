@@ -22,7 +22,7 @@ func TestAChangeThatAConveningHasLostIsNotConfirmed(t *testing.T) {
 			simulate(t, func(s *set) {
 				h := s.submit()
 				s.cutStore()
-				ctx, behind := ledger.WithReceipt(s.ctx), s.kv.Disk()
+				ctx, behind := ledger.WithCall(s.ctx, ledger.Call{}), s.kv.Disk()
 				change(ctx, s, h)
 				s.kv.Convene(behind) // One coordinator missed the change, and one has lost its disk. The third lives, and joins them.
 				s.mendStore()

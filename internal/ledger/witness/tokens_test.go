@@ -1,6 +1,7 @@
 package witness_test
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 
@@ -22,7 +23,7 @@ func TestARestoreKeepsNamedTokensAndBringsNoneBack(t *testing.T) {
 				_, kept := create()
 				s.cutStore()
 				for range 2 { // The second try finds it gone.
-					if err := s.members[0].DeleteToken(s.ctx, "library", id); !errors.Is(err, ledger.ErrUnconfirmed) {
+					if err := cmp.Or(s.members[0].DeleteToken(s.ctx, "library", id), s.members[0].Confirm(s.ctx)); !errors.Is(err, ledger.ErrUnconfirmed) {
 						t.Errorf("a deletion that a restore would undo: %v", err)
 					}
 				}
@@ -30,7 +31,7 @@ func TestARestoreKeepsNamedTokensAndBringsNoneBack(t *testing.T) {
 					t.Errorf("the deleted token, while the store is away: %v", err)
 				}
 				s.mendStore()
-				if err := s.members[0].DeleteToken(s.ctx, "library", id); err != nil {
+				if err := cmp.Or(s.members[0].DeleteToken(s.ctx, "library", id), s.members[0].Confirm(s.ctx)); err != nil {
 					t.Fatal(err)
 				}
 				if disks == "empty" {

@@ -59,8 +59,6 @@ type Config struct {
 	Coordinators []string
 	// Tell calls Doubt at the coordinator that has such an address.
 	Tell func(ctx context.Context, address string, group uint64) (concerned bool, err error)
-	// Ask calls Holds there. It may be nil for a lone coordinator.
-	Ask func(ctx context.Context, address string, group uint64, revision int64) error
 	// Convening says how the attached group began. It may be nil.
 	Convening func() Convening
 	Log       *slog.Logger
@@ -81,7 +79,6 @@ type Witness struct {
 	objects objects
 
 	group      atomic.Uint64
-	seen       atomic.Pointer[position] // the latest that this coordinator has of the ledger
 	attachedAt time.Time
 	record     record // as of the last Snapshot
 	reminder   wait.Reminder
@@ -196,13 +193,10 @@ func whyWaiting(err error) string {
 // if the epoch has been closed although its raft group is still at work.
 func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
 	r := newRecorder(w.KV, objects{w.cfg.Store, w.objects.coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, after)
-	group := w.group.Load()
-	w.seen.Store(&position{group, after})
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
 			r.note(entries)
-			w.seen.Store(&position{group, entries[len(entries)-1].Revision})
 			if slices.ContainsFunc(entries, isRecord) { // Another coordinator may have found room.
 				w.full.Store(false)
 			}
@@ -228,7 +222,7 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 			}
 			if err != nil && !errors.Is(err, errOvertaken) {
 				w.warn(ctx, "ledger: its changes do not reach the store, so users see no progress", err)
-				wait.Sleep(ctx, takeoverAfter)
+				wait.Sleep(ctx, takeoverAfter/2)
 			}
 		}
 		return ctx.Err()

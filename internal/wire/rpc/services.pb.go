@@ -774,94 +774,6 @@ func (x *Standing) GetWaitingFor() string {
 	return ""
 }
 
-type HoldsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HoldsRequest) Reset() {
-	*x = HoldsRequest{}
-	mi := &file_rpc_services_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HoldsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HoldsRequest) ProtoMessage() {}
-
-func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
-func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *HoldsRequest) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *HoldsRequest) GetRevision() int64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-type HoldsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HoldsReply) Reset() {
-	*x = HoldsReply{}
-	mi := &file_rpc_services_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HoldsReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HoldsReply) ProtoMessage() {}
-
-func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
-func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{16}
-}
-
 type QuietRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leases        []string               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
@@ -871,7 +783,7 @@ type QuietRequest struct {
 
 func (x *QuietRequest) Reset() {
 	*x = QuietRequest{}
-	mi := &file_rpc_services_proto_msgTypes[17]
+	mi := &file_rpc_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +795,7 @@ func (x *QuietRequest) String() string {
 func (*QuietRequest) ProtoMessage() {}
 
 func (x *QuietRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[17]
+	mi := &file_rpc_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +808,7 @@ func (x *QuietRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietRequest.ProtoReflect.Descriptor instead.
 func (*QuietRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{17}
+	return file_rpc_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QuietRequest) GetLeases() []string {
@@ -915,7 +827,7 @@ type QuietReply struct {
 
 func (x *QuietReply) Reset() {
 	*x = QuietReply{}
-	mi := &file_rpc_services_proto_msgTypes[18]
+	mi := &file_rpc_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +839,7 @@ func (x *QuietReply) String() string {
 func (*QuietReply) ProtoMessage() {}
 
 func (x *QuietReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[18]
+	mi := &file_rpc_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +852,7 @@ func (x *QuietReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietReply.ProtoReflect.Descriptor instead.
 func (*QuietReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{18}
+	return file_rpc_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QuietReply) GetQuietNs() []int64 {
@@ -1015,12 +927,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\tR\x05limit\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x01(\tR\n" +
-	"waitingFor\"@\n" +
-	"\fHoldsRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\f\n" +
-	"\n" +
-	"HoldsReply\"&\n" +
+	"waitingFor\"&\n" +
 	"\fQuietRequest\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\tR\x06leases\"'\n" +
 	"\n" +
@@ -1041,10 +948,9 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x129\n" +
 	"\x06Locate\x12\x1a.fairshare.ManifestRequest\x1a\x13.fairshare.Manifest\x12O\n" +
 	"\x10LocateCollection\x12\x1c.fairshare.CollectionRequest\x1a\x1d.fairshare.CollectionManifest\x12=\n" +
-	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2{\n" +
+	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2B\n" +
 	"\aWitness\x127\n" +
-	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x127\n" +
-	"\x05Holds\x12\x17.fairshare.HoldsRequest\x1a\x15.fairshare.HoldsReply2\xa4\x03\n" +
+	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply2\xa4\x03\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
@@ -1078,7 +984,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),       // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),         // 1: fairshare.AwaitVisitReply
@@ -1095,134 +1001,130 @@ var file_rpc_services_proto_goTypes = []any{
 	(*WorkerStanding)(nil),          // 12: fairshare.WorkerStanding
 	(*Start)(nil),                   // 13: fairshare.Start
 	(*Standing)(nil),                // 14: fairshare.Standing
-	(*HoldsRequest)(nil),            // 15: fairshare.HoldsRequest
-	(*HoldsReply)(nil),              // 16: fairshare.HoldsReply
-	(*QuietRequest)(nil),            // 17: fairshare.QuietRequest
-	(*QuietReply)(nil),              // 18: fairshare.QuietReply
-	nil,                             // 19: fairshare.StandingsReply.CrawlsEntry
-	nil,                             // 20: fairshare.StandingsReply.LoadsEntry
-	nil,                             // 21: fairshare.StandingsReply.StoreFullEntry
-	nil,                             // 22: fairshare.StandingsReply.WorkersEntry
-	(*wire.RendererReport)(nil),     // 23: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),       // 24: fairshare.RenewRequest
-	(*wire.BeatRequest)(nil),        // 25: fairshare.BeatRequest
-	(*wire.LeaveRequest)(nil),       // 26: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),       // 27: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),      // 28: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),      // 29: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),        // 30: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),      // 31: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil),    // 32: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),        // 33: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil),    // 34: fairshare.ManifestRequest
-	(*wire.CollectionRequest)(nil),  // 35: fairshare.CollectionRequest
-	(*wire.Usage)(nil),              // 36: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 37: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 38: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil),    // 39: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 40: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 41: fairshare.ReadCopyRequest
-	(*wire.RenderJob)(nil),          // 42: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 43: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 44: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 45: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 46: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 47: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 48: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 49: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),        // 50: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 51: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 52: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 53: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 54: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 55: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 56: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 57: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 58: fairshare.Grants
-	(*wire.GateReply)(nil),          // 59: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 60: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),      // 61: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 62: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 63: fairshare.ReadCopyReply
-	(*wire.RenderReply)(nil),        // 64: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 65: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 66: fairshare.PreviewReply
+	(*QuietRequest)(nil),            // 15: fairshare.QuietRequest
+	(*QuietReply)(nil),              // 16: fairshare.QuietReply
+	nil,                             // 17: fairshare.StandingsReply.CrawlsEntry
+	nil,                             // 18: fairshare.StandingsReply.LoadsEntry
+	nil,                             // 19: fairshare.StandingsReply.StoreFullEntry
+	nil,                             // 20: fairshare.StandingsReply.WorkersEntry
+	(*wire.RendererReport)(nil),     // 21: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),       // 22: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),        // 23: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),       // 24: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),       // 25: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),      // 26: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),      // 27: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 28: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 29: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 30: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 31: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 32: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 33: fairshare.CollectionRequest
+	(*wire.Usage)(nil),              // 34: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 35: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 36: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil),    // 37: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 38: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 39: fairshare.ReadCopyRequest
+	(*wire.RenderJob)(nil),          // 40: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 41: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 42: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 43: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 44: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 45: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 46: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 47: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),        // 48: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 49: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 50: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 51: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 52: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 53: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 54: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 55: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 56: fairshare.Grants
+	(*wire.GateReply)(nil),          // 57: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 58: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),      // 59: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 60: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 61: fairshare.ReadCopyReply
+	(*wire.RenderReply)(nil),        // 62: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 63: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 64: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	19, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	20, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	21, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	22, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	17, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	18, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	19, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	20, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
 	13, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	23, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	21, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
 	14, // 6: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
 	12, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	24, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	25, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
-	17, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
-	26, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	27, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	28, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	29, // 14: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	30, // 15: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	31, // 16: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	32, // 17: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	33, // 18: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	23, // 19: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	34, // 20: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	35, // 21: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	22, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	23, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
+	15, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
+	24, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	25, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	26, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	27, // 14: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	28, // 15: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	29, // 16: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	30, // 17: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	31, // 18: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	21, // 19: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	32, // 20: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	33, // 21: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
 	8,  // 22: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
 	6,  // 23: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	15, // 24: fairshare.Witness.Holds:input_type -> fairshare.HoldsRequest
-	36, // 25: fairshare.Leader.Report:input_type -> fairshare.Usage
-	37, // 26: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 27: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	33, // 28: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	23, // 29: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	38, // 30: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	10, // 31: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	39, // 32: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 33: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 34: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	40, // 35: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	41, // 36: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	42, // 37: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	43, // 38: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	44, // 39: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	45, // 40: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	46, // 41: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 42: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	47, // 43: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	48, // 44: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	49, // 45: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	50, // 46: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	51, // 47: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	52, // 48: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	53, // 49: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	54, // 50: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	55, // 51: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	56, // 52: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	57, // 53: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	9,  // 54: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 55: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	16, // 56: fairshare.Witness.Holds:output_type -> fairshare.HoldsReply
-	58, // 57: fairshare.Leader.Report:output_type -> fairshare.Grants
-	59, // 58: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 59: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	54, // 60: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	55, // 61: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	60, // 62: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 63: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	61, // 64: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 65: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 66: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	62, // 67: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	63, // 68: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	64, // 69: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	65, // 70: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	66, // 71: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	40, // [40:72] is the sub-list for method output_type
-	8,  // [8:40] is the sub-list for method input_type
+	34, // 24: fairshare.Leader.Report:input_type -> fairshare.Usage
+	35, // 25: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 26: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	31, // 27: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	21, // 28: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	36, // 29: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	10, // 30: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	37, // 31: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 32: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 33: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	38, // 34: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	39, // 35: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	40, // 36: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	41, // 37: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	42, // 38: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	43, // 39: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	44, // 40: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	16, // 41: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	45, // 42: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	46, // 43: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	47, // 44: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	48, // 45: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	49, // 46: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	50, // 47: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	51, // 48: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	52, // 49: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	53, // 50: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	54, // 51: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	55, // 52: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	9,  // 53: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 54: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	56, // 55: fairshare.Leader.Report:output_type -> fairshare.Grants
+	57, // 56: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 57: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	52, // 58: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	53, // 59: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	58, // 60: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 61: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	59, // 62: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 63: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 64: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	60, // 65: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	61, // 66: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	62, // 67: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	63, // 68: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	64, // 69: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	39, // [39:70] is the sub-list for method output_type
+	8,  // [8:39] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1239,7 +1141,7 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   6,
 		},

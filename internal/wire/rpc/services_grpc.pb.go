@@ -669,7 +669,6 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Witness_Doubt_FullMethodName = "/fairshare.Witness/Doubt"
-	Witness_Holds_FullMethodName = "/fairshare.Witness/Holds"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -680,8 +679,6 @@ const (
 type WitnessClient interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtReply, error)
-	// Holds returns once the coordinator has a revision of the ledger.
-	Holds(ctx context.Context, in *HoldsRequest, opts ...grpc.CallOption) (*HoldsReply, error)
 }
 
 type witnessClient struct {
@@ -702,16 +699,6 @@ func (c *witnessClient) Doubt(ctx context.Context, in *DoubtRequest, opts ...grp
 	return out, nil
 }
 
-func (c *witnessClient) Holds(ctx context.Context, in *HoldsRequest, opts ...grpc.CallOption) (*HoldsReply, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(HoldsReply)
-	err := c.cc.Invoke(ctx, Witness_Holds_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // WitnessServer is the server API for Witness service.
 // All implementations should embed UnimplementedWitnessServer
 // for forward compatibility.
@@ -720,8 +707,6 @@ func (c *witnessClient) Holds(ctx context.Context, in *HoldsRequest, opts ...grp
 type WitnessServer interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(context.Context, *DoubtRequest) (*DoubtReply, error)
-	// Holds returns once the coordinator has a revision of the ledger.
-	Holds(context.Context, *HoldsRequest) (*HoldsReply, error)
 }
 
 // UnimplementedWitnessServer should be embedded to have
@@ -733,9 +718,6 @@ type UnimplementedWitnessServer struct{}
 
 func (UnimplementedWitnessServer) Doubt(context.Context, *DoubtRequest) (*DoubtReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Doubt not implemented")
-}
-func (UnimplementedWitnessServer) Holds(context.Context, *HoldsRequest) (*HoldsReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method Holds not implemented")
 }
 func (UnimplementedWitnessServer) testEmbeddedByValue() {}
 
@@ -775,24 +757,6 @@ func _Witness_Doubt_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Witness_Holds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(HoldsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(WitnessServer).Holds(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Witness_Holds_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(WitnessServer).Holds(ctx, req.(*HoldsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -803,10 +767,6 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Doubt",
 			Handler:    _Witness_Doubt_Handler,
-		},
-		{
-			MethodName: "Holds",
-			Handler:    _Witness_Holds_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -15,6 +15,7 @@ export class Problem extends Error {
   constructor(status, document) {
     super(document.detail ?? `The server answered ${status}.`);
     this.status = status;
+    this.unconfirmed = document.type === "urn:fairshare:problem:unconfirmed"; // The change is in force, but not yet safe.
     this.fields = document.errors ?? [];
   }
 
@@ -54,7 +55,7 @@ export async function order(method, path, options) {
       return await call(method, path, { ...options, headers });
     } catch (problem) {
       if (repeated && method === "DELETE" && problem.status === 404) return null; // An earlier try has done it.
-      if (!problem.passing || problem.status === 429 || Date.now() > deadline) throw problem;
+      if (!problem.passing || problem.status === 429 || (repeated && problem.unconfirmed) || Date.now() > deadline) throw problem;
       repeated = true;
     }
   }

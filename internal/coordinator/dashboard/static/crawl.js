@@ -75,7 +75,7 @@ export function crawlPage(main, { me, id, signal }) {
   function offered() {
     const [ended, curates, admin, adds] = [hasEnded(crawl), may(me, "curator"), may(me, "admin"), mayAddTo(collection, me)];
     const conditions = {
-      suspend: curates && !ended && !isStopped(crawl), resume: curates && isStopped(crawl), cancel: curates && !ended, remove: admin && ended,
+      suspend: curates && !ended && !isStopped(crawl), resume: adds && isStopped(crawl), cancel: adds && !ended, remove: admin && ended,
       download: true, view: me.replay_url && crawl.progress.saved > 0, share: crawl.progress.saved > 0, verify: curates && crawl.progress.saved > 0 && !crawl.fixity.verifying,
       schedule: curates, describe: curates, edit: adds && !ended, retry: adds && ended && needsRetry(crawl, () => reportAt(`${url}/report?top=100`)),
       release: admin && crawl.withheld, withhold: admin && !crawl.withheld && (crawl.session || crawl.headers),

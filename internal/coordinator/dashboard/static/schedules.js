@@ -81,8 +81,8 @@ export function schedulePage(main, { me, id, signal }) {
             h("p", { class: "byline" }, s.paused && pausedBadge(), h("span", {}, `A schedule that ${manner(s)}`), me.operator && h("span", {}, s.tenant))),
           h("div", { class: "actions" },
             may(me, "curator") && [
-              s.paused ? button("Resume", pause(false), { class: "primary" }) : button("Pause", pause(true)),
-              button("Change", () => editSchedule(s, me, mayAddTo(collection, me) && (!s.keep_days || may(me, "admin")), refresh)),
+              s.paused ? mayAddTo(collection, me) && (!s.keep_days || may(me, "admin")) && button("Resume", pause(false), { class: "primary" }) : button("Pause", pause(true)),
+              mayAddTo(collection, me) && button("Change", () => editSchedule(s, me, !s.keep_days || may(me, "admin"), refresh)),
             ],
             may(me, "admin") && button("Delete", remove, { class: "danger" }))),
         missedRun(s) && h("p", { class: "notice" }, missedRun(s)),

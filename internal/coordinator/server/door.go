@@ -1,0 +1,112 @@
+package server
+
+// Every route that may change something is served through this door. The change's own transaction checks its token,
+// its role and its idempotency key. It takes effect at once, but is confirmed only when the store has it.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+const keyHeader, maxKeyLength = "Idempotency-Key", 256
+
+func (rt route) changes() bool { return rt.method != http.MethodGet && !rt.harmless }
+
+func keyParameter() *huma.Param {
+	return &huma.Param{Name: keyHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString, MaxLength: new(maxKeyLength)},
+		Description: "A repeat with the same key changes nothing, and returns what the first call made, as it is now."}
+}
+
+// throughDoor wraps the handler of a route that changes something.
+func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I) (*O, error)) func(context.Context, Caller, *I) (*O, error) {
+	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
+		admitted := ctx.Value(admissionKey{}).(admission)
+		call := ledger.Call{Tenant: caller.Tenant, Token: caller.token, HungUp: admitted.conn.hungUp}
+		switch key := admitted.key; {
+		case len([]rune(key)) > maxKeyLength:
+			return nil, invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
+		case rt.notesKey:
+			caller.Key = key
+		case key != "": // It includes what is asked for, so that a key which is used again by mistake loses no change.
+			asked, err := json.Marshal(in)
+			if err != nil {
+				return nil, err
+			}
+			call.Key = rt.id + "\x00" + key + "\x00" + string(asked)
+		}
+		ctx = ledger.WithCall(ctx, call)
+		out, err := handler(ctx, caller, in)
+		if err = s.unlessDeleted(ctx, caller, in, err); call.Key != "" && rt.isGone(err) {
+			err = cmp.Or(s.cfg.Ledger.NoteKey(ctx), err)
+		}
+		admitted.leave() // or the tenant's next crawls would wait for the store before they start
+		return out, s.confirmAnswer(ctx, rt, out, err)
+	}
+}
+
+// isGone reports whether an error tells a client that what it wants deleted does not exist.
+func (rt route) isGone(err error) bool {
+	return rt.method == http.MethodDelete && errors.Is(err, ledger.ErrNotFound)
+}
+
+// confirmAnswer returns a handler's error, or another if the answer rests on something that the store lacks.
+func (s *Server) confirmAnswer(ctx context.Context, rt route, out any, err error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err == nil {
+		if err = s.Confirm(ctx); errors.Is(err, ledger.ErrUnconfirmed) {
+			return newUnconfirmed(out)
+		}
+		return err
+	}
+	if status := Status(err); status != http.StatusNotFound && status != http.StatusConflict {
+		return err
+	}
+	switch doubt := cmp.Or(s.Confirm(ledger.WithoutCall(ctx)), s.cfg.Ledger.CheckSameGroup(ctx)); { // Anyone's change may be the reason.
+	case !errors.Is(doubt, ledger.ErrUnconfirmed):
+		return cmp.Or(doubt, err)
+	case rt.isGone(err):
+		return newUnconfirmed(nil)
+	}
+	return fmt.Errorf("%w: the store lacks the latest changes, so this refusal is not final: %v", errUnavailable, err)
+}
+
+// Confirm must follow each change, before it is answered. It returns nil once the store has the change.
+func (s *Server) Confirm(ctx context.Context) error { return s.cfg.Ledger.Confirm(ctx) }
+
+// An unconfirmed is the answer to a change that is in force, and that the store lacks.
+type unconfirmed struct {
+	*huma.ErrorModel
+	Result any `json:"result,omitempty"` // the body that success would have had
+}
+
+// A result is an answer with a body, and perhaps the path of something that the call has made.
+type result interface {
+	result() (path string, body any)
+}
+
+func (r *reply[T]) result() (string, any)    { return "", r.Body }
+func (c *created[T]) result() (string, any)  { return c.Location, c.Body }
+func (v *verifyReply) result() (string, any) { return "", v.Body }
+
+func newUnconfirmed(out any) *unconfirmed {
+	p := &unconfirmed{ErrorModel: newProblem(http.StatusServiceUnavailable,
+		"the change is in force, but not yet safe: the store lacks it, so the loss of the coordinators' disks would undo it")}
+	p.Type = api.ProblemUnconfirmed
+	if r, ok := out.(result); ok {
+		p.Instance, p.Result = r.result()
+	}
+	if p.Instance != "" {
+		p.Detail += "; it has made " + p.Instance
+	}
+	return p
+}

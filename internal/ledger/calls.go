@@ -1,0 +1,170 @@
+package ledger
+
+// This file is the one way by which a user's change gets into the ledger, and its answer out. The context
+// says who asks, and each transaction checks that. So no kind of change can leave a check out.
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// confirmTimeout is how long the witness may make no progress before a change is answered as unconfirmed.
+// Later in an outage, an answer waits only lastChance, in which a store that has just come back is tried.
+const confirmTimeout, lastChance = 4 * time.Second, 400 * time.Millisecond
+
+// Errors of calls.
+var (
+	ErrCallerEnded = rules.ErrCallerEnded
+	// ErrUnconfirmed is the ErrUnavailable of Confirm.
+	ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store lacks it, so it could still be lost", ErrUnavailable)
+
+	errConvened  = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
+	errAbandoned = fmt.Errorf("%w: nobody waits for the change any more", ErrUnavailable)
+)
+
+// A Call is a request for a change. The zero one is the operator's, without a key.
+type Call struct {
+	Tenant string
+	Token  *wire.TokenRecord // nil for the operator's own
+	// Key, unless it is empty, is noted by the call's first transaction. Whatever has the same key then changes nothing.
+	Key string
+	// HungUp, unless it is nil, reports whether the client has gone. It may have made a newer change since.
+	HungUp func() bool
+}
+
+// A call is a Call under way.
+type call struct {
+	Call
+	request, id string
+
+	mu       sync.Mutex
+	terms    []func(*rules.Tx) error
+	group    uint64 // the raft group in which it was last decided, or zero
+	restsOn  int64  // the revision that has all its changes, if it has only repeated earlier ones
+	repeated bool   // another call has used its Key
+}
+
+type callKey struct{}
+
+// WithCall returns the context for a call's transactions, and its Confirm.
+func WithCall(ctx context.Context, c Call) context.Context {
+	return context.WithValue(ctx, callKey{}, &call{Call: c, request: requestDigest("call/"+c.Tenant, c.Key), id: newID()})
+}
+
+// WithoutCall is for tidying up after a call, which must work whatever has become of its caller.
+func WithoutCall(ctx context.Context) context.Context { return WithCall(ctx, Call{}) }
+
+// Unattended lets a call go on although its client has gone. It is for the last step of an upload, which undoes nothing.
+func Unattended(ctx context.Context) context.Context {
+	if c := callOf(ctx); c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.HungUp = nil
+	}
+	return context.WithoutCancel(ctx)
+}
+
+// callOf returns nil for the cluster's own work.
+func callOf(ctx context.Context) *call {
+	c, _ := ctx.Value(callKey{}).(*call)
+	return c
+}
+
+// Require checks a term now, and again in each later transaction of the context's call.
+func (l *Ledger) Require(ctx context.Context, term func(*rules.Tx) error) error {
+	if c := callOf(ctx); c != nil {
+		c.mu.Lock()
+		c.terms = append(c.terms, term)
+		c.mu.Unlock()
+	}
+	_, err := read(ctx, l, func(s *rules.State) (any, error) { return s.Decide(rules.Env{Now: time.Now()}, term) })
+	return err
+}
+
+// NoteKey uses up the key of a call that has found nothing to change. A late copy of it might find something.
+func (l *Ledger) NoteKey(ctx context.Context) error {
+	return l.update(ctx, l.control, func(*rules.Tx) error { return nil })
+}
+
+// decideFor makes a decision on the terms of the context's call, if it has one.
+func decideFor(ctx context.Context, t *rules.Tx, decide func() error) (err error) {
+	c := callOf(ctx)
+	if c == nil {
+		return decide()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A coordinator that has been frozen may get here before anything has cancelled ctx.
+	if deadline, ok := ctx.Deadline(); ok && time.Now().After(deadline) || c.HungUp != nil && c.HungUp() {
+		return errAbandoned
+	}
+	if err := t.CheckCaller(c.Token); err != nil {
+		return err
+	}
+	last, _ := t.LastChange()
+	c.group = last.Group
+	for _, term := range c.terms {
+		if err := term(t); err != nil {
+			return err
+		}
+	}
+	revision := t.Repeats(func() { c.repeated, err = t.Once(c.request, c.Tenant, c.id, decide) })
+	if revision == 0 {
+		revision = math.MaxInt64
+	}
+	c.restsOn = max(c.restsOn, revision)
+	return err
+}
+
+// outcome is what the call's transactions have found so far. It takes nil.
+func (c *call) outcome() (decided rules.Mark, repeated bool) {
+	if c == nil {
+		return rules.Mark{}, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return rules.Mark{Group: c.group, Revision: c.restsOn}, c.repeated
+}
+
+// CheckSameGroup fails if the coordinators have convened since the context's call was decided.
+func (l *Ledger) CheckSameGroup(ctx context.Context) error {
+	latest, _ := view2(l, (*rules.State).LastChange)
+	if decided, _ := callOf(ctx).outcome(); decided.Group != 0 && decided.Group != latest.Group {
+		return errConvened
+	}
+	return nil
+}
+
+// Confirm returns nil once the store has all that this coordinator knows. A repeated call waits only for
+// what its first try has changed, or a store that is always some seconds behind would never confirm it.
+func (l *Ledger) Confirm(ctx context.Context) error {
+	change, since := view2(l, (*rules.State).LastChange)
+	if err := l.CheckSameGroup(ctx); err != nil {
+		return err
+	}
+	if decided, _ := callOf(ctx).outcome(); decided.Revision != 0 {
+		change.Revision = min(change.Revision, decided.Revision)
+	}
+	w := l.witness.Load()
+	if w == nil {
+		return nil
+	}
+	for !l.witnessedBy(ctx, change, time.Now().Add(max(lastChance, confirmTimeout-time.Since(since)))) {
+		latest, progressed := view2(l, (*rules.State).LastChange)
+		if latest.Group != change.Group {
+			return errConvened
+		} else if err := (*w).CheckInCharge(); err != nil {
+			return err
+		} else if ctx.Err() != nil || !progressed.After(since) {
+			return ErrUnconfirmed
+		}
+		since = progressed
+	}
+	return nil
+}
