@@ -33,6 +33,16 @@ func (h Headers) Redacted() Headers {
 	return shown
 }
 
+// Get returns the value of a header, however its name is spelt, or "".
+func (h Headers) Get(name string) string {
+	for other, value := range h {
+		if strings.EqualFold(name, other) {
+			return value
+		}
+	}
+	return ""
+}
+
 // Unconditional returns the headers without those such as If-Modified-Since. The 304 or 412
 // that they bring would pass for a robots.txt that allows everything.
 func (h Headers) Unconditional() Headers {

@@ -44,6 +44,7 @@ const (
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
 	HTTP2         Detail = 23 // it is to be made by HTTP/2, since HTTP/1.1 seems to be refused
 	EndedAt       Detail = 24 // the sizes of earlier bodies that a proxy may have cut short
+	NoSignOn      Detail = 40 // it is no sign-on service, since it answered its user with something else than a redirect
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
 )
 

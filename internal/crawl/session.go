@@ -36,7 +36,7 @@ type SessionCookie struct {
 	Expires  float64 `json:"expires,omitzero"` // in Unix seconds; zero for never
 	Secure   bool    `json:"secure,omitzero"`
 	HTTPOnly bool    `json:"httpOnly,omitzero"`
-	SameSite string  `json:"sameSite,omitzero"` // None if other sites' pages may have it sent
+	SameSite string  `json:"sameSite,omitzero"` // None if other sites' pages may have it sent, and Strict if not even their redirects may
 }
 
 // A SessionOrigin is the localStorage of one origin, such as https://example.org.
@@ -201,6 +201,8 @@ func (saved savedCookie) normalize() (SessionCookie, error) {
 	}
 	if sameSite := strings.ToLower(c.SameSite); sameSite == "none" || sameSite == "no_restriction" {
 		c.SameSite = "None"
+	} else if sameSite == "strict" {
+		c.SameSite = "Strict"
 	} else {
 		c.SameSite = ""
 	}

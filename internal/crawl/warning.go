@@ -25,6 +25,7 @@ const (
 	WarnAddressRefused   WarningCode = "address_refused"
 	WarnCertificate      WarningCode = "certificate_invalid"
 	WarnHeadersNotSent   WarningCode = "headers_not_sent"
+	WarnSessionNotSent   WarningCode = "session_not_sent"
 	WarnSessionEnded     WarningCode = "session_ended"
 	WarnTruncated        WarningCode = "truncated"
 	WarnEndUnknown       WarningCode = "end_unknown"
@@ -90,7 +91,10 @@ func (c WarningCode) Advice() string {
 		return "These URLs were not requested, because the crawl's headers would have gone to a site whose certificate is not valid. " +
 			"Ask the operator to name its authority in the workers' SSL_CERT_FILE. Or, if the headers may be overheard, retry the crawl with verify_tls set to false."
 	case WarnHeadersNotSent:
-		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and these differ by www. Give a seed under each name."
+		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and over http only where a seed begins with http://. Give a seed under each name and scheme."
+	case WarnSessionNotSent:
+		return "The session has cookies or localStorage for these URLs' hosts, which were held back, so they are saved as a stranger sees them. " +
+			"A session goes only where your seeds are, and over http only where a seed begins with http://. To archive such a host signed in, give a seed there."
 	case WarnSessionEnded:
 		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again."
 	case WarnTruncated:

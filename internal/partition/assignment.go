@@ -19,7 +19,6 @@ type assignment struct {
 	spec           crawl.Spec
 	specBytes      int
 	owner          *wire.Owner
-	trusted        trustedHosts
 	seedRoutes     crawl.SeedRoutes
 	lists          []*wire.SeedListRef
 	addedSeeds     []string
@@ -73,7 +72,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	p.specBytes = len(a.Spec)
 	p.cfg.Memory.SetWeight(spec.Weight, int(a.Owner.GetTotalWeight()))
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
-	p.owner, p.trusted, p.exclusions.steps = a.Owner, newTrustedHosts(spec), stepsPerVisit
+	p.owner, p.exclusions.steps = a.Owner, stepsPerVisit
 	p.seedRoutes = spec.SeedRoutes()
 	return nil
 }

@@ -50,10 +50,14 @@ func (p *Partition) cookiesAt(h *host) cookies.List {
 func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) {
 	for i, t := range tasks {
 		if !p.spec.SharesCookies() {
-			lent.Cookies, lent.Tasks[i].Cookie = nil, []byte(p.withInnerCookies(now, t, p.cookiesOf(now, t)).Header(now, t.item.URL))
-			lent.Tasks[i].Details = []byte(t.item.Details)
+			if own := p.withInnerCookies(now, t, p.cookiesOf(now, t)); p.terms.Session.SignsIn() {
+				lent.Tasks[i].Cookies = own.For(now, t.item.URL)
+			} else {
+				lent.Tasks[i].Cookie = []byte(own.Header(now, t.item.URL))
+			}
+			lent.Cookies, lent.Tasks[i].Details = nil, []byte(t.item.Details)
 		}
-		if t.lookup != nil && len(lent.Cookies)+len(lent.Tasks[i].Cookie) > 0 {
+		if t.lookup != nil && len(lent.Cookies)+len(lent.Tasks[i].Cookie)+len(lent.Tasks[i].Cookies) > 0 {
 			t.lookup.cookies = true
 		}
 	}

@@ -67,7 +67,7 @@ func (p *Partition) startTest(now time.Time, l *loan, turn *gate.Turn, h *host, 
 	v.Visit, v.test = h.trouble.BeginTest(now, h.gap), test
 	p.lastID++
 	lent.Tasks = []*wire.Task{{
-		Id: p.lastID, Url: test.url, Path: test.failed.Path, Seed: test.failed.Seed, WithHeaders: p.trusted.cover(test.url),
+		Id: p.lastID, Url: test.url, Path: test.failed.Path, Seed: test.failed.Seed,
 		Head: true, Robots: test.kind == trouble.RobotsTest, Retry: true, TimeoutNs: int64(testTimeout),
 	}}
 	p.hostChanged(now, h)

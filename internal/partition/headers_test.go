@@ -12,12 +12,12 @@ import (
 )
 
 func TestHeadersNeverGoOverPlainHTTPToAHostWhoseSeedsAreSecure(t *testing.T) {
-	hosts := newTrustedHosts(crawl.Spec{Seeds: []string{"https://Secure.test", "http://plain.test/a"}, Headers: crawl.Headers{"A": "b"}})
+	hosts := crawl.NewTrust(crawl.ScopeRules{}, []string{"https://secure.test/", "http://plain.test/a"})
 	for url, want := range map[string]bool{
 		"https://secure.test/a": true, "http://secure.test/a": false, "http://plain.test/": true, "https://plain.test/": true,
 		"https://www.secure.test/": false, "https://secure.test@other.test/": false,
 	} {
-		if got := hosts.cover(url); got != want {
+		if got := hosts.Covers(url); got != want {
 			t.Errorf("%s: got %t", url, got)
 		}
 	}

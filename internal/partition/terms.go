@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -18,6 +17,7 @@ type Terms struct {
 	Lease   string     // PARTITION/TOKEN, for the records
 	Spec    crawl.Spec // the targets of redirected seeds are among its seeds
 	Scope   *crawl.Scope
+	Trust   *crawl.Trust
 	Needs   archive.Needs   // nil until they are full
 	Session *signin.Session // nil in a crawl without secrets
 
@@ -51,7 +51,8 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 	} else if listed {
 		scope = scope.WithLists()
 	}
-	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Session: signin.New(&spec, seeds, len(own)), given: given}, nil
+	trust := crawl.NewTrust(spec.Scope, own)
+	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Trust: trust, Session: signin.New(&spec, trust), given: given}, nil
 }
 
 // DecodeTerms reads the terms that a holder sent.
@@ -65,17 +66,6 @@ func DecodeTerms(t *wire.Terms) (*Terms, error) {
 		terms.Needs = t.Needs
 	}
 	return terms, err
-}
-
-// SeedHosts returns the hosts of the seeds that the user gave.
-func (t *Terms) SeedHosts() map[string]bool {
-	hosts := map[string]bool{}
-	for i, seed := range t.Spec.GivenSeeds() {
-		if url, err := crawl.ParseSeed(seed); err == nil && i < t.given {
-			hosts[weburl.Host(url)] = true
-		}
-	}
-	return hosts
 }
 
 func (t *Terms) encode() *wire.Terms {

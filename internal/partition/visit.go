@@ -65,7 +65,7 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 		lent.Tasks[i] = &wire.Task{
 			Id: p.lastID, Url: t.item.URL, Details: []byte(t.item.Details), Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
 			Robots: t.lookup != nil, Aborts: t.aborts,
-			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), Unsaved: t.checkKey != 0, WithHeaders: p.trusted.cover(t.item.URL),
+			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), Unsaved: t.checkKey != 0,
 		}
 		h.trouble.Brief(v.Visit, t.Page(), lent.Tasks[i])
 		l.tasks[p.lastID] = t

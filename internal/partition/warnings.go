@@ -68,7 +68,7 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 		p.warn(crawl.WarningCode(code), 1, e.URL)
 	}
 	p.warnOfUnfollowed(e, result)
-	if !e.IsEmbed() && p.trusted.coverOnlyTwinOf(e.URL) {
+	if p.lacksHeaders(e, result.Status) {
 		p.warn(crawl.WarnHeadersNotSent, 1, e.URL)
 	}
 	if n := result.Skips[string(crawl.SkipAction)]; n > 0 {

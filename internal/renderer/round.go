@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unicode"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -93,7 +93,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	} else if err != nil {
 		return err
 	}
-	embeds, err := j.search(document)
+	embeds, err := j.search(document, terms.Session)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	result, err := j.archive.load(ctx, browser.Page{
 		Crawl: j.archive.job.Crawl, URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
 		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope,
-		Posts: spec.Posts, AtSeeds: atSeeds(terms), Session: terms.Session,
+		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session,
 	}, j.archive)
 	for _, retried := range spec.Retry.Of {
 		if err := j.dropRetried(ctx, &result, j.archive.coordinators.Archive(retried)); err != nil {
@@ -126,14 +126,8 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	return cmp.Or(unread, err)
 }
 
-// atSeeds goes by the seeds that the user gave. A site must not be able to add a host by redirecting a seed.
-func atSeeds(terms *partition.Terms) func(url string) bool {
-	hosts := sync.OnceValue(terms.SeedHosts)
-	return func(url string) bool { return hosts()[weburl.Host(url)] }
-}
-
 // search finds again what the worker found in the page's text, and returns the embeds among that.
-func (j *round) search(document record) (embeds []string, _ error) {
+func (j *round) search(document record, session *signin.Session) (embeds []string, _ error) {
 	response, err := document.response()
 	if err != nil {
 		return nil, err
@@ -142,7 +136,7 @@ func (j *round) search(document record) (embeds []string, _ error) {
 	_, header, body := fetch.ParseSaved(saved, links.MaxBytes)
 	doc := links.Document{URL: j.from.URL, ContentType: strings.Join(header.Values("Content-Type"), ","), Body: body, Proceed: func() bool { return len(j.known) < maxKnown }}
 	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
-		if link := (browser.Link{URL: string(url), Hop: hop}); len(url) <= crawl.MaxURLBytes && !j.known[link] {
+		if link := (browser.Link{URL: session.Hide(string(url)), Hop: hop}); len(url) <= crawl.MaxURLBytes && !j.known[link] {
 			j.known[link] = true
 			if hop == crawl.HopEmbed {
 				embeds = append(embeds, link.URL)

@@ -2304,6 +2304,7 @@ type Cookie struct {
 	HostOnly      bool                   `protobuf:"varint,5,opt,name=host_only,json=hostOnly,proto3" json:"host_only,omitempty"` // subdomains do not get it
 	Secure        bool                   `protobuf:"varint,6,opt,name=secure,proto3" json:"secure,omitempty"`
 	ExpiresUnix   int64                  `protobuf:"varint,7,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	Anonymous     bool                   `protobuf:"varint,8,opt,name=anonymous,proto3" json:"anonymous,omitempty"` // the crawl is signed in, but the request that got this was not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2385,6 +2386,13 @@ func (x *Cookie) GetExpiresUnix() int64 {
 		return x.ExpiresUnix
 	}
 	return 0
+}
+
+func (x *Cookie) GetAnonymous() bool {
+	if x != nil {
+		return x.Anonymous
+	}
+	return false
 }
 
 // HostHistory is what a crawl has learnt of its hosts' health, under digests of their names.
@@ -3659,7 +3667,7 @@ const file_head_proto_rawDesc = "" +
 	"\vSiteCookies\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
 	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
-	"\avisitor\x18\x03 \x01(\x12R\avisitor\"\xb6\x01\n" +
+	"\avisitor\x18\x03 \x01(\x12R\avisitor\"\xd4\x01\n" +
 	"\x06Cookie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
@@ -3667,7 +3675,8 @@ const file_head_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x1b\n" +
 	"\thost_only\x18\x05 \x01(\bR\bhostOnly\x12\x16\n" +
 	"\x06secure\x18\x06 \x01(\bR\x06secure\x12!\n" +
-	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xf1\x02\n" +
+	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\x12\x1c\n" +
+	"\tanonymous\x18\b \x01(\bR\tanonymous\"\xf1\x02\n" +
 	"\vHostHistory\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\x06R\banswered\x12@\n" +
 	"\btroubles\x18\x02 \x03(\v2$.fairshare.HostHistory.TroublesEntryR\btroubles\x127\n" +

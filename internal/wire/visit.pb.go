@@ -292,17 +292,17 @@ type Task struct {
 	Seed          uint32                 `protobuf:"varint,6,opt,name=seed,proto3" json:"seed,omitempty"`
 	Details       []byte                 `protobuf:"bytes,30,opt,name=details,proto3" json:"details,omitempty"`
 	Robots        bool                   `protobuf:"varint,7,opt,name=robots,proto3" json:"robots,omitempty"`
-	LastTry       bool                   `protobuf:"varint,8,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`              // save the response even if it asks for another try
-	Aborts        int32                  `protobuf:"varint,9,opt,name=aborts,proto3" json:"aborts,omitempty"`                               // how often the slicer has cut it short
-	TimeoutNs     int64                  `protobuf:"varint,10,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`       // for the whole fetch, if the crawl's own limit is not shorter; zero for none
-	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // it has had a Retry-After. The first one is no try, and so is never saved
-	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                // a try has failed, so this one gets a new connection
-	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                                  // it only tests the host, with a HEAD unless it is robots.txt. It is alone in its visit, is never among those tried, and gets no Result
-	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                                 // a body that breaks off at this place again is the site's answer
-	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
-	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
-	Cookie        []byte                 `protobuf:"bytes,90,opt,name=cookie,proto3" json:"cookie,omitempty"`                               // the value of that header, unless the visit has the cookies
-	Unsaved       bool                   `protobuf:"varint,91,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                            // it checks cookies for many pages, so only its redirect and its cookies are wanted
+	LastTry       bool                   `protobuf:"varint,8,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`        // save the response even if it asks for another try
+	Aborts        int32                  `protobuf:"varint,9,opt,name=aborts,proto3" json:"aborts,omitempty"`                         // how often the slicer has cut it short
+	TimeoutNs     int64                  `protobuf:"varint,10,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"` // for the whole fetch, if the crawl's own limit is not shorter; zero for none
+	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                  // it has had a Retry-After. The first one is no try, and so is never saved
+	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                          // a try has failed, so this one gets a new connection
+	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                            // it only tests the host, with a HEAD unless it is robots.txt. It is alone in its visit, is never among those tried, and gets no Result
+	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                           // a body that breaks off at this place again is the site's answer
+	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                    // it is a robots.txt whose sitemaps the crawl wants as links
+	Cookie        []byte                 `protobuf:"bytes,90,opt,name=cookie,proto3" json:"cookie,omitempty"`                         // the value of that header, unless the visit has the cookies
+	Unsaved       bool                   `protobuf:"varint,91,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // it checks cookies for many pages, so only its redirect and its cookies are wanted
+	Cookies       []*Cookie              `protobuf:"bytes,92,rep,name=cookies,proto3" json:"cookies,omitempty"`                       // in place of cookie, in a crawl that is signed in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,13 +449,6 @@ func (x *Task) GetSitemaps() bool {
 	return false
 }
 
-func (x *Task) GetWithHeaders() bool {
-	if x != nil {
-		return x.WithHeaders
-	}
-	return false
-}
-
 func (x *Task) GetCookie() []byte {
 	if x != nil {
 		return x.Cookie
@@ -468,6 +461,13 @@ func (x *Task) GetUnsaved() bool {
 		return x.Unsaved
 	}
 	return false
+}
+
+func (x *Task) GetCookies() []*Cookie {
+	if x != nil {
+		return x.Cookies
+	}
+	return nil
 }
 
 // VisitEnd frees the host. Each of the first `tried` tasks gets a Result, before
@@ -1511,7 +1511,7 @@ const file_visit_proto_rawDesc = "" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12$\n" +
 	"\x0eembed_delay_ns\x18\x06 \x01(\x03R\fembedDelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xe9\x03\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xf9\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -1530,10 +1530,10 @@ const file_visit_proto_rawDesc = "" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
 	"\x04head\x18\r \x01(\bR\x04head\x12&\n" +
 	"\x05broke\x18\x0e \x01(\v2\x10.fairshare.BreakR\x05broke\x12\x1a\n" +
-	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
-	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x16\n" +
+	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12\x16\n" +
 	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
-	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b4\x105J\x04\b5\x106\"\x8d\x03\n" +
+	"\aunsaved\x18[ \x01(\bR\aunsaved\x12+\n" +
+	"\acookies\x18\\ \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b3\x104J\x04\b4\x105J\x04\b5\x106\"\x8d\x03\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1706,30 +1706,31 @@ var file_visit_proto_depIdxs = []int32{
 	4,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
 	16, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
 	6,  // 2: fairshare.Task.broke:type_name -> fairshare.Break
-	7,  // 3: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
-	0,  // 4: fairshare.VisitEnd.answers:type_name -> fairshare.Answer
-	2,  // 5: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
-	6,  // 6: fairshare.Failure.broke:type_name -> fairshare.Break
-	1,  // 7: fairshare.Result.outcome:type_name -> fairshare.Outcome
-	15, // 8: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
-	16, // 9: fairshare.Result.cookies:type_name -> fairshare.Cookie
-	10, // 10: fairshare.Result.redirect:type_name -> fairshare.Redirect
-	17, // 11: fairshare.Result.needs:type_name -> fairshare.Need
-	9,  // 12: fairshare.Result.leftovers:type_name -> fairshare.Leftover
-	4,  // 13: fairshare.Leftover.page:type_name -> fairshare.Task
-	8,  // 14: fairshare.Leftover.found:type_name -> fairshare.Result
-	16, // 15: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	17, // 16: fairshare.Terms.needs:type_name -> fairshare.Need
-	5,  // 17: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	8,  // 18: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	18, // 19: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	12, // 20: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	3,  // 21: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 3: fairshare.Task.cookies:type_name -> fairshare.Cookie
+	7,  // 4: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
+	0,  // 5: fairshare.VisitEnd.answers:type_name -> fairshare.Answer
+	2,  // 6: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
+	6,  // 7: fairshare.Failure.broke:type_name -> fairshare.Break
+	1,  // 8: fairshare.Result.outcome:type_name -> fairshare.Outcome
+	15, // 9: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
+	16, // 10: fairshare.Result.cookies:type_name -> fairshare.Cookie
+	10, // 11: fairshare.Result.redirect:type_name -> fairshare.Redirect
+	17, // 12: fairshare.Result.needs:type_name -> fairshare.Need
+	9,  // 13: fairshare.Result.leftovers:type_name -> fairshare.Leftover
+	4,  // 14: fairshare.Leftover.page:type_name -> fairshare.Task
+	8,  // 15: fairshare.Leftover.found:type_name -> fairshare.Result
+	16, // 16: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	17, // 17: fairshare.Terms.needs:type_name -> fairshare.Need
+	5,  // 18: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	8,  // 19: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	18, // 20: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	12, // 21: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	3,  // 22: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }

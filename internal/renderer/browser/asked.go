@@ -107,13 +107,13 @@ func (p Page) call(q request, url string) post.Call {
 	return post.Call{URL: url, Page: document, Header: q.header()}
 }
 
-// mayChange is false for another site's frame, which could otherwise act there in the user's name.
+// mayChange is false for another host's frame, which could otherwise act there in the user's name.
 func (p Page) mayChange(call post.Call) bool {
 	from := call.Header.Get("Origin")
 	if from == "" { // A browser leaves that out only of a GET to the page's own origin, or of one whose answer no script can read.
 		from = call.Header.Get("Referer")
 	}
-	return p.Posts == crawl.PostsAll && p.AtSeeds(call.URL) && strings.HasPrefix(from, "http") &&
+	return p.Posts == crawl.PostsAll && p.AtSeeds(call.URL) && strings.HasPrefix(from, "http") && p.AtSeeds(from+"/") &&
 		crawl.RegisteredDomain(weburl.Host(from+"/")) == crawl.RegisteredDomain(weburl.Host(call.URL))
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/web/novelty"
@@ -43,7 +44,7 @@ func (r *requests) search(documents []*document, selectors string) {
 			}
 			sketcher.Link(url, hop)
 			// What the page has requested is saved or missed already, perhaps with another time in its URL.
-			if hop == crawl.HopLink || r.resources[r.page.key(string(url))] == nil && !beacons.Match(url) {
+			if hop == crawl.HopLink || r.resources[r.page.key(string(url))] == nil && !urlwords.IsBeacon(url) {
 				r.link(string(url), hop)
 			}
 		})

@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/cdproto/fetch"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	webfetch "github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
@@ -33,11 +34,8 @@ const (
 	maxHeardBytes = links.MaxBytes
 )
 
-// beacons matches where the common analytics services collect their reports. They show nothing, differ on
-// every page, and would count our renders as visitors.
-var beacons = regexp.MustCompile(`^https?://(([^/]*\.)?(` +
-	`(google-analytics\.com|analytics\.google\.com|clarity\.ms)/(\w/)?(collect|__utm\.gif)|stats\.g\.doubleclick\.net/|facebook\.com/tr[/?]|bat\.bing\.com/action|` +
-	`pixel\.wp\.com/|px\.ads\.linkedin\.com/|scorecardresearch\.com/[bp]\b|nr-data\.net/|mc\.yandex\.(ru|com)/watch|hm\.baidu\.com/hm\.gif)|[^?]*/(matomo|piwik)\.php\?)`)
+// refusedForm matches what Chromium logs in place of submitting a form.
+var refusedForm = regexp.MustCompile(`form data to '(https?://[^']*)'`)
 
 var picture = regexp.MustCompile(`(?i)^[^?]*\.(jpe?g|png|webp|avif)($|\?)`)
 
@@ -144,14 +142,14 @@ func (r *requests) answer(ctx context.Context, tools *devTools, q request, answe
 func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func() response {
 	empty := func(status int) func() response { return func() response { return response{status: status} } }
 	url, err := weburl.Normalize(q.Request.URL)
-	switch {
+	switch url = r.page.Session.Hide(url); {
 	case err != nil || len(url) > crawl.MaxURLBytes:
 		return empty(0)
 	case r.isMadeUp(q):
 		return empty(0)
 	case q.ResourceType == "Other" && weburl.RequestURI(url) == "/favicon.ico": // The full Chromium guesses that.
 		return empty(0)
-	case q.Request.Method == "OPTIONS" || q.ResourceType == "Ping" || q.ResourceType == "CSPViolationReport" || beacons.MatchString(url):
+	case q.Request.Method == "OPTIONS" || q.ResourceType == "Ping" || q.ResourceType == "CSPViolationReport" || urlwords.IsBeacon([]byte(url)):
 		return empty(http.StatusNoContent)
 	}
 	details, ok := r.page.details(q, url)
@@ -171,7 +169,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			return empty(http.StatusNoContent)
 		}
 		if r.navigated { // The page wants to leave. This answer keeps it here, and the other page gets its own render.
-			r.link(url, crawl.HopRedirect)
+			r.link(url, crawl.HopLink)
 			r.route(url + q.Request.URLFragment)
 			return empty(http.StatusNoContent)
 		}
@@ -265,6 +263,9 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	for _, name := range []string{"Content-Encoding", "Content-Length", "Transfer-Encoding", "Strict-Transport-Security"} {
 		header.Del(name)
 	}
+	if q.ResourceType == "Document" { // Chromium then submits no form, however the page or a click goes about it.
+		header["Content-Security-Policy"] = append(slices.Clip(header["Content-Security-Policy"]), "form-action 'none'")
+	}
 	// A window keeps scripts and styles for the crawl's next page, since the archive will never have others. It must ask for all else.
 	header.Set("Cache-Control", "no-store")
 	if (q.ResourceType == "Script" || q.ResourceType == "Stylesheet") && answer.status == http.StatusOK && header["Set-Cookie"] == nil {
@@ -272,7 +273,9 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	}
 	url, _ := weburl.Normalize(q.Request.URL) // It has an answer, so it is one.
 	// The crawl may have named no origin when it asked, or another, so the site may have left out the permission that a visitor gets.
-	if asked := q.header(); asked.Get("Origin") != "" && !p.Session.Shields(url, asked.Get("Origin")) {
+	asked := q.header()
+	showsNothing := q.Request.Method == http.MethodOptions || q.ResourceType == "Script" || q.ResourceType == "Font"
+	if origin := asked.Get("Origin"); origin != "" && (!p.Session.Shields(url, origin) || showsNothing && p.Session.MayAsk(url, origin)) {
 		header.Set("Access-Control-Allow-Origin", asked.Get("Origin"))
 		header.Set("Access-Control-Allow-Credentials", "true")
 		header.Set("Access-Control-Max-Age", "7200")

@@ -196,6 +196,8 @@ func (t *tab) onEvent(event *cdproto.Message) {
 		json.Unmarshal(event.Params, &logged)
 		if match := failedSocket.FindStringSubmatch(logged.Entry.Text); match != nil {
 			t.requests.cannotCapture("WebSocket", match[1])
+		} else if match := refusedForm.FindStringSubmatch(logged.Entry.Text); match != nil {
+			t.requests.cannotCapture("FORM", match[1])
 		}
 	case emulation.VirtualTimeBudgetExpired.Method:
 		select {

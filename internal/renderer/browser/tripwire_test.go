@@ -43,7 +43,7 @@ func TestARequestThatOnlySeemsToReadIsSentIfThePageUsesItsAnswer(t *testing.T) {
 
 func TestAPageThatLacksItsDataCannotEndTheSession(t *testing.T) {
 	t.Parallel()
-	page := Page{URL: home, Captured: captured, Posts: crawl.PostsReads, Session: signin.New(&crawl.Spec{Session: new(crawl.Session)}, []string{home}, 1)}
+	page := Page{URL: home, Captured: captured, Posts: crawl.PostsReads, Session: signin.New(&crawl.Spec{Session: new(crawl.Session)}, crawl.NewTrust(crawl.ScopeRules{}, []string{home}))}
 	result, err := start(t, Config{CPU: time.Minute}).Render(t.Context(), page, scripted(`get('/me').catch(() => ['/api/logout', '/session/destroy', '/de/logout.json'].map(u => get(u).then(r => r.next)))`))
 	if err != nil || len(result.Missed) != 2 || result.Missed[1].URL != home+"de/logout.json" {
 		t.Errorf("sent %v; %v", result.Missed, err)

@@ -138,6 +138,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	}
 	s := searchers.Get().(*searcher)
 	s.begin(from, checks, len(doc.Body), proceed)
+	s.redact = p.Redact
 	if links.IsFilm(x.URL, doc.ContentType) {
 		s.maxBytes = maxLinksBytes
 	}
@@ -149,6 +150,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 		summary.Charset = p.Charset
 	}
 	found := s.end()
+	if p.Redact != nil {
+		summary.Title = p.Redact(summary.Title)
+	}
 	found.Entry.Title, found.NeedsBrowser, found.Scripts, found.Names = summary.Title, summary.NeedsBrowser, summary.Scripts, summary.Names
 	found.Charset = summary.Charset
 	if summary.IsList {
@@ -267,7 +271,9 @@ func Robots(w io.Writer, x *fetch.Exchange, p Provenance) (RobotsFile, error) {
 		return RobotsFile{}, err
 	}
 	file, err := readRobots(x)
-	file.Entry = entry
+	if file.Entry = entry; p.Redact != nil {
+		file.Redirect = p.Redact(file.Redirect)
+	}
 	return file, err
 }
 

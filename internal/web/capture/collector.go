@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 )
 
 // One page's encoded links take at most maxLinksBytes, in which a million ordinary
@@ -22,7 +23,8 @@ const (
 // A collector gathers the links of one page that are in scope.
 type collector struct {
 	from     crawl.Entry
-	scope    *crawl.Scope // nil admits all
+	scope    *crawl.Scope        // nil admits all
+	redact   func(string) string // nil unless the crawl is signed in
 	maxBytes int
 	builder  crawl.LinksBuilder
 	found    Found
@@ -52,7 +54,10 @@ func (c *collector) add(url []byte, hop crawl.Hop) {
 	if c.count%linksPerPause == 0 && !c.stopped {
 		c.stopped = !c.proceed()
 	}
-	if c.stopped || string(url) == c.from.URL {
+	if c.redact != nil && !c.stopped && len(url) <= crawl.MaxURLBytes {
+		url = []byte(c.redact(string(url)))
+	}
+	if c.stopped || string(url) == c.from.URL || hop == crawl.HopEmbed && urlwords.IsBeacon(url) {
 		return
 	}
 	hash := maphash.Bytes(c.seed, url) + uint64(hop)
@@ -90,6 +95,6 @@ func (c *collector) end() Found {
 		found.Links = bytes.Clone(found.Links)
 	}
 	c.builder.Reset()
-	c.from, c.scope, c.found, c.proceed = crawl.Entry{}, nil, Found{}, nil
+	c.from, c.scope, c.found, c.proceed, c.redact = crawl.Entry{}, nil, Found{}, nil, nil
 	return found
 }

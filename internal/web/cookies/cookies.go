@@ -152,7 +152,7 @@ func (l List) With(now time.Time, set List) List {
 	if len(set) == 0 {
 		return l
 	}
-	return slices.DeleteFunc(l.merged(set), func(c *wire.Cookie) bool { return expired(c, now) }).trimmed()
+	return slices.DeleteFunc(l.Merged(set), func(c *wire.Cookie) bool { return expired(c, now) }).trimmed()
 }
 
 // Lasting returns the same cookies without their time limits, for a visitor who would have gone on at once.
@@ -169,13 +169,18 @@ func (l List) Lasting(now time.Time) (lasting List) {
 }
 
 // Then returns what a chain of redirects has set or deleted, after one more response.
-func (l List) Then(now time.Time, set List) List { return l.merged(set.Lasting(now)).trimmed() }
+func (l List) Then(now time.Time, set List) List { return l.Merged(set.Lasting(now)).trimmed() }
 
-func (l List) merged(set List) List {
+// AreNamesakes reports whether one cookie takes the other's place.
+func AreNamesakes(a, b *wire.Cookie) bool {
+	return a.Name == b.Name && a.Domain == b.Domain && a.Path == b.Path && a.Anonymous == b.Anonymous
+}
+
+// Merged is With, but drops no cookie for its age or for room.
+func (l List) Merged(set List) List {
 	l = slices.Clone(l)
 	for _, c := range set {
-		isNamesake := func(old *wire.Cookie) bool { return old.Name == c.Name && old.Domain == c.Domain && old.Path == c.Path }
-		if i := slices.IndexFunc(l, isNamesake); i >= 0 {
+		if i := slices.IndexFunc(l, func(old *wire.Cookie) bool { return AreNamesakes(old, c) }); i >= 0 {
 			l[i] = c
 		} else {
 			l = append(l, c)
@@ -184,28 +189,43 @@ func (l List) merged(set List) List {
 	return l
 }
 
+// trimmed drops a stranger's cookies first, so that they cannot crowd out the user's.
 func (l List) trimmed() List {
 	for l.Size() > maxListBytes {
-		l = slices.Delete(l, 0, 1)
+		i := max(0, slices.IndexFunc(l, (*wire.Cookie).GetAnonymous))
+		l = slices.Delete(l, i, i+1)
 	}
 	return l
 }
 
 // Header returns the value of the Cookie header for a URL, or "".
-func (l List) Header(now time.Time, url string) string {
+func (l List) Header(now time.Time, url string) string { return l.Pairs(now, url).String() }
+
+// GoesTo reports whether a cookie's domain takes in a host.
+func GoesTo(c *wire.Cookie, host string) bool {
+	return host == c.Domain || !c.HostOnly && within(host, c.Domain)
+}
+
+// For returns the cookies that go to a URL.
+func (l List) For(now time.Time, url string) List {
 	if len(l) == 0 {
-		return ""
+		return nil
 	}
 	host, path, secure := weburl.Host(url), pathOf(url), strings.HasPrefix(url, "https:")
-	wanted := slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool {
+	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool {
 		rest, under := strings.CutPrefix(path, c.Path)
 		under = under && (rest == "" || rest[0] == '/' || strings.HasSuffix(c.Path, "/"))
-		return !under || !within(host, c.Domain) || c.HostOnly && host != c.Domain || c.Secure && !secure || expired(c, now)
+		return !under || !GoesTo(c, host) || c.Secure && !secure || expired(c, now)
 	})
+}
+
+// Pairs returns the cookies that go to a URL, in the order in which they are sent.
+func (l List) Pairs(now time.Time, url string) Pairs {
+	wanted := l.For(now, url)
 	slices.SortStableFunc(wanted, func(a, b *wire.Cookie) int { return len(b.Path) - len(a.Path) })
 	pairs := make(Pairs, len(wanted))
 	for i, c := range wanted {
 		pairs[i] = Pair{unpack(c.Name), unpack(c.Value)}
 	}
-	return pairs.String()
+	return pairs
 }

@@ -23,13 +23,13 @@ func ParsePairs(header string) (pairs Pairs) {
 	return pairs
 }
 
-// With returns the pairs after newer ones have replaced those of the same names.
-func (p Pairs) With(newer Pairs) Pairs {
+// Without returns the pairs whose names none of the others has.
+func (p Pairs) Without(others Pairs) Pairs {
 	names := map[string]bool{}
-	for _, pair := range newer {
+	for _, pair := range others {
 		names[pair.Name] = true
 	}
-	return append(slices.DeleteFunc(slices.Clone(p), func(old Pair) bool { return names[old.Name] }), newer...)
+	return slices.DeleteFunc(slices.Clone(p), func(pair Pair) bool { return names[pair.Name] })
 }
 
 // String returns the value of a Cookie header.

@@ -136,7 +136,9 @@ func (c *Client) Close() { c.idle.close() }
 // once, and gives ctx's error.
 func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	req.forwarded = c.dialer.forwards(weburl.Origin(req.URL))
-	request, err := req.revealed().encode()
+	revealed := req.revealed()
+	req.Secret = req.Secret || revealed.URL != req.URL || revealed.Cookie != req.Cookie || revealed.Script != req.Script
+	request, err := revealed.encode()
 	if err != nil {
 		return nil, err
 	}

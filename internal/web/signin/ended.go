@@ -15,12 +15,13 @@ import (
 // Ended reports whether the exchange of a signed request shows that the site no longer takes the session:
 // it asks for credentials, sends a page's visitor to sign in, or deletes a credential, or one has expired. A session that never began counts too.
 func (s *Session) Ended(r fetch.Request, x *fetch.Exchange, set cookies.List) bool {
-	if r.AsPage && x.Status/100 == 2 && s.passesBy(r.URL) {
+	if r.AsPage && x.Status/100 == 2 && !r.Secret && s.passesBy(r.URL) {
 		return true
-	} else if !r.Secret {
-		return false
 	}
 	site := s.siteOf(r.URL)
+	if len(site.cookies)+len(site.stores) == 0 || !r.Secret && !s.trust.IsNearHome(r.URL) {
+		return false
+	}
 	matters := func(c *wire.Cookie) bool { return site.credentials[c.Name] && !csrf.MatchString(c.Name) }
 	isSet := func(name string) bool {
 		return slices.ContainsFunc(set, func(c *wire.Cookie) bool { return c.Name == name && !deletes(c) })
@@ -43,7 +44,7 @@ func (s *Session) Ended(r fetch.Request, x *fetch.Exchange, set cookies.List) bo
 // was saved at another site than any seed's, under the host's other name, or for https alone.
 func (s *Session) passesBy(url string) bool {
 	own := s.siteOf(url)
-	if len(s.given.Cookies)+len(s.given.Origins) == 0 || !own.hasSeed || own.hasStorage || !own.trusts(url) {
+	if len(s.given.Cookies)+len(s.given.Origins) == 0 || len(own.stores) > 0 || !s.trust.IsNearHome(url) {
 		return false
 	} else if len(own.cookies) == 0 {
 		return !s.isOfUse

@@ -1,6 +1,7 @@
 package signin
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"regexp"
@@ -17,16 +18,39 @@ var (
 	ownField = regexp.MustCompile(`(?i)\n(?:x-[\w-]*|[\w-]*(?:token|key|session|auth)[\w-]*)[ \t]*:[^\r\n]*`)
 )
 
-// Redactor returns what takes the secrets out of the head of a request's response, or out of its redirect's target.
-// If the URL or the body had a stand-in, a site may repeat the secret there, even in a redirect to another site.
+// Redactor returns what takes the secrets out of the head of a request's response, its title, and each URL that it leads to.
+// A site may repeat a credential anywhere, and any other secret if the URL or the body had its stand-in.
 func (s *Session) Redactor(e crawl.Entry) func(string) string {
-	sent := e.URL + e.Details.Get(crawl.Body)
-	if reveal := s.standIns().revealAt(e.URL); reveal == nil || reveal(sent) == sent {
-		return func(text string) string {
-			return ownField.ReplaceAllStringFunc(redact(text), s.standIns().hide.Replace)
+	standIns, repeated := s.standIns(), map[string]string{}
+	hide := standIns.credentials
+	if sent, reveal := e.URL+" "+e.Details.Get(crawl.Body), standIns.revealAt(e.URL); reveal != nil && reveal(sent) != sent {
+		hide = standIns.hide
+		for _, w := range anyWord.FindAllString(sent, -1) {
+			if secret := reveal(w); secret != w {
+				repeated[secret] = w
+			}
 		}
 	}
-	return func(text string) string { return s.standIns().hide.Replace(redact(text)) }
+	return func(text string) string {
+		if strings.Contains(text, "\n") {
+			text = ownField.ReplaceAllStringFunc(redact(text), standIns.hide.Replace)
+		}
+		if text = hide.Replace(text); len(repeated) == 0 {
+			return text
+		}
+		return partOfURL.ReplaceAllStringFunc(text, func(part string) string { return part[:1] + cmp.Or(repeated[part[1:]], part[1:]) })
+	}
+}
+
+// partOfURL matches a word of a path or a query, with the mark before it. It passes over hosts' names.
+var partOfURL = regexp.MustCompile(`//[\w.-]+|[/?=][\w-]+`)
+
+// Hide returns a URL as the crawl knows it, with stand-ins for any credentials that a site has written into it.
+func (s *Session) Hide(url string) string {
+	if !s.SignsIn() {
+		return url
+	}
+	return s.standIns().credentials.Replace(url)
 }
 
 // redact returns a response's head without the values of the cookies and tokens that it sets.

@@ -3,6 +3,7 @@
 // No check of what a page sends could find a secret that its script has scrambled. So pages never get the secrets: a
 // browser gets stand-ins (standins.go), and so do the frontier and the records. The worker puts the real ones in as it
 // sends a request, if that goes to the site which they belong to. A site is a registered domain.
+// How much of the session a request gets depends on how near it is to the seeds that the user gave (access.go).
 package signin
 
 import (
@@ -10,23 +11,22 @@ import (
 	"crypto/sha512"
 	"encoding/json"
 	"math"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/cookies"
-	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // A Session belongs to a crawl that has a session or headers. It is safe for concurrent use.
 type Session struct {
 	given   crawl.Session
+	trust   *crawl.Trust
+	headers crawl.Headers
 	key     [64]byte
 	seal    cookies.Seal
 	sites   map[string]*site
@@ -36,18 +36,16 @@ type Session struct {
 	standIns func() *standIns
 }
 
-// A site is one that has a seed, or a part of the session.
+// A site is one that has a part of the session.
 type site struct {
 	cookies     cookies.List
-	forEmbeds   cookies.List    // those of them that go with an embed
-	credentials map[string]bool // the names of those that seem to sign in
-	hasStorage  bool
-	hasSeed     bool
-	plain       bool // it gets secrets over http, since the user gave a seed so
+	needs       map[*wire.Cookie]access // the least that gets each of them
+	credentials map[string]bool         // the names of those that seem to sign in
+	stores      map[string]bool         // the hosts that have localStorage
 }
 
-// New returns nil for a crawl without secrets. The seeds are normalised. The user gave so many of them, and the rest are where those have moved.
-func New(spec *crawl.Spec, seeds []string, given int) *Session {
+// New returns nil for a crawl without secrets.
+func New(spec *crawl.Spec, trust *crawl.Trust) *Session {
 	if !spec.HasSecrets() {
 		return nil
 	}
@@ -55,7 +53,7 @@ func New(spec *crawl.Spec, seeds []string, given int) *Session {
 		Session *crawl.Session `json:"session"`
 		Headers crawl.Headers  `json:"headers,omitempty"`
 	}{spec.Session, spec.Headers}) // They came as JSON.
-	s := &Session{given: *cmp.Or(spec.Session, new(crawl.Session)), key: sha512.Sum512(secrets), sites: map[string]*site{}}
+	s := &Session{given: *cmp.Or(spec.Session, new(crawl.Session)), trust: trust, headers: spec.Headers, key: sha512.Sum512(secrets), sites: map[string]*site{}}
 	s.seal, s.standIns = cookies.NewSeal(s.key), sync.OnceValue(s.makeStandIns)
 	s.signsIn = spec.HasSession()
 	for name := range spec.Headers {
@@ -64,21 +62,18 @@ func New(spec *crawl.Spec, seeds []string, given int) *Session {
 	}
 	at := func(host string) *site {
 		name := crawl.RegisteredDomain(host)
-		s.sites[name] = cmp.Or(s.sites[name], &site{credentials: map[string]bool{}})
+		s.sites[name] = cmp.Or(s.sites[name], &site{needs: map[*wire.Cookie]access{}, credentials: map[string]bool{}, stores: map[string]bool{}})
 		return s.sites[name]
 	}
-	for i, seed := range seeds {
-		site := at(weburl.Host(seed))
-		site.hasSeed, site.plain = true, site.plain || i < given && strings.HasPrefix(seed, "http:")
-	}
 	for _, o := range s.given.Origins {
-		at(weburl.Host(o.Origin + "/")).hasStorage = true
+		host := weburl.Host(o.Origin + "/")
+		at(host).stores[host] = true
+		s.isOfUse = s.isOfUse || trust.HasSeedUnder(crawl.RegisteredDomain(host))
 	}
 	for _, c := range s.given.Cookies {
-		at(strings.TrimPrefix(c.Domain, ".")).add(c)
-	}
-	for _, site := range s.sites {
-		s.isOfUse = s.isOfUse || len(site.forEmbeds) > 0 || site.hasSeed && site.hasStorage
+		domain := strings.TrimPrefix(c.Domain, ".")
+		at(domain).add(c, s.needOf(c))
+		s.isOfUse = s.isOfUse || c.SameSite == "None" || trust.HasSeedUnder(crawl.RegisteredDomain(domain))
 	}
 	return s
 }
@@ -92,15 +87,25 @@ var (
 // ProvesCookie reports whether a site checks a header of this name against the cookies that came with the page.
 func ProvesCookie(header string) bool { return csrf.MatchString(header) }
 
-func (s *site) add(c crawl.SessionCookie) {
+// needOf returns the least access that gets a cookie.
+func (s *Session) needOf(c crawl.SessionCookie) access {
+	switch domain, wide := strings.CutPrefix(c.Domain, "."); {
+	case c.SameSite == "None":
+		return crossSite
+	case wide && s.trust.HasSeedUnder(domain):
+		return shared
+	case c.SameSite == "Strict":
+		return full
+	}
+	return signOn
+}
+
+func (s *site) add(c crawl.SessionCookie, need access) {
 	domain, wide := strings.CutPrefix(c.Domain, ".")
 	cookie := &wire.Cookie{
 		Name: c.Name, Value: c.Value, Domain: domain, Path: c.Path, HostOnly: !wide, Secure: c.Secure, ExpiresUnix: cmp.Or(int64(c.Expires), math.MaxInt64),
 	}
-	// A file may have the cookies of a whole browser. No page must get its user's mail into the archive by embedding it.
-	if s.cookies = append(s.cookies, cookie); s.hasSeed || c.SameSite == "None" {
-		s.forEmbeds = append(s.forEmbeds, cookie)
-	}
+	s.cookies, s.needs[cookie] = append(s.cookies, cookie), need
 	// The cookies of analytics and of bot filters begin with an underscore, and come and go.
 	named, own := signsIn.MatchString(c.Name), !strings.HasPrefix(c.Name, "_")
 	if named && c.HTTPOnly || own && (named || c.HTTPOnly) {
@@ -117,60 +122,8 @@ func (s *Session) siteOf(url string) *site {
 	return cmp.Or(s.sites[crawl.RegisteredDomain(weburl.Host(url))], new(site))
 }
 
-func (s *site) isSignedIn() bool { return len(s.cookies) > 0 || s.hasStorage }
-
-func (s *site) trusts(url string) bool { return s.plain || strings.HasPrefix(url, "https:") }
-
-// Sign completes a request. Its Cookie has those that sites have set, which replace their namesakes in the session.
-func (s *Session) Sign(now time.Time, r *fetch.Request, isEmbed bool) {
-	site, set := s.siteOf(r.URL), s.seal.Open(cookies.ParsePairs(r.Cookie))
-	var own cookies.List
-	if site.isSignedIn() && site.trusts(r.URL) {
-		if own = site.cookies; isEmbed {
-			own = site.forEmbeds
-		}
-		r.Secret, r.Reveal = true, s.standIns().revealAt(r.URL)
-	} else {
-		set = slices.DeleteFunc(set, func(c cookies.Pair) bool { return site.credentials[c.Name] })
-	}
-	// The page's cookies may be out of date. That matters less only where it has repeated one in a header.
-	pages := slices.DeleteFunc(cookies.ParsePairs(r.Script.Header("Cookie")), func(c cookies.Pair) bool { return c.Value == crawl.Redacted })
-	repeated := slices.DeleteFunc(slices.Clone(pages), func(c cookies.Pair) bool { return !csrf.MatchString(c.Name) })
-	all := pages.With(cookies.ParsePairs(own.Header(now, r.URL))).With(set).With(repeated)
-	r.Cookie, r.SignedIn = all.String(), true
-
-	// A script can only have repeated the value that the page's record has.
-	if i := slices.IndexFunc(all, func(c cookies.Pair) bool { return r.Script.IsScripted() && csrf.MatchString(c.Name) }); i >= 0 {
-		r.Script = r.Script.WithValues(func(name, value string) string {
-			if value == crawl.Redacted && ProvesCookie(name) {
-				plain, _ := url.PathUnescape(all[i].Value) // If it has a stray percent sign, it was not escaped.
-				return cmp.Or(plain, all[i].Value)
-			}
-			return value
-		})
-	}
-}
-
-// Seal returns the cookies that a response has set, in the form in which they may be stored.
-func (s *Session) Seal(set cookies.List) cookies.List { return s.seal.Close(set) }
-
-// Renewed returns those of a response's cookies that take the place of the session's credentials. All later
-// requests need them. One that a site deletes is still sent, so that no link changes another page.
-func (s *Session) Renewed(url string, set cookies.List) cookies.List {
-	if s == nil || len(set) == 0 {
-		return nil
-	}
-	site := s.siteOf(url)
-	return slices.DeleteFunc(slices.Clone(set), func(c *wire.Cookie) bool { return !site.credentials[c.Name] || !site.trusts(url) || deletes(c) })
-}
-
-func deletes(c *wire.Cookie) bool { return c.ExpiresUnix == 0 || c.Value == "" }
-
-// Shields reports whether a script of some origin needs the site's own leave to read the answer to a URL, which may be the user's alone.
-func (s *Session) Shields(url, origin string) bool {
-	if s == nil {
-		return false
-	}
-	site := s.siteOf(url)
-	return (site.hasSeed || site.isSignedIn()) && (!strings.HasPrefix(origin, "http") || s.siteOf(origin+"/") != site)
+// hasOwnCookies reports whether the session has cookies for a URL's host that neither an embed nor a seed's neighbour gets.
+func (s *site) hasOwnCookies(url string) bool {
+	host := weburl.Host(url)
+	return slices.ContainsFunc(s.cookies, func(c *wire.Cookie) bool { return s.needs[c] > shared && cookies.GoesTo(c, host) })
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
@@ -30,13 +31,31 @@ func testSession(seeds ...string) *Session {
 			{Name: "user", Value: `{"role": "subscriber", "jwt": "` + token + `", "paid": true, "name": "Ann"}`}, {Name: "draft", Value: "Dear Sir"},
 			{Name: "token", Value: "HIDDENwords"}, {Name: "x", Value: "HIDDEN12%2BHIDDEN34"},
 		}}},
-	}}, append(seeds, "https://news.test/"), len(seeds)+1)
+	}}, trusting(append(seeds, "https://news.test/")...))
 }
 
-func signed(s *Session, url, cookie string, isEmbed bool) fetch.Request {
-	r := fetch.Request{URL: url, Cookie: cookie, AsPage: !isEmbed}
-	s.Sign(now, &r, isEmbed)
+func trusting(seeds ...string) *crawl.Trust { return crawl.NewTrust(crawl.ScopeRules{}, seeds) }
+
+// signed returns a request to a URL that has set cookies for its whole domain.
+func signed(s *Session, url, set string, isEmbed bool) fetch.Request {
+	var headers []string
+	for _, c := range cookies.ParsePairs(set) {
+		headers = append(headers, c.Name+"="+c.Value+"; Domain="+weburl.Host(url))
+	}
+	return ask(s, crawl.Entry{URL: url, Path: map[bool]string{true: "E"}[isEmbed]}, answer(s, crawl.Entry{URL: secured(url)}, headers...))
+}
+
+func ask(s *Session, e crawl.Entry, set cookies.List) fetch.Request {
+	r := fetch.Request{URL: e.URL, AsPage: !e.IsEmbed(), Script: e.Details}
+	s.Sign(now, &r, e, set)
 	return r
+}
+
+// answer returns what is kept of the cookies that are set in answer to an entry.
+func answer(s *Session, e crawl.Entry, headers ...string) cookies.List {
+	r := fetch.Request{URL: e.URL, AsPage: !e.IsEmbed(), Script: e.Details}
+	signed := s.Sign(now, &r, e, nil)
+	return s.Keep(r, signed, cookies.Parse(now, e.URL, slices.Values(headers)))
 }
 
 func TestCookiesGoOnlyWhereTheyBelong(t *testing.T) {
@@ -46,7 +65,7 @@ func TestCookiesGoOnlyWhereTheyBelong(t *testing.T) {
 		want     string
 	}{
 		{"https://news.test/", "", false, "sid=HIDDEN-1; lang=en"}, {"https://data.news.test/", "", true, "sid=HIDDEN-1"},
-		{"https://news.test/", "sid=new; a=b", false, "lang=en; sid=new; a=b"}, {"http://news.test/", "sid=new; a=b", false, "a=b"},
+		{"https://news.test/", "sid=new; a=b", false, "sid=new; lang=en; a=b"}, {"http://news.test/", "sid=new; a=b", false, ""},
 		{"https://badnews.test/", "", false, ""}, {"https://old.test/", "", false, ""},
 		{"https://mail.test/", "", true, ""}, {"https://video.test/", "", true, "player=HIDDEN-3"},
 	} {
@@ -78,7 +97,7 @@ func TestPagesGetStandInsWhichOnlyTheirOwnSiteGetsRevealed(t *testing.T) {
 func TestNoPieceOfASecretInBase64IsShown(t *testing.T) {
 	const secret, picture = "Zq3+a/Zq3xLongPiece/Zq3+pQ2wZq==", "/users/Avatars/Photo12.png"
 	items := []crawl.StorageItem{{Name: "a", Value: secret}, {Name: "b", Value: url.QueryEscape("s:" + strings.Replace(secret, "w", "v", 1))}, {Name: "c", Value: picture}}
-	s := New(&crawl.Spec{Session: &crawl.Session{Origins: []crawl.SessionOrigin{{Origin: "https://news.test", LocalStorage: items}}}}, []string{"https://news.test/"}, 1)
+	s := New(&crawl.Spec{Session: &crawl.Session{Origins: []crawl.SessionOrigin{{Origin: "https://news.test", LocalStorage: items}}}}, trusting("https://news.test/"))
 	reveal := signed(s, "https://news.test/", "", false).Reveal
 	for i, shown := range s.ForPages().Origins[0].LocalStorage {
 		if strings.Contains(shown.Value, "Zq") || items[i].Value == picture && shown.Value != picture {
@@ -94,7 +113,7 @@ func TestNoPieceOfASecretInBase64IsShown(t *testing.T) {
 
 func TestOnlyCredentialsAmongHeadersMakeSitesCookiesSecret(t *testing.T) {
 	for name, want := range map[string]bool{"cookie": true, "Authorization@a.test": true, "Accept-Language": false} {
-		if New(&crawl.Spec{Headers: crawl.Headers{name: "a"}}, nil, 0).SignsIn() != want {
+		if New(&crawl.Spec{Headers: crawl.Headers{name: "a"}}, trusting()).SignsIn() != want {
 			t.Errorf("%s: want %v", name, want)
 		}
 	}
@@ -123,8 +142,9 @@ func FuzzASealedCookieIsSentAsItWasSet(f *testing.F) {
 	s, url := testSession(), "https://other.test/"
 	f.Fuzz(func(t *testing.T, header string) {
 		set := cookies.Parse(now, url, slices.Values([]string{header}))
-		stored := cookies.List(nil).With(now, s.Seal(set)).Header(now, url)
-		if got := signed(s, url, stored, false).Cookie; got != cookies.ParsePairs(set.Header(now, url)).String() && got != set.Header(now, url) || strings.HasSuffix(stored, "HIDDEN-9") {
+		kept := cookies.List(nil).With(now, answer(s, crawl.Entry{URL: url}, header))
+		stored := kept.Header(now, url)
+		if got := ask(s, crawl.Entry{URL: url}, kept).Cookie; got != cookies.ParsePairs(set.Header(now, url)).String() && got != set.Header(now, url) || strings.HasSuffix(stored, "HIDDEN-9") {
 			t.Errorf("it is stored as %q, and sent as %q", stored, got)
 		}
 	})
@@ -149,7 +169,7 @@ func TestTheEndOfASessionIsNoticed(t *testing.T) {
 			t.Fatal(err)
 		}
 		x.Began = now
-		if s := testSession(); s.Ended(signed(s, c.url, "", false), x, cookies.Parse(now, c.url, x.Headers("Set-Cookie"))) != c.want {
+		if s := testSession("https://old.test/"); s.Ended(signed(s, c.url, "", false), x, cookies.Parse(now, c.url, x.Headers("Set-Cookie"))) != c.want {
 			t.Errorf("%+v: got the opposite", c)
 		}
 		x.Close()
@@ -162,7 +182,7 @@ func TestASessionThatItsSeedDoesNotGetIsNoticed(t *testing.T) {
 		{Domain: "news.test"}: false, {Domain: "api.news.test"}: false, {Domain: "other.test", SameSite: "None"}: false,
 	} {
 		const seed = "http://news.test/"
-		s := New(&crawl.Spec{Session: &crawl.Session{Cookies: []crawl.SessionCookie{cookie}}}, []string{seed}, 1)
+		s := New(&crawl.Spec{Session: &crawl.Session{Cookies: []crawl.SessionCookie{cookie}}}, trusting(seed))
 		if s.Ended(signed(s, seed, "", false), &fetch.Exchange{Status: 200}, nil) != want {
 			t.Errorf("%+v: want %v", cookie, want)
 		}

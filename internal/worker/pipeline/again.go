@@ -25,6 +25,8 @@ func askAgain(r *response) *wire.Result {
 		return &wire.Result{Task: r.task.Id, Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details)}
 	}
 	switch sizes := strings.Fields(details.Get(crawl.EndedAt)); {
+	case r.isPrivate:
+		return again(details.With(crawl.NoSignOn, "1"))
 	case details.Get(crawl.Method) != "" && r.Status < http.StatusBadRequest: // It may have changed something.
 	case r.PrefersHTTP2 && details.Get(crawl.HTTP2) == "":
 		return again(details.With(crawl.HTTP2, "1"))

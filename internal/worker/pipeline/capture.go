@@ -31,6 +31,8 @@ type response struct {
 	earlier index.Entry  // of its URL in the crawl's base; empty if there is none
 	slow    bool         // it may need several turns at the CPU, and wait between them
 
+	heldBack  bool          // its request lacked a part of the session that is for its host
+	isPrivate bool          // it may show an account that the user never asked for, and must not be kept
 	signedOut bool          // it shows that the crawl's session has ended
 	processed chan struct{} // unless nil, it is closed once the page has been delivered or dropped
 
@@ -208,6 +210,9 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	}
 	if leadsNowhere(&r.terms.Spec, from.Entry, found) {
 		found.Warnings = append(found.Warnings, crawl.WarnSeedLeadsNowhere)
+	}
+	if r.heldBack {
+		found.Warnings = append(found.Warnings, crawl.WarnSessionNotSent)
 	}
 	if r.signedOut {
 		found.Warnings = append(found.Warnings, crawl.WarnSessionEnded)

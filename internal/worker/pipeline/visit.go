@@ -246,7 +246,7 @@ func (p *Pipeline) failureCounts(v *visit) bool {
 func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	spec := &v.terms.Spec
 	request := fetch.Request{
-		URL: task.Url, UserAgent: p.userAgent, Referer: task.Via, Cookie: cmp.Or(string(task.Cookie), v.cookies.Header(time.Now(), task.Url)),
+		URL: task.Url, UserAgent: p.userAgent, Referer: task.Via,
 		Timeout: spec.Limits.FetchTimeout(), MaxBodyBytes: spec.Limits.MaxBodyBytes, Locate: v.lent.Locate, NewConnection: task.Retry,
 		HeadOnly: task.Head && !task.Robots, // That file is tested where HEAD is refused.
 	}
@@ -260,14 +260,8 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	if spec.UserAgent != "" {
 		request.UserAgent = spec.UserAgent + " crawl/" + p.opts.Crawl
 	}
-	if request.AnyCertificate = !spec.VerifiesTLS(); task.WithHeaders {
+	if request.AnyCertificate = !spec.VerifiesTLS(); len(spec.Headers) > 0 && v.terms.Trust.Covers(task.Url) {
 		request.Headers = spec.Headers.At(weburl.Host(task.Url))
-	}
-	if s := v.terms.Session; s.SignsIn() {
-		request.Cookie = cookies.ParsePairs(request.Cookie).With(cookies.ParsePairs(v.renewed.Header(time.Now(), task.Url))).String()
-		s.Sign(time.Now(), &request, !request.AsPage)
-	} else if own := request.Script.Header("Cookie"); own != "" {
-		request.Cookie = cookies.ParsePairs(request.Cookie).With(cookies.ParsePairs(own)).String()
 	}
 	if task.Robots {
 		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
@@ -282,6 +276,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Tenant, p.opts.Crawl)
 	request.Disk, request.MaySend = disk, p.opts.MayRequest
+	signed := v.addCookies(&request, task)
 	if p.opts.Stuck != nil {
 		request.Stuck = func() { p.opts.Stuck(task.Url) }
 	}
@@ -296,14 +291,7 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	if capture.RedirectTarget(x) != "" && !capture.IsPermanent(x.Status) {
 		v.detours++
 	}
-	set := cookies.Parse(x.Began, x.URL, x.Headers("Set-Cookie"))
-	var signedOut bool
-	if s := v.terms.Session; s.SignsIn() {
-		signedOut, set = !task.Robots && s.Ended(request, x, set), s.Seal(set)
-		v.renewed = v.renewed.With(x.Began, s.Renewed(x.URL, set))
-	}
-	if v.terms.Spec.SharesCookies() {
-		v.cookies = v.cookies.With(x.Began, set)
-	}
-	return &response{Exchange: x, task: task, terms: v.terms, cookies: set, signedOut: signedOut, disk: disk}, nil
+	r := &response{Exchange: x, task: task, terms: v.terms, disk: disk}
+	v.takeCookies(r, request, signed)
+	return r, nil
 }

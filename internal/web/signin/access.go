@@ -1,0 +1,104 @@
+package signin
+
+// This file decides how much of the session a request gets. A file may have all that a browser
+// has stored, and no site must get its user's mail into the archive by embedding it or redirecting there.
+
+import (
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// An access is what a request gets of the cookies that match its URL. Each has all of the one before.
+type access int
+
+const (
+	nothing   access = iota // Anyone could overhear it.
+	crossSite               // those with SameSite=None
+	shared                  // those that a seed's host gets too
+	signOn                  // all but those with SameSite=Strict. The answer is kept only if it is a redirect
+	full
+)
+
+func (s *Session) accessOf(e crawl.Entry, isPage bool) access {
+	isRedirected := e.Details.Get(crawl.Chain) != "" || strings.HasSuffix(e.Path, string(crawl.HopRedirect))
+	isSecure := strings.HasPrefix(e.URL, "https:")
+	switch {
+	case !isSecure && !s.trust.IsNearHome(e.URL):
+		return nothing
+	case !isPage && !isRedirected && isAskedByAnotherSite(e):
+		return crossSite
+	case s.trust.IsHome(e.URL), !isPage && s.servesHome(e):
+		return full
+	case isRedirected && isSecure && e.Details.Get(crawl.NoSignOn) == "" && s.siteOf(e.URL).hasOwnCookies(e.URL) && (s.maySignOn(e.URL) || sameSite(e.URL, e.Via) && s.maySignOn(e.Via)):
+		return signOn
+	case s.trust.IsBelowHome(e.URL), !isPage && s.trust.IsNearHome(e.URL):
+		return shared
+	case isPage:
+		return nothing
+	}
+	return crossSite
+}
+
+func sameSite(a, b string) bool {
+	return crawl.RegisteredDomain(weburl.Host(a)) == crawl.RegisteredDomain(weburl.Host(b))
+}
+
+// isAskedByAnotherSite does not count a style sheet or the like, which a site may keep anywhere.
+func isAskedByAnotherSite(e crawl.Entry) bool {
+	if origin := e.Details.Header("Origin"); origin != "" {
+		return !strings.HasPrefix(origin, "http") || !sameSite(e.URL, origin+"/")
+	}
+	return e.Via != "" && !sameSite(e.URL, e.Via) && !crawl.IsNamedLikeAFile(e.Via)
+}
+
+// servesHome reports whether a page at home asks another host of its site for data or for a file, and not for a page in a frame.
+func (s *Session) servesHome(e crawl.Entry) bool {
+	if origin := e.Details.Header("Origin"); strings.HasPrefix(origin, "http") {
+		return s.trust.IsBelowHome(origin+"/") && sameSite(e.URL, origin+"/")
+	}
+	return e.Via != "" && s.trust.IsBelowHome(e.Via) && sameSite(e.URL, e.Via) && crawl.IsNamedLikeAFile(e.URL) && strings.HasPrefix(e.URL, "https:")
+}
+
+var (
+	signOnWords = regexp.MustCompile(`(?i)\b(sso|idp|cas|o?auth(2|ori[sz]e|enticate)?|openid|saml(2|request)?|client_id|(log|sign)-?[io]n)\b`)
+	namedOrigin = regexp.MustCompile(`https?://[\w.-]+`)
+)
+
+// maySignOn reports whether a URL looks like a service that signs its visitor in at another site, and sends them back.
+func (s *Session) maySignOn(address string) bool {
+	if (urlwords.ActionRule{SignedIn: true}).Matches([]byte(address)) {
+		return false
+	}
+	uri, _ := url.QueryUnescape(weburl.RequestURI(address)) // If it is malformed, it names no way back.
+	return signOnWords.MatchString(address) || urlwords.SignsIn([]byte(address)) ||
+		slices.ContainsFunc(namedOrigin.FindAllString(uri, -1), func(origin string) bool { return s.trust.IsHome(origin + "/") })
+}
+
+// Shields reports whether a script of some origin needs the site's own leave to read the answer to a URL, which may be the user's alone.
+// A page at home needs none at a host of its site that gets no other secrets than its own does.
+func (s *Session) Shields(url, origin string) bool {
+	if s == nil || origin == weburl.Origin(url) {
+		return false
+	}
+	site := s.siteOf(url)
+	if s.MayAsk(url, origin) {
+		isForItAlone := func(c *wire.Cookie) bool {
+			return cookies.GoesTo(c, weburl.Host(url)) && !cookies.GoesTo(c, weburl.Host(origin+"/"))
+		}
+		return s.trust.HasSeedAt(url) || slices.ContainsFunc(site.cookies, isForItAlone)
+	}
+	return len(site.cookies) > 0 || s.trust.HasSeedUnder(crawl.RegisteredDomain(weburl.Host(url)))
+}
+
+// MayAsk reports whether a script is at home and asks its own site, which spares it the preflight that a crawl cannot make.
+func (s *Session) MayAsk(url, origin string) bool {
+	return s != nil && strings.HasPrefix(origin, "http") && s.trust.IsBelowHome(origin+"/") && sameSite(url, origin+"/")
+}

@@ -1,0 +1,152 @@
+package signin
+
+// This file finds the words of a session that must be kept from pages and records.
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A secret is a word of some value. Words need no escapes, so a stand-in is the same in a header, a URL, a form and JSON.
+// What is no secret stays, since scripts go by it: flags, dates, settings, and the claims of a JSON Web Token.
+var (
+	word     = regexp.MustCompile(`%[0-9A-Fa-f]{2}|eyJ[\w-]+\.eyJ[\w-]+\.([\w-]+)|([\w-]{8,})`)
+	isDate   = regexp.MustCompile(`^\d{4}-\d\d-\d\d(T\d\d)?$`).MatchString
+	isRandom = regexp.MustCompile(`\d.*[A-Za-z]|[A-Za-z].*\d|[^_-]{20}|(?i:secret|token)`).MatchString
+	// namesSecret takes the name of a cookie, an item, a key in JSON or a header.
+	namesSecret = regexp.MustCompile(`(?i)(token|jwt|secret|key|sid|session|session.?id|auth|authorization|bearer|credentials?|password|ticket)$`).MatchString
+)
+
+const minSecretBytes = 8
+
+// Base64 has marks that divide it into words, some too short to tell from others. So it is replaced whole, and keeps its marks.
+var (
+	base64Text    = regexp.MustCompile(`%[0-9A-Fa-f]{2}|([A-Za-z0-9+/]{16,})(=|%3[Dd])?`)
+	piece         = regexp.MustCompile(`%2[BbFf]|\w+`)
+	hasPlainWord  = regexp.MustCompile(`(^|[+/])[A-Z]?[a-z]{4,}($|[+/])`).MatchString
+	unescapeMarks = strings.NewReplacer("%2B", "+", "%2b", "+", "%2F", "/", "%2f", "/")
+)
+
+// spellings returns the ways in which a secret may be written in a cookie or a URL.
+func spellings(secret string) []string {
+	escaped := func(plus, slash string) string {
+		return strings.ReplaceAll(strings.ReplaceAll(secret, "+", plus), "/", slash)
+	}
+	return slices.Compact([]string{secret, escaped("%2B", "%2F"), escaped("%2b", "%2f"), escaped("%2B", "/")})
+}
+
+// findBase64 spares paths and the texts of forms.
+func findBase64(value string, named bool, found func(string)) {
+	for _, m := range base64Text.FindAllStringSubmatch(unescapeMarks.Replace(value), -1) {
+		text, padded := m[1], m[2] != ""
+		if strings.ContainsAny(text, "+/") && text != strings.ToLower(text) && (named || padded || isRandom(text) && !hasPlainWord(text)) {
+			found(text)
+		}
+	}
+}
+
+// walk visits a text, or if that is JSON, each text and whole number within it.
+func walk(name string, value any, isMember bool, visit func(name, value string, isMember bool)) {
+	switch value := value.(type) {
+	case map[string]any:
+		for key, member := range value {
+			walk(key, member, true, visit)
+		}
+	case []any:
+		for _, member := range value {
+			walk(name, member, true, visit)
+		}
+	case json.Number:
+		if isNumber(string(value)) && !isFlagOrTime(string(value)) {
+			visit(name, string(value), isMember)
+		}
+	case string:
+		for _, text := range []string{value, unescaped(value)} {
+			if _, ok := decode(text); ok {
+				var inner any
+				decoder := json.NewDecoder(strings.NewReader(text))
+				decoder.UseNumber()
+				_ = decoder.Decode(&inner) // It is valid.
+				walk(name, inner, isMember, visit)
+				return
+			}
+		}
+		visit(name, value, isMember)
+	}
+}
+
+var isNumber = regexp.MustCompile(`^\d+$`).MatchString
+
+func unescaped(value string) string {
+	plain, _ := url.PathUnescape(value) // If that fails, it was not escaped.
+	return cmp.Or(plain, value)
+}
+
+// findSecrets finds the words that look like secrets, or are named so.
+func findSecrets(name, value string, found func(string)) {
+	walk(name, value, false, func(name, value string, _ bool) {
+		named := len(value) >= minSecretBytes && namesSecret(name[max(0, len(name)-16):])
+		findBase64(value, named, found)
+		for _, m := range word.FindAllStringSubmatch(value, -1) {
+			if signature, other := m[1], m[2]; len(signature) >= minSecretBytes || other != "" && !isDate(other) && (named || isRandom(other)) {
+				found(signature + other)
+			}
+		}
+	})
+}
+
+// decode reads a text that is an object, a list or a string in JSON.
+func decode(text string) (value any, ok bool) {
+	if strings.IndexAny(text, `{["`) != 0 {
+		return nil, false
+	}
+	err := json.Unmarshal([]byte(text), &value)
+	return value, err == nil
+}
+
+// A shorter word than minWordBytes could be guessed.
+const minWordBytes = 4
+
+var (
+	anyWord = regexp.MustCompile(`%[0-9A-Fa-f]{2}|\\u[0-9A-Fa-f]{4}|\\.|[\w-]+`)
+	// isTerm is true of what programs use for their states and kinds within JSON.
+	isTerm = regexp.MustCompile(`^(\d{1,5}|[A-Za-z][a-z]{0,12}([A-Z_-][a-z]{2,12})*|[A-Z]{2,13}(_[A-Z]{2,13})*)$`).MatchString
+)
+
+// findWords finds what may be a secret although it does not look like one. That is every word of a value,
+// unless the value is known to be something else: a flag, a time, a setting, a text, a path or a term within JSON.
+func findWords(name, value string, found func(string)) {
+	walk(name, value, false, func(name, value string, isMember bool) {
+		name = name[max(0, len(name)-16):]
+		named := namesSecret(name)
+		if isFlagOrTime(value) || isSetting(name+"="+value) || strings.Contains(value, "eyJ") || !named && strings.ContainsAny(unescaped(value), " /") {
+			return
+		}
+		for _, w := range anyWord.FindAllString(value, -1) {
+			if len(w) >= minWordBytes && w[0] != '\\' && !isFlagOrTime(w) && !isDate(w) && (named || !isTerm(w) || !isMember && w == value && !isAnswer(w)) {
+				found(w)
+			}
+		}
+	})
+}
+
+// isAnswer is true of what sites store once their visitor has closed a notice or chosen a view.
+var isAnswer = regexp.MustCompile(`^(?i:accept(ed)?|agreed?|allow(ed)?|granted|den(y|ied)|declined?|reject(ed)?|dismiss(ed)?|closed|done|seen|shown|hidden|(en|dis)abled|` +
+	`none|undefined|default|auto|system|dark|light|list|grid|mobile|desktop|active|member|subscriber|premium)$`).MatchString
+
+// findCredentials finds the secrets that are long and have telling names, so that they are the user's wherever a site repeats them.
+func findCredentials(name, value string, found func(string)) {
+	walk(name, value, false, func(name, value string, _ bool) {
+		if name = name[max(0, len(name)-64):]; (namesSecret(name) || signsIn.MatchString(name)) && !strings.HasPrefix(unescaped(value), "/") && !strings.Contains(unescaped(value), "://") {
+			findSecrets(name, value, func(secret string) {
+				if isRandom(secret) || len(secret) >= 2*minSecretBytes {
+					found(secret)
+				}
+			})
+		}
+	})
+}

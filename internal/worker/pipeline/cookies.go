@@ -1,0 +1,50 @@
+package pipeline
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/signin"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// addCookies gives a task's request its cookies, and what it may have of the crawl's session.
+func (v *visit) addCookies(request *fetch.Request, task *wire.Task) signin.Signed {
+	now := time.Now()
+	if s := v.terms.Session; s.SignsIn() {
+		entry := partition.EntryOf(task)
+		if task.Robots {
+			entry = crawl.Entry{URL: task.Url} // It is for all the host's pages, however the crawl came to the first.
+		}
+		return s.Sign(now, request, entry, v.cookies.Merged(task.Cookies).Merged(v.renewed))
+	}
+	request.Cookie = cmp.Or(string(task.Cookie), v.cookies.Header(now, task.Url))
+	if own := cookies.ParsePairs(request.Script.Header("Cookie")); len(own) > 0 {
+		request.Cookie = append(cookies.ParsePairs(request.Cookie).Without(own), own...).String()
+	}
+	return signin.Signed{}
+}
+
+// takeCookies notes those that a response sets, and what it shows of the session.
+func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Signed) {
+	r.cookies = cookies.Parse(r.Began, r.URL, r.Headers("Set-Cookie"))
+	if s := v.terms.Session; s.SignsIn() {
+		target := capture.RedirectTarget(r.Exchange)
+		if r.isPrivate = signed.OnlyToPass() && target == ""; r.isPrivate {
+			return
+		}
+		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL))
+		r.cookies = s.Keep(request, signed, r.cookies)
+		r.signedOut = !r.task.Robots && s.Ended(request, r.Exchange, r.cookies)
+		v.renewed = v.renewed.With(r.Began, s.Renewed(r.URL, r.cookies))
+	}
+	if v.terms.Spec.SharesCookies() {
+		v.cookies = v.cookies.With(r.Began, r.cookies)
+	}
+}
