@@ -246,7 +246,7 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 	slices.Sort(got.Uncaptured)
 	want := Result{
 		Missed:     []Miss{{URL: home + "shown", Used: true}},
-		Links:      []Link{{home + "elsewhere", crawl.HopRedirect}},
+		Links:      []Link{{home + "elsewhere", crawl.HopLink}},
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
 		Sketch:     got.Sketch,

@@ -66,9 +66,9 @@ func TestACrawlsConditionsDoNotHideRobotsRules(t *testing.T) {
 	}
 	withRig(t, ample(t), site, func(t *testing.T, r *rig) {
 		p := r.crawl("c", func(spec *crawl.Spec, _ *Options) {
-			spec.Seeds = []string{"http://a.test/"}
 			spec.Headers = crawl.Headers{"Authorization": "Bearer a", "if-modified-since": "Fri, 01 Jan 2100 00:00:00 GMT"}
 		})
+		p.terms.Trust = crawl.NewTrust(crawl.ScopeRules{}, []string{"http://a.test/"})
 		p.Start(t.Context(), &wire.Visit{Tasks: []*wire.Task{{Url: "http://a.test/robots.txt", Robots: true}}}, p.terms)
 		if pages, _ := p.finish(); !strings.Contains(string(pages[0].Result.RobotsRules), "/private") {
 			t.Errorf("the result is %v", pages[0].Result)

@@ -46,8 +46,9 @@ type visit struct {
 	cookies  cookies.List   // as lent, and as its responses have set them since
 	renewed  cookies.List   // the session's credentials, as its responses have set them
 	end      wire.VisitEnd
-	lastEnd  time.Time // of its latest request
-	pageEnd  time.Time // of its latest page
+	lastSent *wire.Task // the latest that got as far as a connection
+	lastEnd  time.Time  // of its latest request
+	pageEnd  time.Time  // of its latest page
 	requests int64
 	detours  int           // responses that were temporary redirects
 	busy     time.Duration // of all its requests
@@ -169,6 +170,12 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	if partition.IsPage(task) {
 		v.pageEnd = v.lastEnd
 	}
+	if failed := v.failForGood(task, err); failed != nil {
+		v.end.Tried, v.end.Aborted = v.end.Tried+1, v.ctx.Err() != nil
+		v.end.Answers = append(v.end.Answers, wire.Answer_CACHED) // It shows nothing of the host.
+		p.report(failed)
+		return false
+	}
 	if err != nil && !p.failureCounts(v) {
 		v.end.Aborted = true
 		return false
@@ -191,7 +198,7 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		r.disk.Release()
 		p.report(again)
 		return false
-	case showsTrouble(r.Exchange, task, v.terms.Spec.Limits):
+	case showsTrouble(r.Exchange, task, v.terms.Spec.Limits) && !v.stands(r):
 		v.end.Failure = p.badResponse(v, r)
 	case task.Head:
 		v.end.Answers = append(v.end.Answers, answerOf(r.Exchange))
@@ -275,7 +282,10 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 
 func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Tenant, p.opts.Crawl)
-	request.Disk, request.MaySend = disk, p.opts.MayRequest
+	request.Disk, request.MaySend = disk, func() bool {
+		v.lastSent = task
+		return p.opts.MayRequest()
+	}
 	signed := v.addCookies(&request, task)
 	if p.opts.Stuck != nil {
 		request.Stuck = func() { p.opts.Stuck(task.Url) }
