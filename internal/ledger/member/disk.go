@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,12 +52,17 @@ type identity struct {
 // one identity's data to the next one's.
 type record struct {
 	identity
-	Promised uint64 `json:"promised"`
-	Claimed  bool   `json:"claimed"`
+	// Before is set until a learner has caught up. Its log is then worth less than that of the identity before it, which is zero if there was none.
+	Before   *identity `json:"before,omitempty"`
+	Promised uint64    `json:"promised"`
+	Claimed  bool      `json:"claimed"`
 	// Format is the wire.Format that last saved it. No member runs raft before it has saved,
 	// so whatever a newer release has written, here or to the store, is behind its number.
 	Format int `json:"format"`
 }
+
+// lastVoter returns the identity whose log counts at a convening.
+func (r record) lastVoter() identity { return *cmp.Or(r.Before, &r.identity) }
 
 // disk is a member's directory. Member.diskMu guards it.
 type disk struct {
@@ -138,9 +144,22 @@ func (d *disk) save(r record) error {
 	return nil
 }
 
+// tryOut makes a learner the current identity, but keeps the last voter's data until the learner is adopted.
+func (d *disk) tryOut(id identity, claimed bool) error {
+	before := d.record.lastVoter()
+	if before.Epoch.Cluster != id.Epoch.Cluster || before.Epoch.Number > id.Epoch.Number { // It is no part of the leader's history.
+		before = identity{}
+	}
+	err := d.save(record{identity: id, Before: &before, Promised: max(d.record.Promised, id.Epoch.Number), Claimed: claimed})
+	if err == nil {
+		d.tidy()
+	}
+	return err
+}
+
 // adopt makes an identity, whose data is durable, the current one.
 func (d *disk) adopt(id identity, claimed bool) error {
-	old := d.dataDir(d.record.ID)
+	old := d.dataDir(d.record.lastVoter().ID)
 	if err := d.save(record{identity: id, Promised: max(d.record.Promised, id.Epoch.Number), Claimed: claimed}); err != nil {
 		return err
 	}
@@ -152,12 +171,12 @@ func (d *disk) adopt(id identity, claimed bool) error {
 	return nil
 }
 
-// tidy removes the data of all identities but the current one. It must follow a
+// tidy removes the data of all identities but the current one and the last voter. It must follow a
 // successful save. What it fails to remove is harmless, and is tried again later.
 func (d *disk) tidy() {
 	entries, _ := os.ReadDir(d.dir)
 	for _, entry := range entries {
-		if path := d.path(entry.Name()); strings.HasPrefix(entry.Name(), dataPrefix) && path != d.dataDir(d.record.ID) {
+		if path := d.path(entry.Name()); strings.HasPrefix(entry.Name(), dataPrefix) && path != d.dataDir(d.record.ID) && path != d.dataDir(d.record.lastVoter().ID) {
 			os.RemoveAll(path)
 		}
 	}

@@ -11,7 +11,7 @@
 //
 // If the others have a leader, it admits the newcomer as a learner. That change
 // commits without the newcomer, so a majority of other machines holds everything
-// that its old disk held, and the disk is dropped. Once it has caught up it takes
+// that its old disk held. Once it has caught up it drops its old log, and takes
 // the place of its predecessor. The voters never get so few that a quorum is
 // less than a majority of all coordinators (see nextChange).
 //
@@ -35,7 +35,7 @@
 //
 // A majority may consist of one member that missed a write and one that forgot it. So it goes on without the others
 // only if the store answers (majority.go). That is enough, because users are told of no change until it is in the
-// store or on every disk (see ledger.Ledger.Confirm), and workers cope with the loss of their latest writes.
+// store (see ledger.Ledger.Confirm), and workers cope with the loss of their latest writes.
 //
 // Founding a cluster is convening with an empty log, allowed only over a store
 // that no cluster has claimed, or on the operator's instruction (see Restore). A lone

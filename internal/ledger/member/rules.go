@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Status is what a member says about itself.
@@ -35,6 +36,9 @@ type Status struct {
 	Unled   bool   `json:"unled,omitempty"`   // it runs raft, but hears no leader
 	Seated  bool   `json:"seated,omitempty"`  // it has applied the entry that gives it its seat
 	Waiting string `json:"waiting,omitempty"` // for what, in words
+
+	// Regained counts, by name, how often its calls to another member have worked again after they had failed.
+	Regained map[string]int `json:"regained,omitempty"`
 }
 
 // DiskStatus says how fresh a waiting member's log is.
@@ -44,7 +48,7 @@ type DiskStatus struct {
 	Index  uint64   `json:"index"`
 	Roster []string `json:"roster,omitempty"` // of that epoch
 	Lost   bool     `json:"lost,omitempty"`   // unreadable, or never used
-	Shared bool     `json:"shared,omitempty"` // whatever its epoch acknowledged is in the store, or on every disk
+	Shared bool     `json:"shared,omitempty"` // whatever its epoch confirmed to users is in the store
 
 	Applied  uint64 `json:"applied,omitempty"`  // the last entry that its database includes
 	Revision int64  `json:"revision,omitempty"` // of that database
@@ -197,9 +201,13 @@ func (s survey) absent(names, waived []string) []string {
 	})
 }
 
-// nextEpoch returns a number that none of these members has promised.
-func (s survey) nextEpoch() uint64 {
+// nextEpoch returns a number that none of these members has promised. Empty disks know nothing of the epochs
+// before a restore, and old copies of those may still turn up. So a restore begins at the time, which no count has reached.
+func (s survey) nextEpoch(restores bool, now time.Time) uint64 {
 	var highest uint64
+	if restores {
+		highest = uint64(max(now.UnixMilli(), 0))
+	}
 	for _, status := range s {
 		highest = max(highest, status.Promised)
 	}

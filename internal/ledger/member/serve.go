@@ -136,6 +136,9 @@ func (m *Member) trySeat(ctx context.Context, node *raftNode) (seated bool, err 
 	if err := node.scrub(); err != nil { // before it votes with the copy that it was sent
 		return false, err
 	}
+	if err := m.noteCaughtUp(); err != nil {
+		return false, err
+	}
 	step, err := nextChange(seats, node.id.ID, len(node.id.Epoch.Roster))
 	if err == nil && step == (change{}) {
 		err = node.liftAlarms(ctx)
@@ -149,6 +152,16 @@ func (m *Member) trySeat(ctx context.Context, node *raftNode) (seated bool, err 
 		}
 	}
 	return false, errors.New("the leader has changed")
+}
+
+// noteCaughtUp drops the log that a learner has kept from before it joined. It must precede its first vote.
+func (m *Member) noteCaughtUp() error {
+	m.diskMu.Lock()
+	defer m.diskMu.Unlock()
+	if r := m.disk.record; r.Before != nil {
+		return m.disk.adopt(r.identity, r.Claimed)
+	}
+	return nil
 }
 
 // watch returns when ctx ends or the identity is lost.

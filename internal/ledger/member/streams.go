@@ -8,6 +8,7 @@ package member
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -69,8 +70,10 @@ func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
 	node.handler.ServeHTTP(w, r)
 }
 
-// mendStreams resets the streams to a member whenever its guard answers again after it had not.
+// mendStreams resets the streams to a member whenever calls work again after they had failed, in either direction.
+// A firewall may have dropped only the connections that the reader makes, and then only the reader can tell.
 func (m *Member) mendStreams(ctx context.Context, node *raftNode, name string) {
+	reader, regained := uint64(0), 0 // as the other last said
 	for reached := true; wait.Sleep(ctx, watchInterval); {
 		address := m.cfg.Peers[name]
 		for _, seat := range node.seats() {
@@ -80,13 +83,23 @@ func (m *Member) mendStreams(ctx context.Context, node *raftNode, name string) {
 		}
 		status, err := m.caller.status(ctx, address, statusTimeout)
 		if err == nil && !reached {
-			node.streams.Range(func(conn, reader any) bool {
-				if reader == types.ID(status.ID).String() {
+			m.update(func(s *Status) {
+				counts := map[string]int{} // Readers may have the old map.
+				maps.Copy(counts, s.Regained)
+				counts[name]++
+				s.Regained = counts
+			})
+		}
+		if err == nil && (!reached || status.Regained[m.cfg.Name] != regained && status.ID == reader) {
+			node.streams.Range(func(conn, from any) bool {
+				if from == types.ID(status.ID).String() {
 					conn.(raftConn).reset()
 				}
 				return true
 			})
 		}
-		reached = err == nil
+		if reached = err == nil; reached {
+			reader, regained = status.ID, status.Regained[m.cfg.Name]
+		}
 	}
 }

@@ -140,9 +140,10 @@ func (m *Member) beginSession() (*history, error) {
 	m.diskMu.Lock()
 	defer m.diskMu.Unlock()
 	r := m.disk.record
+	r.identity = r.lastVoter()
 	var own history
 	m.unchecked = ""
-	status := DiskStatus{Lost: r.Promised == 0}
+	status := DiskStatus{Lost: r.Promised == 0 || r.Before != nil && r.ID == 0}
 	if r.ID != 0 {
 		var err error
 		own, err = readHistory(m.disk.dataDir(r.ID))
@@ -168,9 +169,9 @@ func (m *Member) beginSession() (*history, error) {
 }
 
 // adoptLocked ends the wait by switching the disk to a new identity.
-func (m *Member) adoptLocked(id identity, claimed bool) error {
+func (m *Member) adoptLocked(id identity, claimed bool, adopt func(identity, bool) error) error {
 	m.offered = nil
-	if err := m.disk.adopt(id, claimed); err != nil {
+	if err := adopt(id, claimed); err != nil {
 		// It is not known which log the disk now holds, so the session is void.
 		m.update(func(s *Status) { s.Session = "" })
 		m.stop(fmt.Errorf("ledger: switch to a new identity: %w", err))
@@ -213,7 +214,7 @@ func (m *Member) join(ctx context.Context, s survey) error {
 		return err
 	}
 	m.cfg.Log.Info("ledger: joining as a learner", "leader", leader.Name, "epoch", id.Epoch.Number)
-	return m.adoptLocked(id, leader.Claimed)
+	return m.adoptLocked(id, leader.Claimed, m.disk.tryOut)
 }
 
 // offer is the first step of convening. The database follows it on the wire.
@@ -241,7 +242,7 @@ func (m *Member) convene(ctx context.Context, s survey, own history, cluster str
 	self := s[m.cfg.Name]
 	absent := s.absent(self.Roster, s.waived())
 	next := epoch{
-		Cluster: cluster, Number: s.nextEpoch(), Group: mathrand.Uint64(), Roster: self.Roster,
+		Cluster: cluster, Number: s.nextEpoch(self.Disk.Epoch == 0 && (s.restoreWanted() || s.claimedCluster() != ""), time.Now()), Group: mathrand.Uint64(), Roster: self.Roster,
 		Convener: self.Name, Shared: true, Overridden: len(s)+len(absent) < len(self.Roster),
 	}
 	var seats, vacant []Seat
@@ -325,7 +326,7 @@ func (m *Member) sendOffer(ctx context.Context, name string, o offer) (differenc
 func (m *Member) compare(o offer) []string {
 	m.diskMu.Lock()
 	defer m.diskMu.Unlock()
-	if m.unchecked == "" || o.History.Size == 0 || o.From != m.disk.record.Epoch.Number || m.offered == nil || m.offered.ID != o.Identity.ID {
+	if m.unchecked == "" || o.History.Size == 0 || o.From != m.disk.record.lastVoter().Epoch.Number || m.offered == nil || m.offered.ID != o.Identity.ID {
 		return nil
 	}
 	differences, err := dissent(m.unchecked, datadir.ToBackendFileName(m.disk.dataDir(o.Identity.ID)))
@@ -370,5 +371,5 @@ func (m *Member) begin(request beginRequest) error {
 	if m.offered == nil || m.offered.ID != request.ID || m.Status().Session == "" {
 		return errSessionOver
 	}
-	return m.adoptLocked(*m.offered, request.Claimed)
+	return m.adoptLocked(*m.offered, request.Claimed, m.disk.adopt)
 }
