@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -93,9 +94,15 @@ func (s ledgerService) Settle(ctx context.Context, request *wire.SettleRequest) 
 	return withStatus(&wire.SettleReply{}, s.ledger.Settle(ctx, request))
 }
 
-func (s ledgerService) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
+func (s ledgerService) Identify(ctx context.Context, request *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
 	cluster, err := s.identity()
-	return withStatus(&wire.IdentifyReply{Cluster: cluster, Address: s.parts.Address}, err)
+	reply := &wire.IdentifyReply{Cluster: cluster, Address: s.parts.Address}
+	if err == nil && request.WantsMark {
+		if reply.Mark, err = s.marks.Fresh(ctx); errors.Is(err, store.ErrFull) { // Workers must start, to help make room.
+			err = nil
+		}
+	}
+	return withStatus(reply, err)
 }
 
 // Hold passes a Retry-After on to the leader, for a worker that may not be able to reach it.

@@ -482,6 +482,7 @@ func (*SettleReply) Descriptor() ([]byte, []int) {
 
 type IdentifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	WantsMark     bool                   `protobuf:"varint,1,opt,name=wants_mark,json=wantsMark,proto3" json:"wants_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,10 +517,18 @@ func (*IdentifyRequest) Descriptor() ([]byte, []int) {
 	return file_upkeep_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *IdentifyRequest) GetWantsMark() bool {
+	if x != nil {
+		return x.WantsMark
+	}
+	return false
+}
+
 type IdentifyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // the identity that the cluster's store bears
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // at which this coordinator tells other nodes to reach it
+	Mark          string                 `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`       // an object that it has just stored; empty if the store is full
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +577,13 @@ func (x *IdentifyReply) GetAddress() string {
 	return ""
 }
 
+func (x *IdentifyReply) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
@@ -606,11 +622,14 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12 \n" +
 	"\x03log\x18\x03 \x01(\v2\x0e.fairshare.RefR\x03log\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x03R\x05epoch\"\r\n" +
-	"\vSettleReply\"\x11\n" +
-	"\x0fIdentifyRequest\"C\n" +
+	"\vSettleReply\"0\n" +
+	"\x0fIdentifyRequest\x12\x1d\n" +
+	"\n" +
+	"wants_mark\x18\x01 \x01(\bR\twantsMark\"W\n" +
 	"\rIdentifyReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddressB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04markB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_upkeep_proto_rawDescOnce sync.Once

@@ -77,6 +77,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := w.coordinators.AwaitStore(ctx, w.backgroundStore); err != nil {
 		return err
 	}
+	if err := w.coordinators.AwaitMark(ctx, w.backgroundStore, func() {}); err != nil {
+		return err
+	}
+	w.checksStore = true
 	if err := port.Follow(w.coordinators.Advertised()); err != nil {
 		return err
 	}

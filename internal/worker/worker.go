@@ -94,6 +94,9 @@ type Parts struct {
 
 // A Worker holds what outlasts a lease.
 type Worker struct {
+	checksStore bool        // its store can have a copy, unlike one in memory
+	onCopy      atomic.Bool // see samestore.go
+
 	cfg        Config
 	born       time.Time
 	succession Succession
@@ -187,6 +190,7 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 		if w.cfg.Cell != nil {
 			return
 		}
+		w.awaitSameStore(ctx, drain)
 	}
 }
 
@@ -225,6 +229,9 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	if dead := w.succession.Dead; dead != "" {
 		w.succession.Dead = ""
 		loops.Go(func() { w.coordinators.EndDeadLease(ctx, dead, w.born) })
+	}
+	if w.checksStore {
+		loops.Go(func() { w.watchStore(s) })
 	}
 	loops.Go(func() { w.followLedger(s, crawls, stopServing) })
 	loops.Go(func() { w.keepReporting(s, crawls, caches, reports) })

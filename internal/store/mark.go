@@ -1,0 +1,91 @@
+package store
+
+// A copy of the store has the cluster's claim too. What it lacks is anything that has been stored since. So a
+// coordinator stores a new, empty object, a mark, and a worker saves pages only where it finds that.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// MarkPrefix begins the names of marks.
+const MarkPrefix = "mark/"
+
+const (
+	// A mark serves all who ask for markFresh, and may be deleted after markLife.
+	markFresh, markLife = 2 * time.Second, 10 * time.Minute
+	markTimeout         = 15 * time.Second
+)
+
+// Marks makes marks in one store. It is safe for concurrent use.
+type Marks struct {
+	Store Store
+
+	making singleflight.Group
+	latest atomic.Pointer[mark]
+	swept  time.Time // belongs to whoever is making one
+}
+
+type mark struct {
+	name   string
+	stored time.Time
+}
+
+func markName(at time.Time) string { return fmt.Sprintf("%s%016x-", MarkPrefix, at.Unix()) }
+
+// Fresh returns the name of a mark that has just been stored. If ctx ends first, the next call may get that one.
+func (m *Marks) Fresh(ctx context.Context) (string, error) {
+	if latest := m.latest.Load(); latest != nil && time.Since(latest.stored) < markFresh {
+		return latest.name, nil
+	}
+	select {
+	case made := <-m.making.DoChan("", func() (any, error) { return m.make(context.WithoutCancel(ctx)) }):
+		return made.Val.(string), made.Err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+func (m *Marks) make(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	name := markName(time.Now()) + rand.Text()
+	if err := Write(ctx, m.Store, name, nil); err != nil {
+		return "", err
+	}
+	m.latest.Store(&mark{name, time.Now()})
+	if time.Since(m.swept) > markLife {
+		m.swept = time.Now()
+		go m.sweep(context.WithoutCancel(ctx))
+	}
+	return name, nil
+}
+
+// sweep deletes old marks. What it fails to delete is empty, and left to the next sweep.
+func (m *Marks) sweep(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	for object, err := range m.Store.List(ctx, MarkPrefix, "") {
+		if err != nil || object.Name > markName(time.Now().Add(-markLife)) || m.Store.Delete(ctx, object.Name) != nil {
+			return
+		}
+	}
+}
+
+// ErrCopy is the ErrForeign of a store that has the cluster's claim.
+var ErrCopy = fmt.Errorf("%w: it is only a copy of the coordinators'", ErrForeign)
+
+// CheckMark fails with ErrCopy if s lacks a mark that has just been made.
+func CheckMark(ctx context.Context, s Store, name string) error {
+	_, err := Read(ctx, s, name)
+	if errors.Is(err, ErrNotFound) {
+		return fmt.Errorf("%w: it lacks %s, which a coordinator has just stored", ErrCopy, name)
+	}
+	return err
+}
