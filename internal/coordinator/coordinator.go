@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/courier"
 	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/leader"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
@@ -92,13 +93,14 @@ type Coordinator struct {
 	observer  *monitor.Observer
 	server    *server.Server
 	catalog   catalog.Catalog
+	marks     *store.Marks
 	witness   atomic.Pointer[witness.Witness] // set by Run
 }
 
 // New returns a Coordinator that is yet to Run.
 func New(parts Parts) *Coordinator {
 	parts.Upkeep = parts.Upkeep.WithDefaults()
-	c := &Coordinator{parts: parts, addresses: slices.Sorted(maps.Keys(parts.Names))}
+	c := &Coordinator{parts: parts, marks: &store.Marks{Store: parts.Store}, addresses: slices.Sorted(maps.Keys(parts.Names))}
 	if len(c.addresses) == 0 {
 		c.addresses = []string{parts.Address}
 	}
@@ -134,6 +136,7 @@ func (c *Coordinator) NewPublic() *public.Server {
 func (c *Coordinator) Register(services grpc.ServiceRegistrar) {
 	rpc.RegisterLedgerServer(services, ledgerService{c})
 	rpc.RegisterWitnessServer(services, witnessService{c})
+	rpc.RegisterCourierServer(services, courier.Service{Dialer: c.parts.Dialer})
 	rpc.RegisterLeaderServer(services, c.leader)
 	rpc.RegisterLeaderRelay(services, leaderRelay{c: c})
 }

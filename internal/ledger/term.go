@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,8 @@ const (
 type Term struct {
 	rules.Term
 	ledger *Ledger
+
+	eventsAside sync.Map // by webhook: how many the last call of Events passed over
 }
 
 // Lead begins a term, and ends whichever was before it. Workers are told to find the leader at address.
@@ -51,7 +54,7 @@ func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Term{term, l}, nil
+	return &Term{Term: term, ledger: l}, nil
 }
 
 // Leader returns the latest leader that this coordinator knows of, if any.

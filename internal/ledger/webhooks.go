@@ -56,6 +56,11 @@ func (term *Term) Events(ctx context.Context, id string, except ...string) (hook
 		hook, err = s.Webhook(id)
 		events, passed = s.EventsExcept(id, except)
 	})
+	if passed > 0 {
+		term.eventsAside.Store(id, passed)
+	} else {
+		term.eventsAside.Delete(id)
+	}
 	if err == nil && len(events) > 0 {
 		err = term.AwaitWitness(ctx)
 		term.ledger.mirror.View(func(s *rules.State) { events = slices.DeleteFunc(events, s.IsWithdrawn) })
@@ -70,7 +75,12 @@ func (term *Term) NoteDelivery(ctx context.Context, id string, received []*wire.
 
 // DueBatches returns the events that are to move to the store, or back.
 func (term *Term) DueBatches() map[string]rules.Batch {
-	return view(term.ledger, func(s *rules.State) map[string]rules.Batch { return s.DueBatches(time.Now()) })
+	aside := func(hook string) int {
+		stored, _ := term.eventsAside.Load(hook)
+		n, _ := stored.(int)
+		return n
+	}
+	return view(term.ledger, func(s *rules.State) map[string]rules.Batch { return s.DueBatchesPast(time.Now(), aside) })
 }
 
 // Shelve is for a batch that has been stored.

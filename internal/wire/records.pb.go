@@ -2338,6 +2338,7 @@ type EventBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Ref           *Ref                   `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Twin          *Ref                   `protobuf:"bytes,3,opt,name=twin,proto3" json:"twin,omitempty"` // the same, in another object; formats before 9 stored none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2382,6 +2383,13 @@ func (x *EventBatch) GetTenant() string {
 func (x *EventBatch) GetRef() *Ref {
 	if x != nil {
 		return x.Ref
+	}
+	return nil
+}
+
+func (x *EventBatch) GetTwin() *Ref {
+	if x != nil {
+		return x.Twin
 	}
 	return nil
 }
@@ -2649,11 +2657,12 @@ const file_records_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
-	"\bschedule\x18\b \x01(\tR\bschedule\"F\n" +
+	"\bschedule\x18\b \x01(\tR\bschedule\"j\n" +
 	"\n" +
 	"EventBatch\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
-	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\"2\n" +
+	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\"\n" +
+	"\x04twin\x18\x03 \x01(\v2\x0e.fairshare.RefR\x04twin\"2\n" +
 	"\x06Events\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.fairshare.EventR\x06eventsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
@@ -2730,12 +2739,13 @@ var file_records_proto_depIdxs = []int32{
 	39, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
 	27, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
 	40, // 15: fairshare.EventBatch.ref:type_name -> fairshare.Ref
-	29, // 16: fairshare.Events.events:type_name -> fairshare.Event
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	40, // 16: fairshare.EventBatch.twin:type_name -> fairshare.Ref
+	29, // 17: fairshare.Events.events:type_name -> fairshare.Event
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

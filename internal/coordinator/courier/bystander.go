@@ -59,11 +59,9 @@ func (r *receiver) judge(ctx context.Context, client *http.Client, event *http.R
 		return
 	}
 	rules := readRobots(ctx, client, event)
-	delay := min(rules.CrawlDelay(), longestDelay)
 	if answerBytes > pageBytes || !rules.Allows(event.URL.RequestURI()) {
-		delay = max(delay, siteDelay)
+		r.pace.SetLimit(rate.Every(max(min(rules.CrawlDelay(), longestDelay), siteDelay)))
 	}
-	r.pace.SetLimit(rate.Every(delay))
 }
 
 // readRobots takes a site that shows no rules to have none.

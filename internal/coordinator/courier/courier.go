@@ -4,7 +4,7 @@
 // nothing but its own events. The courier keeps nothing: an event leaves the ledger only after its
 // receiver has answered with a 2xx, so the next leader at worst sends the last second's events again.
 //
-// A crawl's events are sent in order. If a receiver fails one event for long, that crawl is set aside, so that other crawls' events get through.
+// A crawl's events are sent in order. If a receiver refuses one event, or fails it for long, that crawl is set aside, so that other crawls' events get through.
 //
 // A receiver may be any site. So a tenant's requests are paced, and all of them together, since it can give one site any number of names.
 // What a tenant has saved up, only one of its webhooks may spend at a time. So a site gets those requests one after another, as fast as it answers,
@@ -21,6 +21,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -35,6 +36,7 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -42,7 +44,7 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// timeout is for one request. A receiver that fails is tried again after at most half of that.
 	timeout = 30 * time.Second
-	// patience is how long all events wait behind one that fails.
+	// patience is how long all events wait behind one at which the whole receiver seems to fail.
 	patience = time.Minute
 	// passingTime is what a webhook pays for each event that a look at the ledger passes over. A crawl
 	// that is set aside may have 100,000, and no change of the ledger is applied during a look.
@@ -57,6 +59,7 @@ type courier struct {
 	term    *ledger.Term
 	secrets ledger.Cipher
 	dialer  *fetch.Dialer
+	relays  []rpc.CourierClient // the other coordinators
 
 	saved, steady wait.Paces // of all requests, and of those whose webhook is not the one that is hurrying
 	receivers     *lru.Cache // of *receiver, by tenant and host
@@ -64,8 +67,8 @@ type courier struct {
 }
 
 // Run delivers events until ctx ends. It connects only where the dialer may.
-func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets ledger.Cipher) error {
-	c := &courier{term: term, secrets: secrets, dialer: dialer, receivers: lru.New(receiversBytes),
+func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets ledger.Cipher, relays ...rpc.CourierClient) error {
+	c := &courier{term: term, secrets: secrets, dialer: dialer, relays: relays, receivers: lru.New(receiversBytes),
 		saved: wait.Paces{PerSecond: requestsPerSecond, Burst: requestBurst}, steady: wait.Paces{PerSecond: requestsPerSecond, Burst: requestsPerSecond},
 	}
 	var servers sync.WaitGroup
@@ -92,11 +95,11 @@ func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets l
 
 // newClient returns a client for one webhook. On a connection that served several, an answer
 // that a receiver sent too many could confirm another tenant's event.
-func (c *courier) newClient() *http.Client {
+func newClient(dialer *fetch.Dialer) *http.Client {
 	return &http.Client{
 		Transport: strict.Transport(&http.Transport{
-			Proxy: c.dialer.Proxy, DialContext: c.dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
-			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout, DisableKeepAlives: c.dialer.HasProxy(),
+			Proxy: dialer.Proxy, DialContext: dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
+			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout, DisableKeepAlives: dialer.HasProxy(),
 		}),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Timeout:       timeout,
@@ -105,13 +108,17 @@ func (c *courier) newClient() *http.Client {
 
 // serve delivers one webhook's events until ctx ends.
 func (c *courier) serve(ctx context.Context, id string) {
-	failures, client := 0, c.newClient()
-	defer client.CloseIdleConnections()
+	failures, ways := 0, []*http.Client{newClient(c.dialer)}
+	defer ways[0].CloseIdleConnections()
+	for _, other := range c.relays {
+		ways = append(ways, &http.Client{Transport: relay{other}, CheckRedirect: ways[0].CheckRedirect, Timeout: timeout})
+	}
 	var (
 		failure   string    // the latest, while its event waits
 		failing   time.Time // since when the first in line has failed
-		aside     []string  // crawls, which take turns at one try in each timeout/2
+		aside     []string  // crawls, which take turns at tries that come ever more seldom, down to one in each timeout/2
 		nextAside time.Time
+		refusals  int           // of those tries, since a crawl was last set aside
 		passing   time.Duration // what the latest look has cost
 	)
 	for pause := time.Duration(0); wait.Sleep(ctx, max(pause, passing)); {
@@ -125,18 +132,28 @@ func (c *courier) serve(ctx context.Context, id string) {
 		if err != nil || len(events) == 0 {
 			continue
 		}
-		n, err := c.sendSome(ctx, client, hook, events)
+		n, err := c.sendSome(ctx, ways[0], hook, events)
 		if n > 0 {
 			if failures = 0; events[0].Crawl == retried { // The receiver has recovered, so it gets the oldest first again.
 				aside = nil
 			}
 		}
+		status, answered := errors.AsType[refusal](err)
+		if err != nil && !answered {
+			ways = append(ways[1:], ways[0])
+		}
 		switch {
 		case err == nil:
+		case errors.Is(err, errNoRelay):
+			err = errors.New(failure)
 		case events[n].Crawl == retried:
-			aside, nextAside = append(aside, retried), time.Now().Add(timeout/2)
+			refusals++
+			aside, nextAside = append(aside, retried), time.Now().Add(wait.Backoff(refusals, time.Second, timeout/2))
+		case answered && status.mayBeOfOneEvent():
+			aside, refusals = slices.Insert(aside, 0, events[n].Crawl), 0
+			pause, nextAside = time.Second, time.Now().Add(3*time.Second/2)
 		case failures > 0 && time.Since(failing) >= patience:
-			aside, failing = append(aside, events[n].Crawl), time.Now()
+			aside, failing, refusals = append(aside, events[n].Crawl), time.Now(), failures
 			if pause = timeout / 2; len(aside) == 1 {
 				nextAside = time.Now().Add(pause)
 			}
@@ -222,12 +239,22 @@ func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Web
 	answerBytes, _ := io.CopyN(io.Discard, response.Body, maxReplyBytes) // The status alone confirms the event.
 	response.Body.Close()
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answered %d", response.StatusCode)
+		return refusal(response.StatusCode)
 	}
 	if hook.Tenant != api.OperatorTenant {
 		receiver.judge(ctx, client, request, answerBytes)
 	}
 	return nil
+}
+
+// A refusal is the status of an answer that does not confirm an event.
+type refusal int
+
+func (r refusal) Error() string { return fmt.Sprintf("the receiver answered %d", int(r)) }
+
+// mayBeOfOneEvent is false for the ways in which a receiver says that it takes no event just now.
+func (r refusal) mayBeOfOneEvent() bool {
+	return r != http.StatusTooManyRequests && (r < http.StatusBadGateway || r > http.StatusGatewayTimeout)
 }
 
 // explain tells a tenant why a request failed, without the addresses of the operator's network.

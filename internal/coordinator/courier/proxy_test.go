@@ -17,7 +17,7 @@ func TestAProxyGetsOneRequestOnAConnection(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	client := (&courier{dialer: dialer}).newClient()
+	client := newClient(dialer)
 	response, err := client.Get("http://127.0.0.2/hook")
 	if err != nil {
 		t.Fatal(err)

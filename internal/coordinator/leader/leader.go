@@ -107,7 +107,11 @@ func (s *Service) lead(ctx context.Context) error {
 	tasks.Go(func() error {
 		return fixity.Run(ctx, fixity.Config{Options: s.cfg.Fixity, Ledger: s.cfg.Ledger, Term: term, Store: s.checked, CheckStore: s.cfg.CheckStore, Log: log})
 	})
-	tasks.Go(func() error { return courier.Run(ctx, term, s.cfg.Dialer, s.cfg.Ledger.Cipher()) })
+	var relays []rpc.CourierClient
+	for _, address := range s.cfg.Others {
+		relays = append(relays, rpc.NewCourierClient(s.cfg.Network.Conn(address)))
+	}
+	tasks.Go(func() error { return courier.Run(ctx, term, s.cfg.Dialer, s.cfg.Ledger.Cipher(), relays...) })
 	tasks.Go(func() error { return l.noteRenderers(ctx) })
 	tasks.Go(func() error { return s.shunLostStore(ctx, ownStore) })
 	tasks.Go(func() error { return s.yieldToRecovery(ctx) })

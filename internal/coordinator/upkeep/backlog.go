@@ -45,23 +45,32 @@ func (k *Keeper) moveBacklogs(ctx context.Context) error {
 
 func (k *Keeper) move(ctx context.Context, b rules.Batch) error {
 	if b.Events == nil {
-		var stored wire.Events
-		data, err := pack.Read(ctx, k.cfg.Store, b.Ref)
-		if err == nil {
-			err = proto.Unmarshal(data, &stored)
-		}
-		if err != nil {
+		return k.bringBack(ctx, b)
+	}
+	data, err := proto.Marshal(&wire.Events{Events: b.Events})
+	for _, ref := range []**wire.Ref{&b.Ref, &b.Twin} {
+		w := pack.NewWriter(batchName(time.Now()) + rand.Text())
+		*ref = w.Section(data)
+		if err = errors.Join(err, w.Upload(ctx, k.cfg.Store)); err != nil {
 			return err
 		}
-		return k.cfg.Term.Unshelve(ctx, b, stored.Events)
-	}
-	w := pack.NewWriter(batchName(time.Now()) + rand.Text())
-	data, err := proto.Marshal(&wire.Events{Events: b.Events})
-	b.Ref = w.Section(data)
-	if err = errors.Join(err, w.Upload(ctx, k.cfg.Store)); err != nil {
-		return err
 	}
 	return k.cfg.Term.Shelve(ctx, b)
+}
+
+// bringBack gives a batch up if both its copies are damaged, since all later events wait for it.
+func (k *Keeper) bringBack(ctx context.Context, b rules.Batch) error {
+	data, err := pack.Read(ctx, k.cfg.Store, b.Ref)
+	if pack.IsDamage(err) && b.Twin != nil {
+		data, err = pack.Read(ctx, k.cfg.Store, b.Twin)
+	}
+	var stored wire.Events
+	if pack.IsDamage(err) {
+		k.cfg.Log.Error("some of a webhook's events are lost", "tenant", b.Tenant, "error", err)
+	} else if err = errors.Join(err, proto.Unmarshal(data, &stored)); err != nil {
+		return err
+	}
+	return k.cfg.Term.Unshelve(ctx, b, stored.Events)
 }
 
 func (k *Keeper) sweepBacklogs(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package upkeep_test
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -48,15 +51,30 @@ func TestABacklogOfEventsComesBackFromTheStoreInOrderAndLeavesNothingThere(t *te
 			must(l.Suspend(ctx, id, ""))
 			must(l.Resume(ctx, id, ""))
 		}
-		awaitBatches(4)
+		awaitBatches(8) // four, and their twins
+		entries, _, err := client.Snapshot(ctx)
+		for _, e := range must(entries, err) {
+			if batch := new(wire.EventBatch); strings.HasPrefix(e.Key, "backlog/") {
+				must(0, proto.Unmarshal(e.Value, batch))
+				must(0, objects.Delete(ctx, batch.Ref.Object))
+			}
+		}
+
+		// Another crawl's event gets past all those of one that is set aside.
+		other := must(l.Submit(ctx, "library", spec, "")).ID
+		for next := []*wire.Event(nil); len(next) == 0; time.Sleep(time.Second) {
+			var err error
+			_, next, _, err = term.Events(ctx, doomed.Id, id)
+			must(0, cmp.Or(err, ctx.Err()))
+		}
 		must(0, l.DeleteWebhook(ctx, doomed))
-		for version := int64(0); version < events; time.Sleep(time.Second) {
-			if pending := must(l.Webhook(ctx, hook.Id)).Pending; pending != events-int(version) {
+		for version := int64(0); version <= events; time.Sleep(time.Second) {
+			if pending := must(l.Webhook(ctx, hook.Id)).Pending; pending != events+1-int(version) {
 				t.Fatalf("after %d events, %d are pending", version, pending)
 			}
 			_, next, _, err := term.Events(ctx, hook.Id)
 			for _, event := range must(next, err) {
-				if version++; event.Version != version {
+				if version++; event.Version != version && (event.Crawl != other || version <= events) {
 					t.Fatalf("event %d came in the place of %d", event.Version, version)
 				}
 			}

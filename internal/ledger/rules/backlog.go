@@ -17,6 +17,8 @@ const (
 	batchEvents = KeysPerTxn / 2
 	// A batch comes back when fewer than frontEvents are before it.
 	frontEvents = 2 * batchEvents
+	// maxEventsAside keeps a receiver that refuses everything from filling its tenant's maxEvents.
+	maxEventsAside = maxEvents / 4
 	// settledAfter is when no event can any longer be written with an earlier time.
 	settledAfter = 2 * time.Minute
 )
@@ -56,9 +58,15 @@ func (s *webhookState) front(hook string) []string {
 
 // DueBatches returns at most one for each webhook.
 func (s *State) DueBatches(now time.Time) map[string]Batch {
+	return s.DueBatchesPast(now, func(string) int { return 0 })
+}
+
+// DueBatchesPast is DueBatches if so many of each webhook's oldest events are set aside. Those must not fill its front.
+func (s *State) DueBatchesPast(now time.Time, aside func(hook string) int) map[string]Batch {
+	front := func(hook string) int { return frontEvents + min(aside(hook), maxEventsAside) }
 	due := map[string]Batch{}
 	for hook, names := range s.webhooks.waiting {
-		start := frontEvents + batchEvents
+		start := front(hook) + batchEvents
 		for _, last := range s.webhooks.backlog[hook].last(1, "") {
 			start, _ = slices.BinarySearch(names, last)
 		}
@@ -76,7 +84,7 @@ func (s *State) DueBatches(now time.Time) map[string]Batch {
 		}
 	}
 	for hook, backlog := range s.webhooks.backlog {
-		if s.webhooks.byID[hook].Webhook != nil && len(s.webhooks.front(hook)) < frontEvents {
+		if s.webhooks.byID[hook].Webhook != nil && len(s.webhooks.front(hook)) < front(hook) {
 			due[hook] = Batch{EventBatch: s.webhooks.batches[hook+"/"+backlog[0]], hook: hook, first: backlog[0]}
 		}
 	}
@@ -97,12 +105,14 @@ func (t *Tx) Shelve(b Batch) {
 	t.put(b.key(), b.EventBatch)
 }
 
-// Unshelve brings back the events that were read from a batch's Ref.
+// Unshelve brings back the events that were read from a batch's Ref. Without any, it counts the batch as lost.
 func (t *Tx) Unshelve(b Batch, events []*wire.Event) {
 	if t.depend(b.key()); !proto.Equal(t.webhooks.batches[b.hook+"/"+b.first], b.EventBatch) {
 		return
 	}
-	t.delete(b.key())
+	if t.delete(b.key()); len(events) == 0 {
+		t.editStatus(b.hook, func(status *wire.WebhookStatus) { status.Dropped += batchEvents })
+	}
 	for _, event := range events {
 		name, back := eventName(event), proto.CloneOf(event)
 		back.Waiting = append(slices.Clip(t.webhooks.events[name].GetWaiting()), b.hook)
@@ -125,6 +135,9 @@ func (s *State) BatchObjects() map[string]bool {
 	objects := map[string]bool{}
 	for _, batch := range s.webhooks.batches {
 		objects[batch.Ref.Object] = true
+		if batch.Twin != nil {
+			objects[batch.Twin.Object] = true
+		}
 	}
 	return objects
 }

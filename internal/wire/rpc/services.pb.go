@@ -862,6 +862,134 @@ func (x *QuietReply) GetQuietNs() []int64 {
 	return nil
 }
 
+type RelayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Header        map[string]string      `protobuf:"bytes,3,rep,name=header,proto3" json:"header,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Body          []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_rpc_services_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RelayRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *RelayRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *RelayRequest) GetHeader() map[string]string {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+type RelayReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        int32                  `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
+	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	Failure       string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"` // why there was no answer, in words for the tenant
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayReply) Reset() {
+	*x = RelayReply{}
+	mi := &file_rpc_services_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayReply) ProtoMessage() {}
+
+func (x *RelayReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
+func (*RelayReply) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RelayReply) GetStatus() int32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *RelayReply) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *RelayReply) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_rpc_services_proto protoreflect.FileDescriptor
 
 const file_rpc_services_proto_rawDesc = "" +
@@ -932,7 +1060,20 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x06leases\x18\x01 \x03(\tR\x06leases\"'\n" +
 	"\n" +
 	"QuietReply\x12\x19\n" +
-	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs2\x90\a\n" +
+	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs\"\xc4\x01\n" +
+	"\fRelayRequest\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12;\n" +
+	"\x06header\x18\x03 \x03(\v2#.fairshare.RelayRequest.HeaderEntryR\x06header\x12\x12\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x1a9\n" +
+	"\vHeaderEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
+	"\n" +
+	"RelayReply\x12\x16\n" +
+	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x12\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure2\x90\a\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x124\n" +
 	"\x04Beat\x12\x16.fairshare.BeatRequest\x1a\x14.fairshare.BeatReply\x127\n" +
@@ -970,7 +1111,9 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x06Render\x12\x14.fairshare.RenderJob\x1a\x16.fairshare.RenderReply2\x89\x01\n" +
 	"\tInspector\x12=\n" +
 	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReply\x12=\n" +
-	"\aPreview\x12\x19.fairshare.PreviewRequest\x1a\x17.fairshare.PreviewReplyB4Z2github.com/harborlight/fairshare/internal/wire/rpcb\x06proto3"
+	"\aPreview\x12\x19.fairshare.PreviewRequest\x1a\x17.fairshare.PreviewReply2B\n" +
+	"\aCourier\x127\n" +
+	"\x05Relay\x12\x17.fairshare.RelayRequest\x1a\x15.fairshare.RelayReplyB4Z2github.com/harborlight/fairshare/internal/wire/rpcb\x06proto3"
 
 var (
 	file_rpc_services_proto_rawDescOnce sync.Once
@@ -984,7 +1127,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),       // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),         // 1: fairshare.AwaitVisitReply
@@ -1003,131 +1146,137 @@ var file_rpc_services_proto_goTypes = []any{
 	(*Standing)(nil),                // 14: fairshare.Standing
 	(*QuietRequest)(nil),            // 15: fairshare.QuietRequest
 	(*QuietReply)(nil),              // 16: fairshare.QuietReply
-	nil,                             // 17: fairshare.StandingsReply.CrawlsEntry
-	nil,                             // 18: fairshare.StandingsReply.LoadsEntry
-	nil,                             // 19: fairshare.StandingsReply.StoreFullEntry
-	nil,                             // 20: fairshare.StandingsReply.WorkersEntry
-	(*wire.RendererReport)(nil),     // 21: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),       // 22: fairshare.RenewRequest
-	(*wire.BeatRequest)(nil),        // 23: fairshare.BeatRequest
-	(*wire.LeaveRequest)(nil),       // 24: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),       // 25: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),      // 26: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),      // 27: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),        // 28: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),      // 29: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil),    // 30: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),        // 31: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil),    // 32: fairshare.ManifestRequest
-	(*wire.CollectionRequest)(nil),  // 33: fairshare.CollectionRequest
-	(*wire.Usage)(nil),              // 34: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 35: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 36: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil),    // 37: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 38: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 39: fairshare.ReadCopyRequest
-	(*wire.RenderJob)(nil),          // 40: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 41: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 42: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 43: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 44: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 45: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 46: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 47: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),        // 48: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 49: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 50: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 51: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 52: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 53: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 54: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 55: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 56: fairshare.Grants
-	(*wire.GateReply)(nil),          // 57: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 58: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),      // 59: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 60: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 61: fairshare.ReadCopyReply
-	(*wire.RenderReply)(nil),        // 62: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 63: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 64: fairshare.PreviewReply
+	(*RelayRequest)(nil),            // 17: fairshare.RelayRequest
+	(*RelayReply)(nil),              // 18: fairshare.RelayReply
+	nil,                             // 19: fairshare.StandingsReply.CrawlsEntry
+	nil,                             // 20: fairshare.StandingsReply.LoadsEntry
+	nil,                             // 21: fairshare.StandingsReply.StoreFullEntry
+	nil,                             // 22: fairshare.StandingsReply.WorkersEntry
+	nil,                             // 23: fairshare.RelayRequest.HeaderEntry
+	(*wire.RendererReport)(nil),     // 24: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),       // 25: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),        // 26: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),       // 27: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),       // 28: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),      // 29: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),      // 30: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 31: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 32: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 33: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 34: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 35: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 36: fairshare.CollectionRequest
+	(*wire.Usage)(nil),              // 37: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 38: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 39: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil),    // 40: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 41: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 42: fairshare.ReadCopyRequest
+	(*wire.RenderJob)(nil),          // 43: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 44: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 45: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 46: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 47: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 48: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 49: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 50: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),        // 51: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 52: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 53: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 54: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 55: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 56: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 57: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 58: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 59: fairshare.Grants
+	(*wire.GateReply)(nil),          // 60: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 61: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),      // 62: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 63: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 64: fairshare.ReadCopyReply
+	(*wire.RenderReply)(nil),        // 65: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 66: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 67: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	17, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	18, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	19, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	20, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	19, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	20, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	21, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	22, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
 	13, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	21, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
-	14, // 6: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
-	12, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	22, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	23, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
-	15, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
-	24, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	25, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	26, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	27, // 14: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	28, // 15: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	29, // 16: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	30, // 17: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	31, // 18: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	21, // 19: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	32, // 20: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	33, // 21: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
-	8,  // 22: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	6,  // 23: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	34, // 24: fairshare.Leader.Report:input_type -> fairshare.Usage
-	35, // 25: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 26: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	31, // 27: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	21, // 28: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	36, // 29: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	10, // 30: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	37, // 31: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 32: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 33: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	38, // 34: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	39, // 35: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	40, // 36: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	41, // 37: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	42, // 38: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	43, // 39: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	44, // 40: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	16, // 41: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	45, // 42: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	46, // 43: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	47, // 44: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	48, // 45: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	49, // 46: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	50, // 47: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	51, // 48: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	52, // 49: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	53, // 50: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	54, // 51: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	55, // 52: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	9,  // 53: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 54: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	56, // 55: fairshare.Leader.Report:output_type -> fairshare.Grants
-	57, // 56: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 57: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	52, // 58: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	53, // 59: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	58, // 60: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 61: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	59, // 62: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 63: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 64: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	60, // 65: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	61, // 66: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	62, // 67: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	63, // 68: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	64, // 69: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	39, // [39:70] is the sub-list for method output_type
-	8,  // [8:39] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	24, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	23, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
+	14, // 7: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
+	12, // 8: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	25, // 9: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	26, // 10: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
+	15, // 11: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
+	27, // 12: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	28, // 13: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	29, // 14: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	30, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	31, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	32, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	33, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	34, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	24, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	35, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	36, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	8,  // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	6,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	37, // 25: fairshare.Leader.Report:input_type -> fairshare.Usage
+	38, // 26: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 27: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	34, // 28: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	24, // 29: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	39, // 30: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	10, // 31: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	40, // 32: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 33: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 34: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	41, // 35: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	42, // 36: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	43, // 37: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	44, // 38: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	45, // 39: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	17, // 40: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	46, // 41: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	47, // 42: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	16, // 43: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	48, // 44: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	49, // 45: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	50, // 46: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	51, // 47: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	52, // 48: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	53, // 49: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	54, // 50: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	55, // 51: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	56, // 52: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	57, // 53: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	58, // 54: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	9,  // 55: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 56: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	59, // 57: fairshare.Leader.Report:output_type -> fairshare.Grants
+	60, // 58: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 59: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	55, // 60: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	56, // 61: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	61, // 62: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 63: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	62, // 64: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 65: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 66: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	63, // 67: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	64, // 68: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	65, // 69: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	66, // 70: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	67, // 71: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	18, // 72: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	41, // [41:73] is the sub-list for method output_type
+	9,  // [9:41] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rpc_services_proto_init() }
@@ -1141,9 +1290,9 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
-			NumServices:   6,
+			NumServices:   7,
 		},
 		GoTypes:           file_rpc_services_proto_goTypes,
 		DependencyIndexes: file_rpc_services_proto_depIdxs,

@@ -1624,3 +1624,107 @@ var Inspector_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "rpc/services.proto",
 }
+
+const (
+	Courier_Relay_FullMethodName = "/fairshare.Courier/Relay"
+)
+
+// CourierClient is the client API for Courier service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Courier is for the leader, which may have no way to a webhook's receiver.
+type CourierClient interface {
+	Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (*RelayReply, error)
+}
+
+type courierClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewCourierClient(cc grpc.ClientConnInterface) CourierClient {
+	return &courierClient{cc}
+}
+
+func (c *courierClient) Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (*RelayReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RelayReply)
+	err := c.cc.Invoke(ctx, Courier_Relay_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// CourierServer is the server API for Courier service.
+// All implementations should embed UnimplementedCourierServer
+// for forward compatibility.
+//
+// Courier is for the leader, which may have no way to a webhook's receiver.
+type CourierServer interface {
+	Relay(context.Context, *RelayRequest) (*RelayReply, error)
+}
+
+// UnimplementedCourierServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedCourierServer struct{}
+
+func (UnimplementedCourierServer) Relay(context.Context, *RelayRequest) (*RelayReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Relay not implemented")
+}
+func (UnimplementedCourierServer) testEmbeddedByValue() {}
+
+// UnsafeCourierServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to CourierServer will
+// result in compilation errors.
+type UnsafeCourierServer interface {
+	mustEmbedUnimplementedCourierServer()
+}
+
+func RegisterCourierServer(s grpc.ServiceRegistrar, srv CourierServer) {
+	// If the following call panics, it indicates UnimplementedCourierServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Courier_ServiceDesc, srv)
+}
+
+func _Courier_Relay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CourierServer).Relay(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Courier_Relay_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CourierServer).Relay(ctx, req.(*RelayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Courier_ServiceDesc is the grpc.ServiceDesc for Courier service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Courier_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fairshare.Courier",
+	HandlerType: (*CourierServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Relay",
+			Handler:    _Courier_Relay_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "rpc/services.proto",
+}
