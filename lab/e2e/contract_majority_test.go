@@ -52,8 +52,13 @@ func storeAndCoordinatorAway(in *installation) {
 		return ask(in.API[0], in.token, "GET", "/v1/crawls/"+j.id, "").text("state") == "suspended"
 	})
 	in.running["c3"].Process.Signal(syscall.SIGCONT)
-	in.answers(200, 0, "POST", suspend, "")
+	eventually(in.T, "the third coordinator has the change too", func() bool {
+		again := ask(in.API[2], in.token, "POST", suspend, "")
+		same(in.T, "the answer while every disk has the change, but not the store", again.status, 503)
+		return again.text("type") == "urn:fairshare:problem:unconfirmed"
+	})
 	noError(in.T, os.Rename(in.path("aside"), in.path("store")))
+	in.answers(200, 0, "POST", suspend, "")
 	in.awaitService()
 	j.do("resume")
 	finish()

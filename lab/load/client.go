@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,6 +84,22 @@ type answer struct {
 	body       []byte
 }
 
+// takeUnconfirmed treats a crawl's start, stop or change that is in force, but not yet in the store, as done. The
+// audit then demands its effect at once, also during an outage.
+func (a *answer) takeUnconfirmed(r request) {
+	var problem struct {
+		Type, Instance string
+		Result         json.RawMessage
+	}
+	if a.status != http.StatusServiceUnavailable || !strings.HasPrefix(r.path, "/v1/crawls") || json.Unmarshal(a.body, &problem) != nil ||
+		problem.Type != "urn:fairshare:problem:unconfirmed" || problem.Result == nil {
+		return
+	}
+	if a.status, a.body = http.StatusOK, problem.Result; problem.Instance != "" {
+		a.status = http.StatusCreated
+	}
+}
+
 // transient reports whether the same call may yet succeed.
 func (a answer) transient() bool { return a.status == 0 || a.status == 429 || a.status >= 500 }
 
@@ -136,6 +153,7 @@ func (c *client) once(ctx context.Context, r request, result any) answer {
 		response.Body.Close()
 	}
 	a.Received = c.now()
+	a.takeUnconfirmed(r)
 	if a.status == 0 && ctx.Err() != nil {
 		return a // we hung up
 	}
