@@ -141,3 +141,8 @@ func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, d
 func (l *Ledger) IsDeleted(id string) bool {
 	return view(l, func(s *rules.State) bool { return s.IsDeleted(id) })
 }
+
+// IsGone reports whether a crawl is kept or deleted. It asks both at once, since a crawl goes from one to the other.
+func (l *Ledger) IsGone(id string) bool {
+	return view(l, func(s *rules.State) bool { return s.IsKept(id) || s.IsDeleted(id) })
+}

@@ -171,7 +171,7 @@ func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
 // CrawlOf is Crawl for one tenant, or for all if that is empty. Another tenant's crawl is not found, even if it is damaged.
 func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Needed(ctx, tenant, id)
-	if c.Ledger.IsKept(id) {
+	if c.Ledger.IsGone(id) {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return found, err

@@ -176,7 +176,7 @@ func (c Catalog) filesOf(ctx context.Context, found ledger.Crawl, from string) (
 
 // gather adds the files of a crawl that is at hand.
 func (l *listing) gather(ctx context.Context, c ledger.Crawl) (err error) {
-	if _, seen := l.seen[c.ID]; seen || l.Ledger.IsKept(c.ID) {
+	if _, seen := l.seen[c.ID]; seen || l.Ledger.IsGone(c.ID) {
 		return nil
 	}
 	if c.UnshownSince != 0 && time.Since(time.Unix(c.UnshownSince, 0)) > maxUnshown {
@@ -239,7 +239,7 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 			return nil
 		})
 		for i := 0; err == nil && i < len(some); i++ {
-			if l.Ledger.IsDeleted(some[i]) || l.Ledger.IsKept(some[i]) {
+			if l.Ledger.IsGone(some[i]) {
 				continue
 			} else if err = l.noteUnread(some[i], errs[i]); errs[i] == nil {
 				err = l.gather(ctx, found[i])

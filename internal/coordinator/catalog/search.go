@@ -249,7 +249,7 @@ func (s *search) read(ctx context.Context) (Page, error) {
 			return Page{}, err
 		}
 		for i, c := range some {
-			if c.ID != "" && !s.Ledger.IsKept(c.ID) && (c.Record == nil || s.wants(c)) {
+			if c.ID != "" && !s.Ledger.IsGone(c.ID) && (c.Record == nil || s.wants(c)) {
 				page.Crawls, size = append(page.Crawls, c), size+sizes[i]
 			}
 			if size > maxPageBytes && i+1 < len(ids) {

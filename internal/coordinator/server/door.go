@@ -36,7 +36,7 @@ func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Ca
 			return nil, invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
 		case rt.notesKey:
 			caller.Key = key
-		case key != "": // It includes what is asked for, so that a key which is used again by mistake loses no change.
+		case key != "" && !rt.final: // It includes what is asked for, so that a key which is used again by mistake loses no change.
 			asked, err := json.Marshal(in)
 			if err != nil {
 				return nil, err

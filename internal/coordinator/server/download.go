@@ -90,7 +90,7 @@ func (s *Server) OpenArchive(ctx context.Context, caller Caller, id string) (*ar
 // Manifests tells where the archive of one of the caller's crawls lies.
 func (s *Server) Manifests(caller Caller, id string) archive.Source {
 	return func(ctx context.Context) (archive.Manifest, error) {
-		c, err := s.owned(ctx, caller, id)
+		c, err := s.ownedWhole(ctx, caller, id)
 		return s.readable(c), err
 	}
 }

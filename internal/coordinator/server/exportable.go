@@ -5,6 +5,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -15,6 +16,15 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
+
+// ownedWhole is owned for a caller who would take the archive of a cancelled crawl for all that it has saved.
+func (s *Server) ownedWhole(ctx context.Context, caller Caller, id string) (ledger.Crawl, error) {
+	c, err := s.owned(ctx, caller, id)
+	if err == nil && c.Growing {
+		err = fmt.Errorf("%w: the crawl is cancelled, but the store has yet to confirm its last pages", errUnavailable)
+	}
+	return c, err
+}
 
 // exportable returns the own records of one of the caller's crawls.
 func (s *Server) exportable(ctx context.Context, caller Caller, id string) (export.Crawl, error) {
@@ -38,7 +48,7 @@ func (s *Server) exportableAs(ctx context.Context, caller Caller, id string, for
 
 // exportableWith can add what the crawl needs to stand alone: the originals of its revisits, and the crawls that it retries.
 func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, originals bool) (export.Crawl, error) {
-	c, err := s.owned(ctx, caller, id)
+	c, err := s.ownedWhole(ctx, caller, id)
 	if err != nil {
 		return export.Crawl{}, err
 	}

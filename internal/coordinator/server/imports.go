@@ -168,8 +168,8 @@ func (s *Server) ImportFile(ctx context.Context, caller Caller, in FileToImport)
 		return api.Crawl{}, err
 	}
 	spec.Seeds, spec.Import.From = []string{"file:///" + url.PathEscape(file.Name)}, crawl.FromUpload
-	c, err := s.CreateCrawl(beginning, caller, spec, "")
-	if err != nil {
+	c, err := s.CreateCrawl(beginning, caller, spec, in.Key)
+	if err != nil || c.Files.Total > 0 { // Another try has just succeeded.
 		return c, err
 	}
 	arriving, cancel := context.WithTimeout(ctx, rules.UploadTime)

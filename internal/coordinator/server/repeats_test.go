@@ -15,7 +15,7 @@ func TestARepeatedUploadMakesOneSeedList(t *testing.T) {
 		t.Errorf("there are %d lists", len(lists))
 	}
 	operator.want(204, "DELETE /v1/seed-lists/"+first, "")
-	operator.submit(`{"seed_list": "` + upload("http://a.test/\n") + `"}`)
+	operator.want(404, "POST /v1/seed-lists", "http://a.test/\n", "Idempotency-Key", "k")
 }
 
 func TestARepeatedCallGivesANewTenantsTokenUntilThatIsReplaced(t *testing.T) {

@@ -123,6 +123,9 @@ func (s *Server) createSeedList(ctx context.Context, caller Caller, in *createSe
 	ctx, cancel := context.WithTimeout(ledger.Unattended(ctx), callTimeout) // A client that has gone will ask again.
 	defer cancel()
 	id, record, err := s.cfg.Ledger.FirstSeedList(ctx, caller.Tenant, list.ID, caller.Key+string(digest.Sum(nil)))
+	if err == nil && record.GetExpires() == 0 {
+		err = fmt.Errorf("%w: this Idempotency-Key made a list that has since been deleted; use a new key for a new one", ledger.ErrNoSeedList)
+	}
 	list.ID, list.ExpiresAt = id, timeOf(record.GetExpires())
 	return replyWith(list, err)
 }

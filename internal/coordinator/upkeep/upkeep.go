@@ -145,7 +145,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "move webhooks' backlogs", retireInterval, k.moveBacklogs) })
 	loops.Go(func() error { return k.repeat(ctx, "delete delivered events", strayListsEvery, k.sweepBacklogs) })
 	loops.Go(func() error {
-		return k.repeat(ctx, "delete abandoned uploads", strayListsEvery, func(ctx context.Context) error { return k.deleteAbandonedUploads(ctx, pruner.catalog) })
+		return k.repeat(ctx, "delete abandoned uploads", abandonedEvery, func(ctx context.Context) error { return k.deleteAbandonedUploads(ctx, pruner.catalog) })
 	})
 	lists := &listSweeper{cfg: k.cfg}
 	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })

@@ -2,9 +2,13 @@ package upkeep
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 )
+
+// abandonedEvery is about how long users see an upload that broke beside its repeat.
+const abandonedEvery = 15 * time.Second
 
 // deleteAbandonedUploads removes what no tenant is charged for.
 func (k *Keeper) deleteAbandonedUploads(ctx context.Context, crawls catalog.Catalog) error {

@@ -102,7 +102,9 @@ func (a *Admission) Submit(s Submission) (string, error) {
 		return "", err
 	}
 	a.put(keySeeds+s.ID, &wire.Seeds{Urls: s.Spec.Seeds})
-	a.noteRequest(s.Request, s.Tenant, s.ID)
+	if s.Spec.Import.From != crawl.FromUpload { // CompleteUpload does that, so that an upload which broke can be repeated.
+		a.noteRequest(s.Request, s.Tenant, s.ID)
+	}
 	return s.ID, nil
 }
 

@@ -28,6 +28,7 @@ type Crawl struct {
 	Files         []*wire.SealedFile // and volumes of them, in the archive's order
 	UnshownSince  int64              // the earliest SealedUnix of the files that the store has yet to witness, or zero
 	Unwitnessed   bool               // the store has yet to witness its state or its settings
+	Growing       bool               // it is cancelled, but the store has yet to witness its last pages
 	Recovering    bool               // it has saved no page since it lost a holder
 	QueuePosition int                // from 1 while it is queued
 
@@ -70,6 +71,7 @@ func (s *State) Crawl(id string) (Crawl, error) {
 	if failpoint.On("show-new-holder") {
 		result.Token = c.head.Token
 	}
+	result.Growing = !s.Showable(id)
 	result.Unwitnessed = !s.HasWitnessed(s.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
 	for i := 0; len(result.Files) < len(s.files[id]) && i < len(s.files[id]); i++ {
 		if file := s.files[id][i]; !slices.Contains(result.Files, file) {

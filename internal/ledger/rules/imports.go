@@ -81,10 +81,10 @@ func (a *Admission) CompleteUpload(id, request string, file *wire.ImportFile) (s
 // UploadTime is how long a file may take to arrive.
 const UploadTime = 24 * time.Hour
 
-// AbandonedUploads returns the imports whose coordinator has failed while their file was arriving.
+// AbandonedUploads returns the imports whose coordinator has failed while their file was arriving, or whose repeat has succeeded.
 func (s *State) AbandonedUploads(now time.Time) (ids []string) {
 	for _, id := range slices.Concat(s.lists[listKey{"", crawl.Paused}], s.lists[listKey{"", crawl.Cancelled}]) {
-		if c := s.crawls[id]; c.awaitsUpload() && now.Sub(time.Unix(0, c.record.Created)) > UploadTime+time.Hour {
+		if c := s.crawls[id]; c.awaitsUpload() && (now.Sub(time.Unix(0, c.record.Created)) > UploadTime+time.Hour || s.MadeBy(c.record.Request) != "") {
 			ids = append(ids, id)
 		}
 	}

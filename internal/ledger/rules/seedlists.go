@@ -91,11 +91,11 @@ func (t *Tx) CompleteSeedList(id string, record *wire.SeedListRecord) error {
 	return nil
 }
 
-// FirstSeedList closes a list if the same request has made one that is still open. It returns the one that stays.
+// FirstSeedList closes a list if the same request has made another. It returns the first, which may be closed or gone.
 func (t *Tx) FirstSeedList(tenant, id, request string) (string, *wire.SeedListRecord) {
-	if first := t.earlierRequest(request); first != id && t.seedList(first).GetExpires() != 0 {
+	if first := t.earlierRequest(request); first != id && first != "" {
 		t.CloseSeedList(id)
-		return first, t.seedLists[first]
+		return first, t.seedList(first)
 	}
 	t.noteRequest(request, tenant, id)
 	return id, t.seedLists[id]

@@ -14,6 +14,13 @@ const ask = (url, text, tenant) => call("POST", url, { body: new Blob([text]), h
   throw problem;
 });
 
+// upload takes another key if the list that this one made has been deleted.
+const upload = (text, tenant) => ask("/v1/seed-lists", text, tenant).catch((problem) => {
+  if (problem.status !== 404) throw problem;
+  headers["Idempotency-Key"] = `dashboard-${Date.now()}`;
+  return ask("/v1/seed-lists", text, tenant);
+});
+
 // A form has room for so many seeds. A longer list is best given as the file that it came from.
 const mostRecovered = 50_000;
 
@@ -58,7 +65,7 @@ export function seedFields({ urls = [], lacking = 0 } = {}, { tenant }, added = 
     const from = source();
     if (last.from !== from) {
       const { seeds, count } = await preview(from);
-      last = { from, part: count === seeds.length ? { seeds } : { seed_list: (await ask("/v1/seed-lists", from, tenant)).id } };
+      last = { from, part: count === seeds.length ? { seeds } : { seed_list: (await upload(from, tenant)).id } };
     }
     return last.part;
   }
