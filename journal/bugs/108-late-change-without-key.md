@@ -1,0 +1,16 @@
+# 108. A late change without a key undoes a newer one
+
+Status: partly mended
+Still wrong: A change without an `Idempotency-Key` can still undo a newer one if the network or a proxy delays it, and hides that its client has hung up.
+
+**Found by** an independent check that recorded clients' calls among faults.
+
+**Showed as** 8 of 10 private collections that became public when a frozen coordinator woke.
+
+**Cause.** The handler raced with net/http's noticing that the client had gone.
+
+**Fix.** Each decision asks the kernel whether the client has closed its connection, and looks at the call's deadline itself. A decision from before the freeze meets a conflict, and is made again. A coordinator cannot know of a client's giving up if a cut or a proxy hides that, so only a key helps there.
+
+**Cost.** One system call for each change. Other systems than Linux still rely on net/http.
+
+**Test.** `TestAChangeIsMadeOnlyWhileItsClientWaitsAndItsTermsHold` in `internal/ledger`.
