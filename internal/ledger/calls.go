@@ -5,8 +5,10 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,9 +89,21 @@ func (l *Ledger) Require(ctx context.Context, term func(*rules.Tx) error) error 
 	return err
 }
 
-// NoteKey uses up the key of a call that has found nothing to change. A late copy of it might find something.
-func (l *Ledger) NoteKey(ctx context.Context) error {
-	return l.update(ctx, l.control, func(*rules.Tx) error { return nil })
+// inVain ends the id under which a call that has found nothing to change notes its key.
+const inVain = "-"
+
+// NoteNotFound uses up the key of a call that has found nothing to change, since a late copy of it might find
+// something. It reports whether an earlier try with that key has made the change.
+func (l *Ledger) NoteNotFound(ctx context.Context) (changed bool, _ error) {
+	c := callOf(ctx)
+	c.mu.Lock()
+	c.id += inVain
+	c.mu.Unlock()
+	if err := l.update(ctx, l.control, func(*rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) {
+		return false, err
+	}
+	first := view(l, func(s *rules.State) string { return s.MadeBy(c.request) })
+	return first != "" && !strings.HasSuffix(first, inVain), nil
 }
 
 // decideFor makes a decision on the terms of the context's call, if it has one.
@@ -115,6 +129,9 @@ func decideFor(ctx context.Context, t *rules.Tx, decide func() error) (err error
 		}
 	}
 	revision := t.Repeats(func() { c.repeated, err = t.Once(c.request, c.Tenant, c.id, decide) })
+	if strings.HasSuffix(t.MadeBy(c.request), inVain) {
+		return fmt.Errorf("%w when this Idempotency-Key was first used", ErrNotFound)
+	}
 	if revision == 0 {
 		revision = math.MaxInt64
 	}

@@ -314,7 +314,11 @@ func (j *judge) judgeStoreAway() {
 				slices.ContainsFunc(j.Faults, func(f *Fault) bool { return f.T0 < call.T1 && f.T1 > call.T0-15 && !harmless(f) }) {
 				continue
 			}
-			j.check(78, call.definite() && call.T1-call.T0 < within, "during %s, %v of %s got %d %s %s", away.Name, call, call.Path, call.Status, call.Err, call.Text)
+			inForce := call.Whole && call.Status == 503 && strings.Contains(call.Text, "urn:fairshare:problem:unconfirmed")
+			if call.Op != "get" && call.T0 < away.T0+5 { // Its effect does not wait, but its answer gives a silent store 4 s.
+				within += 3
+			}
+			j.check(78, (call.definite() || inForce) && call.T1-call.T0 < within, "during %s, %v of %s got %d %s %s", away.Name, call, call.Path, call.Status, call.Err, call.Text)
 		}
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"io"
 	"maps"
 	mathrand "math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -233,17 +232,10 @@ func call[T any](ctx context.Context, c *Client, r request) (T, error) {
 
 func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, error) {
 	var out T
-	var mayHaveLanded bool
 	err := c.persistFrom(ctx, first, func(base string) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout+r.extraTime+r.sendingTime())
 		defer cancel()
 		resp, err := c.send(ctx, base, r)
-		if mayHaveLanded && r.method == http.MethodDelete && StatusOf(err) == http.StatusNotFound {
-			return false, nil // An earlier try has done it, and its answer was lost.
-		}
-		if op, _ := errors.AsType[*net.OpError](err); op == nil || op.Op != "dial" {
-			mayHaveLanded = true
-		}
 		if err != nil {
 			return false, err
 		}

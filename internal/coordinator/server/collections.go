@@ -34,9 +34,17 @@ type CollectionPath struct {
 	Tenant string `query:"tenant" doc:"For the operator: whose it is."`
 }
 
+// owner returns whose collection is meant. If that is a tenant whom the caller may not see, it returns "", who has none.
+func (p CollectionPath) owner(caller Caller) string {
+	if tenant := cmp.Or(p.Tenant, caller.Tenant); caller.sees(tenant) {
+		return tenant
+	}
+	return ""
+}
+
 // collection returns one of the caller's collections.
 func (s *Server) collection(ctx context.Context, caller Caller, path CollectionPath) (ledger.Collection, error) {
-	return s.cfg.Ledger.Collection(ctx, cmp.Or(caller.listsFor(path.Tenant), caller.Tenant), path.Name)
+	return s.cfg.Ledger.Collection(ctx, path.owner(caller), path.Name)
 }
 
 func (s *Server) describeCollection(c ledger.Collection, err error) (api.Collection, error) {
@@ -128,7 +136,7 @@ func (s *Server) updateCollection(ctx context.Context, caller Caller, in *update
 	if err != nil {
 		return nil, err
 	}
-	tenant, key := cmp.Or(caller.listsFor(in.Tenant), caller.Tenant), caller.asking(string(content)).Key
+	tenant, key := in.owner(caller), caller.asking(string(content)).Key
 	return replyWith(s.describeCollection(s.cfg.Ledger.EditCollection(ctx, tenant, in.Name, key, func(record *wire.CollectionRecord) error {
 		return patchCollection(caller, record, in.Body)
 	})))

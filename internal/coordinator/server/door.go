@@ -45,17 +45,15 @@ func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Ca
 		}
 		ctx = ledger.WithCall(ctx, call)
 		out, err := handler(ctx, caller, in)
-		if err = s.unlessDeleted(ctx, caller, in, err); call.Key != "" && rt.isGone(err) {
-			err = cmp.Or(s.cfg.Ledger.NoteKey(ctx), err)
+		if err = s.unlessDeleted(ctx, caller, in, err); call.Key != "" && rt.method == http.MethodDelete && errors.Is(err, ledger.ErrNotFound) {
+			deleted, failure := s.cfg.Ledger.NoteNotFound(ctx)
+			if _, hasBody := any(out).(result); failure != nil || deleted && !hasBody {
+				out, err = nil, failure
+			}
 		}
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
 		return out, s.confirmAnswer(ctx, rt, out, err)
 	}
-}
-
-// isGone reports whether an error tells a client that what it wants deleted does not exist.
-func (rt route) isGone(err error) bool {
-	return rt.method == http.MethodDelete && errors.Is(err, ledger.ErrNotFound)
 }
 
 // confirmAnswer returns a handler's error, or another if the answer rests on something that the store lacks.
@@ -71,11 +69,9 @@ func (s *Server) confirmAnswer(ctx context.Context, rt route, out any, err error
 	if status := Status(err); status != http.StatusNotFound && status != http.StatusConflict {
 		return err
 	}
-	switch doubt := cmp.Or(s.Confirm(ledger.WithoutCall(ctx)), s.cfg.Ledger.CheckSameGroup(ctx)); { // Anyone's change may be the reason.
-	case !errors.Is(doubt, ledger.ErrUnconfirmed):
+	doubt := cmp.Or(s.Confirm(ledger.WithoutCall(ctx)), s.cfg.Ledger.CheckSameGroup(ctx)) // Anyone's change may be the reason.
+	if !errors.Is(doubt, ledger.ErrUnconfirmed) {
 		return cmp.Or(doubt, err)
-	case rt.isGone(err):
-		return newUnconfirmed(nil)
 	}
 	return fmt.Errorf("%w: the store lacks the latest changes, so this refusal is not final: %v", errUnavailable, err)
 }

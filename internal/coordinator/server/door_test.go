@@ -262,3 +262,22 @@ func TestACuratorNeitherPublishesNorPrunesByWhatAnAdminHasStopped(t *testing.T) 
 		curator.want(403, "PATCH "+schedule, `{"paused": false}`)
 	}
 }
+
+func TestARepeatedDeletionGetsTheAnswerOfTheFirst(t *testing.T) {
+	_, operator := start(t)
+	operator.want(404, "DELETE /v1/collections/c", "", "Idempotency-Key", "early")
+	operator.want(201, "POST /v1/collections", `{"name": "c"}`)
+	operator.want(404, "DELETE /v1/collections/c", "", "Idempotency-Key", "early")
+	for range 2 {
+		operator.want(204, "DELETE /v1/collections/c", "", "Idempotency-Key", "timely")
+	}
+	operator.want(404, "DELETE /v1/collections/c", "", "Idempotency-Key", "late")
+}
+
+func TestACallAboutAnotherTenantsCollectionSparesOnesOwn(t *testing.T) {
+	cluster, operator := start(t)
+	library := operator.as(cluster.Tenant(t, "library"))
+	library.want(201, "POST /v1/collections", `{"name": "c"}`)
+	library.want(404, "PATCH /v1/collections/c?tenant=museum", `{"access": "public"}`)
+	library.want(404, "DELETE /v1/collections/c?tenant=museum", "")
+}

@@ -33,7 +33,7 @@ func TestALateCopyOfAnOperatorsOrderUndoesNothing(t *testing.T) {
 	operator.want(404, "DELETE"+host, "", key, "e")
 	operator.want(200, "PUT"+host, `{"delay_ms": 1, "connections": 1}`, key, "f")
 	operator.want(200, "PUT"+host, `{"delay_ms": 2, "connections": 1}`, key, "g")
-	operator.want(204, "DELETE"+host, "", key, "e")
+	operator.want(404, "DELETE"+host, "", key, "e")
 	operator.want(200, "PUT"+host, `{"delay_ms": 1, "connections": 1}`, key, "f")
 	operator.want(200, "GET"+host, "").has(t, `{"delay_ms": 2}`)
 }

@@ -39,3 +39,15 @@ func TestAChangeThatAConveningHasLostIsNotConfirmed(t *testing.T) {
 		})
 	}
 }
+
+func TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 3)
+		s.cutStore()
+		s.saveMany(h, 3)
+		if !must(s.members[0].Cancel(s.ctx, h.id)).Growing {
+			t.Error("it passes for whole")
+		}
+	})
+}

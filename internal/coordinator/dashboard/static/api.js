@@ -54,7 +54,6 @@ export async function order(method, path, options) {
     try {
       return await call(method, path, { ...options, headers });
     } catch (problem) {
-      if (repeated && method === "DELETE" && problem.status === 404) return null; // An earlier try has done it.
       if (!problem.passing || problem.status === 429 || (repeated && problem.unconfirmed) || Date.now() > deadline) throw problem;
       repeated = true;
     }
