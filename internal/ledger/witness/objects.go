@@ -319,8 +319,8 @@ func chain(data []object) ([]object, error) {
 	return picked, nil
 }
 
-// load returns the value of each key, as one epoch's objects have it.
-func (s objects) load(ctx context.Context, data []object) (map[string][]byte, error) {
+// loadChain is load without a spare.
+func (s objects) loadChain(ctx context.Context, data []object) (map[string][]byte, error) {
 	picked, err := chain(data)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package witness
 // has a snapshot, and changes that lead from it to at least the witnessed revision.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -192,14 +193,15 @@ func (r *recorder) storeSnapshot(ctx context.Context, current record) (object, e
 	return snapshot, r.store(ctx, snapshot, entries)
 }
 
-// check returns nil if a listing has both copies of all that leads to the witnessed revision. Now and then it reads them too.
+// check returns nil if a listing has both copies of all that leads to the witnessed revision, with the last snapshot and without.
+// Now and then it reads them too.
 func (r *recorder) check(ctx context.Context, current record, all []object) error {
-	own := slices.DeleteFunc(slices.Clone(all), func(o object) bool { return !o.hasData() || o.epoch != current.epoch() })
-	if len(own) == 0 || own[len(own)-1].to < current.Witnessed {
-		return fmt.Errorf("the store lacks revision %d: %w", current.Witnessed, pack.ErrDamaged)
-	}
-	needed, err := chain(own)
-	needed = slices.DeleteFunc(needed, func(o object) bool { return o.to > current.Witnessed }) // Those may be on their way.
+	own := dataOf(current.epoch(), all)
+	needed, err := chainTo(own, current.Witnessed)
+	spare, lacking := chainTo(withoutLastSnapshot(own), current.Witnessed)
+	spare = slices.DeleteFunc(spare, func(o object) bool { return slices.Contains(needed, o) })
+	needed, err = append(needed, spare...), cmp.Or(err, lacking)
+	needed = slices.DeleteFunc(needed, func(o object) bool { return o.kind == kindChanges && o.to > current.Witnessed }) // Those may be on their way.
 	if i := slices.IndexFunc(needed, func(o object) bool { return o.copies < 2 }); i >= 0 {
 		return fmt.Errorf("a copy of %s is missing: %w", needed[i].name(), pack.ErrDamaged)
 	}
@@ -212,8 +214,8 @@ func (r *recorder) check(ctx context.Context, current record, all []object) erro
 	return err
 }
 
-// compact replaces the objects by one snapshot, once the others cost more to read than the
-// last snapshot does. That bounds the store's space, the time of a restore, and the bytes
+// compact replaces the objects by a snapshot and its spare (spare.go), once the changes after the last
+// snapshot cost more to read than that does. That bounds the store's space, the time of a restore, and the bytes
 // written, each to a small multiple of what is needed. It also does so if any is damaged or missing.
 func (r *recorder) compact(ctx context.Context) error {
 	r.mu.Lock()
@@ -233,9 +235,10 @@ func (r *recorder) compact(ctx context.Context) error {
 		total += o.size + requestBytes
 		if o.kind == kindSnapshot {
 			snapshot = o.size + requestBytes
+			total = snapshot
 		}
 	}
-	isStale := func(o object) bool { return o.hasData() && o.to < stale }
+	isStale := func(o object) bool { return o.hasData() && (o.to < stale || o.epoch.number < current.Epoch) }
 	if total <= 2*snapshot && !slices.ContainsFunc(all, isStale) {
 		if err := r.check(ctx, current, all); !isLost(err) {
 			return err
@@ -250,9 +253,13 @@ func (r *recorder) compact(ctx context.Context) error {
 		return err
 	}
 	r.verified = time.Now()
+	spare, err := r.objects.makeSpare(ctx, slices.DeleteFunc(dataOf(current.epoch(), all), isStale), current.Witnessed)
+	if err != nil {
+		r.compacted = 0 // This snapshot can be the next one's spare.
+	}
 	return r.objects.deleteIf(ctx, all, func(o object) bool {
 		if o.epoch == current.epoch() {
-			return o.hasData() && o.to < stored.to
+			return o.hasData() && o.to < stored.to && !spare[o.name()]
 		}
 		return o.epoch.number < current.Epoch && (o.kind != kindClosed || o.epoch.number < current.Epoch-keptEpochs)
 	})

@@ -314,7 +314,7 @@ func TestTheStoresCopyIsBoundedAndReadsCostItNothing(t *testing.T) {
 		for range 1000 {
 			s.wantShown(h, crawl.Running, h.saved)
 		}
-		if puts := s.bucket.Stats().Puts - before; puts > 0 || len(s.objects(".snapshot")) != 1 {
+		if puts := s.bucket.Stats().Puts - before; puts > 0 || len(s.objects(".snapshot")) != 2 {
 			t.Errorf("reads caused %d uploads, and the store has the snapshots %v", puts, s.objects(".snapshot"))
 		}
 	})
