@@ -1,11 +1,12 @@
 package member
 
-// A value that has been replaced stays in the database's free pages. That matters once secrets have been encrypted anew.
+// A value that has been replaced stays in the database's free pages, and in any data that was set aside. That matters once secrets have been encrypted anew.
 
 import (
 	"context"
+	"fmt"
 	"os"
-	"strconv"
+	"path/filepath"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
@@ -32,13 +33,17 @@ func (n *raftNode) dueWipe(ctx context.Context) int64 {
 
 // wipe copies the database without its free pages if that is due, and notes so in a file. The member stands still meanwhile.
 func (n *raftNode) wipe(ctx context.Context, note string) error {
-	due := strconv.FormatInt(n.dueWipe(ctx), 10)
-	if last, _ := os.ReadFile(note); due == "0" || string(last) == due {
+	revision := n.dueWipe(ctx)
+	due := fmt.Sprintln(revision, "with", keptDir) // A note with the number alone is of a wipe that spared that.
+	if last, _ := os.ReadFile(note); revision == 0 || string(last) == due {
 		return nil
 	}
 	n.scrubMu.Lock() // A scrub would take the change of file for damage.
 	defer n.scrubMu.Unlock()
 	if err := n.server.Defragment(); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(filepath.Join(filepath.Dir(note), keptDir)); err != nil {
 		return err
 	}
 	return os.WriteFile(note, []byte(due), 0o600)
