@@ -64,8 +64,8 @@ func newMixed(t *testing.T, seed uint64, commits, maxBytes int) *mixed {
 			h.Add("WARC-Target-URI", fmt.Sprint("http://a.test/", len(m.records)))
 			writer.Reset(&record)
 			writer.Write(&h, block)
-			e := index.Entry{URL: fmt.Sprint("http://a.test/", len(m.records)), Status: 200, Length: writer.Size()}
-			m.records = append(m.records, index.Place{Crawl: "c", Offset: int64(len(m.info()) + len(m.data)), Length: e.Length})
+			e := index.Entry{Time: m.Created, URL: fmt.Sprint("http://a.test/", len(m.records)), Status: 200, Length: writer.Size()}
+			m.records = append(m.records, index.Place{Crawl: "c", Offset: int64(len(m.info()) + len(m.data)), Length: e.Length, Time: e.Time, URL: e.URL})
 			m.objects = append(m.objects, map[bool]*pack.Writer{true: extent, false: w}[inExtent].Section().Object)
 			m.data, runs = append(m.data, record.Bytes()...), append(runs, pack.Run{Records: record.Bytes(), Entries: e.Append(nil)})
 		}

@@ -75,7 +75,7 @@ func (e *Earlier) check(ctx context.Context, age time.Duration, record index.Pla
 		if err != nil {
 			return err
 		}
-		return e.index.checkMember(ctx, object, offset, record.Length)
+		return e.index.checkMember(ctx, object, offset, record)
 	} else if file != nil {
 		if spans, err = cachedSpans(ctx, e.index.store, e.index.cache, file); err != nil {
 			return err
@@ -149,17 +149,18 @@ func (x *Index) checkRange(ctx context.Context, object string, offset, length in
 	return err
 }
 
-func (x *Index) checkMember(ctx context.Context, object string, offset, length int64) error {
-	return x.checkRange(ctx, object, offset, length, func(r *checkedReader) bool {
+func (x *Index) checkMember(ctx context.Context, object string, offset int64, record index.Place) error {
+	return x.checkRange(ctx, object, offset, record.Length, func(r *checkedReader) bool {
 		member, _ := x.inflaters.Get().(*gzip.Reader)
 		if member == nil {
 			member = new(gzip.Reader)
 		}
 		defer x.inflaters.Put(member)
-		err := member.Reset(bufio.NewReaderSize(r, int(min(length, 32<<10))))
-		if err == nil {
-			_, err = member.WriteTo(io.Discard)
+		text := bufio.NewReader(struct{ io.Reader }{member}) // Its WriteTo cannot follow a Read.
+		if member.Reset(bufio.NewReaderSize(r, int(min(record.Length, 32<<10)))) != nil || !record.Names(text) {
+			return false
 		}
+		_, err := io.Copy(io.Discard, text)
 		return err == nil
 	})
 }

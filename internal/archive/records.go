@@ -2,9 +2,12 @@ package archive
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"sync"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -53,7 +56,7 @@ func (r *Records) Read(data []byte, record index.Place, from int64) error {
 	if err != nil {
 		return err
 	}
-	if int64(len(data)) == record.Length && r.readAlone(a, data, record.Offset-int64(len(a.info))) {
+	if int64(len(data)) == record.Length && r.readAlone(a, data, record) {
 		return nil
 	}
 	r.busy <- struct{}{}
@@ -115,23 +118,28 @@ func (r *Records) open(crawl string) (*located, error) {
 }
 
 // readAlone reads no more than one record, where a Reader would read a whole span for the
-// sake of its checksum. The record's own checksum stands in for that. It reports whether all went well.
-func (r *Records) readAlone(a *located, data []byte, at int64) bool {
+// sake of its checksum. The record's own checksum and header stand in for that. It reports whether all went well.
+func (r *Records) readAlone(a *located, data []byte, record index.Place) bool {
+	at := record.Offset - int64(len(a.info))
 	if span := spanAt(a.unsealed, at); span != nil {
-		return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, soundIn(span.Ref.Object)) == nil
+		return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, soundIn(span.Ref.Object, record)) == nil
 	}
 	file, err := fileAt(r.ctx, r.store, r.layouts, a.files, at)
 	if file == nil || err != nil {
 		return false
 	}
 	object, offset, err := placeIn(r.ctx, r.store, r.layouts, file, at)
-	return err == nil && readMember(r.ctx, r.store, object, offset, data, soundIn(object)) == nil
+	return err == nil && readMember(r.ctx, r.store, object, offset, data, soundIn(object, record)) == nil
 }
 
-// soundIn returns the test for the records of an object.
-func soundIn(object string) func([]byte) bool {
+// soundIn returns the test for some records of an object, which must end with a certain one.
+func soundIn(object string, last index.Place) func([]byte) bool {
+	unpacks := warc.IsSound
 	if pack.IsImported(object) {
-		return warc.Unpacks
+		unpacks = warc.Unpacks
 	}
-	return warc.IsSound
+	return func(data []byte) bool {
+		member, err := gzip.NewReader(bytes.NewReader(data[max(0, int64(len(data))-last.Length):]))
+		return err == nil && last.Names(bufio.NewReader(member)) && unpacks(data)
+	}
 }

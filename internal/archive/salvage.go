@@ -141,14 +141,15 @@ func (s *salvage) salvagePages(file *wire.SealedFile) error {
 		if err != nil {
 			return err
 		}
-		end := new(index.Decode(row.Value)).End() - s.base
+		e := index.Decode(row.Value)
+		end := e.End() - s.base
 		if end > s.size-s.base {
 			break
 		}
 		if end-s.at > pack.SpanBytes {
 			err = s.copyIfSound(end)
 		} else {
-			err = s.salvagePage(file, end)
+			err = s.salvagePage(file, end, e.Place(s.crawl))
 		}
 		if err != nil {
 			return err
@@ -157,7 +158,7 @@ func (s *salvage) salvagePages(file *wire.SealedFile) error {
 	return nil
 }
 
-func (s *salvage) salvagePage(file *wire.SealedFile, end int64) error {
+func (s *salvage) salvagePage(file *wire.SealedFile, end int64, record index.Place) error {
 	data := make([]byte, end-s.at)
 	object, offset, err := placeIn(s.ctx, s.store, s.index.cache, file, s.at)
 	if err != nil {
@@ -170,7 +171,7 @@ func (s *salvage) salvagePage(file *wire.SealedFile, end int64) error {
 		if object == s.missing {
 			return store.ErrNotFound
 		}
-		return readMember(s.ctx, s.store, object, offset, data, soundIn(object))
+		return readMember(s.ctx, s.store, object, offset, data, soundIn(object, record))
 	}
 	if err = read(); errors.Is(err, pack.ErrDamaged) {
 		err = read() // it may have been garbled on its way

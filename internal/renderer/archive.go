@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
-	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/store"
@@ -133,7 +132,7 @@ func (a *crawlArchive) record(ctx context.Context, url string) (record, error) {
 	a.readBytes += e.Payload(a.job.Crawl).Length
 	r := record{data: make([]byte, e.Length), captured: e.Time}
 	if e.Crawl != a.job.Crawl {
-		err = a.originals.Read(r.data, index.Place{Crawl: e.Crawl, Offset: e.Offset, Length: e.Length}, 0)
+		err = a.originals.Read(r.data, e.Place(e.Crawl), 0)
 	} else if _, err = a.reader.Seek(e.Offset, io.SeekStart); err == nil {
 		_, err = io.ReadFull(a.reader, r.data)
 	}

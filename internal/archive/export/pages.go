@@ -119,7 +119,7 @@ func (p *pageReader) read(j job, rows []index.Row) error {
 		if !e.IsPage() || e.MIME != "" && !e.IsHTML() && !strings.HasPrefix(strings.ToLower(e.MIME), "text/") {
 			continue
 		}
-		for n, place := range slices.Compact([]index.Place{{Crawl: id, Offset: e.Offset, Length: e.Length, Time: e.Time}, e.Payload(id)}) {
+		for n, place := range slices.Compact([]index.Place{e.Place(id), e.Payload(id)}) {
 			records[i][n] = make([]byte, min(place.Length, maxPageRecord))
 			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
 		}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bufio"
 	"fmt"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ type Place struct {
 	Crawl          string
 	Offset, Length int64
 	Time           time.Time
+	URL, Digest    string // of the entry that names it
 }
 
 func (p Place) String() string {
@@ -28,7 +30,30 @@ func (e *Entry) IsRevisit() bool { return e.Original != "" }
 // Payload returns the place of the record that has the payload of one of a crawl's entries: its own, or its original.
 func (e *Entry) Payload(crawl string) Place {
 	if f := strings.Split(e.Original, "/"); len(f) == 4 {
-		return Place{f[0], number(f[1]), number(f[2]), time.UnixMilli(number(f[3])).UTC()}
+		return Place{f[0], number(f[1]), number(f[2]), time.UnixMilli(number(f[3])).UTC(), e.URL, e.Digest}
 	}
-	return Place{crawl, e.Offset, e.Length, e.Time}
+	return e.Place(crawl)
+}
+
+// Place returns that of the entry's own record.
+func (e *Entry) Place(crawl string) Place {
+	return Place{crawl, e.Offset, e.Length, e.Time, e.URL, e.Digest}
+}
+
+// Names reports whether a record, whose header it reads, is the one that should lie there. Gzip's
+// checksum cannot tell that, since another object that has taken the name of the right one has sound records too.
+func (p Place) Names(record *bufio.Reader) bool {
+	header, err := new(Foreign).readHeader(record)
+	if err != nil {
+		return false
+	}
+	url := header.get("WARC-Target-URI")
+	if Printable(url, "") == p.URL {
+		url = p.URL
+	} else {
+		url, _ = targetOf(url)
+	}
+	at, _ := dateOf(header.get("WARC-Date"))
+	digest := word(header.get("WARC-Payload-Digest"))
+	return url == p.URL && at.Unix() == p.Time.Unix() && (digest == "" || p.Digest == "" || digest == p.Digest)
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/collection"
-	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -77,7 +76,7 @@ func (r *request) send(c *collection.Capture, l link) error {
 
 func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
 	records := r.index.Records(r.ctx, r.archive)
-	own := records.Reader(index.Place{Crawl: c.Crawl, Offset: c.Offset, Length: c.Length}, recordPieceBytes)
+	own := records.Reader(c.Place(c.Crawl), recordPieceBytes)
 	var response io.Reader
 	var err error
 	if c.IsRevisit() {

@@ -189,7 +189,7 @@ func (r savedPages) search(ctx context.Context, id string, task *wire.Task, e *i
 
 // open returns the HTTP response in a record.
 func (r savedPages) open(id string, e *index.Entry) (io.Reader, error) {
-	record := r.records.Reader(index.Place{Crawl: id, Offset: e.Offset, Length: e.Length}, wholeRecordBytes)
+	record := r.records.Reader(e.Place(id), wholeRecordBytes)
 	if !e.IsRevisit() {
 		return warc.Block(record)
 	}
