@@ -65,10 +65,11 @@ type File struct {
 
 // A FilePage is a part of a list, in which new files come last.
 type FilePage struct {
-	Files   []File
-	Count   int      // of all that follow the query's After
-	Damaged []string // crawls whose files may be missing from the list, or cannot be had
-	Unshown string   // a crawl with a file that will appear with a time so early that a client who asks for new files would pass over it
+	Files    []File
+	Count    int      // of all that follow the query's After
+	Damaged  []string // crawls whose files may be missing from the list, or cannot be had
+	Unshown  string   // a crawl with a file that will appear with a time so early that a client who asks for new files would pass over it
+	Unsealed []string // crawls that have ended, and whose last files are still to come
 }
 
 // A listing is one page in the making.
@@ -174,6 +175,11 @@ func (c Catalog) filesOf(ctx context.Context, found ledger.Crawl, from string) (
 	return files, nil
 }
 
+// AwaitsSealing reports whether a crawl has ended, and will have more files than it shows.
+func AwaitsSealing(c ledger.Crawl) bool {
+	return crawl.State(c.Record.GetState()).Ended() && (c.Head.GetSealedBytes() < c.Head.GetPosition().GetArchiveBytes() || c.Head.GetHolder() != "")
+}
+
 // gather adds the files of a crawl that is at hand.
 func (l *listing) gather(ctx context.Context, c ledger.Crawl) (err error) {
 	if _, seen := l.seen[c.ID]; seen || l.Ledger.IsGone(c.ID) {
@@ -185,6 +191,9 @@ func (l *listing) gather(ctx context.Context, c ledger.Crawl) (err error) {
 	e := &wire.CatalogEntry{Tenant: c.Record.Tenant, Name: c.Spec.Name, StartedUnix: c.Record.Started / int64(time.Second)}
 	if from, before := l.Started.seconds(); e.StartedUnix < from || e.StartedUnix >= before || len(l.Names) > 0 && !slices.Contains(l.Names, e.Name) {
 		return nil
+	}
+	if _, before := l.Sealed.seconds(); AwaitsSealing(c) && before > c.Record.Finished/int64(time.Second) {
+		l.Unsealed = append(l.Unsealed, c.ID)
 	}
 	if e.Files, err = l.filesOf(ctx, c, l.keys.From); err != nil && l.Unread != nil {
 		l.Unread(c.ID, err)

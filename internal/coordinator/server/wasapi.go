@@ -24,6 +24,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -33,6 +34,8 @@ const wasapiPath = "/wasapi/v1/webdata"
 const (
 	maxPage       = 1_000_000 // as in webdataInput
 	checksumReads = 32        // at once, for one page
+
+	sealPatience, sealPoll = 5 * time.Second, 50 * time.Millisecond
 )
 
 func (s *Server) addWASAPIRoutes() {
@@ -129,8 +132,32 @@ func (s *Server) findFiles(ctx context.Context, caller Caller, in *webdataInput)
 	return found, skipped, err
 }
 
+// findSealedFiles is findFiles, but a list's first and last page wait for the files of the crawls that had
+// ended when they were asked for. Later ones do not count, or no list of a busy cluster would ever be whole.
+func (s *Server) findSealedFiles(ctx context.Context, caller Caller, in *webdataInput) (catalog.FilePage, int, error) {
+	found, skipped, err := s.findFiles(ctx, caller, in)
+	isLast := func() bool { return skipped+len(found.Files) >= found.Count }
+	if err != nil || len(found.Unsealed) == 0 || in.Page > 1 && !isLast() {
+		return found, skipped, err
+	}
+	awaited := found.Unsealed
+	isUnsealed := func(id string) bool {
+		c, _ := s.cfg.Ledger.CachedCrawl(id)
+		return catalog.AwaitsSealing(c)
+	}
+	patience, cancel := context.WithTimeout(ctx, sealPatience)
+	defer cancel()
+	for slices.ContainsFunc(awaited, isUnsealed) && wait.Sleep(patience, sealPoll) {
+	}
+	found, skipped, err = s.findFiles(ctx, caller, in)
+	if i := slices.IndexFunc(found.Unsealed, func(id string) bool { return slices.Contains(awaited, id) }); i >= 0 && isLast() {
+		found.Unshown = found.Unsealed[i]
+	}
+	return found, skipped, err
+}
+
 func errLacksFiles(id string) error {
-	return fmt.Errorf("%w: this list lacks files of crawl %s: its data in the store is damaged, or the store cannot be written; tell the operator, and list again", errIncomplete, id)
+	return fmt.Errorf("%w: this list lacks files of crawl %s: they have yet to be sealed, its data in the store is damaged, or the store cannot be written; list again, and tell the operator if this lasts", errIncomplete, id)
 }
 
 // listWebdata gives a list that lacks some files one page more, which is an error.
@@ -139,7 +166,7 @@ func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInpu
 	if id := in.cursor.lacks; id != "" && in.cursor.ended {
 		return nil, errLacksFiles(id)
 	}
-	found, skipped, err := s.findFiles(ctx, caller, in)
+	found, skipped, err := s.findSealedFiles(ctx, caller, in)
 	if err != nil {
 		return nil, err
 	}
