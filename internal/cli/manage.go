@@ -270,7 +270,13 @@ func stateCommand(verb, short string, change func(*client.Client, context.Contex
 
 func deleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete ID", Short: "Delete a crawl that has ended, and its archive. Later crawls keep the pages that they need", Args: cobra.ExactArgs(1)}
-	return removing(cmd, (*client.Client).DeleteCrawl, "%s is deleted")
+	discard := cmd.Flags().Bool("discard", false, "even if its record is damaged, and its own WARC files do not have all its pages")
+	return removing(cmd, func(c *client.Client, ctx context.Context, id string) error {
+		if *discard {
+			return c.DiscardCrawl(ctx, id)
+		}
+		return c.DeleteCrawl(ctx, id)
+	}, "%s is deleted")
 }
 
 // removal is the result of a call that returns nothing.

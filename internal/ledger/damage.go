@@ -29,3 +29,8 @@ func (l *Ledger) NoteDamage(ctx context.Context, id string, place *wire.Ref) err
 func (term *Term) ForgetDamage(ctx context.Context, id string, place *wire.Ref) error {
 	return term.update(ctx, func(t *rules.Tx) { t.ForgetDamage(id, place) })
 }
+
+// Followers returns the crawls in the ledger that have one as their base, or need records of it.
+func (l *Ledger) Followers(id string) []string {
+	return view(l, func(s *rules.State) []string { return s.Followers(id) })
+}

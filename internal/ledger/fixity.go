@@ -46,10 +46,8 @@ func (term *Term) CountRepairs(ctx context.Context, f *wire.Findings) error {
 	return term.update(ctx, func(t *rules.Tx) { t.CountRepairs(f) })
 }
 
-// SealedFiles returns those of the crawls in the ledger.
-func (l *Ledger) SealedFiles() map[string][]*wire.SealedFile {
-	return view(l, (*rules.State).SealedFiles)
-}
+// Copyables returns those of the crawls in the ledger.
+func (l *Ledger) Copyables() map[string]rules.Copyables { return view(l, (*rules.State).Copyables) }
 
 // IDsFrom returns the first n crawls in the ledger from an id on.
 func (l *Ledger) IDsFrom(from string, n int) []string {
@@ -70,6 +68,11 @@ func (term *Term) SetReplica(ctx context.Context, r *wire.Replica, revision int6
 // SomeDebts returns up to n of the crawls whose changes the replica has yet to follow.
 func (l *Ledger) SomeDebts(n int) map[string]rules.Debt {
 	return view(l, func(s *rules.State) map[string]rules.Debt { return s.SomeDebts(n) })
+}
+
+// OweReplica leaves a debt for a crawl of which the replica lacks something.
+func (term *Term) OweReplica(ctx context.Context, id string) error {
+	return term.update(ctx, func(t *rules.Tx) { t.OweReplica(id) })
 }
 
 // DropDebt forgets one, unless its crawl has changed again.

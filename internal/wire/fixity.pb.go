@@ -366,6 +366,7 @@ type Replica struct {
 	BehindSince   int64                  `protobuf:"varint,4,opt,name=behind_since,json=behindSince,proto3" json:"behind_since,omitempty"` // zero unless it has been behind for a while
 	Claimed       bool                   `protobuf:"varint,5,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Overflows     int64                  `protobuf:"varint,6,opt,name=overflows,proto3" json:"overflows,omitempty"` // how often debts have found no room
+	Epoch         int64                  `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`         // of the ledger, in which filled and from hold
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *Replica) GetClaimed() bool {
 func (x *Replica) GetOverflows() int64 {
 	if x != nil {
 		return x.Overflows
+	}
+	return 0
+}
+
+func (x *Replica) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -517,14 +525,15 @@ const file_fixity_proto_rawDesc = "" +
 	"\x06mended\x18\x04 \x01(\x03R\x06mended\x12\x1e\n" +
 	"\n" +
 	"replicated\x18\x05 \x01(\x03R\n" +
-	"replicated\"\xa6\x01\n" +
+	"replicated\"\xbc\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x16\n" +
 	"\x06filled\x18\x02 \x01(\bR\x06filled\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12!\n" +
 	"\fbehind_since\x18\x04 \x01(\x03R\vbehindSince\x12\x18\n" +
 	"\aclaimed\x18\x05 \x01(\bR\aclaimed\x12\x1c\n" +
-	"\toverflows\x18\x06 \x01(\x03R\toverflows\"'\n" +
+	"\toverflows\x18\x06 \x01(\x03R\toverflows\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x03R\x05epoch\"'\n" +
 	"\vReplicaDebt\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\bR\adeletedB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 

@@ -104,6 +104,11 @@ func (c *Client) DeleteCrawl(ctx context.Context, id string) error {
 	return c.remove(ctx, crawlPath(id))
 }
 
+// DiscardCrawl is DeleteCrawl even for a crawl whose record is damaged, and whose own files do not have all its pages.
+func (c *Client) DiscardCrawl(ctx context.Context, id string) error {
+	return c.remove(ctx, crawlPath(id)+"?discard=true")
+}
+
 // Await polls a crawl until it has ended or is paused, and shows each reading to
 // observe. It waits through a suspension, which some person means to lift.
 func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) (api.Crawl, error) {

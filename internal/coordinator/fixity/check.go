@@ -33,10 +33,14 @@ type item interface {
 
 // walk visits the wanted items of a crawl, in the order of their keys.
 func (k *keeper) walk(ctx context.Context, c ledger.Crawl, wanted func(item) (bool, error), visit func(item) error) error {
-	if err := walkImport(c.Head.GetPosition().GetImport(), k.reader(ctx), wanted, visit); err != nil {
+	return walkWith(k.reader(ctx), c, wanted, visit)
+}
+
+func walkWith(read archive.PieceReader, c ledger.Crawl, wanted func(item) (bool, error), visit func(item) error) error {
+	if err := walkImport(c.Head.GetPosition().GetImport(), read, wanted, visit); err != nil {
 		return err
 	}
-	return archive.Walk(c.Files, k.reader(ctx), func(it archive.Item) (bool, error) { return wanted(it) }, func(it archive.Item) error { return visit(it) })
+	return archive.Walk(c.Files, read, func(it archive.Item) (bool, error) { return wanted(it) }, func(it archive.Item) error { return visit(it) })
 }
 
 func after(key string) func(item) (bool, error) {
@@ -70,6 +74,17 @@ func (k *keeper) reader(ctx context.Context) archive.PieceReader {
 	}
 }
 
+// counting has a reader count its failures. A walk passes over what a damaged list names, even if that damage soon passes.
+func counting(failures *int, read archive.PieceReader) archive.PieceReader {
+	return func(p archive.Piece) ([]byte, error) {
+		data, err := read(p)
+		if err != nil {
+			*failures++
+		}
+		return data, err
+	}
+}
+
 // A batch checks some objects side by side.
 type batch struct {
 	*keeper
@@ -78,6 +93,7 @@ type batch struct {
 	only   func(object string) bool
 	copies bool // the store's objects are read only as far as the replica needs them, and that must succeed
 
+	unread  int // lists, so that it may not know all objects
 	ctx     context.Context
 	objects *errgroup.Group
 	mu      sync.Mutex
@@ -93,7 +109,7 @@ func (k *keeper) newBatch(ctx context.Context) *batch {
 
 // add returns once the item's last object has begun.
 func (b *batch) add(c ledger.Crawl, it item) error {
-	objects, err := it.Objects(b.reader(b.ctx))
+	objects, err := it.Objects(counting(&b.unread, b.reader(b.ctx)))
 	for _, o := range objects {
 		if b.only(o.Name()) && b.ctx.Err() == nil {
 			b.objects.Go(func() error {
@@ -154,7 +170,8 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 			return found, errors.Join(failure, err)
 		}
 	default:
-		b.complain(b.ctx, "mend the replica", failure)
+		b.complain(b.ctx, "mend the replica", errors.Join(failure, b.revokeReceipts(b.ctx, c.ID)))
+		return found, b.Term.OweReplica(b.ctx, c.ID)
 	}
 	return found, nil
 }

@@ -85,6 +85,9 @@ func (d *draft) chunkAt(at int64) (c chunk, err error) {
 		if c = (chunk{o[i].Offset, soundPiece(d.ctx, o[i], o[i].Ref, d.other, d.old)}); c.data == nil {
 			c.data = soundPiece(d.ctx, o[i], o[i].Twin, d.main)
 		}
+		if c.data == nil && d.old != nil && d.other != nil {
+			c.data = combinedPiece(d.ctx, o[i], d.old, d.other)
+		}
 		if c.data == nil {
 			d.lost, err = o[i:i+1], fmt.Errorf("no sound copy of %s at %d can be read", o.Name(), c.offset)
 		}

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
@@ -33,6 +34,8 @@ const (
 	turnTime = 10 * time.Second
 
 	failureRest = 5 * time.Second
+
+	indexCacheBytes = 8 << 20
 )
 
 // Config is what Run needs.
@@ -57,6 +60,7 @@ type Options struct {
 type keeper struct {
 	Config
 	catalog       catalog.Catalog
+	indexes       *archive.Index
 	main, replica *side
 	replicaIsUp   atomic.Bool
 	verifying     *rate.Limiter
@@ -71,11 +75,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	k := &keeper{
 		Config: cfg, catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store}, main: newSide(cfg.Store, cfg.CheckStore),
-		verifying: rate.NewLimiter(verifiedPerSecond, verifiedAtOnce), complaints: rate.Sometimes{Interval: time.Minute},
+		indexes: archive.NewIndex(cfg.Store, indexCacheBytes), verifying: rate.NewLimiter(verifiedPerSecond, verifiedAtOnce), complaints: rate.Sometimes{Interval: time.Minute},
 	}
 	k.running.Go(func() { k.keepPatrolling(ctx) })
 	verifiers := k.newCrew("verify a crawl")
 	k.repeat(ctx, "verify crawls", func(ctx context.Context) error { k.startVerifying(ctx, verifiers); return nil })
+	k.repeat(ctx, "find the crawls that rely on a damaged one", (&spreader{k, map[string]spreading{}}).step)
 	if cfg.Replica != nil {
 		k.startReplicating(ctx)
 	} else if r, revision := k.Ledger.Replica(); r != nil {

@@ -1,17 +1,17 @@
 package fixity
 
-// The replica has the objects of sealed files under their own names, and an empty receipt for each item that has been copied.
+// The replica has the objects of sealed files under their own names, and a receipt for each item that has arrived (receipts.go).
 //
 // The leader sees the files of the crawls in the ledger. When one retires, or is thinned or deleted, the same
-// transaction leaves a debt there. So the work follows the changes, and only a new replica is filled from the whole catalog.
+// transaction leaves a debt there. So the work follows the changes, and the whole catalog is gone through only once in each epoch.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -29,7 +30,7 @@ import (
 const (
 	probeInterval = 10 * time.Second
 	// lagPatience is how long the replica may be behind before the ledger says so.
-	lagPatience = time.Minute
+	lagPatience = 3 * time.Second
 	debtsAtOnce = 4096
 )
 
@@ -39,24 +40,27 @@ type Replica struct {
 	Name  string // tells it from one that the cluster had before
 }
 
-func receiptOf(object string) string { return "copied/" + strings.TrimPrefix(object, archive.Prefix) }
-
 // A replicator keeps the replica, for one term.
 type replicator struct {
 	*keeper
 	copiers, restorers *crew
 	probed             time.Time
 
-	mu      sync.Mutex
-	copied  map[string][]*wire.SealedFile // of the crawls in the ledger
-	waiting map[string]time.Time          // since when, by crawl
-	tried   map[string]time.Time          // to restore, by object
+	mu        sync.Mutex
+	copied    map[string]rules.Copyables // of the crawls in the ledger
+	waiting   map[string]time.Time       // since when, by crawl
+	tried     map[string]time.Time       // to restore, by object
+	resting   map[string]time.Time       // until when, by crawl that could not be read
+	inherited time.Time                  // since when the last term was behind, until this one has seen what is owed
 }
 
 func (k *keeper) startReplicating(ctx context.Context) {
 	r := &replicator{
 		keeper: k, copiers: k.newCrew("bring the replica up to date"), restorers: k.newCrew("restore a damaged object"),
-		copied: map[string][]*wire.SealedFile{}, waiting: map[string]time.Time{}, tried: map[string]time.Time{},
+		copied: map[string]rules.Copyables{}, resting: map[string]time.Time{}, waiting: map[string]time.Time{}, tried: map[string]time.Time{},
+	}
+	if record, _ := k.Ledger.Replica(); record.GetBehindSince() != 0 {
+		r.inherited = time.Unix(0, record.BehindSince)
 	}
 	k.replica = newSide(k.Replica.Store, r.answers)
 	k.running.Go(func() {
@@ -64,7 +68,10 @@ func (k *keeper) startReplicating(ctx context.Context) {
 		k.repeat(ctx, "reach the replica", r.connect)
 	})
 	k.repeat(ctx, "note how far the replica is behind", r.noteLag)
-	for name, step := range map[string]func(context.Context) error{"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore} {
+	for name, step := range map[string]func(context.Context) error{
+		"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore,
+		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords,
+	} {
 		k.repeat(ctx, name, func(ctx context.Context) error {
 			if k.second() == nil {
 				return nil
@@ -137,7 +144,7 @@ func (r *replicator) await(id string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.waiting[id].IsZero() {
-		r.waiting[id] = time.Now()
+		r.waiting[id] = cmp.Or(r.inherited, time.Now())
 	}
 }
 
@@ -147,9 +154,16 @@ func (r *replicator) arrived(id string) {
 	delete(r.waiting, id)
 }
 
+// rest puts off a crawl the longer, the longer it has been owed, so that lost objects do not keep the copiers from the others.
+func (r *replicator) rest(id string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.resting[id] = time.Now().Add(min(time.Since(r.waiting[id])/8, restoreRest))
+}
+
 func (r *replicator) noteLag(ctx context.Context) error {
 	r.mu.Lock()
-	since := slices.MinFunc(slices.AppendSeq([]time.Time{time.Now()}, maps.Values(r.waiting)), time.Time.Compare)
+	since := slices.MinFunc(slices.AppendSeq([]time.Time{cmp.Or(r.inherited, time.Now())}, maps.Values(r.waiting)), time.Time.Compare)
 	r.mu.Unlock()
 	return r.edit(ctx, func(record *wire.Replica) {
 		if time.Since(since) < lagPatience {
@@ -162,21 +176,27 @@ func (r *replicator) noteLag(ctx context.Context) error {
 
 // follow copies what the crawls in the ledger have sealed, and pays debts.
 func (r *replicator) follow(ctx context.Context) error {
-	sealed, debts := r.Ledger.SealedFiles(), r.Ledger.SomeDebts(debtsAtOnce)
+	sealed, debts := r.Ledger.Copyables(), r.Ledger.SomeDebts(debtsAtOnce)
 	r.mu.Lock()
-	maps.DeleteFunc(r.copied, func(id string, _ []*wire.SealedFile) bool { return sealed[id] == nil })
-	maps.DeleteFunc(sealed, func(id string, files []*wire.SealedFile) bool { return slices.Equal(files, r.copied[id]) })
+	maps.DeleteFunc(r.copied, func(id string, _ rules.Copyables) bool { return sealed[id].Equal(rules.Copyables{}) })
+	maps.DeleteFunc(r.resting, func(_ string, until time.Time) bool { return time.Now().After(until) })
+	maps.DeleteFunc(sealed, func(id string, own rules.Copyables) bool { return own.Equal(r.copied[id]) })
 	for id := range debts {
-		sealed[id] = nil
+		sealed[id] = rules.Copyables{}
+		delete(r.copied, id)
 	}
 	maps.DeleteFunc(r.waiting, func(id string, _ time.Time) bool {
 		_, due := sealed[id]
-		return id != "" && !due && len(debts) < debtsAtOnce
+		return catalog.IsID(id) && !due && len(debts) < debtsAtOnce
 	})
 	r.mu.Unlock()
 	for id := range sealed {
 		r.await(id)
 	}
+	r.mu.Lock()
+	r.inherited = time.Time{}
+	maps.DeleteFunc(sealed, func(id string, _ rules.Copyables) bool { return !r.resting[id].IsZero() && !debts[id].Deleted })
+	r.mu.Unlock()
 	for id := range sealed {
 		r.copiers.start(ctx, id, func() error {
 			debt, owed := debts[id]
@@ -188,6 +208,8 @@ func (r *replicator) follow(ctx context.Context) error {
 				return nil
 			} else if err == nil {
 				r.arrived(id)
+			} else if errors.Is(err, errOwed) {
+				r.rest(id)
 			}
 			return err
 		})
@@ -198,43 +220,25 @@ func (r *replicator) follow(ctx context.Context) error {
 // update makes the replica have what a crawl has now. A crawl whose record is lost stays, since that may be all that is left of it.
 func (r *replicator) update(ctx context.Context, id string, deleted bool, end time.Time) error {
 	began := time.Now()
+	r.mu.Lock()
+	known := r.copied[id].Files
+	r.mu.Unlock()
 	c, err := r.catalog.Needed(ctx, "", id)
 	switch gone := errors.Is(err, ledger.ErrNoCrawl); {
 	case gone && deleted:
 		return r.prune(ctx, id)
-	case gone, catalog.IsRecordDamaged(err):
+	case gone:
 		return nil
+	case catalog.IsRecordDamaged(err):
+		return fmt.Errorf("%w: %w", errOwed, err)
 	case err != nil:
 		return err
 	}
-	r.mu.Lock()
-	known := r.copied[id]
-	r.mu.Unlock()
-	lacks := func(it item) (bool, error) {
-		if slices.ContainsFunc(known, func(f *wire.SealedFile) bool { return archive.Item{f}.Name() == it.Name() }) {
-			return false, nil
-		} else if _, err := store.Read(ctx, r.replica, receiptOf(it.Name())); !errors.Is(err, store.ErrNotFound) {
-			return false, err
-		}
-		return true, nil
-	}
-	begun := false
-	err = r.walk(ctx, c, lacks, func(it item) error {
-		if begun && time.Now().After(end) {
-			return errPause
-		}
-		b := r.newBatch(ctx)
-		b.began, b.copies, begun = began, true, true
-		if err := b.end(ctx, b.add(c, it)); err != nil {
-			return err
-		}
-		return store.Write(ctx, r.replica, receiptOf(it.Name()), nil)
-	})
-	if err != nil {
+	if err := r.copy(ctx, c, known, began, end); err != nil {
 		return err
 	}
 	r.mu.Lock()
-	r.copied[id] = c.Files
+	r.copied[id] = rules.CopyablesOf(c.Head, c.Files)
 	r.mu.Unlock()
 	if r.Ledger.IsKept(id) && !r.Ledger.HasCrawl(id) && len(r.Ledger.Damage(id)) == 0 { // Its old files may have what the new ones have lost.
 		return r.prune(ctx, id)
@@ -245,14 +249,13 @@ func (r *replicator) update(ctx context.Context, id string, deleted bool, end ti
 // prune deletes from the replica what a deleted crawl no longer has. It lists before it looks
 // at the crawl: whatever it finds then has been a part of that, and what has ceased to be never is again.
 func (r *replicator) prune(ctx context.Context, id string) error {
-	var names []string
-	for _, folder := range []string{receiptOf(archive.Folder(id)), archive.Folder(id)} {
-		for object, err := range r.replica.List(ctx, folder, "") {
-			if err != nil {
-				return err
-			}
-			names = append(names, object.Name)
-		}
+	receipts, err := r.replica.names(ctx, receiptOf(archive.Folder(id)))
+	if err != nil {
+		return err
+	}
+	objects, err := r.replica.names(ctx, archive.Folder(id))
+	if err != nil {
+		return err
 	}
 	var needed map[string]bool
 	c, err := r.catalog.Needed(ctx, "", id)
@@ -264,13 +267,25 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 	} else if err == nil || errors.Is(err, ledger.ErrNoCrawl) {
 		err = r.Term.AwaitWitness(ctx)
 	}
-	deletes := store.NewGroup(ctx)
-	for _, name := range names {
-		if err == nil && !needed[name] {
-			deletes.Go(func(ctx context.Context) error { return r.replica.Delete(ctx, name) })
+	for _, names := range [][]string{receipts, objects} { // No receipt may outlast its objects, since a backup can bring the crawl back.
+		if err == nil {
+			err = r.replica.deleteAll(ctx, slices.DeleteFunc(names, func(name string) bool { return needed[name] }))
 		}
 	}
-	return errors.Join(err, deletes.Wait())
+	return err
+}
+
+// leaveOwed lets the filling pass a crawl. The lag shows that before the filling can end.
+func (r *replicator) leaveOwed(ctx context.Context, id string) error {
+	if err := r.Term.OweReplica(ctx, id); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	if since := r.waiting[id]; since.IsZero() || time.Since(since) < lagPatience {
+		r.waiting[id] = time.Now().Add(-lagPatience)
+	}
+	r.mu.Unlock()
+	return r.noteLag(ctx)
 }
 
 // fill goes through the catalog, and through the deletions that the cluster remembers.
@@ -302,7 +317,13 @@ func (r *replicator) fill(ctx context.Context) error {
 		var crawls errgroup.Group
 		crawls.SetLimit(crewSize)
 		for id := range deleted {
-			crawls.Go(func() error { return r.update(ctx, id, deleted[id], time.Now().Add(freshFor/2)) })
+			crawls.Go(func() error {
+				err := r.update(ctx, id, deleted[id], time.Now().Add(freshFor/2))
+				if errors.Is(err, errOwed) {
+					return r.leaveOwed(ctx, id)
+				}
+				return err
+			})
 		}
 		if err = errors.Join(err, crawls.Wait()); err == nil {
 			err = r.edit(ctx, func(record *wire.Replica) {

@@ -142,3 +142,21 @@ func (s *side) size(ctx context.Context, o archive.Object) (int64, error) {
 	n, err := io.Copy(io.Discard, body)
 	return o.End() + max(0, n-1), err
 }
+
+func (s *side) names(ctx context.Context, prefix string) (names []string, _ error) {
+	for object, err := range s.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, object.Name)
+	}
+	return names, nil
+}
+
+func (s *side) deleteAll(ctx context.Context, names []string) error {
+	deletes := store.NewGroup(ctx)
+	for _, name := range names {
+		deletes.Go(func(ctx context.Context) error { return s.Delete(ctx, name) })
+	}
+	return deletes.Wait()
+}

@@ -44,22 +44,51 @@ func (k *keeper) verify(ctx context.Context, tenant string, end time.Time) (bool
 	if errors.Is(err, ledger.ErrNoCrawl) || pack.IsDamage(err) { // or its tenant's other checks would wait for ever
 		b.found.Damaged, err = 1, nil
 	} else if err == nil {
-		err = k.walk(b.ctx, c, after(was.After), func(it item) error {
+		err = b.addWithSources(c, was.After, func(key string) error {
 			if check.After != was.After && time.Now().After(end) {
 				return errPause
 			}
-			check.After = it.Key()
-			return b.add(c, it)
+			check.After = key
+			return nil
 		})
 	}
 	ended := err == nil
 	if err := b.end(ctx, err); err != nil {
 		return false, err
 	}
+	if ended {
+		if err := k.borrowDamage(ctx, id); err != nil {
+			return false, err
+		}
+	}
 	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged == 0 && pack.AllSealed(c.Head) {
 		k.complain(ctx, "clear a sound crawl", k.clear(ctx, id))
 	}
 	return true, k.Term.AdvanceCheck(ctx, id, tenant, check, ended)
+}
+
+// addWithSources adds a crawl's items after a key, and then what it needs of its sources. It tells reach of each item's key first.
+func (b *batch) addWithSources(c ledger.Crawl, from string, reach func(key string) error) error {
+	add := func(s source, prefix string) error {
+		b.only = s.supplies
+		return b.walk(b.ctx, s.Crawl, func(it item) (bool, error) { return prefix+it.Key() > from, nil }, func(it item) error {
+			if err := reach(prefix + it.Key()); err != nil {
+				return err
+			}
+			return b.add(s.Crawl, it)
+		})
+	}
+	if err := add(source{Crawl: c, unlisted: true}, ""); err != nil {
+		return err
+	}
+	sources, err := b.sourcesOf(b.ctx, c)
+	if pack.IsDamage(err) { // It is to an index, which is among the items.
+		err = nil
+	}
+	for i := 0; err == nil && i < len(sources); i++ {
+		err = add(sources[i], "~"+sources[i].ID) // after all keys of its own
+	}
+	return err
 }
 
 // clear lets later crawls use a sound one's pages again. A table that a reader has made is no loss: the next makes another.

@@ -72,8 +72,8 @@ func fixityMetrics(emit emitter, totals rules.FixityTotals) {
 	if totals.Filling {
 		filling = 1
 	}
-	emit(gauge, "replica_filling", "1 until the replica has the crawls that ended before it was named.", filling, nil)
-	emit(gauge, "replica_lag_seconds", "For how long the replica has been away, or behind with some crawl, if that is over a minute.", totals.Lag.Seconds(), nil)
+	emit(gauge, "replica_filling", "1 until the replica has been compared with all ended crawls, since it was named or the coordinators last convened.", filling, nil)
+	emit(gauge, "replica_lag_seconds", "For how long the replica has been away, or behind with some crawl, if that is over a few seconds.", totals.Lag.Seconds(), nil)
 }
 
 func (o *Observer) shareMetrics(emit emitter) {

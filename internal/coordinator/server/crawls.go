@@ -172,7 +172,17 @@ func (s *Server) recordIsDamaged(c ledger.Crawl) bool {
 	return c.Record == nil
 }
 
-func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *CrawlPath) (*struct{}, error) {
+type deleteCrawlInput struct {
+	CrawlPath
+	Discard bool `query:"discard" doc:"Delete a crawl whose record is damaged even if its own WARC files do not have all its pages."`
+}
+
+func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *deleteCrawlInput) (*struct{}, error) {
+	if _, err := s.owned(ctx, caller, in.ID); errors.Is(err, pack.ErrDamaged) && !in.Discard {
+		if err := s.cfg.Catalog.CheckRescuable(ctx, in.ID); err != nil {
+			return nil, err
+		}
+	}
 	return nil, s.DeleteCrawl(ctx, caller, in.ID)
 }
 

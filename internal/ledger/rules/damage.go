@@ -47,3 +47,11 @@ func (t *Tx) ForgetDamage(id string, place *wire.Ref) {
 	}
 	t.replace(keyDamage+id, rest)
 }
+
+// HasUnnamedDamage reports whether a crawl may be damaged in more objects than Damage names.
+func HasUnnamedDamage(places []*wire.Ref) bool { return len(places) == maxDamagedPlaces }
+
+// Followers returns the crawls in the ledger that have one as their base, or need records of it.
+func (s *State) Followers(id string) []string {
+	return slices.Concat(s.dependents[id], s.catalog.needers[id])
+}

@@ -147,11 +147,38 @@ func (t *Tx) CountRepairs(f *wire.Findings) {
 	t.put(keyFindings, t.fixity.findings.Plus(&wire.Findings{Restored: f.Restored, Mended: f.Mended}))
 }
 
-// SealedFiles returns those of the crawls in the ledger, whether or not the store has witnessed them.
-func (s *State) SealedFiles() map[string][]*wire.SealedFile {
-	files := maps.Clone(s.files)
-	maps.DeleteFunc(files, func(id string, _ []*wire.SealedFile) bool { return s.crawls[id] == nil })
-	return files
+// Copyables are what a crawl has for the replica.
+type Copyables struct {
+	Files    []*wire.SealedFile
+	Imported []string // the lists that lead to an import's files
+}
+
+// CopyablesOf returns those of a crawl.
+func CopyablesOf(head *wire.Head, files []*wire.SealedFile) Copyables {
+	c, state := Copyables{Files: files}, head.GetPosition().GetImport()
+	if state.GetList() != nil {
+		c.Imported = []string{state.List.Object}
+	}
+	for _, file := range state.GetOpen() {
+		c.Imported = append(c.Imported, file.Pieces.GetObject())
+	}
+	return c
+}
+
+// Equal compares files by identity, since the ledger never changes one in place.
+func (c Copyables) Equal(other Copyables) bool {
+	return slices.Equal(c.Files, other.Files) && slices.Equal(c.Imported, other.Imported)
+}
+
+// Copyables returns those of the crawls in the ledger that have any, whether or not the store has witnessed them.
+func (s *State) Copyables() map[string]Copyables {
+	all := map[string]Copyables{}
+	for id, c := range s.crawls {
+		if own := CopyablesOf(c.head, s.files[id]); !own.Equal(Copyables{}) {
+			all[id] = own
+		}
+	}
+	return all
 }
 
 // IDsFrom returns the first n crawls in the ledger from an id on.
@@ -172,9 +199,15 @@ func (s *State) DamagedCrawls() []string {
 	return ids
 }
 
-// Replica returns the cluster's, or nil, and the revision for SetReplica.
+// Replica returns the cluster's, or nil, and the revision for SetReplica. Each epoch fills it again, since any
+// may have begun from a backup, and the replica has then followed deletions of which the ledger knows nothing.
 func (s *State) Replica() (*wire.Replica, int64) {
-	return s.fixity.replica, s.stamps[keyReplica].revision
+	r := s.fixity.replica
+	if r != nil && r.Epoch != s.epoch() {
+		r = proto.CloneOf(r)
+		r.Epoch, r.Filled, r.From = s.epoch(), false, ""
+	}
+	return r, s.stamps[keyReplica].revision
 }
 
 // SetReplica replaces or deletes the record, unless it has changed since a revision.
@@ -203,6 +236,12 @@ func (s *State) SomeDebts(n int) map[string]Debt {
 		}
 	}
 	return debts
+}
+
+// OweReplica leaves a debt for a crawl of which the replica lacks something.
+func (t *Tx) OweReplica(id string) {
+	t.depend(keyDebt + id)
+	t.oweReplica(t.fixity.debts[id].GetDeleted(), id)
 }
 
 // oweReplica goes with each change to crawls that the ledger will not show afterwards. It never holds that up.
@@ -250,7 +289,8 @@ type FixityTotals struct {
 func (s *State) fixityTotals(now time.Time) FixityTotals {
 	f := &s.fixity
 	totals := FixityTotals{Damaged: len(s.DamagedCrawls()), Restored: f.findings.GetRestored(), Mended: f.findings.GetMended()}
-	totals.Filling = f.replica != nil && !f.replica.Filled
+	replica, _ := s.Replica()
+	totals.Filling = replica != nil && !replica.Filled
 	if since := f.replica.GetBehindSince(); since != 0 {
 		totals.Lag = now.Sub(time.Unix(0, since))
 	}

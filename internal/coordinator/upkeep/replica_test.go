@@ -1,0 +1,196 @@
+package upkeep_test
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// awaitNoLag goes only by what the operator sees.
+func (v *vault) awaitNoLag() {
+	v.Helper()
+	time.Sleep(10 * time.Second)
+	v.until("the replica is said to have everything", func() bool {
+		f := v.ledger.Stats().Fixity
+		return f.Lag == 0 && !f.Filling
+	})
+}
+
+func (v *vault) wholeFile(h *holder) *wire.SealedFile {
+	return must(archive.FileAt(v.ctx, v.store, must(v.catalog.Needed(v.ctx, "", h.id)).Files, 2700))
+}
+
+func TestAReplicaWithoutLagHasEverythingWhicheverCallHasFailed(t *testing.T) {
+	for nth, reached := 1, true; reached && !t.Failed(); nth++ {
+		simulateVault(t, func(v *vault) {
+			h := v.ofEveryKind("library")
+			var mu sync.Mutex
+			var calls int
+			var failing storetest.Call
+			var until time.Time
+			hook := func(call storetest.Call) (fault storetest.Fault) {
+				mu.Lock()
+				defer mu.Unlock()
+				if strings.Contains(call.Name, h.id) {
+					if calls++; calls == nth {
+						failing, until = call, time.Now().Add(20*time.Second)
+					}
+				}
+				if call.Op == failing.Op && call.Name == failing.Name && time.Now().Before(until) {
+					fault.Err = storetest.ErrInjected
+				}
+				return fault
+			}
+			v.replica, v.checked = storetest.New().View(hook), v.store.View(hook)
+			v.lead()
+			v.awaitNoLag()
+			mu.Lock()
+			reached, calls, until = calls >= nth, nth, time.Time{}
+			mu.Unlock()
+			sound := v.contents(v.store)
+			for name := range sound {
+				check(v.store.Delete(v.ctx, name))
+			}
+			if found := v.verify(h.id, "library"); !v.bothHave(sound) {
+				v.Fatalf("after call %d had failed, a check found %v", nth, found)
+			}
+			check(h.audit(0))
+		})
+	}
+}
+
+func TestAnotherEpochFillsTheReplicaAgainAndBelievesNoEmptyReceipt(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		lost, sound := v.ofEveryKind("library"), v.ofEveryKind("library")
+		all := v.awaitReplica()
+		v.stop()
+		time.Sleep(time.Second)
+		for _, o := range v.replica.Objects() {
+			if strings.Contains(o.Name, lost.id) || strings.Contains(o.Name, sound.id) {
+				check(v.replica.Delete(v.ctx, o.Name))
+			}
+			if strings.HasPrefix(o.Name, "copied/") {
+				check(store.Write(v.ctx, v.replica, o.Name, nil))
+			}
+		}
+		owed := v.wholeFile(lost).Object
+		check(v.store.Delete(v.ctx, owed))
+		r, revision := v.ledger.Replica()
+		check(v.term.Load().SetReplica(v.ctx, &wire.Replica{Store: r.Store, Claimed: true, Filled: true, Epoch: r.Epoch - 1}, revision))
+
+		v.lead()
+		v.until("all else is copied, and the lost file shows as lag", func() bool {
+			f := v.ledger.Stats().Fixity
+			return v.bothHave(v.contents(v.store)) && !f.Filling && f.Lag > time.Minute
+		})
+		v.lead()
+		for range 10 {
+			if time.Sleep(time.Second); v.ledger.Stats().Fixity.Lag < time.Minute {
+				v.Fatal("a new leader has forgotten the lag")
+			}
+		}
+		check(store.Write(v.ctx, v.store, owed, all[owed]))
+		if v.awaitNoLag(); !v.bothHave(all) {
+			v.Error("the file was not copied once it was back")
+		}
+	})
+}
+
+func TestTwoCopiesThatAreDamagedUnderOneChecksumAreCombined(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		h := v.ofEveryKind("library")
+		sound := v.awaitReplica()
+		for name := range sound {
+			for i := int64(0); i < 20 && strings.Contains(name, "shared"); i++ {
+				v.store.Corrupt(name, 100+2*i)
+				v.replica.Corrupt(name, 400+3*i)
+				v.store.Corrupt(name, 700+i)
+			}
+		}
+		if found := v.verify(h.id, "library"); found.Restored != 1 || !v.bothHave(sound) {
+			v.Errorf("the check found %v", found)
+		}
+	})
+}
+
+func TestTheReplicaRestoresRecordsAndKeepsNoneOfADeletedCrawl(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		h := v.ofEveryKind("library")
+		copied := func() bool {
+			return slices.ContainsFunc(v.replica.Objects(), func(o store.Object) bool { return strings.HasPrefix(o.Name, "ended/") })
+		}
+		v.until("the record is copied", copied)
+		for _, lost := range []bool{false, true} {
+			names, _ := v.objects("ended/segments/")
+			for _, name := range names {
+				if v.store.Corrupt(name, 0) && lost {
+					check(v.store.Delete(v.ctx, name))
+				}
+			}
+			v.forget()
+			v.until("the record is back", func() bool { return len(v.unreadable("library")) == 0 })
+		}
+		check(v.delete(v.catalog, h.id))
+		v.until("the record is gone", func() bool { return !copied() })
+	})
+}
+
+func TestDamageShowsOnExactlyTheCrawlsThatRelyOnIt(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		simulateVault(t, func(v *vault) {
+			v.lead()
+			base := v.ofEveryKind("library")
+			records := v.recordsOf(base.id)
+			next, spared := v.retired(v.finishRevisit(base.id, records[3])), v.retired(v.finishRevisit(base.id, records[0]))
+			last := v.retired(v.finishRevisit(next.id, records[3]))
+			want := []string{last.id, next.id, base.id}
+			if deleted {
+				check(v.delete(v.catalog, base.id))
+				want = want[:2]
+				time.Sleep(10 * time.Minute)
+			}
+			listed := func() (ids []string) {
+				for _, c := range must(v.catalog.Search(v.ctx, ledger.Query{Limit: 9}, catalog.Filter{Warning: crawl.WarnDamaged})).Crawls {
+					ids = append(ids, c.ID)
+				}
+				return ids
+			}
+			name := v.wholeFile(base).Object
+			sound := must(store.Read(v.ctx, v.store, name))
+			check(v.store.Delete(v.ctx, name))
+			if harmed, other := v.verify(next.id, "library"), v.verify(spared.id, "library"); harmed.Damaged != 1 || other.Damaged != 0 {
+				v.Errorf("the checks found %v and %v", harmed, other)
+			}
+			v.until("all that rely on the file are listed", func() bool { return slices.Equal(listed(), want) })
+			check(store.Write(v.ctx, v.store, name, sound))
+			v.until("none is, once it is back", func() bool { return len(listed())+v.ledger.Stats().Fixity.Damaged == 0 })
+		})
+	}
+}
+
+func TestACrawlWhosePagesLieInAnotherFolderCannotBeRescuedFromItsOwn(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		base := v.ofEveryKind("library")
+		next := v.retired(v.finishRevisit(base.id, v.recordsOf(base.id)[0]))
+		check(v.catalog.CheckRescuable(v.ctx, base.id))
+		if err := v.catalog.CheckRescuable(v.ctx, next.id); err == nil || !strings.Contains(err.Error(), archive.Folder(base.id)) {
+			v.Errorf("got %v", err)
+		}
+	})
+}
