@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/novelty"
@@ -59,7 +60,7 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	}
 	c := &p.content
 	c.segments.note(e, result.Status)
-	delete(c.fetching, digest(c.tracker.Name(e.URL)))
+	delete(c.fetching, digest(urlwords.Bare(e.URL)))
 	c.tracker.SetOverBudget(p.cfg.Memory.OverBudget())
 	page := novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links}
 	page.WithholdsCookies = len(result.Cookies) > 0 && !e.IsSeed() && !p.spec.SharesCookies()
@@ -127,10 +128,10 @@ func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
 		return postponed // Aliases have taken the room that the visit had when it was sized.
 	}
 	c, e := &p.content, t.item.Entry
+	name := urlwords.Bare(e.URL)
 	// Only a plain link or embed can be one. A redirect may be the site's way of asking for a parameter.
-	mayBeAlias := !e.IsSeed() && e.Key() == e.URL && e.Path[len(e.Path)-1] != byte(crawl.HopRedirect)
-	name := c.tracker.Name(e.URL)
-	if original, ok := c.tracker.Original(name); ok && mayBeAlias && original != e.URL {
+	mayBeAlias := name != e.URL && !e.IsSeed() && e.Key() == e.URL && e.Path[len(e.Path)-1] != byte(crawl.HopRedirect)
+	if original, ok := c.tracker.Original(e.URL); ok && mayBeAlias {
 		p.saveAlias(now, t, original)
 		return givenUp
 	}

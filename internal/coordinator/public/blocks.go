@@ -115,7 +115,7 @@ func reach(b *wire.Block) (starts []string, r rule) {
 	case b.Match == "host":
 		return []string{s.domain + ")"}, r
 	case b.Match == "exact":
-		return []string{spell(urlwords.Bare(b.Url)).String()}, r
+		return []string{spell(urlwords.Barest(b.Url)).String()}, r
 	case hasQuery:
 		for parameter := range strings.SplitSeq(query, "&") {
 			r.parameters = append(r.parameters, spell(page+"?"+parameter).query)
@@ -138,7 +138,7 @@ func (l *blockList) covers(url string, captured time.Time) bool {
 		return false
 	}
 	stamp := stampOf(captured)
-	for _, variant := range slices.Compact([]string{url, urlwords.Bare(url)}) {
+	for _, variant := range slices.Compact([]string{url, urlwords.Barest(url)}) {
 		s := spell(variant)
 		whole := s.String()
 		for _, n := range l.lengths {

@@ -11,10 +11,13 @@ import (
 // maxParameters of one URL are looked at.
 const maxParameters = 16
 
-var idleNames = strings.Fields(`phpsessid jsessionid cfid cftoken oscsid zenid
-	fbclid gclid gbraid wbraid dclid msclkid yclid twclid ttclid igshid srsltid mc_cid mc_eid _ga _gl _hsenc _hsmi mkt_tok`)
+var (
+	sessionNames, sessionPrefixes = strings.Fields("phpsessid jsessionid cftoken oscsid zenid"), []string{"aspsessionid", cookieless}
 
-var idlePrefixes = []string{"utm_", "mtm_", "pk_campaign", "pk_kwd", "pk_source", "pk_medium", "aspsessionid", cookieless}
+	trackingNames    = strings.Fields("fbclid gclid gbraid wbraid dclid msclkid yclid twclid ttclid igshid srsltid mc_cid mc_eid _ga _gl _hsenc _hsmi mkt_tok")
+	trackingPrefixes = strings.Fields(`utm_source utm_medium utm_campaign utm_term utm_content utm_id utm_name utm_referrer utm_creative utm_marketing utm_brand utm_social
+		mtm_source mtm_medium mtm_campaign mtm_keyword mtm_kwd mtm_content mtm_cid mtm_group mtm_placement pk_campaign pk_kwd pk_source pk_medium`)
+)
 
 // cookieless begins the segment in which ASP.NET keeps a session.
 const cookieless = "(s("
@@ -48,9 +51,16 @@ func Parameters(url string) iter.Seq[Parameter] {
 	}
 }
 
-// IsIdleEverywhere reports whether it is a well-known name for a session's id, or for the source of a click.
-func (p Parameter) IsIdleEverywhere() bool {
-	return slices.Contains(idleNames, p.Name) || slices.ContainsFunc(idlePrefixes, func(prefix string) bool { return strings.HasPrefix(p.Name, prefix) })
+func (p Parameter) isAmong(names, prefixes []string) bool {
+	return slices.Contains(names, p.Name) || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(p.Name, prefix) })
+}
+
+// tracks goes by more than "utm_", with which a map's utm_zone begins too.
+func (p Parameter) tracks() bool { return p.isAmong(trackingNames, trackingPrefixes) }
+
+// namesSession takes cfid for ColdFusion's only in a URL that has its other half.
+func (p Parameter) namesSession(url string) bool {
+	return p.isAmong(sessionNames, sessionPrefixes) || p.Name == "cfid" && strings.Contains(strings.ToLower(url), "cftoken=")
 }
 
 // Without returns a URL without the parameters that drop accepts.
@@ -73,5 +83,17 @@ func Without(url string, drop func(Parameter) bool) string {
 	return kept.String() + url[at:]
 }
 
-// Bare returns a URL without the parameters that are idle everywhere.
-func Bare(url string) string { return Without(url, Parameter.IsIdleEverywhere) }
+// Untracked returns a URL without the well-known parameters for the source of a click.
+func Untracked(url string) string { return Without(url, Parameter.tracks) }
+
+// Bare is Untracked, and also leaves out the well-known parameters for a session's id.
+func Bare(url string) string {
+	return Without(url, func(p Parameter) bool { return p.tracks() || p.namesSession(url) })
+}
+
+// Barest is Bare, and also leaves out what is only likely to be idle. It may serve to hide a page, but never to show one for another.
+func Barest(url string) string {
+	return Without(url, func(p Parameter) bool {
+		return p.tracks() || p.namesSession(url) || p.isAmong([]string{"cfid"}, []string{"utm_", "mtm_"})
+	})
+}

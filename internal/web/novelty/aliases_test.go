@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 )
 
 // forum has forty topics. mark writes a session into a link, and a request in which find sees none begins a new one.
@@ -42,6 +44,37 @@ func checkAliases(t *testing.T, c *trial) {
 	}
 }
 
+func hasNoAliases(t *testing.T, c *trial) {
+	for alias, original := range c.aliases {
+		t.Fatalf("%s stands for %s", alias, original)
+	}
+}
+
+func TestPagesThatLookAlikeMakeNoParameterIdle(t *testing.T) {
+	for _, name := range []string{"revision", "sid", "cfid", "utm_zone"} {
+		at := func(page, value int) string {
+			return fmt.Sprintf("/p/%d?%s=%016x", page, name, mix(uint64(page), uint64(value+1)))
+		}
+		specimen{name, home(func(r request) answer {
+			var page int
+			if fmt.Sscanf(r.Path, "/p/%d", &page); page < 20 {
+				return answer{title: "Policy", extra: prose(page)}
+			}
+			return answer{title: "Policy", extra: prose(r.RequestURI()), real: r.RequestURI()}
+		}, each(0, 120, func(i int) string { return at(i/4, i%4) })...), 40, 121}.check(t, hasNoAliases)
+	}
+}
+
+func TestTheNoticeOfAnExpiredSessionStandsForNoPage(t *testing.T) {
+	links := slices.Concat(series("/record;jsessionid=OLD?id=%d", 0, 20), series("/record;jsessionid=NEW?id=%d", 0, 20), series("/record?id=%d", 0, 20))
+	specimen{"records", home(func(r request) answer {
+		if strings.Contains(r.Path, "OLD") {
+			return answer{title: "Your session has expired"}
+		}
+		return answer{title: "Record", extra: prose(r.text("id")), real: r.RequestURI()}
+	}, links...), 40, 61}.check(t, hasNoAliases)
+}
+
 func TestPagesAreNotFetchedAgainForEachSession(t *testing.T) {
 	hex := func(r request) string { return token(r, hexDigits, 32) }
 	mixed := func(r request) string { return token(r, base64URL, 20) }
@@ -61,17 +94,25 @@ func TestPagesAreNotFetchedAgainForEachSession(t *testing.T) {
 		}),
 		"in a folder": forum(`S\((\w+)`, func(path, query, session string) string { return "/(S(" + session + "))" + path + "?" + query }, hex),
 	} {
-		specimen{name, s, 40, 160}.check(t, checkAliases)
+		if slices.Contains([]string{"PHPSESSID", "after a semicolon", "in a folder"}, name) {
+			specimen{name, s, 40, 160}.check(t, checkAliases)
+		} else {
+			specimen{name, s, 40, 4000}.check(t, hasNoAliases)
+		}
 	}
 }
 
 func TestPagesAreNotFetchedAgainForEachSource(t *testing.T) {
-	for format, most := range map[string]int64{"utm_source=related&utm_content=%d": 41, "fbclid=x%d": 41, "herkunft=story-%d": 160, "ref=%d": 400, "src=rel&pos=s%d": 160} {
+	for format, most := range map[string]int64{"utm_source=related&utm_content=%d": 41, "fbclid=x%d": 41, "herkunft=story-%d": 801, "ref=%d": 801, "src=rel&pos=s%d": 801} {
+		check := checkAliases
+		if most > 41 {
+			check = hasNoAliases
+		}
 		specimen{format, func(r request) answer {
 			var n int
 			fmt.Sscanf(r.Path, "/story/%d", &n)
 			return answer{title: r.Path, real: r.Path, links: each(1, 21, func(i int) string { return fmt.Sprintf("/story/%d?"+format, (n+i)%40, n) })}
-		}, 41, most}.check(t, checkAliases)
+		}, 41, most}.check(t, check)
 	}
 }
 
@@ -130,7 +171,7 @@ func TestANameLacksOnlyIdleParameters(t *testing.T) {
 		"/utm_source=x?q=utm_source&sid=1234": "/utm_source=x?q=utm_source&sid=1234",
 		"/a?":                                 "/a?",
 	} {
-		if got := New(nil).Name("http://a.test" + url); got != "http://a.test"+want {
+		if got := urlwords.Bare("http://a.test" + url); got != "http://a.test"+want {
 			t.Errorf("%s has the name %s, want %s", url, got, want)
 		}
 	}

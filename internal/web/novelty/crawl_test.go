@@ -107,7 +107,7 @@ func run(t testing.TB, s site, m mode, most int64) *trial {
 		e := c.queue[i]
 		c.queue[i] = c.queue[0]
 		c.queue = c.queue[1:]
-		if original, ok := c.tracker.Original(c.tracker.Name(e.URL)); ok {
+		if original, ok := c.tracker.Original(e.URL); ok {
 			c.aliases[e.URL] = original
 			continue
 		}

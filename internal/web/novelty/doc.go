@@ -13,7 +13,7 @@
 // is spent, it loses the links of those kinds that have lately led only to barren pages. So a calendar loses its further
 // months, and keeps a link to an event. Nothing is ever taken from a fresh page.
 //
-// The same sketches show which parameters of a site's URLs change nothing (aliases.go), and which pages are those of a
+// The Tracker also knows the other names of saved pages (aliases.go), and which pages are those of a
 // bot filter (filters.go).
 //
 // All memory is bounded, and forgetting only makes pages look fresh. The package does no I/O, and reads no clock.

@@ -181,7 +181,7 @@ func (t *Tracker) sift(p *page) (_ crawl.Links, dropped int64) {
 		}
 		key := p.key(linkKey, xxh3.Hash(link.URL))
 		if !t.marks.has(key) && !isInEdition(link.URL, edition) && !t.admit(p, link.URL) {
-			if _, saved := t.Original(string(link.URL)); !saved && !isTwin(link.URL, p.Entry.URL, edition) {
+			if saved, _ := t.savedAs(string(link.URL)); saved != string(link.URL) && !isTwin(link.URL, p.Entry.URL, edition) {
 				dropped++
 			}
 			return true

@@ -164,6 +164,9 @@ func (s *Sketcher) OfExport(url string, text []byte) Sketch {
 	return file.encode()
 }
 
+// minSessionBytes is the least that a session's id has.
+const minSessionBytes = 12
+
 // Link takes a URL that the page refers to, whether or not that is in scope.
 func (s *Sketcher) Link(url []byte, hop crawl.Hop) {
 	if len(url) > crawl.MaxURLBytes {

@@ -23,7 +23,7 @@ const (
 // A Tracker is one crawl's memory of what its sites have shown. It is not safe for concurrent use.
 type Tracker struct {
 	marks     markSet // all that has been seen
-	scores    scores  // of families, kinds of link, and parameters
+	scores    scores  // of families, and kinds of link
 	originals notes   // see aliases.go; and the trails of pages that have lost links
 
 	host string // the latest
@@ -59,7 +59,7 @@ const (
 	spentKey
 	stepsKey
 	newShapesKey
-	parameterKey
+	sessionsKey
 	witnessKey
 	editionKey
 	hostKey

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
@@ -101,7 +102,7 @@ func judgeAnything(t *testing.T, ref, link string, data []byte) {
 	if verdict := tracker.Judge(page); verdict.Dropped > 0 && len(data) < 500 {
 		t.Errorf("%q lost links", url)
 	}
-	if name := tracker.Name(url); len(name) > len(url) || weburl.Origin(name) != weburl.Origin(url) {
+	if name := urlwords.Bare(url); len(name) > len(url) || weburl.Origin(name) != weburl.Origin(url) {
 		t.Errorf("%q has the name %q", url, name)
 	}
 	page.Sketch, page.Entry.Details = data, crawl.Details("").With(crawl.Trail, string(data))
