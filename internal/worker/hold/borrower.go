@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 
 	"github.com/harborlight/fairshare/internal/partition"
-	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -38,9 +37,6 @@ const (
 
 	// maxExchangeLinkBytes bounds the links in one exchange, beyond those of its first page.
 	maxExchangeLinkBytes = 8 << 20
-	// A page's links are checked for repeats if they are at most maxDedupBytes, which
-	// takes well under a turn at the CPU.
-	maxDedupBytes = 64 << 10
 )
 
 // A borrower runs one loan of another worker's visits. It is the sink of its pipeline.
@@ -64,8 +60,7 @@ type borrower struct {
 	ends        []endedVisit
 	latency     time.Duration // of the quickest among the latest ends; zero if one of them failed or made no request
 	unstored    []pipeline.Page
-	repeats     *frontier.Repeats // among the links of unstored, which the holder hears in order
-	storing     bool              // some pages are between unstored and stored
+	storing     bool // some pages are between unstored and stored
 	stored      []storedPages
 }
 
@@ -94,7 +89,7 @@ func (s *storedPages) add(page pipeline.Page) {
 func newBorrower(cfg *Config, grant *wire.Grant) *borrower {
 	b := &borrower{
 		driver: newDriver(cfg, grant.Crawl), loan: cfg.Session.UniqueName(), holderAddress: grant.HolderAddress,
-		sentAway: wait.NewSignal(), repeats: frontier.NewRepeats(),
+		sentAway: wait.NewSignal(),
 	}
 	b.permit = session.NewPermit(b.ctx)
 	b.openPipeline(pipeline.Options{
@@ -145,10 +140,6 @@ func (b *borrower) Deliver(page pipeline.Page) {
 		b.stored = append(b.stored, alone)
 		b.wake.Raise()
 		return
-	}
-	if page.LinkBytes() <= maxDedupBytes {
-		page.Result.Links = b.repeats.Drop(page.Result.Links, page.Depth)
-		page.LinksCharge.Resize(page.LinkBytes())
 	}
 	b.unstored = append(b.unstored, page)
 	if b.hurry || b.windingDown || shouldFlush {

@@ -208,19 +208,20 @@ func TestBorrowerThatCannotStoreALargePageGivesTheLoanUp(t *testing.T) {
 	})
 }
 
-func TestBorrowerPassesALinkOnAgainForAPageThatADeeperOneHasOvertaken(t *testing.T) {
+// A later page may be a shorter way, and the holder may have cut the first one's links as a trap's.
+func TestBorrowerPassesOnEveryLinkOfEveryPage(t *testing.T) {
 	withCrawls(t, func(t *testing.T, c *Crawls, _ *storetest.Store) {
 		b := newBorrower(c.cfg, &wire.Grant{Crawl: "c", Weight: 1})
 		defer b.pipeline.Close()
 		var links crawl.LinksBuilder
 		links.Add([]byte("http://a.test/x"), crawl.HopLink)
-		for _, depth := range []uint32{2, 1} {
+		for range 2 {
 			b.Deliver(pipeline.Page{
-				Result: &wire.Result{Links: links.Links()}, Run: pack.Run{Records: []byte("page")}, LinksCharge: b.pipeline.Reserve(0), Depth: depth,
+				Result: &wire.Result{Links: links.Links()}, Run: pack.Run{Records: []byte("page")}, LinksCharge: b.pipeline.Reserve(0),
 			})
 		}
 		if len(b.unstored[1].Result.Links) == 0 {
-			t.Error("the shorter way to the link is lost")
+			t.Error("the second page has lost its link")
 		}
 	})
 }

@@ -150,9 +150,6 @@ func (p *Pipeline) process(r *response) {
 	if r.terms.Spec.OnlyNew != nil || records.isLarge() { // These wait for the store.
 		r.cpu.Leave()
 	}
-	if r.terms.Spec.Scope.MindsDepth() {
-		page.Depth = r.task.Depth
-	}
 	if records.body == nil {
 		r.Close()
 	}

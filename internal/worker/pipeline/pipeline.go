@@ -57,7 +57,6 @@ type Page struct {
 	Result   *wire.Result
 	pack.Run              // its records, if they are small
 	Spans    []*wire.Span // where Sink.Upload has stored them, if they are not
-	Depth    uint32       // zero unless the crawl minds depths
 
 	// The sink releases each charge when it no longer holds that part in memory.
 	RecordsCharge, LinksCharge *memory.Charge
