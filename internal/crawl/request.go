@@ -42,9 +42,9 @@ const (
 	PutOff        Detail = 20 // how often the request has left the frontier unsaved, to come back later. Each time it has another key
 	Spared        Detail = 21 // an embed whose URL was first queued as a link, and dropped. It has another key
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
-	HTTP2         Detail = 23 // it is to be made by HTTP/2, since HTTP/1.1 seems to be refused
-	EndedAt       Detail = 24 // the sizes of earlier bodies that a proxy may have cut short
 	NoSignOn      Detail = 40 // it is no sign-on service, since it answered its user with something else than a redirect
+	Trial         Detail = 23 // by which protocol it is to be made, since the other seems to be refused
+	EndedAt       Detail = 24 // the sizes of earlier bodies that may have been cut short
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
 )
 

@@ -85,8 +85,8 @@ type Request struct {
 	AnyCertificate bool
 	// HeadOnly makes it a HEAD, which asks caches to pass it on.
 	HeadOnly bool
-	// HTTP2 offers that protocol, which a client otherwise does only once it has seen the need. See Exchange.PrefersHTTP2.
-	HTTP2 bool
+	// Trial is the NextTrial of the last response for this URL, if any.
+	Trial string
 	// AsPage prefers HTML, as a browser does when it follows a link.
 	AsPage bool
 	// SampleLive cuts a response short that has no end. See Exchange.Live.
@@ -277,7 +277,8 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	reusable, err = x.readBody(reader, reader.beginSample(x, maxBodyBytes))
 	elapsed := time.Since(sending)
 	x.Took = min(max(elapsed+elapsed/50-conn.roundTrip(), 0), elapsed) // This round trip may have been shorter than the few that are known.
-	x.closedByProxy = conn.proxied && x.framing.left == untilClose && (conn.records == nil || conn.records.ended)
+	x.endedByClose = x.framing.left == untilClose && !x.byHTTP2
+	x.closedByProxy = conn.proxied && x.endedByClose && (conn.records == nil || conn.records.ended)
 	x.Live = reader.tookSample(x)
 	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.
 		return false, errOutOfStep

@@ -25,6 +25,11 @@ func (x *Exchange) EndIsUnknown() bool {
 	return !x.EndsItsPage() && !endsAsAFile(bytes.TrimSpace(content))
 }
 
+// MayEndEarly reports whether nothing but the end of its connection says that the body is whole, with or without a proxy.
+func (x *Exchange) MayEndEarly() bool {
+	return x.endedByClose && x.Truncated == "" && len(x.codings()) == 0 && !x.EndsItsPage()
+}
+
 // EndsItsPage reports whether a body has come as far as the last tag of a page.
 func (x *Exchange) EndsItsPage() bool {
 	const lastTag, reach = "</html>", 1 << 10 // Comments may follow it.

@@ -34,13 +34,14 @@ type Exchange struct {
 	Status    int
 	Truncated string // empty if the response is whole
 	Live      bool   // it is truncated because it has no end, so another try would bring no more
-	// PrefersHTTP2 is set if the response may only be the site's way of refusing HTTP/1.1.
-	PrefersHTTP2 bool
+	// NextTrial is set if the response may only be the site's way of refusing its protocol. A request with that Trial goes by the other.
+	NextTrial string
 
 	sent          []byte // the request
 	headOnly      bool   // it is a HEAD
 	forwarded     bool   // by our proxy
 	byHTTP2       bool
+	endedByClose  bool    // its body ended with its connection
 	closedByProxy bool    // its body ended with a connection that the site is not known to have closed
 	head          string  // status line, fields and the empty line
 	framing       framing // at the start of the body

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -61,13 +63,61 @@ func TestASiteThatTurnsHTTP1AwayGetsTheNextRequestByHTTP2(t *testing.T) {
 		}, "h2", "http/1.1")
 		_, proxied, _ := behindProxy(t, "200 OK", site.Listener.Addr().String())
 		for url, client := range map[string]*Client{site.URL + "/": direct, "https://public.test/": proxied} {
+			var next string
 			if x, err := client.Do(t.Context(), Request{URL: url}); err == nil {
-				if x.Close(); x.Protocol() != "http/1.1" || x.PrefersHTTP2 == (status == 503) {
-					t.Errorf("%d: it came by %s, and prefers HTTP/2: %v", status, x.Protocol(), x.PrefersHTTP2)
+				next = x.NextTrial
+				if x.Close(); x.Protocol() != "http/1.1" || (next != "") == (status == 503) {
+					t.Errorf("%d: it came by %s, and the next trial is %q", status, x.Protocol(), next)
 				}
 			}
-			if x, got := contentOf(t, client, Request{URL: url}); got != "the page" || x.Protocol() != "h2" || requests.Swap(0) != 2 {
+			if x, got := contentOf(t, client, Request{URL: url, Trial: next}); got != "the page" || x.Protocol() != "h2" || requests.Swap(0) != 2 {
 				t.Errorf("%d at %s: got %q by %s", status, url, got, x.Protocol())
+			}
+		}
+	}
+}
+
+// statusAfterTrials asks for a URL as a crawl does, until an answer stands.
+func statusAfterTrials(t *testing.T, client *Client, url string) int {
+	req := Request{URL: url}
+	for range 5 {
+		x, err := client.Do(t.Context(), req)
+		if err == nil {
+			x.Close()
+		}
+		switch {
+		case err == nil && x.NextTrial != "":
+			req.Trial = x.NextTrial
+		case err != nil || x.Status == 503:
+			req.NewConnection = true
+		default:
+			return x.Status
+		}
+	}
+	return 0
+}
+
+func TestNoAnswerCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
+	for served, refusals := range map[int][]int{1: {0, 400, 403, 421, 503, 505}, 2: {0, 403, 426, 503, 505}} {
+		for _, refusal := range refusals {
+			for _, statuses := range [][]int{{403, 200, 200}, {302, 200, 403, 200}, {404, 200, 403, 200, 403, 403, 302, 200}} {
+				site, client, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+					status, _ := strconv.Atoi(r.URL.Path[1:])
+					if r.ProtoMajor != served {
+						status = refusal
+					}
+					if status == 0 {
+						panic(http.ErrAbortHandler)
+					}
+					http.Redirect(w, r, "/elsewhere", status)
+				}, "h2", "http/1.1")
+				var got []int
+				for _, status := range statuses {
+					got = append(got, statusAfterTrials(t, client, site.URL+"/"+strconv.Itoa(status)))
+				}
+				if !slices.Equal(got, statuses) {
+					t.Errorf("HTTP/%d serves %v and the other gives %d: got %v", served, statuses, refusal, got)
+				}
 			}
 		}
 	}
@@ -76,7 +126,7 @@ func TestASiteThatTurnsHTTP1AwayGetsTheNextRequestByHTTP2(t *testing.T) {
 func TestARefusalStandsWhereThereIsNoHTTP2AndCostsOneHandshake(t *testing.T) {
 	site, client, conns := secureSite(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(403) }, "http/1.1")
 	for range 3 {
-		if x, _ := contentOf(t, client, Request{URL: site.URL + "/"}); x.PrefersHTTP2 {
+		if x, _ := contentOf(t, client, Request{URL: site.URL + "/"}); x.NextTrial != "" {
 			t.Error("it is to be asked for again")
 		}
 	}
@@ -109,7 +159,7 @@ func TestHTTP2GivesWholeBodiesAsWholeAndCutOnesAsCut(t *testing.T) {
 		{"/", "a=1", "a=1", "", 0, 1}, {"/", "", "", "", 0, 1}, {"/", long, long, "", 0, 1}, {"/large", "", large, "", 0, 1},
 		{"/large", "", "01234", TruncatedLength, 5, 1}, {"/cut", "a=1", "a=1", TruncatedDisconnect, 0, 2},
 	} {
-		x, got := contentOf(t, client, Request{URL: site.URL + c.path, Cookie: c.cookie, MaxBodyBytes: c.limit, HTTP2: true})
+		x, got := contentOf(t, client, Request{URL: site.URL + c.path, Cookie: c.cookie, MaxBodyBytes: c.limit, Trial: trial{1, 403, true}.String()})
 		if got != c.want || x.Truncated != c.truncated || !strings.HasPrefix(x.Head(), "HTTP/1.1 200 OK\r\n") || conns.Load() != c.conns {
 			t.Errorf("%s: got %.20q, truncated by %q, on connection %d, after %q", c.path, got, x.Truncated, conns.Load(), x.Head())
 		}

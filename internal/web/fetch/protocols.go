@@ -1,11 +1,13 @@
 package fetch
 
 // Only HTTP/1.1 can be archived byte for byte, so a line begins with that. Browsers prefer HTTP/2, and some sites therefore turn
-// all others away, or send them elsewhere. A line that meets what may be such an answer goes over to HTTP/2, if the site offers it.
+// all others away, or send them elsewhere. Others again refuse our HTTP/2. So a URL that gets what may be a refusal is asked for by
+// the other protocol too, and the better answer stands. A line changes its protocol only for one that has served a page.
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,9 +28,29 @@ type habit uint8
 const (
 	unknownHabit habit = iota
 	servesHTTP1        // some URLs, at least
-	lacksHTTP2
+	lacksHTTP2         // it is not offered, or gives no answer
 	getsHTTP2
+	lacksHTTP1
 )
+
+// A trial is what has become of the earlier requests for one URL. It travels with the URL, since any worker may make the next.
+type trial struct {
+	requests    int
+	firstStatus int
+	nextByHTTP2 bool
+}
+
+func (t trial) String() string { return fmt.Sprint(t.requests, t.firstStatus, t.nextByHTTP2) }
+
+func parseTrial(text string) (t trial) {
+	if text == "" {
+		return t
+	}
+	if _, err := fmt.Sscan(text, &t.requests, &t.firstStatus, &t.nextByHTTP2); err != nil {
+		return trial{}
+	}
+	return t
+}
 
 // Protocol returns the one by which the response came, as WARC-Protocol names it.
 func (x *Exchange) Protocol() string {
@@ -48,27 +70,33 @@ func (c *Client) habitOf(l line) (known habit) {
 
 // exchangeByHabit chooses the protocol for a request, and learns from its outcome.
 func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) error {
-	l := req.line()
+	l, tried := req.line(), parseTrial(req.Trial)
 	was, to := c.habitOf(l), l
-	to.offersHTTP2 = was == getsHTTP2 || req.HTTP2 && was != lacksHTTP2
+	onTrial := tried.requests > 0 && was != lacksHTTP2 && was != lacksHTTP1
+	if to.offersHTTP2 = was == getsHTTP2 || was == lacksHTTP1; onTrial {
+		to.offersHTTP2 = tried.nextByHTTP2
+	}
 	err := c.exchange(ctx, req, to, x)
 	x.Duration = time.Since(x.Began)
-	now, suspect := was, was == unknownHabit || req.NewConnection // That is set when a URL is tried again.
-	switch {
-	case was == lacksHTTP2, ctx.Err() != nil:
-	case err != nil && (CauseOf(err) != BadAnswer || errors.Is(err, ErrWithheld) || errors.As(err, new(Located))):
-	case err != nil && to.offersHTTP2:
-		now = unknownHabit
-	case err != nil && suspect, x.byHTTP2:
-		now = getsHTTP2
-	case err != nil:
-	case to.offersHTTP2:
-		now = lacksHTTP2
-	case x.mayRefuseHTTP1(was), crawl.IsTrouble(x.Status) && suspect: // Trouble is tried again anyway.
-		now = c.offerHTTP2(ctx, l)
-		x.PrefersHTTP2 = now == getsHTTP2 && x.mayRefuseHTTP1(was)
-	case x.Status/100 != 3:
-		now = servesHTTP1
+	if !isHTTPS(l.origin) || ctx.Err() != nil || err != nil && !x.mayBeProtocolsFault(err) {
+		return err
+	}
+	now, failed := was, err != nil || crawl.IsTrouble(x.Status) && !isRefusal(x.Status)
+	switch again := req.NewConnection; { // That is set when a URL is tried again.
+	case failed && onTrial:
+		if again && tried.requests == 1 && !namesProtocol(tried.firstStatus) {
+			now = lacking(to.offersHTTP2)
+		}
+	case failed && to.offersHTTP2:
+		if err != nil || again {
+			now = unknownHabit
+		}
+	case failed:
+		if was != lacksHTTP2 && (was == unknownHabit || again) {
+			now = getsHTTP2 // If that is refused, a trial leads back.
+		}
+	default:
+		now = c.judgeAnswer(ctx, l, to.offersHTTP2, was, tried, x)
 	}
 	if now != was {
 		l.origin = strings.Clone(l.origin)
@@ -77,12 +105,57 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 	return err
 }
 
-// mayRefuseHTTP1 takes an ordinary redirect at its word, once the site has served something.
-func (x *Exchange) mayRefuseHTTP1(known habit) bool {
+func lacking(http2 bool) habit {
+	if http2 {
+		return lacksHTTP2
+	}
+	return lacksHTTP1
+}
+
+// mayBeProtocolsFault is false if the site was not reached. One that speaks HTTP/2 may also refuse that by silence.
+func (x *Exchange) mayBeProtocolsFault(err error) bool {
+	return (CauseOf(err) == BadAnswer || x.byHTTP2) && !errors.Is(err, ErrWithheld) && !errors.As(err, new(Located))
+}
+
+// judgeAnswer returns the line's habit after a response, and sets the response's NextTrial unless it stands.
+func (c *Client) judgeAnswer(ctx context.Context, l line, offered bool, was habit, tried trial, x *Exchange) habit {
+	switch {
+	case was == lacksHTTP2, was == lacksHTTP1:
+	case offered && !x.byHTTP2:
+		return lacksHTTP2
+	case !offered && x.byHTTP2: // The handshake allowed nothing else.
+		return lacksHTTP1
+	case tried.requests == 0 && x.mayRefuseProtocol(was):
+		if !x.byHTTP2 && !c.speaksHTTP2(ctx, l) {
+			return lacksHTTP2
+		}
+		x.NextTrial = trial{1, x.Status, !x.byHTTP2}.String()
+	case tried.requests == 1 && isRefusal(x.Status) && x.Status != tried.firstStatus && !namesProtocol(tried.firstStatus):
+		x.NextTrial = trial{2, tried.firstStatus, !x.byHTTP2}.String()
+	case x.Status/100 == 3, isRefusal(x.Status):
+	case !x.byHTTP2:
+		return servesHTTP1
+	case x.Status/100 != 2:
+	case was == servesHTTP1: // It may be this one URL that needs it.
+		return unknownHabit
+	default:
+		return getsHTTP2
+	}
+	return was
+}
+
+func namesProtocol(status int) bool {
+	return status == http.StatusUpgradeRequired || status == http.StatusHTTPVersionNotSupported
+}
+
+func isRefusal(status int) bool {
+	return namesProtocol(status) || slices.Contains([]int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotAcceptable, http.StatusMisdirectedRequest}, status)
+}
+
+// mayRefuseProtocol takes an ordinary redirect at its word, once the site has served something.
+func (x *Exchange) mayRefuseProtocol(known habit) bool {
 	if x.Status/100 != 3 {
-		return slices.Contains([]int{
-			http.StatusBadRequest, http.StatusForbidden, http.StatusNotAcceptable, http.StatusMisdirectedRequest, http.StatusUpgradeRequired, http.StatusHTTPVersionNotSupported,
-		}, x.Status)
+		return isRefusal(x.Status)
 	}
 	target, err := weburl.Resolve(x.URL, x.Header("Location"))
 	place := func(url string) string {
@@ -92,21 +165,19 @@ func (x *Exchange) mayRefuseHTTP1(known habit) bool {
 	return err == nil && place(target) != place(x.URL) && (known == unknownHabit || mentions(place(target), "browser", "unsupported", "upgrade", "legacy", "http1", "http2"))
 }
 
-// offerHTTP2 finds out whether a site speaks that, without a request. It keeps the connection for the next.
-func (c *Client) offerHTTP2(ctx context.Context, l line) habit {
+// speaksHTTP2 finds that out without a request. It keeps the connection for the next.
+func (c *Client) speaksHTTP2(ctx context.Context, l line) bool {
 	ctx, cancel := context.WithTimeout(ctx, ConnectTimeout)
 	defer cancel()
 	l.origin, l.offersHTTP2 = strings.Clone(l.origin), true
 	conn, err := c.dialer.connectOnce(ctx, l, c.dialer.secure, nil)
 	switch {
-	case errors.Is(err, errConnect), isTimeout(err): // That may pass, so the next request finds out.
 	case err != nil:
-		return lacksHTTP2
+		return errors.Is(err, errConnect) || isTimeout(err) // That may pass, so the next request finds out.
 	case conn.http2 == nil:
 		conn.close()
-		return lacksHTTP2
-	default:
-		c.idle.put(conn)
+		return false
 	}
-	return getsHTTP2
+	c.idle.put(conn)
+	return true
 }

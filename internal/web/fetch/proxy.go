@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -134,6 +135,10 @@ func proxyAnswered(status int) error {
 // pages, but each must sign what it forwards (RFC 9110, 7.6.3). So an error that shows neither is not saved.
 func (x *Exchange) checkForwarded() error {
 	if x.Status < http.StatusBadRequest {
+		// Squid can deny by a redirect to a notice. One from a site's own Squid has passed two proxies.
+		if x.Status/100 == 3 && x.Header("X-Squid-Error") != "" && !strings.Contains(strings.Join(slices.Collect(x.Headers("Via")), ","), ",") {
+			return fmt.Errorf("%w with %d", errProxyRefuses, x.Status)
+		}
 		return nil
 	}
 	server := strings.ToLower(x.Header("Server"))

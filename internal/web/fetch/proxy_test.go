@@ -99,6 +99,9 @@ func TestSecureSitesAreReachedThroughATunnel(t *testing.T) {
 func TestAProxysOwnPageIsNeverTheSites(t *testing.T) {
 	const saved = Cause(-1)
 	for answer, want := range map[string]Cause{
+		"302 Found\r\nVia: 1.1 proxy\r\nX-Squid-Error: 403 Access Denied":           BadAnswer,
+		"302 Found\r\nVia: 1.1 site, 1.1 proxy\r\nX-Squid-Error: 403 Access Denied": saved,
+
 		"404 Not Found":                      saved,
 		"403 Forbidden\r\nVia: 1.1 proxy":    saved,
 		"503 Busy\r\nRetry-After: 5":         saved,

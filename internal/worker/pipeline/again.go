@@ -28,8 +28,8 @@ func askAgain(r *response) *wire.Result {
 	case r.isPrivate:
 		return again(details.With(crawl.NoSignOn, "1"))
 	case details.Get(crawl.Method) != "" && r.Status < http.StatusBadRequest: // It may have changed something.
-	case r.PrefersHTTP2 && details.Get(crawl.HTTP2) == "":
-		return again(details.With(crawl.HTTP2, "1"))
+	case r.NextTrial != "" && !r.task.LastTry:
+		return again(details.With(crawl.Trial, r.NextTrial))
 	case details.Get(crawl.HeldHeaders) != "" && (r.Status/100 != 2 || r.BodySize() == 0) && r.Status != http.StatusTooManyRequests && r.Status <= http.StatusInternalServerError:
 		return again(details.With(crawl.ScriptHeaders, details.Get(crawl.HeldHeaders)).With(crawl.HeldHeaders, ""))
 	case details.Get(crawl.InnerCookies) == partition.InnerCookiesKept && r.wantsCookies():
@@ -38,7 +38,7 @@ func askAgain(r *response) *wire.Result {
 		return result
 	case r.Status/100 != 2, len(sizes) == maxUnknownEnds:
 	case len(sizes) > 0 && !slices.ContainsFunc(sizes, r.isShorterThan):
-	case r.EndIsUnknown():
+	case r.EndIsUnknown(), r.task.Robots && r.MayEndEarly(): // Rules that are cut off would allow what they forbid.
 		return again(details.With(crawl.EndedAt, strings.Join(append(sizes, strconv.FormatInt(r.BodySize(), 10)), " ")))
 	}
 	return nil

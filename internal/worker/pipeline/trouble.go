@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -49,10 +50,10 @@ func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool 
 
 // lacksNoRule reports whether a robots.txt ends with a whole line, and is too few bytes short of its length to forbid anything more.
 func lacksNoRule(x *fetch.Exchange) bool {
-	if missing := x.Missing(); missing == 0 || missing >= int64(len("Disallow:")) || x.Header("Content-Encoding") != "" {
+	if missing := x.Missing(); missing == 0 || missing >= int64(len("Disallow:")) || x.Header("Content-Encoding") != "" || x.BodySize() > robots.MaxBytes {
 		return false
 	}
-	body, err := io.ReadAll(x.Body()) // It has at most robots.MaxBytes.
+	body, err := io.ReadAll(x.Body())
 	return err == nil && (len(body) == 0 || body[len(body)-1] == '\n')
 }
 

@@ -263,7 +263,9 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	if !task.Robots && !task.Head {
 		request.Script = crawl.Details(task.Details)
 	}
-	request.HTTP2 = crawl.Details(task.Details).Get(crawl.HTTP2) != "" && !task.LastTry // A refusal is better than no answer.
+	if !task.LastTry { // A refusal is better than no answer.
+		request.Trial = crawl.Details(task.Details).Get(crawl.Trial)
+	}
 	if spec.UserAgent != "" {
 		request.UserAgent = spec.UserAgent + " crawl/" + p.opts.Crawl
 	}
@@ -272,6 +274,9 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	}
 	if task.Robots {
 		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
+		if !v.terms.IsRobotsFile(task.Url) {   // A redirect has led to what may be a page, for which this record will stand too.
+			request.MaxBodyBytes = max(robots.MaxBytes, spec.Limits.MaxBodyBytes)
+		}
 		request.Headers = request.Headers.Unconditional()
 	}
 	if timeout := time.Duration(task.TimeoutNs); timeout > 0 {
