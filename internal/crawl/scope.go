@@ -112,13 +112,17 @@ func (s *Scope) At(page Entry) *Scope {
 		return s
 	}
 	linked := s.retry != nil || strings.HasSuffix(page.Path, string(HopLink))
-	if !page.IsSeed() && (!linked || s.matcher.Match(s.include, []byte(page.URL))) {
+	guessed := s.rules.TrySitemap && page.URL == GuessedSitemap(page.URL)
+	if !page.IsSeed() && (!linked || guessed || s.matcher.Match(s.include, []byte(page.URL))) {
 		return s // Something else than a seed may have let it in.
 	}
 	other := *s
 	other.page = s.SeedKey(page.URL)
 	return &other
 }
+
+// GuessedSitemap returns the URL that try_sitemap adds for a seed, whether or not it is in scope.
+func GuessedSitemap(seed string) string { return weburl.Origin(seed) + "/sitemap.xml" }
 
 // SeedKey returns what the scope's kind keeps of a seed: its URL, folder or host, or nothing.
 func (s *Scope) SeedKey(url string) string {
@@ -201,7 +205,10 @@ func (s *Scope) checkWay(from Entry, url []byte, hop Hop) Skip {
 	case s.isAction(from, url, hop):
 		return SkipAction
 	}
-	return checkPath(url)
+	if skip := checkPath(url); skip != "" && (s.rules.SkipTraps || s.rules.IsEarlier()) && !endsItsWay(from, url, hop) {
+		return skip
+	}
+	return ""
 }
 
 func (s *Scope) reaches(from Entry, url []byte, hop Hop) bool {

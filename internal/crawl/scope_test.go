@@ -73,11 +73,6 @@ func TestScopeRules(t *testing.T) {
 		{"L" + strings.Repeat("ER", 10), HopLink, home, ""},
 		{"", HopLink, home + strings.Repeat("a", 2048-len(home)), ""},
 		{"", HopEmbed, home + strings.Repeat("a", 2049-len(home)), SkipLength},
-		{"", HopLink, home + "1/2/3/4/5/6/7/8/9/10/11/12/13/14/15/16/17/18/19/20/?a/b", ""},
-		{"", HopLink, home + "1/2/3/4/5/6/7/8/9/10/11/12/13/14/15/16/17/18/19/20/21", SkipSegments},
-		{"", HopLink, home + "a/b/a/b/a/b?/a/a", ""},
-		{"", HopLink, home + "a/b/a/b/a/b/a", SkipRepeats},
-		{"", HopRedirect, home + "a/a/a/a", SkipRepeats},
 	} {
 		from := Entry{Path: c.path, Depth: uint32(strings.Count(c.path, "L"))}
 		if _, got := scope.check(from, []byte(c.url), c.hop); got != c.want {
@@ -89,6 +84,45 @@ func TestScopeRules(t *testing.T) {
 	}
 	if _, got := newScope(t, func(r *ScopeRules) { r.Embeds = false }).check(Entry{}, []byte(home), HopEmbed); got != SkipScope {
 		t.Error("an embed is fetched although embeds are off")
+	}
+}
+
+func TestLongAndRepeatingPathsCostNoEmbedAndNothingWithoutSkipTraps(t *testing.T) {
+	const home, twenty = "http://a.test/", "1/2/3/4/5/6/7/8/9/10/11/12/13/14/15/16/17/18/19/20/"
+	wary, trusting := newScope(t, ofKind(ScopeAny)), newScope(t, func(r *ScopeRules) { r.Kind, r.SkipTraps = ScopeAny, false })
+	for _, c := range []struct {
+		path, from string
+		hop        Hop
+		url        string
+		want       Skip
+	}{
+		{"L", twenty, HopLink, twenty + "?a/b", ""},
+		{"L", twenty, HopLink, twenty + "21", SkipSegments},
+		{"L", twenty, HopEmbed, twenty + "21.png", ""},
+		{"L", twenty + "21/", HopLink, twenty + "21/22", SkipSegments},
+		{"L", "a/b/a/b/a/", HopLink, "a/b/a/b/a/b?/a/a", ""},
+		{"L", "a/b/a/b/a/b/", HopLink, "a/b/a/b/a/b/a", SkipRepeats},
+		{"L", "a/a/a/", HopRedirect, "a/a/a/a", SkipRepeats},
+		{"L", "", HopLink, "uploads/1/1/1/1/minutes.pdf", ""},
+		{"L", "1/1/1/1/a.pdf", HopLink, "1/1/1/1/1/a.pdf", SkipRepeats},
+		{"LRREE", "a/a/a/style.css", HopEmbed, "a/a/a/a/hall.png", ""},
+		{"LEEEE", "a/a/a/", HopEmbed, "a/a/a/a/", SkipRepeats},
+	} {
+		from := Entry{URL: home + c.from, Path: c.path}
+		if _, got := wary.check(from, []byte(home+c.url), c.hop); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+		if _, got := trusting.check(from, []byte(home+c.url), c.hop); got != "" {
+			t.Errorf("%+v: got %q without skip_traps", c, got)
+		}
+	}
+}
+
+func TestAGuessedSitemapDoesNotWidenAListedPrefix(t *testing.T) {
+	scope := newScope(t, func(r *ScopeRules) { r.Kind, r.TrySitemap = ScopePrefix, true }).WithLists()
+	sitemap := Entry{URL: GuessedSitemap("http://listed.test/choir/"), Path: "L"}
+	if link, skip := scope.At(sitemap).Admit(sitemap, Link{URL: []byte("http://listed.test/other/"), Hop: HopLink}); skip == "" && !link.Unchecked {
+		t.Error("a page outside the folder counts as covered")
 	}
 }
 

@@ -9,13 +9,24 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// The trap rules. A URL beyond any of these is out of scope.
+// The trap rules.
 const (
 	MaxURLBytes        = 2048
 	maxSegments        = 20
 	maxSegmentRepeats  = 3
 	maxHopsWithoutLink = 20
 )
+
+// pagesOwnEmbeds lead from a page to the furthest of its usual embeds: a frame, its style sheet, one that this imports, and a picture.
+const pagesOwnEmbeds = 4
+
+// endsItsWay reports whether a URL is no step on an endless path, whatever it looks like: it is one of a page's own embeds, or a document of an ordinary page.
+func endsItsWay(from Entry, url []byte, hop Hop) bool {
+	if from.embeds(hop) {
+		return strings.Count(from.Path[len(strings.TrimRight(from.Path, "RE")):], "E") < pagesOwnEmbeds
+	}
+	return IsNamedLikeAFile(string(url)) && checkPath([]byte(from.URL)) == ""
+}
 
 // checkPath applies the trap rules for path segments. A trailing slash begins no segment.
 func checkPath(url []byte) Skip {

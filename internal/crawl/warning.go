@@ -103,7 +103,7 @@ func (c WarningCode) Advice() string {
 	case WarnEndUnknown:
 		return "These responses named no length, and came through a proxy, which hides whether a connection broke. A second request brought no less, but look at the example in replay."
 	case WarnTrapSuspected:
-		return "Links that look like a crawler trap were not followed. The example is a page that has some. Either their URLs are too long or repeat themselves, " +
+		return "Links that look like a crawler trap were not followed. The example is a page that has some. Either their URLs are too long, keep growing or are like a wiki's for editing, " +
 			"or pages like it had stopped bringing anything new, as an empty calendar's do. If they are real pages, give them as seeds, or set skip_traps to false and a limit."
 	case WarnBotFilter:
 		return "A bot filter answered these URLs with a test for people, and the archive has that in place of the pages. The crawler does not try to pass it. Ask the site's owner to admit the crawler."
@@ -141,7 +141,7 @@ func (c WarningCode) Advice() string {
 
 // IsTrap reports whether a trap rule left the link out, rather than a choice of the user's.
 func (s Skip) IsTrap() bool {
-	return s == SkipLength || s == SkipSegments || s == SkipRepeats || s == SkipHops || s == SkipPageLinks
+	return s == SkipKnownTrap || s == SkipLength || s == SkipSegments || s == SkipRepeats || s == SkipHops || s == SkipPageLinks
 }
 
 // TrapAdvice is the advice for WarnTrapSuspected once a pattern of URLs is known to keep growing.

@@ -186,3 +186,15 @@ func TestOnlyAStoredCrawlSuspectsAPatternOfURLs(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksThatAreLeftOutAsWellKnownTrapsAreWarnedOf(t *testing.T) {
+	b := newBench(t, ignoringRobots)
+	b.site = func(task *wire.Task) *wire.Result {
+		result := showing(task, "Films")
+		result.Skips = map[string]int64{string(crawl.SkipKnownTrap): 30}
+		return result
+	}
+	if b.runToEnd(); !strings.HasPrefix(b.warnings()[crawl.WarnTrapSuspected], "30 ") {
+		t.Errorf("warnings %v", b.warnings())
+	}
+}

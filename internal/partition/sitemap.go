@@ -1,9 +1,6 @@
 package partition
 
-import (
-	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
-)
+import "github.com/harborlight/fairshare/internal/crawl"
 
 // trySitemap queues the usual place of a seed's sitemap, if the user has asked for that. It
 // lies outside a scope of one folder, but may name pages within it. Exclusions apply when it is lent.
@@ -14,6 +11,6 @@ func (p *Partition) trySitemap(seed crawl.Entry) {
 		return
 	}
 	var link crawl.LinksBuilder
-	link.Add([]byte(weburl.Origin(seed.URL)+"/sitemap.xml"), crawl.HopLink)
+	link.Add([]byte(crawl.GuessedSitemap(seed.URL)), crawl.HopLink)
 	p.frontier.Add(seed, link.Links())
 }
