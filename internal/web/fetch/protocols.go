@@ -84,7 +84,7 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 	now, failed := was, err != nil || crawl.IsTrouble(x.Status) && !isRefusal(x.Status)
 	switch again := req.NewConnection; { // That is set when a URL is tried again.
 	case failed && onTrial:
-		if again && tried.requests == 1 && !namesProtocol(tried.firstStatus) {
+		if tried.requests == 1 && !namesProtocol(tried.firstStatus) && c.failsAgain(req) {
 			now = lacking(to.offersHTTP2)
 		}
 	case failed && to.offersHTTP2:
@@ -103,6 +103,15 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 		c.habits.Put(l, now, l.size())
 	}
 	return err
+}
+
+// failsAgain notes that a URL's trial has failed, and reports whether one has before.
+func (c *Client) failsAgain(req Request) bool {
+	l := req.line()
+	l.origin = strings.Clone(req.URL)
+	before := c.habits.Get(l) != nil
+	c.habits.Put(l, unknownHabit, l.size())
+	return before
 }
 
 func lacking(http2 bool) habit {
