@@ -37,6 +37,9 @@ const (
 // second program for a pattern that begins with ^, which can be twenty times as large as the first.
 const emptyGroup = "()"
 
+// ErrTooComplex refuses patterns whose programs are too large.
+var ErrTooComplex = errors.New("the patterns are too complex; use fewer, or smaller repeat counts")
+
 // CheckPatterns returns the index of the first pattern that a list may not have, and why.
 func CheckPatterns(texts []string) (int, error) {
 	textBytes, instructions := 0, 0
@@ -45,7 +48,7 @@ func CheckPatterns(texts []string) (int, error) {
 		if textBytes > maxListBytes {
 			return i, fmt.Errorf("the patterns together are longer than %d bytes, where <, >, & and control characters count as six", maxListBytes)
 		}
-		n, err := checkPattern(text, maxListInstructions-instructions)
+		n, err := CheckPattern(text, maxListInstructions-instructions)
 		if err != nil {
 			return i, err
 		}
@@ -54,8 +57,8 @@ func CheckPatterns(texts []string) (int, error) {
 	return 0, nil
 }
 
-// checkPattern returns the size of a pattern's program, which must fit in the room that is left.
-func checkPattern(text string, room int) (int, error) {
+// CheckPattern returns the size of a pattern's program, which must fit in the room that is left.
+func CheckPattern(text string, room int) (int, error) {
 	if len(text) > maxPatternBytes {
 		return 0, fmt.Errorf("longer than %d bytes", maxPatternBytes)
 	}
@@ -66,13 +69,13 @@ func checkPattern(text string, room int) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	_, err = syntax.Parse(emptyGroup+text, syntax.Perl) // it nests one level deeper as it is compiled
+	_, err = syntax.Parse(emptyGroup+withoutCaptures(text), syntax.Perl) // it nests one level deeper as it is compiled
 	if err == nil && leastInstructions(parsed) <= room {
 		if n := countInstructions(parsed); n <= room {
 			return n, nil
 		}
 	}
-	return 0, errors.New("the patterns are too complex; use fewer, or smaller repeat counts")
+	return 0, ErrTooComplex
 }
 
 // namesUnicode finds the only costly parts of a pattern's text. The three bytes of \pL become a
@@ -92,6 +95,8 @@ func leastInstructions(re *syntax.Regexp) int {
 	switch re.Op {
 	case syntax.OpLiteral:
 		return len(re.Rune)
+	case syntax.OpCapture:
+		return n + 2
 	case syntax.OpRepeat:
 		return n * max(re.Min, re.Max, 1)
 	}
@@ -101,6 +106,24 @@ func leastInstructions(re *syntax.Regexp) int {
 func countInstructions(re *syntax.Regexp) int {
 	program, _ := syntax.Compile(re.Simplify()) // it never fails
 	return len(program.Inst)
+}
+
+const classMember = `(?:\\x..|\\[0-7]{1,3}|\\.|[^\]\\])`
+
+// openingOrQuoted matches how a group opens, and all else in which a parenthesis may stand: a quotation, an escape and a class.
+var openingOrQuoted = regexp.MustCompile(`(?s)\(\?P?<\w+>|\(\??|\\Q.*?(?:\\E|$)|\\.|` +
+	`\[\^?(?:\](?:-` + classMember + `)?)?(?:\[:\^?[a-z]+:\]|\\[dswDSW]|` + classMember + `(?:-` + classMember + `)?)*\]`)
+
+// withoutCaptures returns a pattern that matches what a valid one does. Package regexp gives each thread of a
+// match room for every capturing group, wanted or not, so its memory would be instructions times groups.
+// It goes by the text, since printing a parsed pattern takes milliseconds for each class like [^/].
+func withoutCaptures(text string) string {
+	return openingOrQuoted.ReplaceAllStringFunc(text, func(token string) string {
+		if token[0] != '(' || token == "(?" {
+			return token
+		}
+		return "(?:"
+	})
 }
 
 // Patterns are a list that CheckPatterns has accepted.
@@ -213,7 +236,7 @@ func (m Matcher) compile(p Patterns) *compiledPatterns {
 	compiled := &compiledPatterns{}
 	for _, text := range p.texts {
 		m.yield()
-		re := regexp.MustCompile(emptyGroup + text)
+		re := regexp.MustCompile(emptyGroup + withoutCaptures(text))
 		parsed, _ := syntax.Parse(text, syntax.Perl)
 		n := countInstructions(parsed)
 		compiled.programs, compiled.instructions = append(compiled.programs, program{re, n}), compiled.instructions+n

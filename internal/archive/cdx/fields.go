@@ -4,9 +4,9 @@ package cdx
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
-	"regexp/syntax"
 	"slices"
 	"strings"
 
@@ -88,15 +88,10 @@ func matcherOf(pattern string) (func(string) bool, error) {
 	if len(pattern) > maxPatternSize {
 		return nil, tooLarge
 	}
-	if _, err := crawl.CheckPatterns([]string{pattern}); err != nil { // That bounds the cost of parsing it.
-		return nil, err
-	}
-	parsed, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return nil, err
-	}
-	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > maxPatternSize {
+	if _, err := crawl.CheckPattern(pattern, maxPatternSize); errors.Is(err, crawl.ErrTooComplex) {
 		return nil, tooLarge
+	} else if err != nil {
+		return nil, err
 	}
 	compiled, err := regexp.Compile("^(?:" + pattern + ")")
 	if err != nil {

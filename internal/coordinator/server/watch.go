@@ -48,7 +48,7 @@ func (s *Server) previewExclusion(ctx context.Context, caller Caller, in *previe
 		return nil, err
 	}
 	leases, _ := s.cfg.Ledger.Leases()
-	leases = slices.DeleteFunc(leases, func(l *wire.LeaseRecord) bool { return l.Barred })
+	leases = slices.DeleteFunc(leases, func(l *wire.LeaseRecord) bool { return l.Barred || l.Lease.Cell != nil }) // A cell's death must be its own crawl's doing.
 	if len(leases) == 0 {
 		return nil, fmt.Errorf("%w: no worker is live", errUnavailable)
 	}

@@ -134,7 +134,7 @@ func goroutines(traceback []byte) (all []goroutine) {
 	for lines := bufio.NewScanner(bytes.NewReader(traceback)); lines.Scan(); {
 		header := headerPattern.FindSubmatch(lines.Bytes())
 		if header == nil {
-			if call := bytes.LastIndexByte(lines.Bytes(), '('); call > 0 && len(all) > 0 && all[len(all)-1].crawl != "" {
+			if call := bytes.LastIndexByte(lines.Bytes(), '('); call > 0 && len(all) > 0 {
 				all[len(all)-1].functions = append(all[len(all)-1].functions, string(lines.Bytes()[:call]))
 			}
 			continue

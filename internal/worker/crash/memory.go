@@ -80,7 +80,7 @@ func usedBytes() int64 {
 // scores for being at work, and far more for being in the function that holds most.
 type alarm struct {
 	began, next time.Time
-	seen        map[string]int // scores, by crawl
+	seen        map[string]int // scores, by crawl. The empty name has that of the work which is no crawl's
 }
 
 func (a *alarm) sample() {
@@ -126,15 +126,16 @@ func largestAllocator() string {
 	}
 }
 
-// suspects returns the crawls with the highest score, or nearly.
+// suspects returns the crawls with the highest score, or nearly. There are none if other work has taken the memory.
 func (a *alarm) suspects() []string {
 	crawls := slices.SortedFunc(maps.Keys(a.seen), func(x, y string) int {
 		return cmp.Or(cmp.Compare(a.seen[y], a.seen[x]), cmp.Compare(x, y))
 	})
 	for i, crawl := range crawls {
 		if i == maxSuspects || 4*a.seen[crawl] < 3*a.seen[crawls[0]] {
-			return crawls[:i]
+			crawls = crawls[:i]
+			break
 		}
 	}
-	return crawls
+	return slices.DeleteFunc(crawls, func(crawl string) bool { return crawl == "" })
 }
