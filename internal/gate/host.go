@@ -48,7 +48,8 @@ type host struct {
 
 // HostName is the name under which a host's politeness is counted. A final dot makes
 // another URL, which is archived as it is spelt, but it leads to the same site.
-func HostName(spelt string) string { return strings.TrimRight(spelt, ".") }
+// A name with more of them leads nowhere, since the fetcher refuses it. So a host has at most two spellings.
+func HostName(spelt string) string { return strings.TrimSuffix(spelt, ".") }
 
 func (g *Gate) host(name string) *host {
 	name = HostName(name)

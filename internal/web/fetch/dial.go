@@ -164,6 +164,8 @@ func (d *dialer) openFor(ctx context.Context, origin string) (net.Conn, error) {
 // open returns a connection whose other end is the host.
 func (d *dialer) open(ctx context.Context, host, port string) (net.Conn, error) {
 	switch address, routed := d.routed(host, port); {
+	case strings.Contains(host, ".."): // A proxy might take it for another host, whose politeness it would escape.
+		return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
 	case routed && d.proxy != nil:
 		return d.tunnel(ctx, address)
 	case routed:
