@@ -234,7 +234,7 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	}
 	t.noteScripts()
 	err := t.close()
-	t.requests.search(t.documents, t.sought)
+	t.requests.search(ctx, t.documents, t.sought)
 	result := t.requests.result()
 	result.CPU = time.Duration(t.cpu.Load())
 	if err != nil || b.jail.usage().memoryBytes > b.config.MemoryBytes/2 {

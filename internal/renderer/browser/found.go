@@ -3,6 +3,7 @@ package browser
 // This file collects the links of what a page has shown.
 
 import (
+	"context"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -18,7 +19,7 @@ type document struct {
 	Routes    [maxURLs]string // Decoding drops what an array has no room for.
 }
 
-func (r *requests) search(documents []*document, selectors string) {
+func (r *requests) search(ctx context.Context, documents []*document, selectors string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var sought links.NameSet
@@ -36,7 +37,7 @@ func (r *requests) search(documents []*document, selectors string) {
 			continue
 		}
 		summary := finder.Find(links.Document{
-			URL: base, ContentType: "text/html; charset=utf-8", Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room > 0 },
+			URL: base, ContentType: "text/html; charset=utf-8", Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room > 0 && ctx.Err() == nil },
 			Reader: &sketcher,
 		}, func(url []byte, hop crawl.Hop) {
 			if room -= len(url); room < 0 {

@@ -125,7 +125,7 @@ func (l *lister) listTrack(t *track, r *level) {
 		}
 		return true
 	}
-	report(r.expand(t.Init, segment{}), r.expand(t.Switching, segment{}), t.InitFile.URL, t.IndexFile.URL)
+	report(l.expand(r, t.Init, segment{}), l.expand(r, t.Switching, segment{}), t.InitFile.URL, t.IndexFile.URL)
 	// Replay tools cut ranges of bytes out of a whole file.
 	inRanges := t.Media == "" && len(t.Segments) == 0 || t.InitFile.URL == "" && t.InitFile.Range != ""
 	for _, s := range t.Segments {
@@ -140,7 +140,7 @@ func (l *lister) listTrack(t *track, r *level) {
 		return
 	}
 	for s := range l.segments(t) {
-		if t.Last != nil && s.number > *t.Last || !report(r.expand(t.Media, s), r.expand(t.Index, s)) {
+		if t.Last != nil && s.number > *t.Last || !report(l.expand(r, t.Media, s), l.expand(r, t.Index, s)) {
 			return
 		}
 	}
@@ -159,8 +159,8 @@ func withQuery(ref, query string) string {
 // A segment is one file of a template.
 type segment struct{ number, time number }
 
-func (r *level) expand(template string, s segment) string {
-	return substitute(identifier, template, func(match string) string {
+func (l *lister) expand(r *level, template string, s segment) string {
+	return l.substitute(identifier, template, func(match string) string {
 		name, format, _ := strings.Cut(strings.Trim(match, "$"), "%")
 		format = "%" + cmp.Or(strings.Replace(strings.Replace(format, "i", "d", 1), "u", "d", 1), "d")
 		switch name {

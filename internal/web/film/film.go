@@ -7,6 +7,7 @@ package film
 import (
 	"bytes"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// maxSteps bounds the work on one manifest, of which a few bytes can name any number of files. Ten hours in pieces of two seconds and twenty tracks fit.
-	maxSteps = 800_000
+	maxSteps, bytesPerStep = 800_000, 512
 	// maxRefBytes is where a reference is cut, at which it is still too long for a crawl.
 	maxRefBytes = 2 * crawl.MaxURLBytes
 )
@@ -69,9 +70,11 @@ type lister struct {
 }
 
 // step counts work on so many bytes, and reports whether to go on.
-func (l *lister) step(bytes int) bool {
-	if l.steps += 1 + bytes/512; l.steps > maxSteps || !l.Proceed(16+bytes) {
-		l.steps, l.summary.CutShort = maxSteps, true
+func (l *lister) step(bytes int) bool { return l.spend(1+bytes/bytesPerStep, 16+bytes) }
+
+func (l *lister) spend(steps, bytes int) bool {
+	if l.steps += steps; l.steps > maxSteps || !l.Proceed(bytes) {
+		l.steps, l.summary.CutShort = maxSteps+1, true
 		return false
 	}
 	return true
@@ -91,9 +94,15 @@ func (l *lister) report(ref string) bool {
 }
 
 // substitute replaces what pattern matches in a reference, as far as that stays within maxRefBytes.
-func substitute(pattern *regexp.Regexp, ref string, value func(match string) string) string {
+// It counts what it reads, since many matches may come to nothing. A usual template's few are part of its file's step.
+func (l *lister) substitute(pattern *regexp.Regexp, ref string, value func(match string) string) string {
+	const marksPerStep = 10
+	ref = ref[:min(len(ref), maxRefBytes)]
+	if !l.spend(strings.Count(ref, "$")/marksPerStep+len(ref)/bytesPerStep, len(ref)) {
+		return ""
+	}
 	room := maxRefBytes
-	return pattern.ReplaceAllStringFunc(ref[:min(len(ref), maxRefBytes)], func(match string) string {
+	return pattern.ReplaceAllStringFunc(ref, func(match string) string {
 		text := value(match)
 		text = text[:min(len(text), room)]
 		room -= len(text)

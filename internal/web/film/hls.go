@@ -30,7 +30,7 @@ func (l *lister) listPlaylist(playlist []byte) {
 	inherited, _ := url.ParseQuery(l.Variables)
 	defined := url.Values{}
 	report := func(ref string) {
-		l.report(substitute(variable, ref, func(match string) string {
+		l.report(l.substitute(variable, ref, func(match string) string {
 			name := strings.Trim(match, "{$}")
 			l.summary.CutShort = l.summary.CutShort || !defined.Has(name)
 			return defined.Get(name)

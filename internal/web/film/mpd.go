@@ -17,6 +17,12 @@ import (
 // maxParts bounds the memory of a parsed manifest, at about 50 bytes each.
 const maxParts = 200_000
 
+// The decoder makes all of a tag's attributes before any can be counted, at 48 bytes for two of the text.
+// It also keeps those that declare namespaces while their element is open.
+const maxTagBytes, attributesPerPart = 8 * maxRefBytes, 5
+
+var errTooLarge = errors.New("the manifest is too large")
+
 type mpd struct {
 	XMLName xml.Name
 	level
@@ -139,28 +145,54 @@ func date(text string) time.Time {
 }
 
 func (l *lister) parse(body []byte) (m mpd, _ error) {
-	d := xml.NewDecoder(bytes.NewReader(bytes.ToValidUTF8(body, []byte("?"))))
+	body = bytes.ToValidUTF8(body, []byte("?"))
+	input := &rationedReader{Reader: bytes.NewReader(body)}
+	d := xml.NewDecoder(input)
 	d.Strict = false // Many leave the & in a URL as it is.
 	d.CharsetReader = func(_ string, text io.Reader) (io.Reader, error) { return text, nil }
-	err := xml.NewTokenDecoder(&boundedTokens{lister: l, from: d}).Decode(&m)
+	err := xml.NewTokenDecoder(&boundedTokens{lister: l, from: d, body: body, input: input}).Decode(&m)
 	return m, err
+}
+
+// A rationedReader fails once it has given out so many bytes. An xml.Decoder reads only by ReadByte.
+type rationedReader struct {
+	*bytes.Reader
+	left int
+}
+
+func (r *rationedReader) ReadByte() (byte, error) {
+	if r.left < 0 {
+		return 0, errTooLarge
+	}
+	r.left--
+	return r.Reader.ReadByte()
 }
 
 // boundedTokens ends a manifest that would take too much time or memory.
 type boundedTokens struct {
 	lister *lister
 	from   *xml.Decoder
+	body   []byte
+	input  *rationedReader // of the body
 	parts  int
 }
 
 func (b *boundedTokens) Token() (xml.Token, error) {
+	start := b.from.InputOffset()
+	b.input.left = len(b.body)
+	if rest := b.body[start:]; bytes.HasPrefix(rest, []byte("<")) && !bytes.HasPrefix(rest, []byte("<!")) {
+		b.input.left = maxTagBytes
+	}
 	token, err := b.from.Token()
+	if !b.lister.spend(0, int(b.from.InputOffset()-start)) {
+		return nil, errTooLarge
+	}
 	if element, ok := token.(xml.StartElement); ok {
-		if b.parts++; element.Name.Local != "S" && element.Name.Local != "SegmentURL" {
+		if b.parts += 1 + len(element.Attr)/attributesPerPart; element.Name.Local != "S" && element.Name.Local != "SegmentURL" {
 			b.parts += 5
 		}
 		if b.parts > maxParts || !b.lister.step(64*len(element.Attr)) {
-			return nil, errors.New("the manifest is too large")
+			return nil, errTooLarge
 		}
 	}
 	return token, err

@@ -394,10 +394,11 @@ func (s *Sketcher) readCode(code []byte) {
 	if len(digits) == 0 {
 		kinds = 1 << longFigure
 	}
+	isFraction := bytes.Count(code, []byte("."))+bytes.Count(code, []byte(",")) == 1
 	for ; len(digits) > 0; digits, rest = nextRun(rest, digit) {
 		n := valueOf(digits)
 		if i := slices.Index(s.page.numbers, n); i < 0 {
-			kinds |= 1 << classOf(digits, n, code)
+			kinds |= 1 << classOf(digits, n, isFraction)
 		} else {
 			s.echoed |= 1 << i
 		}
@@ -413,13 +414,13 @@ func (s *Sketcher) readCode(code []byte) {
 	}
 }
 
-func classOf(digits []byte, n uint64, code []byte) uint8 {
+func classOf(digits []byte, n uint64, isFraction bool) uint8 {
 	switch {
 	case len(digits) == len("2006") && isYear(n): // Longer dates cannot be told from random numbers.
 		return dateFigure
 	case len(digits) >= 5:
 		return longFigure
-	case n <= maxSmall && bytes.Count(code, []byte("."))+bytes.Count(code, []byte(",")) != 1: // With one point it is a fraction.
+	case n <= maxSmall && !isFraction:
 		return smallFigure
 	}
 	return ordinaryFigure

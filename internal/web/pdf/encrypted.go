@@ -62,7 +62,7 @@ func (r *reader) searchEncrypted() bool {
 	settings.Limits.MaxStreamBytes, settings.Limits.MaxDecodeBytes = maxExcerptBytes, maxExcerptBytes
 	settings.Limits.MaxObjectCount, settings.Limits.MaxRecursionDepth = catalog+1, maxDepth
 	settings.ValidationMode = model.ValidationStrict // so that it does not look for further objects and tables within those that it is given
-	file, err := pdfcpu.Read(context.Background(), &meteredFile{bytes.NewReader(r.excerpt.finish(r.trailer)), r, 0}, settings)
+	file, err := pdfcpu.Read(context.Background(), &meteredFile{ReadSeeker: bytes.NewReader(r.excerpt.finish(r.trailer)), reader: r}, settings)
 	if err != nil || file.EncKey == nil {
 		return false
 	}
@@ -79,15 +79,25 @@ func (r *reader) searchEncrypted() bool {
 }
 
 // A meteredFile stops a reader that goes over the same bytes again and again, as streams with wrong lengths can make it.
+// Nor does it give out what would take quadratic time: for each word "stream", pdfcpu searches all of the object before it.
 type meteredFile struct {
 	io.ReadSeeker
-	reader *reader
-	read   int
+	reader   *reader
+	read     int
+	object   int // bytes since the last seek
+	searched int64
+}
+
+func (f *meteredFile) Seek(offset int64, whence int) (int64, error) {
+	f.object = 0
+	return f.ReadSeeker.Seek(offset, whence)
 }
 
 func (f *meteredFile) Read(p []byte) (int, error) {
 	n, err := f.ReadSeeker.Read(p)
-	if f.read += n; f.read > 32*maxExcerptBytes || !f.reader.proceed(n) {
+	f.read, f.object = f.read+n, f.object+n
+	f.searched += int64(bytes.Count(p[:n], []byte("stream"))) * int64(f.object)
+	if max(int64(f.read), f.searched) > 32*maxExcerptBytes || !f.reader.proceed(n) {
 		return 0, errors.New("the file takes too much work")
 	}
 	return n, err
