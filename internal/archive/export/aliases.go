@@ -23,11 +23,15 @@ const maxWindowChunks = 32
 // cdxjChunks is the text of a crawl's CDXJ.
 var cdxjChunks = listing{from: index.ByURL, render: renderCDXJ}.chunks
 
-// An aliasRange describes the aliases of one chunk of the CDXJ.
-type aliasRange struct{ chunk, first, last string }
+// An aliasRange describes the aliases of those chunks of the CDXJ that have one key.
+type aliasRange struct {
+	chunk, first, last string
+	chunks             int
+}
 
 // surveyAliases returns the ranges by their first aliases, and the size of the CDXJ.
 func surveyAliases(j job) (ranges []aliasRange, size int, _ error) {
+	var current aliasRange
 	for c, err := range cdxjChunks(j, "") {
 		var aliases []string
 		if err == nil {
@@ -36,9 +40,18 @@ func surveyAliases(j job) (ranges []aliasRange, size int, _ error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		if size += len(c.data); len(aliases) > 0 {
-			ranges = append(ranges, aliasRange{c.key, slices.Min(aliases), slices.Max(aliases)})
+		if c.key != current.chunk {
+			current = aliasRange{chunk: c.key}
 		}
+		current.chunks++
+		if size += len(c.data); len(aliases) == 0 {
+			continue
+		}
+		if current.first != "" {
+			ranges, aliases = ranges[:len(ranges)-1], append(aliases, current.first, current.last)
+		}
+		current.first, current.last = slices.Min(aliases), slices.Max(aliases)
+		ranges = append(ranges, current)
 	}
 	slices.SortStableFunc(ranges, func(a, b aliasRange) int { return cmp.Compare(a.first, b.first) })
 	return ranges, size, nil
@@ -132,7 +145,9 @@ func (r *aliasReader) fill(j job) error {
 			if err != nil {
 				return err
 			}
-			break
+			if source.chunks--; source.chunks == 0 {
+				break
+			}
 		}
 	}
 	return j.compute(func() { slices.Sort(r.window) })

@@ -35,7 +35,7 @@ func measureIndex(j job) ([]member, error) {
 // A linePlace is where a line of a WACZ's index begins.
 type linePlace struct {
 	chunk     string  // of the CDXJ
-	offset    int64   // in that chunk
+	offset    int64   // in the chunks of that key
 	lastAlias string  // before it
 	run       pathRun // of the block that it begins
 }
@@ -85,6 +85,7 @@ func eachLine(j job, ranges []aliasRange, at linePlace, see func(line []byte, at
 			at.lastAlias = alias
 		}
 	}
+	skip := at.offset
 	for c, err := range cdxjChunks(j, at.chunk) {
 		if err != nil {
 			return err
@@ -92,7 +93,9 @@ func eachLine(j job, ranges []aliasRange, at linePlace, see func(line []byte, at
 		if c.key != at.chunk {
 			at.chunk, at.offset = c.key, 0
 		}
-		for line := range bytes.Lines(c.data[at.offset:]) {
+		skipped := min(skip, int64(len(c.data)))
+		skip -= skipped
+		for line := range bytes.Lines(c.data[skipped:]) {
 			if more, err := seeAliases(line); !more || !see(line, at) {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,13 @@ import (
 
 // maxPageRecord is how much of a page's record is read for its text.
 const maxPageRecord = 4 << 20
+
+const (
+	// The records that are read at once have about so many times the bytes of a chunk.
+	recordsPerChunk = 4
+	// A text is quoted and sent in pieces, since JSON can take six bytes for each of its own.
+	textPieceBytes = 32 << 10
+)
 
 // A Text says how the text of pages is found.
 type Text struct {
@@ -77,7 +85,7 @@ func pages(from, until string) text {
 			ctx, cancel := context.WithCancel(j.ctx)
 			defer cancel()
 			p := &pageReader{records: archive.NewRecords(ctx, j.store, j.sourceOf)}
-			listing{from: from, until: until, weigh: j.weighPage, prepare: p.read, render: p.render}.chunks(j, key)(yield)
+			listing{from: from, until: until, weigh: j.weighPage, stream: p.stream}.chunks(j, key)(yield)
 		}
 	}
 }
@@ -92,7 +100,7 @@ func (j job) sourceOf(id string) archive.Source {
 // weighPage gives a chunk as many pages as are read at once, or fewer if they are large.
 func (j job) weighPage(row index.Row) int {
 	if e := index.Decode(row.Value); e.IsPage() {
-		return max(j.sizes.chunkBytes/originalsAtOnce, int(min(e.Payload("").Length, maxPageRecord))/originalsAtOnce)
+		return max(j.sizes.chunkBytes/originalsAtOnce, int(min(max(e.Length, e.Payload("").Length), maxPageRecord))/recordsPerChunk)
 	}
 	return 0
 }
@@ -100,18 +108,15 @@ func (j job) weighPage(row index.Row) int {
 func renderPages(_ job, c *chunk, rows []index.Row) {
 	for _, row := range rows {
 		if e := index.Decode(row.Value); e.IsPage() {
-			c.data = appendPage(c.data, &e, nil)
+			c.data = closePage(openPage(c.data, &e, e.Title != ""), &e)
 		}
 	}
 }
 
-// A pageReader has the texts of one chunk's rows.
-type pageReader struct {
-	records *archive.Records
-	texts   []string
-}
+// A pageReader lists pages with their texts, of which it holds one at a time.
+type pageReader struct{ records *archive.Records }
 
-func (p *pageReader) read(j job, rows []index.Row) error {
+func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool) error {
 	records := make([][2][]byte, len(rows)) // a page's own, and its original
 	var reads errgroup.Group
 	for i, row := range rows {
@@ -124,14 +129,29 @@ func (p *pageReader) read(j job, rows []index.Row) error {
 			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
 		}
 	}
-	p.texts = make([]string, len(rows))
-	err := reads.Wait()
-	for i := 0; err == nil && i < len(rows); i++ {
-		if own, original := records[i][0], records[i][1]; own != nil {
-			err = j.compute(func() { p.texts[i] = j.textOf(own, original) })
-		}
+	if err := reads.Wait(); err != nil {
+		return err
 	}
-	return err
+	for i, row := range rows {
+		e := index.Decode(row.Value)
+		if !e.IsPage() {
+			continue
+		}
+		c.data = append(openPage(c.data, &e, true), `, "text": "`...)
+		for text := ""; text != "" || records[i][0] != nil; {
+			err := j.compute(func() {
+				if own, original := records[i][0], records[i][1]; own != nil {
+					text, records[i] = j.textOf(own, original), [2][]byte{}
+				}
+				c.data, text = appendPiece(c.data, text)
+			})
+			if err != nil || len(c.data) >= j.sizes.chunkBytes && !send() {
+				return err
+			}
+		}
+		c.data = closePage(append(c.data, '"'), &e)
+	}
+	return nil
 }
 
 func (j job) textOf(record, original []byte) string {
@@ -145,25 +165,27 @@ func (j job) textOf(record, original []byte) string {
 	return j.crawl.Text.Of(response)
 }
 
-func (p *pageReader) render(_ job, c *chunk, rows []index.Row) {
-	for i, row := range rows {
-		if e := index.Decode(row.Value); e.IsPage() {
-			c.data = appendPage(c.data, &e, &p.texts[i])
-		}
+// appendPiece appends the beginning of a text as JSON has it between quotes, and returns the rest.
+func appendPiece(line []byte, text string) (_ []byte, rest string) {
+	end := min(len(text), textPieceBytes)
+	for end < len(text) && !utf8.RuneStart(text[end]) {
+		end++
 	}
+	quoted, _ := json.Marshal(text[:end]) // A string is always JSON.
+	return append(line, quoted[1:len(quoted)-1]...), text[end:]
 }
 
-// appendPage leaves out a text that is nil, and then also a title that is empty.
-func appendPage(line []byte, e *index.Entry, text *string) []byte {
+// openPage appends what comes before a page's text.
+func openPage(line []byte, e *index.Entry, withTitle bool) []byte {
 	line = appendQuoted(fmt.Appendf(line, `{"id": "%d", "url": `, e.Offset), e.URL)
 	line = append(e.Time.AppendFormat(append(line, `, "ts": "`...), logTime), '"')
-	if e.Title != "" || text != nil {
+	if withTitle {
 		title, _ := json.Marshal(e.Title) // A string is always JSON.
 		line = append(append(line, `, "title": `...), title...)
 	}
-	if text != nil {
-		quoted, _ := json.Marshal(*text)
-		line = append(append(line, `, "text": `...), quoted...)
-	}
+	return line
+}
+
+func closePage(line []byte, e *index.Entry) []byte {
 	return fmt.Appendf(line, `, "seed": %t}`+"\n", crawl.Entry{Path: e.Hops}.IsSeed())
 }

@@ -16,7 +16,7 @@ import (
 
 // A chunk is some bytes of an output.
 type chunk struct {
-	key   string // from which its text makes it again; empty for the first
+	key   string // from which its text makes it again; empty for the first. Chunks in a row that share one are made again together
 	data  []byte // valid until the next chunk
 	label string // of a block of a WACZ's index: how its first line begins
 
@@ -46,26 +46,36 @@ type listing struct {
 	from, until string                               // keys; until may be empty
 	rows        func(j job, from string) index.Rows  // nil for those of the job's view
 	render      func(j job, c *chunk, _ []index.Row) // appends to c.data
-	// Unless they are nil, weigh says how many bytes a row counts beyond its own, and prepare comes before render, outside its turn.
-	weigh   func(index.Row) int
-	prepare func(job, []index.Row) error
+	// Unless they are nil, weigh says how many bytes a row counts beyond its own, and stream takes the place of render.
+	// That takes its own turns, and may send the chunk on early, which empties it and reports whether to go on.
+	weigh  func(index.Row) int
+	stream func(j job, c *chunk, _ []index.Row, send func() bool) error
 }
 
-// chunks ends a chunk only where the key changes, so the first key of each is enough to find it again.
+// maxAlikeBytes of rows with one key are rendered together. An import can have any number of those.
+const maxAlikeBytes = 1 << 20
+
+// chunks gives a chunk a new key only where that of the rows changes, so that is enough to find it again.
 func (l listing) chunks(j job, key string) iter.Seq2[chunk, error] {
 	return func(yield func(chunk, error) bool) {
 		originalBytes, from := splitKey(key)
 		c, size := chunk{key: key, originalBytes: originalBytes}, 0
 		var rows []index.Row
+		var err error
+		wanted, alikeBytes := true, 0
+		send := func() bool {
+			wanted = wanted && yield(c, err) && err == nil
+			c.data = c.data[:0]
+			return wanted
+		}
 		flush := func() bool {
-			var err error
-			if l.prepare != nil {
-				err = l.prepare(j, rows)
-			}
-			if err == nil {
+			if l.stream != nil {
+				err = l.stream(j, &c, rows, send)
+			} else {
 				err = j.compute(func() { l.render(j, &c, rows) })
 			}
-			return yield(c, err) && err == nil
+			rows, size, alikeBytes = rows[:0], 0, 0
+			return send()
 		}
 		from = cmp.Or(from, l.from)
 		var source index.Rows
@@ -86,7 +96,12 @@ func (l listing) chunks(j job, key string) iter.Seq2[chunk, error] {
 				if !flush() {
 					return
 				}
-				c, rows, size = chunk{key: joinKey(c.originalBytes, row.Key), data: c.data[:0], originalBytes: c.originalBytes}, rows[:0], 0
+				c.key = joinKey(c.originalBytes, row.Key)
+			}
+			if len(rows) == 0 || rows[len(rows)-1].Key != row.Key {
+				alikeBytes = 0
+			} else if alikeBytes += len(row.Key) + len(row.Value); alikeBytes > maxAlikeBytes && !flush() {
+				return
 			}
 			rows, size = append(rows, row), size+len(row.Key)+len(row.Value)
 			if l.weigh != nil {
@@ -160,7 +175,9 @@ func measure(j job, texts []text, see func(c chunk, offset int64)) (pieces []pie
 			if err != nil {
 				return nil, err
 			}
-			marks = append(marks, mark{p.size, c.key})
+			if len(marks) == 0 || marks[len(marks)-1].key != c.key {
+				marks = append(marks, mark{p.size, c.key})
+			}
 			p.size, p.memory = p.size+int64(len(c.data)), p.memory+int64(2*len(c.key))
 			if p.size <= int64(j.sizes.keptBytes) {
 				kept = append(kept, c.data...)
