@@ -272,6 +272,9 @@ func (s *State) setHead(c *crawlState, head *wire.Head) {
 	c.loss = nil
 	if h := s.holdings[old.GetHolder()]; h != nil {
 		delete(h.crawls, c.id)
+		if len(s.orphans) > 0 { // They may be waiting for room.
+			s.orphansChanged.Fire()
+		}
 		if isGiant(old) {
 			h.giants--
 		}

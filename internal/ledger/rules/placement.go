@@ -34,7 +34,7 @@ func (t *Tx) responsive(l *leaseState) bool {
 }
 
 // placeAnywhere settles for a silent worker if all are. It returns nil if there
-// is no usable worker at all.
+// is no usable worker with room.
 func (t *Tx) placeAnywhere(head *wire.Head) *leaseState {
 	if lease := t.place(head, t.responsive); lease != nil {
 		return lease
@@ -64,7 +64,7 @@ func (t *Tx) choose(head *wire.Head, eligible func(*leaseState) bool) *leaseStat
 	var best *leaseState
 	var bestCost float64
 	consider := func(l *leaseState) {
-		if l == best || !eligible(l) {
+		if l == best || !eligible(l) || !t.hasRoom(l) {
 			return
 		}
 		choices--
@@ -84,6 +84,18 @@ func (t *Tx) choose(head *wire.Head, eligible func(*leaseState) bool) *leaseStat
 		t.notePlaced(best, giant, 1)
 	}
 	return best
+}
+
+// hasRoom reports whether a worker may take another partition. To stand in for lost workers it takes more than it adds to
+// max_running, but not whatever comes: the first to join after a restart would get every crawl, and die or starve them.
+func (t *Tx) hasRoom(l *leaseState) bool {
+	held := t.placed[l].partitions
+	if h := t.holdings[l.Lease.Id]; h != nil {
+		held += len(h.crawls)
+	}
+	hasMemory := l.Lease.MaxCrawls == 0 || held < int(l.Lease.MaxCrawls)*3/2
+	hasSlots := t.config.MaxRunning > 0 || held < 2*int(l.Lease.Slots)*crawlsPerSlot // An operator may want more crawls to a slot.
+	return hasMemory && hasSlots
 }
 
 func (t *Tx) notePlaced(l *leaseState, giant bool, n int) {

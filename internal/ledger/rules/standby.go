@@ -52,7 +52,7 @@ func (t *Tx) orStandby(head *wire.Head, chosen *leaseState) *leaseState {
 		return chosen
 	}
 	t.notePlaced(chosen, isGiant(head), -1)
-	if t.env.Loads[head.Standby] == math.MaxFloat64 || t.cost(standby, false) <= 2*t.cost(chosen, false)+1 {
+	if t.hasRoom(standby) && (t.env.Loads[head.Standby] == math.MaxFloat64 || t.cost(standby, false) <= 2*t.cost(chosen, false)+1) {
 		chosen = standby
 	}
 	t.notePlaced(chosen, isGiant(head), 1)

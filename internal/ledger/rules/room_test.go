@@ -1,0 +1,29 @@
+package rules_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+)
+
+func TestTheFirstWorkerToReturnTakesOnlyWhatItHasRoomFor(t *testing.T) {
+	const crawls, room = 300, 256
+	b := newBook(t, 0)
+	for i := range 3 {
+		b.do(b.renewal(fmt.Sprint("old", i)))
+	}
+	for range crawls {
+		b.submit("tenant")
+	}
+	began := b.env.Now
+	b.env.Now = began.Add(time.Minute)
+	b.do(func(t *rules.Tx) { t.ExpireLeases(began, b.env.Now, nil) })
+	for i, want := range []int{crawls - room, 0} {
+		b.do(b.renewal(fmt.Sprint("new", i)))
+		if b.adoptOrphans(); len(b.Orphans()) != want {
+			t.Errorf("%d crawls wait beside %d workers, want %d", len(b.Orphans()), i+1, want)
+		}
+	}
+}
