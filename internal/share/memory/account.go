@@ -124,7 +124,7 @@ func (t *Tree) step() int64 { return min(pageBytes, t.Ceiling()/32) }
 
 // isOwed reports whether so much is within the crawl's part of a class.
 func (a *Account) isOwed(c class, bytes int64) bool {
-	return float64(bytes) <= a.weight*a.tenant.levels[c]
+	return float64(bytes) <= max(a.weight*a.tenant.levels[c], a.tenant.floors[c])
 }
 
 // hasRoom is true of any crawl while a class is below its ceiling. Beyond that, only those go on that keep within

@@ -114,16 +114,16 @@ func (t *Tree) divide() {
 	t.resumeStopped()
 }
 
-// setLevels divides half of a class's ceiling, by what each tenant and crawl now holds of it.
+// setLevels divides half of a class's ceiling, by what each tenant and crawl now holds of it. Beside a heavy
+// crawl, a part by weight may be less than a page. So nobody is owed less than an equal part of a quarter.
 func (t *Tree) setLevels(c class) {
 	capacity := float64(t.ceiling(c) / 2)
-	level := math.Inf(1)
-	if float64(t.used.of(c)) > capacity {
-		level = fill(t.tenants, capacity, func(n *tenant) vessel { return vessel{n.weight(), 0, n.used.of(c)} })
-	}
+	level := fill(t.tenants, capacity, func(n *tenant) vessel { return vessel{n.weight(), 0, n.used.of(c)} })
+	floor := fill(t.tenants, capacity/2, func(n *tenant) vessel { return vessel{1, 0, n.used.of(c)} })
 	for _, n := range t.tenants {
 		part := level*n.weight() - float64(t.step())
 		n.levels[c] = fill(n.accounts, part, func(a *Account) vessel { return vessel{a.weight, 0, a.used.of(c)} })
+		n.floors[c] = fill(n.accounts, floor-float64(t.step()), func(a *Account) vessel { return vessel{1, 0, a.used.of(c)} })
 	}
 }
 

@@ -39,6 +39,7 @@ type tenant struct {
 	accounts []*Account
 	used     usage
 	levels   [bounded]float64 // the bytes that a unit of its crawls' weight is owed, as of the last division
+	floors   [bounded]float64 // and those that each of them is owed whatever the weights
 }
 
 // A Kind says what a charge is for.

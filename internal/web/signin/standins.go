@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha3"
 	"encoding/hex"
-	"maps"
 	"slices"
 	"strings"
 
@@ -14,10 +13,10 @@ import (
 )
 
 type standIns struct {
-	hide        *strings.Replacer // for what findSecrets finds
+	hide        *replacer         // for what findSecrets finds
 	words       map[string]string // for what findWords finds
-	credentials *strings.Replacer // for what findCredentials finds
-	reveal      map[destination]*strings.Replacer
+	credentials *replacer         // for what findCredentials finds
+	reveal      map[destination]*replacer
 	stored      map[string]string // by origin: see Storage
 }
 
@@ -27,7 +26,7 @@ type destination struct {
 }
 
 func (s *Session) makeStandIns() *standIns {
-	made := &standIns{words: map[string]string{}, reveal: map[destination]*strings.Replacer{}, stored: map[string]string{}}
+	made := &standIns{words: map[string]string{}, reveal: map[destination]*replacer{}, stored: map[string]string{}}
 	secrets, credentials, revealed := map[string]string{}, map[string]string{}, map[destination]map[string]string{}
 	note := func(to []destination, name, value string) {
 		into := func(hidden map[string]string) func(string) {
@@ -75,9 +74,9 @@ func (s *Session) makeStandIns() *standIns {
 			findCredentials(name, value, func(secret string) { note(seeds, "token", secret) })
 		}
 	}
-	made.hide, made.credentials = replacer(secrets), replacer(credentials)
+	made.hide, made.credentials = newReplacer(secrets), newReplacer(credentials)
 	for d, secrets := range revealed {
-		made.reveal[d] = replacer(secrets)
+		made.reveal[d] = newReplacer(secrets)
 	}
 	return made
 }
@@ -87,13 +86,13 @@ func destinations(host string, isPlain bool) []destination {
 	return slices.Compact([]destination{{site, true}, {site, !isPlain}})
 }
 
-// replacer prefers the longer of two words that begin alike.
-func replacer(words map[string]string) *strings.Replacer {
-	var pairs []string
-	for _, old := range slices.Backward(slices.Sorted(maps.Keys(words))) {
-		pairs = append(pairs, old, words[old])
-	}
-	return strings.NewReplacer(pairs...)
+// The first short pieces of a secret get their stand-ins from all of its text, and the rest from its digest, so
+// that the work is linear. Frontiers and archives hold the former, so those cannot change.
+const piecesByText = 16
+
+// digits returns n hexadecimal ones, which tell nothing of the text to whoever lacks the session.
+func (s *Session) digits(text string, n int) []byte {
+	return hex.AppendEncode(nil, sha3.SumSHAKE256(append(s.key[:], text...), (n+1)/2))[:n]
 }
 
 // A short secret gets a stand-in of minStandInBytes, so that no other text is taken for that.
@@ -113,16 +112,22 @@ func (s *Session) standIn(secret string) string {
 		return string(digits)
 	}
 	if whole := unescapeMarks.Replace(secret); strings.ContainsAny(whole, "+/") {
+		short, digest, byDigest := 0, string(s.digits(" "+whole, 32)), map[string]string{}
 		return piece.ReplaceAllStringFunc(secret, func(part string) string {
 			if part[0] == '%' {
 				return part
 			} else if len(part) >= minSecretBytes { // A script may use it alone.
 				return s.standIn(part)
 			}
-			return s.standIn(hex.EncodeToString([]byte(part + whole)))[:len(part)]
+			if short++; short <= piecesByText {
+				return string(s.digits(hex.EncodeToString([]byte(part+whole)), len(part)))
+			} else if byDigest[part] == "" {
+				byDigest[part] = string(s.digits(part+" "+digest, len(part)))
+			}
+			return byDigest[part]
 		})
 	}
-	digits := hex.AppendEncode(nil, sha3.SumSHAKE256(append(s.key[:], secret...), len(secret)))[:len(secret)]
+	digits := s.digits(secret, len(secret))
 	for i := range digits {
 		if secret[i] == '-' && i >= minSecretBytes {
 			digits[i] = '-'
@@ -166,3 +171,6 @@ func (s *Session) ForPages() (shown crawl.Session) {
 	}
 	return shown
 }
+
+// Prepare makes the stand-ins, which their first use would otherwise do. For the largest sessions that takes some tenths of a second.
+func (s *Session) Prepare() { s.standIns() }

@@ -25,14 +25,16 @@ const (
 // to large pages. The next step is always one of the crawl that has used the scheduler
 // least, so costly pages delay their own crawl and hardly any other.
 type Scheduler struct {
-	width    int // steps at once
-	perCrawl int // of those, for one crawl
-	spare    int // further steps, each in the place of one that has overrun
-	poller   *wait.Poller
-	unpolled atomic.Int64 // nanoseconds of turns since it last yielded to that
+	width     int // steps at once
+	perCrawl  int // of those, for one crawl
+	perTenant int // and for one tenant
+	spare     int // further steps, each in the place of one that has overrun
+	poller    *wait.Poller
+	unpolled  atomic.Int64 // nanoseconds of turns since it last yielded to that
 
 	mu       sync.Mutex
-	running  int // turns
+	running  int            // turns
+	tenants  map[string]int // their turns, if those are bounded
 	overruns int
 	queues   []*Queue      // those with steps
 	clock    time.Duration // what the crawl that ran last had used
@@ -62,6 +64,22 @@ func (q *Queue) Spent() time.Duration { return time.Duration(q.spent.Load()) }
 // queue, and up to spare more while others overrun. Between steps it yields to poller.
 func NewScheduler(width, perCrawl, spare int, poller *wait.Poller) *Scheduler {
 	return &Scheduler{width: width, perCrawl: perCrawl, spare: spare, poller: poller}
+}
+
+// NewPool returns a scheduler for turns that may be long. Unless it has only one place, no tenant gets all of them.
+func NewPool(width, perCrawl int) *Scheduler {
+	return &Scheduler{width: width, perCrawl: perCrawl, perTenant: max(1, width-1), tenants: map[string]int{}}
+}
+
+func (s *Scheduler) mayRun(q *Queue) bool {
+	return q.running < s.perCrawl && (s.tenants == nil || s.tenants[q.Tenant] < s.perTenant)
+}
+
+func (s *Scheduler) countTurns(q *Queue, n int) {
+	s.running, q.running = s.running+n, q.running+n
+	if s.tenants != nil && q.Tenant != "" {
+		s.tenants[q.Tenant] += n
+	}
 }
 
 // Submit runs work in its turn. The caller bounds how much it submits.
@@ -98,7 +116,7 @@ func (s *Scheduler) dispatch(free *Seat) (work func(*Seat)) {
 	for s.hasRoom() {
 		best := -1
 		for i, q := range s.queues {
-			if q.running < s.perCrawl && (best < 0 || q.used < s.queues[best].used) {
+			if s.mayRun(q) && (best < 0 || q.used < s.queues[best].used) {
 				best = i
 			}
 		}
@@ -111,7 +129,8 @@ func (s *Scheduler) dispatch(free *Seat) (work func(*Seat)) {
 		if len(q.steps) == 0 {
 			s.queues = slices.Delete(s.queues, best, best+1)
 		}
-		s.running, q.running, s.clock = s.running+1, q.running+1, max(s.clock, q.used)
+		s.countTurns(q, 1)
+		s.clock = max(s.clock, q.used)
 		switch {
 		case next.granted != nil:
 			close(next.granted)
@@ -214,7 +233,7 @@ func (s *Seat) end(again chan struct{}, free *Seat) (next func(*Seat)) {
 	}
 	scheduler.mu.Lock()
 	defer scheduler.mu.Unlock()
-	scheduler.running, q.running = scheduler.running-1, q.running-1
+	scheduler.countTurns(q, -1)
 	q.used += took * time.Duration(1+scheduler.siblings(q))
 	q.spent.Add(int64(took))
 	if again != nil {

@@ -149,12 +149,12 @@ func (p *Pipeline) process(r *response) {
 	page := Page{Result: p.read(r, records)}
 	if r.terms.Spec.OnlyNew != nil || records.isLarge() { // These wait for the store.
 		r.cpu.Leave()
+		r.leaveWorkspace()
 	}
 	if records.body == nil {
 		r.Close()
 	}
 	if r.terms.Spec.OnlyNew != nil && !r.task.Robots && p.ctx.Err() == nil && page.Result.Outcome == wire.Outcome_CAPTURED {
-		r.leaveWorkspace()
 		p.keepOnlyNew(r.terms, partition.EntryOf(r.task), page.Result)
 	}
 	r.memory.Release()

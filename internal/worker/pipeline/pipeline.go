@@ -35,6 +35,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 )
@@ -105,6 +106,7 @@ type Pipeline struct {
 	cpu       bulkhead.Queue
 	matching  bulkhead.Queue
 	workspace [sizeClasses]bulkhead.Queue
+	prepared  atomic.Pointer[signin.Session]
 
 	backlog      backlog
 	searching    chan struct{} // holds a token for each slow page that is searched for links

@@ -60,6 +60,7 @@ type Resources struct {
 	cfg        Config
 	disk       *bulkhead.Disk
 	matching   sync.Map // see matchers
+	preparing  sync.Map // see prepare
 	workspaces [sizeClasses]*bulkhead.Scheduler
 	searches   int
 }

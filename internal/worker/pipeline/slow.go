@@ -54,14 +54,15 @@ const (
 )
 
 // newWorkspaces lets one crawl use at most half of each class, so that another always finds one.
+// The cheaper classes have one more, which is the one that a tenant must leave to the others.
 func newWorkspaces(workerBytes int64, cores int) [sizeClasses]*bulkhead.Scheduler {
 	halved := func(width int) *bulkhead.Scheduler {
-		return bulkhead.NewScheduler(width, min(max(1, width/2), cores), 0, nil)
+		return bulkhead.NewPool(width+1, min(max(1, width/2), cores))
 	}
 	units := int(workerBytes / memoryPerWorkspace)
 	return [sizeClasses]*bulkhead.Scheduler{
 		medium: halved(int(max(2, 2*workerBytes/memoryPerWorkspace))),
-		heavy:  bulkhead.NewScheduler(max(1, units), 1, 0, nil),
+		heavy:  bulkhead.NewPool(max(1, units), 1),
 		bulk:   halved(max(2, min(units, cores))),
 	}
 }

@@ -67,6 +67,9 @@ func (p *Pipeline) run(v *visit) {
 	defer crash.Recover(p.opts.Sink.Crashed)
 	defer p.endVisit(v)
 	bulkhead.GrowStack()
+	if p.prepare(v.terms.Session) != nil {
+		return
+	}
 	for i, task := range v.lent.Tasks {
 		if i > 0 {
 			if v.detours == maxDetours || !p.rest(v, task) {

@@ -1,0 +1,43 @@
+package signin
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/growth"
+)
+
+func TestAStandInTakesWorkInProportionToItsSecret(t *testing.T) {
+	cost := func(n int) int { return growth.Allocated(func() { new(Session).standIn(strings.Repeat("A+", n)) }) }
+	if small, large := cost(2000), cost(8000); large > 8*small {
+		t.Errorf("%d bytes, and %d for four times the secret", small, large)
+	}
+}
+
+func TestAReplacerDoesWhatTheLibrarysDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 4))
+	draw := func(n int) (text string) {
+		for range n {
+			text += string("aaab"[random.IntN(4)])
+		}
+		return text
+	}
+	for range 500 {
+		words := map[string]string{}
+		for range random.IntN(30) {
+			n := 3 + random.IntN(9)
+			words[draw(n)] = strings.ToUpper(draw(random.IntN(12)))
+		}
+		var pairs []string
+		for _, old := range slices.Backward(slices.Sorted(maps.Keys(words))) {
+			pairs = append(pairs, old, words[old])
+		}
+		text := draw(200)
+		if got, want := newReplacer(words).Replace(text), strings.NewReplacer(pairs...).Replace(text); got != want {
+			t.Fatalf("%v in %s: got %s, want %s", words, text, got, want)
+		}
+	}
+}
