@@ -12,6 +12,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 2 | [Pages are stored in packs first, and sealed into WARC files later](02-packs-and-sealing.md) |
 | 3 | [Garbage is found by generation, and ended crawls leave the ledger](03-garbage-and-retention.md) |
 | 4 | [A folder or S3, tested against Ceph](04-the-object-store.md) |
+| 132 | [One door for changes](132-one-door-for-changes.md) |
 | 58 | [Damage is never silent](58-damage-is-never-silent.md) |
 | 61 | [What we assumed of S3, DNS and the viewers](61-others-assumptions.md) |
 | 87 | [Commits name their objects](87-commits-name-their-objects.md) |

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -58,7 +59,19 @@ type record struct {
 	Claimed  bool      `json:"claimed"`
 	// Format is the wire.Format that last saved it. No member runs raft before it has saved,
 	// so whatever a newer release has written, here or to the store, is behind its number.
-	Format int `json:"format"`
+	Format int    `json:"format"`
+	Sum    uint32 `json:"sum,omitempty"` // of all but Format; formats before 9 have none
+}
+
+func (r record) checksum() uint32 {
+	r.Format, r.Sum = 0, 0
+	data, _ := json.Marshal(r) // it has only texts and numbers
+	return crc32.ChecksumIEEE(data)
+}
+
+// isDamaged cannot judge the record of a newer release, which may have further fields.
+func (r record) isDamaged() bool {
+	return r.Sum != 0 && r.Format <= wire.Format && r.Sum != r.checksum()
 }
 
 // lastVoter returns the identity whose log counts at a convening.
@@ -87,7 +100,7 @@ func openDisk(parent string, log *slog.Logger) (*disk, error) {
 	data, err := os.ReadFile(d.path(recordFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
-	} else if err == nil && json.Unmarshal(data, &d.record) != nil {
+	} else if err == nil && (json.Unmarshal(data, &d.record) != nil || d.record.isDamaged()) {
 		log.Error("ledger: the guard's record is damaged, so this disk counts as empty", "file", d.path(recordFile))
 		d.record = record{}
 	}
@@ -125,7 +138,7 @@ func (d *disk) checkRoom() error {
 // save replaces the record, atomically and durably. After an error either may be
 // on the disk, so the data of both must be kept.
 func (d *disk) save(r record) error {
-	r.Format = wire.Format
+	r.Format, r.Sum = wire.Format, r.checksum()
 	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err
