@@ -7,9 +7,13 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -51,6 +55,27 @@ func TestAnUploadIsAbandonedOnceItsRepeatHasSucceeded(t *testing.T) {
 		must(l.CompleteUpload(ctx, "library", repeat, "key", &wire.ImportFile{Size: 1}))
 		if ids := l.AbandonedUploads(); len(ids) != 1 || ids[0] != broken {
 			t.Errorf("%v are abandoned, and not %s", ids, broken)
+		}
+	})
+}
+
+func TestARunThatAWrongClockHasPutFarAheadIsBroughtBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		var tasks sync.WaitGroup
+		defer func() { cancel(); tasks.Wait(); client.Settle() }()
+		tasks.Go(func() { _ = l.Run(ctx, client) })
+		spec, first := crawl.DefaultSpec(), time.Now().Truncate(time.Hour).Add(time.Hour)
+		spec.Seeds = []string{"http://a.test/"}
+		id := must(l.CreateSchedule(ctx, "library", spec, "", "", &wire.ScheduleRecord{Cron: "0 * * * *", Timezone: "UTC"}, first)).ID
+		afterJump := must(proto.Marshal(&wire.ScheduleRuns{LastDue: first.UnixNano(), Due: first.AddDate(1, 0, 0).UnixNano()}))
+		_, _, err := client.Apply(ctx, []kv.Txn{{Then: []kv.Write{{Key: "runs/" + id, Value: afterJump}}}})
+		term := must(l.Lead(must(ctx, err), "leader"))
+		tasks.Go(func() { _ = term.Run(ctx) })
+		time.Sleep(2 * time.Minute)
+		if due := time.Unix(0, must(l.Schedule(ctx, id)).Next()); !due.Equal(first.Add(time.Hour)) {
+			t.Errorf("after the run of %v, the next is due at %v", first, due)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -87,6 +88,11 @@ func (l *Ledger) DeleteSchedule(ctx context.Context, id string) error {
 // makeRuns makes the runs that are due. Each is followed by the first that is still to
 // come, so those that were missed in an outage are made up for by one.
 func (term *Term) makeRuns(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer stop()
+	watcher.Go(func() { term.keepRunsNear(ctx) })
 	paces := &wait.Paces{PerSecond: runsPerSecond, Burst: runBurst}
 	allow := func(tenant string) bool { return paces.Of(tenant).Allow() }
 	for began := time.Now(); wait.Sleep(ctx, time.Until(began.Add(runInterval))); {
