@@ -336,6 +336,9 @@ func (s *s3) page(t try, prefix, after string, limit int) ([]Object, error) {
 		if info.Err != nil {
 			return nil, info.Err
 		}
+		if strings.HasSuffix(info.Key, "/") { // Tools that copy a bucket make such a key for each folder.
+			continue
+		}
 		if objects = append(objects, Object{Name: strings.TrimPrefix(info.Key, s.prefix), Size: info.Size}); len(objects) == limit {
 			break
 		}

@@ -1,16 +1,15 @@
 # 308. A folder's marker in a copied bucket blocks the restore
 
-Status: open
-Still wrong: A bucket with a key for each folder cannot be restored.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** described above.
+**Showed as** coordinators that convened as a cluster without a name, and refused `ledger restore`.
 
-**Cause.** The key `cluster/` passes for a claim.
+**Cause.** The key `cluster/` passed for a claim.
 
-**Fix.** None has been tried.
+**Fix.** No listing of a bucket has keys that end in a slash.
 
 **Cost.** None.
 
-**Test.** None in Go yet.
+**Test.** `TestAFoldersKeyIsNoObject` in `internal/store`.
