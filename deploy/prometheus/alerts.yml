@@ -4,7 +4,7 @@ groups:
   - name: fairshare-promises
     rules:
       - alert: FairshareCrawlDamaged
-        expr: max by (job) (fairshare_crawls_paused{reason!="max_frontier"}) > 0
+        expr: max by (job) (fairshare_crawls_paused{reason!~"max_frontier|uploading"}) > 0
         labels: {severity: page, promise: saved-once}
         annotations:
           summary: A crawl is paused because its stored state is damaged, or its work crashed.
@@ -96,6 +96,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} workers cannot upload to the store."
+      - alert: FairshareLedgerCopyStuck
+        expr: max by (job) (fairshare_witness_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The ledger cannot be copied to the store, so no count moves and no change is confirmed.
+      - alert: FairshareCoordinatorOut
+        expr: (changes(fairshare_ledger_revision[5m]) == 0) and on (job) (max by (job) (changes(fairshare_ledger_revision[5m])) > 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but does not follow the ledger. Run 'fairshare ledger status'."
       - alert: FairshareWebFailing
         expr: max by (job) (fairshare_workers_web_failing) > 0
         for: 5m

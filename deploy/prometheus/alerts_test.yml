@@ -46,3 +46,23 @@ tests:
         exp_alerts:
           - exp_labels: {job: fairshare, severity: page, promise: saved-once}
             exp_annotations: {summary: "Saved pages are damaged or missing, and no replica has restored them. Run 'fairshare list --warning damaged'."}
+
+  - name: a stuck copy and a coordinator that waits are noticed, and an upload is not
+    interval: 1m
+    input_series:
+      - {series: 'fairshare_witness_lag_seconds{job="fairshare"}', values: 0+60x20}
+      - {series: 'fairshare_ledger_revision{job="fairshare",instance="c1"}', values: 1+60x20}
+      - {series: 'fairshare_ledger_revision{job="fairshare",instance="c2"}', values: 0+0x20}
+      - {series: 'fairshare_crawls_paused{job="fairshare",reason="uploading"}', values: 1+0x20}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: FairshareCrawlDamaged}
+      - eval_time: 15m
+        alertname: FairshareLedgerCopyStuck
+        exp_alerts:
+          - exp_labels: {job: fairshare, severity: page}
+            exp_annotations: {summary: "The ledger cannot be copied to the store, so no count moves and no change is confirmed."}
+      - eval_time: 15m
+        alertname: FairshareCoordinatorOut
+        exp_alerts:
+          - exp_labels: {job: fairshare, instance: c2, severity: warning}
+            exp_annotations: {summary: "c2 runs, but does not follow the ledger. Run 'fairshare ledger status'."}

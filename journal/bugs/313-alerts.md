@@ -1,16 +1,15 @@
 # 313. Alerts stay silent in two outages, and one fires for good
 
-Status: open
-Still wrong: No alert fires while `--ledger-store` is away or a coordinator waits for room, and `FixityOverdue` goes by an earlier, shorter period.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** described above.
+**Showed as** no alert while `--ledger-store` was away or a coordinator waited for room, and `FixityOverdue` after the period was made longer.
 
-**Cause.** The rules lack both cases, and the patrol keeps its deadline until the next round.
+**Cause.** The rules lacked both cases. The patrol kept its deadline until the next round.
 
-**Fix.** None has been tried.
+**Fix.** The alerts `LedgerCopyStuck` and `CoordinatorOut`. The deadline follows the present period. An upload no longer fires `CrawlDamaged`.
 
 **Cost.** None.
 
-**Test.** None in Go yet.
+**Test.** `deploy/prometheus/alerts_test.yml`, and `TestNothingIsOverdueByAPeriodThatHasBeenMadeLonger` in `internal/coordinator/upkeep`.

@@ -40,6 +40,10 @@ func (k *keeper) keepPatrolling(ctx context.Context) {
 func (k *keeper) patrol(ctx context.Context) (next time.Time, _ error) {
 	was := k.Ledger.Patrol()
 	p := proto.CloneOf(was)
+	if was.GetEnded() && was.Deadline != was.Began+int64(k.Period) { // The period has changed.
+		p.Deadline = p.Began + int64(k.Period)
+		return time.Now(), k.Term.SetPatrol(ctx, p)
+	}
 	if was == nil || was.Ended {
 		if next, err := k.nextRound(ctx, was); err != nil || time.Now().Before(next) {
 			return next, err
