@@ -25,7 +25,11 @@ func (k *keeper) roundTime() time.Duration { return k.Period - k.Period/10 }
 
 func (k *keeper) keepPatrolling(ctx context.Context) {
 	rest := min(k.Period/stretches, time.Minute) // so that a step is worth its transaction
-	for pause := rest; wait.Sleep(ctx, pause); {
+	pause := rest
+	if k.Ledger.Patrol() != nil { // Its deadline may be that of another period.
+		pause = min(rest, lookInterval)
+	}
+	for wait.Sleep(ctx, pause) {
 		next, err := k.patrol(ctx)
 		k.complain(ctx, "check sealed files", err)
 		if pause = time.Until(next); err != nil {

@@ -324,10 +324,10 @@ func TestARestoreThatLandsLateBringsNothingBackAndDelaysNoOtherTenant(t *testing
 
 func TestNothingIsOverdueByAPeriodThatHasBeenMadeLonger(t *testing.T) {
 	simulateVault(t, func(v *vault) {
-		check(v.term.Load().SetPatrol(v.ctx, &wire.Patrol{Began: time.Now().UnixNano(), Deadline: time.Now().Add(5 * time.Minute).UnixNano(), Ended: true}))
+		check(v.term.Load().SetPatrol(v.ctx, &wire.Patrol{Began: time.Now().UnixNano(), Deadline: time.Now().Add(5 * time.Second).UnixNano(), Ended: true}))
 		v.period = 24 * time.Hour
 		v.lead()
-		time.Sleep(10 * time.Minute)
+		time.Sleep(10 * time.Second)
 		if overdue := v.ledger.Stats().Fixity.Overdue; overdue > 0 {
 			v.Errorf("the patrol is overdue by %v", overdue)
 		}
