@@ -136,6 +136,15 @@ func (c *Client) Close() { c.idle.close() }
 // once, and gives ctx's error.
 func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	req.forwarded = c.dialer.forwards(weburl.Origin(req.URL))
+	x, err := c.do(ctx, req)
+	if !req.forwarded && errors.Is(err, errProxyRefuses) && c.dialer.forwards(weburl.Origin(req.URL)) { // It has refused the tunnel.
+		req.forwarded = true
+		return c.do(ctx, req)
+	}
+	return x, err
+}
+
+func (c *Client) do(ctx context.Context, req Request) (*Exchange, error) {
 	revealed := req.revealed()
 	req.Secret = req.Secret || revealed.URL != req.URL || revealed.Cookie != req.Cookie || revealed.Script != req.Script
 	request, err := revealed.encode()

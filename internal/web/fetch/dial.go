@@ -175,8 +175,8 @@ func (d *dialer) open(ctx context.Context, host, port string) (net.Conn, error) 
 	switch {
 	case err != nil:
 		return nil, err
-	case d.proxy != nil: // By name, which is what proxies' rules go by.
-		return d.tunnel(ctx, net.JoinHostPort(host, port))
+	case d.proxy != nil:
+		return d.tunnelToHost(ctx, host, allowed, port)
 	}
 	return d.openFirst(ctx, allowed, port)
 }
@@ -214,7 +214,7 @@ func (d *dialer) routed(host, port string) (string, bool) {
 func (d *dialer) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	addresses, err := d.names.resolve(ctx, host)
 	switch allowed := slices.DeleteFunc(slices.Clone(addresses), d.policy.refuses); {
-	case d.proxy != nil && len(allowed) < len(addresses): // The proxy chooses among them.
+	case d.proxy != nil && len(allowed) < len(addresses): // The proxy may choose among them.
 	case len(allowed) > 0:
 		return allowed, nil
 	case err != nil:

@@ -33,6 +33,14 @@ func (d *Dialer) Proxy(r *http.Request) (*url.URL, error) {
 	if err := d.dialer.locate(r.Context(), origin, time.Now().Add(ConnectTimeout)); err != nil && !errors.As(err, new(Located)) {
 		return nil, err
 	}
+	if !isHTTPS(origin) && !d.dialer.forwards(origin) { // A transport cannot change its way, so we must know now whether there is a tunnel.
+		host, port := hostAndPort(origin)
+		if socket, err := d.dialer.open(r.Context(), host, port); err == nil {
+			socket.Close()
+		} else if !errors.Is(err, errProxyRefuses) {
+			return nil, err
+		}
+	}
 	if !d.dialer.forwards(origin) {
 		return nil, nil
 	}

@@ -1,7 +1,7 @@
 package fetch
 
 // With a proxy, names are still looked up here, since the refusal of private addresses and the politeness for an address
-// need that. Then https goes through a tunnel, and http to the proxy itself (RFC 9112, 3.2.2), as few allow tunnels to port 80.
+// need that. Requests go through a tunnel (tunnels.go). Where that is refused, http goes to the proxy itself (RFC 9112, 3.2.2).
 // The proxy gets one such request on a connection. Tinyproxy hangs up after it without notice, or passes the next one on to the site, with its password.
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
 // errProxyRefuses marks an answer by which the proxy shows that it works, and will not do what was asked.
@@ -31,7 +32,8 @@ var errProxyWantsPassword = errors.New("the proxy wants a user and a password th
 // A proxy is the operator's way to the web. It is dialled whatever its address.
 type proxy struct {
 	url           *url.URL
-	authorization string // a whole field with its line's end, or empty
+	refusals      *lru.Cache // of tunnels, by HOST:PORT
+	authorization string     // a whole field with its line's end, or empty
 }
 
 // parseProxy returns nil for an empty text. Its errors never quote the text, which may have a password.
@@ -44,7 +46,7 @@ func parseProxy(text string) (*proxy, error) {
 		return nil, errors.New("--proxy: expected http://[USER[:PASSWORD]@]HOST:PORT")
 	}
 	u.Host = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
-	p := &proxy{url: u}
+	p := &proxy{url: u, refusals: lru.New(refusalsBytes)}
 	if u.User != nil {
 		password, _ := u.User.Password()
 		password = cmp.Or(password, os.Getenv("FAIRSHARE_PROXY_PASSWORD"))
@@ -60,7 +62,7 @@ func (d *dialer) forwards(origin string) bool {
 		return false
 	}
 	_, routed := d.routed(hostAndPort(origin))
-	return !routed
+	return !routed && d.proxy.getsRequestsFor(hostAndPort(origin))
 }
 
 // address turns a request for a site into one for the proxy.
@@ -117,7 +119,7 @@ func (p *proxy) askForTunnel(socket net.Conn, target string) error {
 	switch _, status := warc.StatusLine(head.String()); {
 	case status/100 == 2:
 		return nil
-	case status == http.StatusForbidden, status == http.StatusMethodNotAllowed:
+	case status == http.StatusForbidden, status == http.StatusMethodNotAllowed, status == http.StatusNotImplemented, status/100 == 3:
 		return fmt.Errorf("%w with %d", errProxyRefuses, status)
 	default:
 		return proxyAnswered(status)

@@ -36,6 +36,10 @@ func behindProxy(t *testing.T, answer, site string) (Config, *Client, chan *http
 		if err != nil {
 			return
 		}
+		if r.Method == http.MethodConnect && site == "" && !strings.HasSuffix(r.RequestURI, ":443") { // as Squid does
+			io.WriteString(conn, "HTTP/1.1 403 Forbidden\r\n\r\n")
+			return
+		}
 		asked <- r
 		io.WriteString(conn, "HTTP/1.1 "+answer+"\r\nContent-Length: 0\r\n\r\n")
 		if far, err := net.Dial("tcp", site); err == nil {
@@ -91,8 +95,34 @@ func TestSecureSitesAreReachedThroughATunnel(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer x.Close()
-	if r := <-asked; r.Method != http.MethodConnect || r.RequestURI != "public.test:443" || x.Status != http.StatusBadGateway {
+	if r := <-asked; r.Method != http.MethodConnect || r.RequestURI != "127.0.0.2:443" || x.Status != http.StatusBadGateway {
 		t.Errorf("the proxy got %s %s, and the site's status is %d", r.Method, r.RequestURI, x.Status)
+	}
+}
+
+func TestAProxyGetsTheAddressThatWasCheckedAndNoNameToLookUp(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Host != "public.test" || r.Header.Get("Proxy-Authorization") != "" {
+			t.Errorf("the site was asked as %s, with %v", r.Host, r.Header)
+		}
+	}))
+	defer site.Close()
+	_, client, asked := behindProxy(t, "200 OK", site.Listener.Addr().String())
+	x, err := client.Do(t.Context(), Request{URL: "http://public.test/"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	x.Close()
+	hooks := &http.Client{Transport: &http.Transport{Proxy: client.Dialer().Proxy, DialContext: client.Dialer().DialContext, DisableKeepAlives: true}}
+	response, err := hooks.Get("http://public.test/hook")
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	for range len(asked) {
+		if r := <-asked; r.RequestURI != "127.0.0.2:80" {
+			t.Errorf("the proxy got %s %s", r.Method, r.RequestURI)
+		}
 	}
 }
 
