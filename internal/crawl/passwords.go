@@ -34,7 +34,6 @@ func (s *Spec) HidePassword() error {
 		return fmt.Errorf("seed %d: %w", slices.IndexFunc(s.Seeds, HasPassword), ErrListedPassword)
 	}
 	seeds, headers := slices.Clone(s.Seeds), Headers{}
-	maps.Copy(headers, s.Headers)
 	for i, seed := range seeds {
 		url, _ := ParseSeed(seed)
 		name, secret := authorizationAt+weburl.Host(url), weburl.Authorization(url)
@@ -46,8 +45,34 @@ func (s *Spec) HidePassword() error {
 		_, route := SplitRoute(seed)
 		seeds[i], headers[name] = weburl.Origin(url)+weburl.RequestURI(url)+route, secret
 	}
-	s.Seeds, s.Headers = seeds, headers
+	all := Headers{}
+	maps.Copy(all, s.Headers)
+	maps.Copy(all, headers) // A host's new password replaces the one that it had.
+	s.Seeds, s.Headers = seeds, all
 	return nil
+}
+
+// KeepPasswords gives changed settings those of the old headers' passwords whose hosts still have a seed, and no others. It reports whether
+// any will stay after HidePassword. Headers that are empty, or have an Authorization of their own, end all passwords.
+func (s *Spec) KeepPasswords(old Headers) (keepsSome bool) {
+	if len(s.Headers) == 0 {
+		return false
+	}
+	headers, renewed := maps.Clone(s.Headers), map[string]bool{}
+	maps.DeleteFunc(headers, func(name, _ string) bool { return strings.HasPrefix(name, authorizationAt) })
+	for _, seed := range s.Seeds {
+		if url, err := ParseSeed(seed); err == nil {
+			name := authorizationAt + weburl.Host(url)
+			renewed[name] = renewed[name] || HasPassword(seed)
+		}
+	}
+	for name, isRenewed := range renewed {
+		if secret, had := old[name]; had && !isRenewed && s.Headers.Get("Authorization") == "" {
+			headers[name], keepsSome = secret, true
+		}
+	}
+	s.Headers = headers
+	return keepsSome
 }
 
 // authorizationAt and a host's name make that of a header which goes only there. No user can give such a name.
@@ -66,3 +91,6 @@ func (h Headers) At(host string) Headers {
 	}
 	return sent
 }
+
+// HasOwn reports whether the user gave headers as such, and not only passwords in seeds.
+func (h Headers) HasOwn() bool { return len(h.At("")) > 0 }

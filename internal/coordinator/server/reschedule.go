@@ -118,16 +118,19 @@ func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*r
 	}
 	if c.Crawl.ApplyTo(&s.Spec); c.seeds != nil || c.list != "" {
 		s.Spec.Seeds, s.SeedList = c.seeds, c.list
+	}
+	keepsPassword := s.Spec.KeepPasswords(spec.Headers)
+	if c.seeds != nil {
 		err = hidePassword(&s.Spec)
 	}
 	if c.Crawl.Session != nil {
 		s.Spec.Session = c.session
 	}
-	return s, first, cmp.Or(err, c.checkSecrets(spec, s))
+	return s, first, cmp.Or(err, c.checkSecrets(spec, s, keepsPassword))
 }
 
 // checkSecrets lets nobody have secrets that they cannot see sent to another site.
-func (c *scheduleChange) checkSecrets(old crawl.Spec, s *rules.Submission) error {
+func (c *scheduleChange) checkSecrets(old crawl.Spec, s *rules.Submission, keepsPassword bool) error {
 	origins := func(seeds []string) (all []string) {
 		for _, seed := range seeds {
 			if url, err := crawl.ParseSeed(seed); err == nil {
@@ -136,7 +139,7 @@ func (c *scheduleChange) checkSecrets(old crawl.Spec, s *rules.Submission) error
 		}
 		return slices.Compact(slices.Sorted(slices.Values(all)))
 	}
-	keepsSome := len(old.Headers) > 0 && c.Crawl.Headers == nil || old.HasSession() && c.Crawl.Session == nil
+	keepsSome := keepsPassword || old.Headers.HasOwn() && c.Crawl.Headers == nil || old.HasSession() && c.Crawl.Session == nil
 	switch {
 	case len(s.Spec.Headers) > 0 && s.SeedList != "":
 		return invalid("body.headers", "cannot be used with a seed list, or with more than %d seeds", crawl.MaxInlineSeeds)
