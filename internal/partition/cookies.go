@@ -50,7 +50,7 @@ func (p *Partition) cookiesAt(h *host) cookies.List {
 func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) {
 	for i, t := range tasks {
 		if !p.spec.SharesCookies() {
-			if own := p.withInnerCookies(now, t, p.cookiesOf(now, t)); p.terms.Session.SignsIn() {
+			if own := p.withInnerCookies(now, t); p.terms.Session.SignsIn() {
 				lent.Tasks[i].Cookies = own.For(now, t.item.URL)
 			} else {
 				lent.Tasks[i].Cookie = []byte(own.Header(now, t.item.URL))
@@ -63,11 +63,27 @@ func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) 
 	}
 }
 
-func (p *Partition) cookiesOf(now time.Time, t *task) cookies.List {
+// maySwitch reports whether a task could change, in the site's own memory of the seed's visitor, how later pages are shown.
+func (p *Partition) maySwitch(t *task) bool {
+	e := t.item.Entry
+	return t.lookup == nil && !p.spec.SharesCookies() && e.Via != "" && !e.IsSeed() && !e.IsEmbed() && cookies.MaySwitch(e.URL, e.Via)
+}
+
+// switchesBack reports whether a task's redirect only returns from a switch.
+func (p *Partition) switchesBack(t *task, target string) bool {
+	return p.maySwitch(t) && len(chainOf(t.item.Entry).Earlier) == 0 && cookies.SwitchesBack(t.item.URL, t.item.Via, target)
+}
+
+// cookiesOf returns a task's own. If it is to go apart, the site cannot tell that it comes from the seed's visitor.
+func (p *Partition) cookiesOf(now time.Time, t *task, apart bool) cookies.List {
 	if t.lookup != nil {
 		return p.cookies.For(cookies.Robot, t.host.name)
 	}
-	list := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name).With(now, p.cookies.For(cookies.Member, t.host.name))
+	list := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)
+	if apart {
+		list = list.WithoutIDs()
+	}
+	list = list.With(now, p.cookies.For(cookies.Member, t.host.name))
 	if t.item.Details.Get(crawl.Chain) == "" {
 		return list
 	}

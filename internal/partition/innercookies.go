@@ -25,6 +25,8 @@ const maxFutile = 20
 func (p *Partition) keepInnerCookies(now time.Time, t *task, set cookies.List) {
 	if len(set) == 0 || p.spec.SharesCookies() || t.item.IsEmbed() || p.spec.Retry.WasSeed(t.item.Entry) {
 		return
+	} else if p.maySwitch(t) && cookies.OnlySwitches(t.item.URL, t.item.Via) {
+		set = set.WithoutIDs()
 	}
 	had := len(p.innerCookies.For(cookies.Inner, t.host.name))
 	p.innerCookies.Add(now, cookies.Inner, t.host.name, set.WithoutPreferences().Lasting(now))
@@ -42,12 +44,16 @@ func (p *Partition) restoreCookies(stored []*wire.SiteCookies) {
 }
 
 // withInnerCookies adds them to a task's own if it has been turned away, and otherwise notes in the task that there are some.
-func (p *Partition) withInnerCookies(now time.Time, t *task, own cookies.List) cookies.List {
+func (p *Partition) withInnerCookies(now time.Time, t *task) cookies.List {
+	// So it is with the seed's ids, for a request that must neither change what the site has noted under them, nor suffer from it.
+	hasSeeds := len(p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)) > 0
+	apart := hasSeeds && !p.terms.Session.SignsIn() && t.checkKey == 0 && (t.item.Details.Get(crawl.Counted) != "" || p.maySwitch(t))
+	own := p.cookiesOf(now, t, apart)
 	inner := p.innerCookies.For(cookies.Inner, t.host.name)
-	if len(inner) == 0 || t.lookup != nil || t.checkKey != 0 {
+	if len(inner) == 0 && !apart || t.lookup != nil || t.checkKey != 0 {
 		return own
 	}
-	all, state := inner.With(now, own), ""
+	all, state := inner.With(now, p.cookiesOf(now, t, false)), ""
 	if t.item.Details.Get(crawl.InnerCookies) == innerCookiesSent {
 		return all
 	}

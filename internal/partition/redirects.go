@@ -76,6 +76,9 @@ func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool
 	if len(chain.Earlier) == 0 { // Further on, the page has asked for the switch itself.
 		set = set.PassedOn(t.item.URL, result.Redirect.Target)
 	}
+	if p.switchesBack(t, result.Redirect.Target) {
+		set = set.WithoutIDs()
+	}
 	chain.Earlier = append(chain.Earlier, digest(t.item.URL))
 	chain.Cookies = cookies.List(chain.Cookies).Then(now, set)
 	if i := slices.Index(chain.Earlier, to); i >= 0 {
@@ -107,7 +110,7 @@ func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool
 
 // saveRedirect saves one that has not come back. Its target was not asked for its sake if the crawl had seen that before.
 func (p *Partition) saveRedirect(now time.Time, t *task, r *heldRedirect, seenBefore bool) {
-	if len(r.result.Redirect.Records) > 0 && !capture.IsPermanent(int(r.result.Status)) && p.askWithInnerCookies(t) {
+	if len(r.result.Redirect.Records) > 0 && !capture.IsPermanent(int(r.result.Status)) && !p.switchesBack(t, r.result.Redirect.Target) && p.askWithInnerCookies(t) {
 		return
 	}
 	if r.broken || seenBefore && p.redirects.mayNeedCheck(r) {

@@ -20,13 +20,15 @@ func (l List) PassedOn(from, to string) List {
 	return l.WithoutPreferences()
 }
 
-func isPreference(c *wire.Cookie) bool {
-	if _, err := currency.ParseISO(c.Value); err == nil {
+func isPreference(c *wire.Cookie) bool { return isLanguageOrCurrency(c.Value) }
+
+func isLanguageOrCurrency(value string) bool {
+	if _, err := currency.ParseISO(value); err == nil {
 		return true
 	}
 	// Nearly any three letters are some language's code.
-	hasShortCode := strings.IndexAny(c.Value+"-", "-_") == len("en")
-	_, err := language.Parse(c.Value)
+	hasShortCode := strings.IndexAny(value+"-", "-_") == len("en")
+	_, err := language.Parse(value)
 	return hasShortCode && err == nil
 }
 

@@ -20,10 +20,10 @@ import (
 type access int
 
 const (
-	nothing   access = iota // Anyone could overhear it.
-	crossSite               // those with SameSite=None
-	shared                  // those that a seed's host gets too
-	signOn                  // all but those with SameSite=Strict. The answer is kept only if it is a redirect
+	nothing   access = iota
+	crossSite        // those with SameSite=None
+	shared           // those that a seed's host gets too
+	signOn           // all but those with SameSite=Strict. The answer is kept only if it is a redirect
 	full
 )
 
@@ -31,7 +31,7 @@ func (s *Session) accessOf(e crawl.Entry, isPage bool) access {
 	isRedirected := e.Details.Get(crawl.Chain) != "" || strings.HasSuffix(e.Path, string(crawl.HopRedirect))
 	isSecure := strings.HasPrefix(e.URL, "https:")
 	switch {
-	case !isSecure && !s.trust.IsNearHome(e.URL):
+	case !isSecure && !s.trust.IsNearHome(e.URL), Switches(e):
 		return nothing
 	case !isPage && !isRedirected && isAskedByAnotherSite(e):
 		return crossSite
@@ -45,6 +45,11 @@ func (s *Session) accessOf(e crawl.Entry, isPage bool) access {
 		return nothing
 	}
 	return crossSite
+}
+
+// Switches reports whether a link would change its user's language or the like, and so gets nothing of the session.
+func Switches(e crawl.Entry) bool {
+	return strings.HasSuffix(e.Path, string(crawl.HopLink)) && e.Via != "" && cookies.OnlySwitches(e.URL, e.Via)
 }
 
 func sameSite(a, b string) bool {

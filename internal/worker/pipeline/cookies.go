@@ -2,6 +2,8 @@ package pipeline
 
 import (
 	"cmp"
+	"maps"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -22,6 +24,9 @@ func (v *visit) addCookies(request *fetch.Request, task *wire.Task) signin.Signe
 		if task.Robots {
 			entry = crawl.Entry{URL: task.Url} // It is for all the host's pages, however the crawl came to the first.
 		}
+		if signin.Switches(entry) {
+			maps.DeleteFunc(request.Headers, func(name, _ string) bool { return strings.EqualFold(name, "Cookie") })
+		}
 		return s.Sign(now, request, entry, v.cookies.Merged(task.Cookies).Merged(v.renewed))
 	}
 	request.Cookie = cmp.Or(string(task.Cookie), v.cookies.Header(now, task.Url))
@@ -41,7 +46,7 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 		}
 		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL))
 		r.cookies = s.Keep(request, signed, r.cookies)
-		r.signedOut = !r.task.Robots && s.Ended(request, r.Exchange, r.cookies)
+		r.signedOut = !r.task.Robots && !signin.Switches(partition.EntryOf(r.task)) && s.Ended(request, r.Exchange, r.cookies)
 		v.renewed = v.renewed.With(r.Began, s.Renewed(r.URL, r.cookies))
 	}
 	if v.terms.Spec.SharesCookies() {

@@ -1,0 +1,36 @@
+package partition
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestASwitchGoesWithoutTheSeedsSession(t *testing.T) {
+	const site = "http://h0.test"
+	for link, want := range map[string]string{
+		"/?lang=cy": "", "/?sprache=welsh": "", "/lang/cy": "", "/setlang.php?id=2": "", "/b?currency=EUR": "", "/?mobile=1": "",
+		"/?page=2": "f00d4711", "/languages/welsh": "f00d4711",
+	} {
+		b := newBench(t, func(*crawl.Spec) {})
+		var got []string
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Url == homePage {
+				result := linking(crawl.HopLink, site+link)
+				result.Cookies = cookies.Parse(b.now, task.Url, slices.Values([]string{"id=f00d4711", "agreed=yes"}))
+				return result
+			} else if task.Url == site+link {
+				if got = append(got, cookieOf(task, "id")+" "+cookieOf(task, "agreed")); link == "/lang/cy" {
+					return b.redirecting(task, homePage, "id=0ther4711; Path=/")
+				}
+			}
+			return &wire.Result{Status: 200}
+		}
+		if b.runToEnd(); !slices.Equal(got, []string{want + " yes"}) {
+			t.Errorf("%s got %q", link, got)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package cookies
+
+// A site may keep what its visitor has chosen or read under the id in a cookie, which then never changes.
+// All of a crawl's requests share the id that its seed got. This file knows those that must go without it.
+
+import (
+	"bytes"
+	"net/http"
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// minIDBytes is the least that can tell one visitor from all others.
+const minIDBytes = 6
+
+// WithoutIDs returns the cookies but those by which a site may know its visitor again.
+func (l List) WithoutIDs() List {
+	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool {
+		return namesSession(c.Name) || len(c.Value) >= minIDBytes && !isWord(c.Value)
+	})
+}
+
+const (
+	languageWords = `lang|language|lng|hl|locale|culture|langue|sprache|idioma|lingua|taal|iaith|currency|curr|cur|waehrung|devise|moneda`
+	choiceWords   = languageWords + `|theme|skin|style|layout|mode|view|mobile|desktop|contrast|fontsize|textsize|units|region|country|edition|store|timezone`
+	verbs         = `set|switch|change|choose|select|toggle`
+)
+
+var (
+	namesSession  = regexp.MustCompile(`(?i)sess|sid$`).MatchString
+	isWord        = regexp.MustCompile(`^[a-z]{1,10}$`).MatchString
+	namesLanguage = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + languageWords + `)(_?(id|code))?$`).MatchString
+	namesChoice   = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + choiceWords + `)(_?(id|code))?$`).MatchString
+	// isSwitchsPath is true of /lang/cy, /setlang.php and /switch/mobile.
+	isSwitchsPath = regexp.MustCompile(`(?i)/((` + verbs + `)[/_-]?(` + choiceWords + `)(\.\w+|/[\w-]+)?|(` + languageWords + `)[/_-]?(` + verbs + `)(\.\w+|/[\w-]+)?|` +
+		`(lang|language|locale)/[a-z]{2}([_-][a-z]{2})?|lang(\.\w+)?)/?$`).MatchString
+)
+
+// MaySwitch reports whether a link of a page may choose how the site shows its other pages. It errs towards yes.
+func MaySwitch(link, page string) bool {
+	if name := path.Base(pathOf(link)); isSwitchsPath(pathOf(link)) || len(name) == len("cy") && isLanguageOrCurrency(name) {
+		return true
+	}
+	return hasParameter(link, func(name, value string) bool {
+		return namesChoice(name) || isLanguageOrCurrency(value) || pathOf(link) == pathOf(page) && isWord(value)
+	})
+}
+
+// OnlySwitches reports whether a link of a page plainly does no more than choose a language or the like.
+func OnlySwitches(link, page string) bool {
+	if pathOf(link) != pathOf(page) {
+		return isSwitchsPath(pathOf(link))
+	}
+	isNew := func(name, value string) bool { return !strings.Contains(page+"&", name+"="+url.QueryEscape(value)+"&") }
+	return hasParameter(link, isNew) && !hasParameter(link, func(name, value string) bool { return isNew(name, value) && !namesLanguage(name) })
+}
+
+// SwitchesBack reports whether a link that may switch has done so, and redirects to where its visitor was.
+func SwitchesBack(link, page, target string) bool {
+	return namesTarget(link, target) || OnlySwitches(link, page) && (target == page || pathOf(target) == "/")
+}
+
+func hasParameter(link string, is func(name, value string) bool) bool {
+	_, query, _ := strings.Cut(link, "?")
+	parameters, _ := url.ParseQuery(query[:min(len(query), 256)]) // It returns those that are well formed. The holder's time is not charged to the crawl.
+	for name, values := range parameters {
+		if is(name, values[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+// AreCounted reports whether a response says that its visitor has read all the articles that are free.
+func AreCounted(status int, content func() []byte) bool {
+	if status != http.StatusOK && status != http.StatusForbidden {
+		return status == http.StatusPaymentRequired
+	}
+	page := bytes.ToLower(content())
+	return slices.ContainsFunc([]string{
+		"free article", "free stor", "article limit", "monthly limit", "reached your limit", "subscribe to continue", "subscribe to keep reading", "subscribe to read",
+		"kostenlosen artikel", "freien artikel", "articles gratuits", "artículos gratuitos", "articoli gratuiti", "gratis artikelen",
+	}, func(notice string) bool { return bytes.Contains(page, []byte(notice)) })
+}
