@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -20,10 +21,45 @@ type ScheduleRequest struct {
 type SchedulePatch struct {
 	Cron     *string           `json:"cron,omitzero" maxLength:"256" nullable:"false"`
 	Timezone *string           `json:"timezone,omitzero" minLength:"1" maxLength:"256" nullable:"false"`
-	Crawl    *CrawlRequest     `json:"crawl,omitzero" doc:"Here too, what is left out stays."`
+	Crawl    *CrawlChange      `json:"crawl,omitzero" doc:"Here too, what is left out stays."`
+	CrawlWas *CrawlWas         `json:"crawl_was,omitzero" doc:"Parts of the crawl as you read them. If one has changed since, the PATCH gets 409 and changes nothing."`
 	Dedup    *bool             `json:"dedup,omitzero" nullable:"false" doc:"False also removes the crawl's dedup_against."`
 	Paused   *bool             `json:"paused,omitzero" nullable:"false"`
 	KeepDays Nullable[float64] `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500"`
+}
+
+// CrawlChange is a CrawlRequest that can also take away what a new crawl would just leave out.
+type CrawlChange struct {
+	CrawlRequest
+	Collection   Nullable[string] `json:"collection,omitzero" maxLength:"100" doc:"Null or empty: later runs are in no collection."`
+	DedupAgainst Nullable[string] `json:"dedup_against,omitzero" maxLength:"256" doc:"Null or empty: none."`
+}
+
+// Request returns what the change sets.
+func (c CrawlChange) Request() CrawlRequest {
+	r := c.CrawlRequest
+	r.Collection, r.DedupAgainst = *cmp.Or(c.Collection.Value, new("")), *cmp.Or(c.DedupAgainst.Value, new(""))
+	return r
+}
+
+// ApplyTo sets the fields that were sent, apart from the session.
+func (c CrawlChange) ApplyTo(spec *crawl.Spec) {
+	r := c.Request()
+	if c.Collection.Sent {
+		spec.Collection = r.Collection
+	}
+	if c.DedupAgainst.Sent || spec.Collection == "" && spec.DedupAgainst == crawl.DedupCollection {
+		spec.DedupAgainst = r.DedupAgainst
+	}
+	r.ApplyTo(spec)
+}
+
+// CrawlWas has those parts of a schedule's crawl that a change replaces as a whole.
+type CrawlWas struct {
+	Seeds    []string       `json:"seeds,omitzero"`
+	Include  []string       `json:"include,omitzero" maxItems:"1000"`
+	Exclude  []string       `json:"exclude,omitzero" maxItems:"1000"`
+	Metadata crawl.Metadata `json:"metadata,omitzero"`
 }
 
 // Schedule is a schedule's request and what has become of it.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 const (
@@ -79,6 +80,7 @@ func (j *crawlJob) schedule(ctx context.Context, c *client.Client, request api.S
 func scheduleSetCommand() *cobra.Command {
 	var job crawlJob
 	var patch api.SchedulePatch
+	var removed removals
 	cmd := &cobra.Command{
 		Use: "set SCHEDULE [URL...]", Short: "Change a schedule's times, seeds or settings. What you leave out stays", Args: cobra.MinimumNArgs(1),
 		Example: "  fairshare schedule set SCHEDULE --cron @hourly --exclude /sport/ --keep-days 30",
@@ -95,12 +97,23 @@ func scheduleSetCommand() *cobra.Command {
 		return optional[float64]{&patch.KeepDays.Value, "", parseDays}.Set(text)
 	})
 	job.addRequestFlags(cmd)
+	flags.Lookup("collection").Usage = "put later runs into the collection with this `name`; '' for none"
+	flags.Lookup("exclude").Usage = "also leave out URLs that match this RE2 `pattern` (repeatable)"
+	flags.StringArrayVar(&removed.exclude, "unexclude", nil, "remove this `pattern` from the exclusions (repeatable)")
+	flags.StringArrayVar(&removed.include, "uninclude", nil, "remove this `pattern` from the inclusions (repeatable)")
+	flags.StringArrayVar(&removed.headers, "unheader", nil, "remove the header with this `name` (repeatable)")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Schedule, error) {
 		update := func(ctx context.Context, crawl api.CrawlRequest) (api.Schedule, error) {
-			if !reflect.ValueOf(crawl).IsZero() {
-				patch.Crawl = &crawl
+			patch.Crawl = &api.CrawlChange{CrawlRequest: crawl}
+			if flags.Changed("collection") {
+				patch.Crawl.Collection = api.Nullable[string]{Sent: true, Value: &crawl.Collection}
 			}
-			return c.UpdateSchedule(ctx, args[0], patch)
+			if flags.Changed("dedup-against") {
+				patch.Crawl.DedupAgainst = api.Nullable[string]{Sent: true, Value: &crawl.DedupAgainst}
+			}
+			return amend(ctx, args[0], c.Schedule, c.UpdateSchedule, func(old api.Schedule) (api.SchedulePatch, error) {
+				return keepingTheRest(old.Crawl, patch, removed)
+			})
 		}
 		if len(args) == 1 && job.seedsFile == "" {
 			if err := job.readSettings(); err != nil {
@@ -113,6 +126,51 @@ func scheduleSetCommand() *cobra.Command {
 		}
 		return withSeeds(ctx, c, &job, update)
 	}, showSchedule)
+}
+
+// removals are what flags take out of a schedule's lists.
+type removals struct{ exclude, include, headers []string }
+
+// keepingTheRest fills up the lists and the metadata that a patch replaces with what its flags have not named.
+func keepingTheRest(old crawl.Spec, patch api.SchedulePatch, removed removals) (_ api.SchedulePatch, err error) {
+	change, was := *patch.Crawl, api.CrawlWas{}
+	scope := &change.Scope
+	if was.Exclude, scope.Exclude, err = withPatterns(old.Scope.Exclude, scope.Exclude, removed.exclude); err != nil {
+		return patch, usageError("--unexclude: the schedule %w", err)
+	}
+	if was.Include, scope.Include, err = withPatterns(old.Scope.Include, scope.Include, removed.include); err != nil {
+		return patch, usageError("--uninclude: the schedule %w", err)
+	}
+	if change.Headers, err = withHeaders(old.Headers, change.Headers, removed.headers); err != nil {
+		return patch, err
+	}
+	was.Metadata, change.Metadata = metadataWas(old.Metadata, change.Metadata), withMetadata(old.Metadata, change.Metadata)
+	if patch.Crawl = nil; !reflect.ValueOf(change).IsZero() {
+		patch.Crawl, patch.CrawlWas = &change, &was
+	}
+	return patch, nil
+}
+
+// withHeaders refuses to drop a header that no flag names. It cannot keep one, since values are never shown.
+func withHeaders(old, given crawl.Headers, remove []string) (crawl.Headers, error) {
+	if len(given)+len(remove) == 0 {
+		return nil, nil
+	}
+	removed := crawl.Headers{}
+	for _, name := range remove {
+		if removed[name] = old.Get(name); removed[name] == "" {
+			return nil, usageError("--unheader: the schedule has no header %q", name)
+		}
+	}
+	for name := range old.At("") {
+		if given.Redacted().Get(name)+removed.Get(name) == "" {
+			return nil, usageError("a schedule's headers are replaced together: give %s again with --header, or remove it with --unheader", name)
+		}
+	}
+	if given == nil {
+		return crawl.Headers{}, nil
+	}
+	return given, nil
 }
 
 func pausing(verb, short string, paused bool) *cobra.Command {
@@ -149,6 +207,13 @@ func showSchedule(w io.Writer, s api.Schedule) {
 	}
 	if s.Crawl.Collection != "" {
 		row(w, "collection", s.Crawl.Collection)
+	}
+	showMetadata(w, s.Crawl.Metadata)
+	for _, pattern := range s.Crawl.Scope.Include {
+		row(w, "include", pattern)
+	}
+	for _, pattern := range s.Crawl.Scope.Exclude {
+		row(w, "exclude", pattern)
 	}
 	row(w, "cron", s.Cron+" in "+s.Timezone)
 	row(w, "dedup", s.Dedup || s.Crawl.DedupAgainst != "")

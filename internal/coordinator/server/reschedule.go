@@ -41,12 +41,12 @@ func (s *Server) updateSchedule(ctx context.Context, caller Caller, in *updateSc
 		return err
 	}
 	if change.endsDedup() {
-		change.Crawl = cmp.Or(change.Crawl, new(api.CrawlRequest))
+		change.Crawl = cmp.Or(change.Crawl, new(api.CrawlChange))
 	}
 	if r := change.Crawl; r == nil {
 		err = write(crawl.Spec{}, "")
 	} else if err = s.runCheck(ctx, caller, func() error { return change.check(shown.Crawl) }); err == nil {
-		err = s.prepare(ctx, caller, shown.Tenant, r.Spec(), write)
+		err = s.prepare(ctx, caller, shown.Tenant, r.Request().Spec(), write)
 	}
 	if err != nil && s.cfg.Ledger.HasScheduleChange(in.ID, change.caller.Key) { // What it named may have been deleted since.
 		schedule, err = s.cfg.Ledger.Schedule(ctx, in.ID)
@@ -75,7 +75,7 @@ type scheduleChange struct {
 func (c *scheduleChange) endsDedup() bool { return c.Dedup != nil && !*c.Dedup }
 
 func (c *scheduleChange) check(old crawl.Spec) (err error) {
-	r := *c.Crawl
+	r := c.Crawl.Request()
 	if c.session, err = r.ParseSession(); err != nil {
 		return invalid("body.session", "%v", err)
 	}
@@ -97,6 +97,13 @@ func hidePassword(spec *crawl.Spec) error {
 
 // apply is a rules.ScheduleEdit.
 func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
+	if was, now := c.CrawlWas, shownSpec(spec); was != nil {
+		err := cmp.Or(checkListWas("seeds", was.Seeds, now.Seeds), checkListWas("inclusions", was.Include, now.Scope.Include),
+			checkListWas("exclusions", was.Exclude, now.Scope.Exclude), checkMetadataWas(was.Metadata, now.Metadata))
+		if err != nil {
+			return nil, time.Time{}, err
+		}
+	}
 	kept, resumes := record.KeepDays, record.Paused && c.Paused != nil && !*c.Paused // Nothing is pruned during a pause.
 	if c.KeepDays.Sent {
 		record.KeepDays = *cmp.Or(c.KeepDays.Value, new(0.0))
@@ -143,6 +150,8 @@ func (c *scheduleChange) checkSecrets(old crawl.Spec, s *rules.Submission, keeps
 	switch {
 	case len(s.Spec.Headers) > 0 && s.SeedList != "":
 		return invalid("body.headers", "cannot be used with a seed list, or with more than %d seeds", crawl.MaxInlineSeeds)
+	case s.Spec.HasSession() && s.SeedList != "":
+		return invalid("body.session", "cannot be used with a seed list, or with more than %d seeds", crawl.MaxInlineSeeds)
 	case !keepsSome:
 		s.Spec.Encrypted = ""
 	case c.list != "" || len(origins(slices.Concat(old.Seeds, c.seeds))) > len(origins(old.Seeds)) || old.VerifiesTLS() && !s.Spec.VerifiesTLS():

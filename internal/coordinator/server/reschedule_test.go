@@ -52,6 +52,13 @@ func TestAChangeOfAScheduleLeavesWhatItDoesNotName(t *testing.T) {
 	many := strings.Repeat(`"http://c.test/", `, 1500)
 	owner.want(200, patch, `{"crawl": {"headers": {}, "seeds": [`+many+`"http://d.test/"]}}`)
 	crawlOf(owner.want(200, patch, `{"crawl": {"weight": 2}}`)).has(t, `{"seeds": ["http://c.test/"], "weight": 2}`)
+	owner.want(422, patch, `{"crawl": {"session": {"cookies": [{"name": "sid", "value": "hush", "domain": "c.test", "path": "/"}]}}}`)
+	for _, was := range []string{`{"seeds": ["http://a.test/"]}`, `{"include": ["a"]}`, `{"exclude": ["a"]}`, `{"metadata": {"title": "a"}}`} {
+		owner.want(409, patch, `{"crawl": {"weight": 3}, "crawl_was": `+was+`}`)
+	}
+	if a := owner.want(200, patch, `{"crawl": {"collection": null}, "crawl_was": {"seeds": ["http://c.test/"], "exclude": [], "metadata": {}}}`); strings.Contains(string(a.raw), `"news"`) {
+		t.Errorf("it is still in its collection: %s", a.raw)
+	}
 
 	curator.want(403, patch, `{"keep_days": 1}`)
 	curator.want(403, "POST /v1/schedules", `{"cron": "@yearly", "keep_days": 1, "crawl": {"seeds": ["http://a.test/"]}}`)
