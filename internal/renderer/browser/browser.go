@@ -21,6 +21,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +43,7 @@ var (
 
 	// ErrBroken means that this machine cannot run a contained browser.
 	ErrBroken = errors.New("cannot run a contained browser")
-	// ErrPage means that a page went beyond its bounds or crashed. It would do so again.
+	// ErrPage means that a page went beyond its bounds, crashed or broke our scripts. It would do so again.
 	ErrPage = errors.New("the page was stopped")
 
 	// ErrMissing is an Archive's answer for a URL that it lacks, and ErrRefused for one that it will never have.
@@ -239,6 +240,9 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	result.CPU = time.Duration(t.cpu.Load())
 	if err != nil || b.jail.usage().memoryBytes > b.config.MemoryBytes/2 {
 		b.Close()
+	}
+	if err == nil && t.flaw != "" && !slices.ContainsFunc(result.Missed, func(m Miss) bool { return m.Again }) { // or the next round may do better
+		err = fmt.Errorf("%w: %s", ErrPage, t.flaw)
 	}
 	return result, err
 }

@@ -98,11 +98,7 @@ func (r *reader) startOver() {
 // reload loads the page again with what it has stored, as it may ask to once it has consent.
 func (r *reader) reload() {
 	r.reloads++
-	r.noteScripts()
-	r.requests.expectPage()
-	do(r.tab, r.session, page.Reload, page.ReloadParams{})
-	r.await(r.idle)
-	r.runLoaded()
+	r.loadAgain()
 	r.harvest()
 	r.begin()
 }
@@ -168,7 +164,7 @@ func (r *reader) press(c *control) {
 }
 
 func (r *reader) locate() {
-	r.evaluate("document.URL", &r.url)
+	r.evaluate("location.href", &r.url)
 	r.url = withoutAnchor(r.url)
 }
 

@@ -1,12 +1,13 @@
 // This runs in every frame before the page's own scripts. It finds what a reader could click, says what each
 // is, and presses it. control.go judges them, and clicks.go chooses among them.
 (tools) => {
-  const { elements } = tools;
+  const { elements, real } = tools;
+  const body = () => real(document, "body");
   const native = (method) => (self, ...args) => Reflect.apply(method, self, args); // page.js does not note these.
   const [is, within, first] = ["matches", "closest", "querySelector"].map((name) => native(Element.prototype[name]));
   const listen = native(EventTarget.prototype.addEventListener);
   const parent = (e) => e.parentElement ?? e.parentNode?.host;
-  const lineage = (e, most) => (e && most > 0 && e !== document.body ? [e, ...lineage(parent(e), most - 1)] : []);
+  const lineage = (e, most) => (e && most > 0 && e !== body() ? [e, ...lineage(parent(e), most - 1)] : []);
   const visible = (e) => e.checkVisibility({ visibilityProperty: true });
   const text = (e, most) => e.textContent.slice(0, 10 * most).replace(/\s+/g, " ").trim().slice(0, most);
 
@@ -24,12 +25,12 @@
   });
 
   // Many sites hold their scripts back until the mouse first moves.
-  listen(window, "load", () => setTimeout(() => document.body?.dispatchEvent(new MouseEvent("mousemove", { bubbles: true }))));
+  listen(window, "load", () => setTimeout(() => body()?.dispatchEvent(new MouseEvent("mousemove", { bubbles: true }))));
 
   // A listener for the whole document asks whether what was clicked matches a selector. A click on nothing shows which.
   const delegated = () => {
     const selectors = [];
-    const bait = document.body.appendChild(document.createElement("span"));
+    const bait = body().appendChild(real(document, "createElement").call(document, "span"));
     bait.closest = bait.matches = (selector) => (Element.prototype.matches.call(bait, selector), selectors.push(selector), null);
     bait.classList.contains = (name) => (selectors.push("." + CSS.escape(name)), false);
     bait.getAttribute = bait.hasAttribute = (name) => (name.startsWith("data-") && selectors.push(`[${CSS.escape(name)}]`), null);
@@ -47,13 +48,13 @@
   const points = (e) => (pointing.has(e) || pointing.set(e, getComputedStyle(e).cursor.match(/pointer|zoom-in/)), pointing.get(e));
   const listens = (e) => !roots.has(e) && (listening.has(e) || e.onclick || e.__click || e.$$click); // Svelte and Solid keep theirs so.
   const find = () => {
-    const all = elements(document.body);
+    const all = elements(body());
     const found = new Set(all.filter((e) => is(e, selector) || (points(e) && (listens(e) || !points(parent(e))) && !within(e, "label"))));
     const around = new Set([...found].flatMap((e) => lineage(parent(e), 30)));
     for (const e of all.filter((e) => !found.has(e) && listens(e))) {
       // One listener may serve a row of items, none of which looks like a control.
-      const row = e.localName !== "tr" && e.children.length > 1 && [...e.children].every((child) => child.localName === e.firstElementChild.localName);
-      if (!around.has(e)) (row ? [...e.children] : [e]).forEach((item) => found.add(item));
+      const row = e.localName !== "tr" && real(e, "children").length > 1 && [...real(e, "children")].every((child) => child.localName === e.firstElementChild.localName);
+      if (!around.has(e)) (row ? [...real(e, "children")] : [e]).forEach((item) => found.add(item));
     }
     return all.filter((e) => found.has(e) && isUsable(e)).flatMap((e) => (e.localName === "select" ? [...e.options].filter((o) => !o.disabled) : e));
   };
@@ -72,7 +73,7 @@
   const menu = (e) => (e.localName === "option" ? within(e, "select") : null);
   // The methods that a handler calls, such as classList.add, say nothing of its purpose. Nor does a title among its data.
   const code = ({ name, value }) => name + " " + (/^data-/.test(name) && / /.test(value) ? "" : value.slice(0, 100).replace(/\.\w+\(/g, " "));
-  const names = (e) => [e.localName, ...[...e.attributes].filter((a) => /^(id|class|rel|name|data-|on|@|x-on)/.test(a.name)).map(code)].join(" ");
+  const names = (e) => [e.localName, ...[...real(e, "attributes")].filter((a) => /^(id|class|rel|name|data-|on|@|x-on)/.test(a.name)).map(code)].join(" ");
   const isLarge = (e) => e && e.getBoundingClientRect().width >= 60 && e.getBoundingClientRect().height >= 40;
   const picture = (e) => (is(e, "img") ? e : first(e, "img"));
 
@@ -80,7 +81,7 @@
     const overlay = lineage(e, 12).findLast((a) => is(a, "dialog,[role$=dialog]") || getComputedStyle(a).position === "fixed");
     const group = lineage(e, 4).find((a) => peers.length > 1 && peers.every((peer) => a.contains(peer)));
     const asks = (a) => a.textContent.length < 400 && /[?？؟]/.test(peers.reduce((rest, peer) => rest.replace(peer.textContent, ""), a.textContent));
-    const notice = overlay ?? (window === top ? lineage(e, 3).findLast((a) => a.textContent.length < 600) : document.body);
+    const notice = overlay ?? (window === top ? lineage(e, 3).findLast((a) => a.textContent.length < 600) : body());
     return {
       label: String(label(e)).slice(0, 80),
       names: menu(e) ? names(menu(e)).replace(/submit/gi, "") : names(e),
@@ -124,13 +125,13 @@
 
   // controls describes each only once.
   tools.controls = () => {
-    if (!document.body) return { present: [] };
+    if (!body()) return { present: [] };
     if (!selector) {
       selector = [marked, ...delegated()].join();
       [document, ...elements(document).map(tools.shadow).filter(Boolean)].forEach(observe);
       tools.onShadow = observe;
-      if (window === top) window.open = (url) => (/^http/.test(URL.parse(url, document.baseURI)) && url && location.assign(url), null); // The page will stay.
-      robots = first(document.documentElement, "meta[name=robots i]")?.outerHTML ?? "";
+      if (window === top) window.open = (url) => (/^http/.test(URL.parse(url, real(document, "baseURI"))) && url && location.assign(url), null); // The page will stay.
+      robots = first(real(document, "documentElement"), "meta[name=robots i]")?.outerHTML ?? "";
     }
     if (!stale) return { same: true };
     stale = false;
@@ -144,8 +145,8 @@
       const key = name + repeats.set(name, (repeats.get(name) ?? 0) + 1).get(name);
       if (!numbers.has(key)) {
         numbers.set(key, numbers.size + 1);
-        const near = lineage(e, 3)[2] ?? document.body;
-        const peers = address(e) && e.role !== "tab" ? [] : all.filter(([other, its]) => its === kin && (near === document.body || lineage(other, 3)[2] === near) && areAlike(e, other)).map(([other]) => other);
+        const near = lineage(e, 3)[2] ?? body();
+        const peers = address(e) && e.role !== "tab" ? [] : all.filter(([other, its]) => its === kin && (near === body() || lineage(other, 3)[2] === near) && areAlike(e, other)).map(([other]) => other);
         fresh.push({ number: numbers.size, key, family: kin, ...describe(e, peers) });
       }
       if (present.set(numbers.get(key), e).size === 2000) break;
@@ -200,7 +201,7 @@
     const isOuter = (e) => e.isConnected && !lineage(parent(e), 50).some((a) => changed.has(a));
     const html = [...changed].filter(isOuter).map(tools.markup).join("");
     changed = new Set();
-    return { url: document.URL, base: document.baseURI, html: html && robots + html, gone: !pressed?.isConnected, changed: stale };
+    return { url: real(document, "URL"), base: real(document, "baseURI"), html: html && robots + html, gone: !pressed?.isConnected, changed: stale };
   };
 
   // usedUp reports whether a choice has given way to its answer, as a ballot does. For a lone control, it reports

@@ -37,9 +37,13 @@
       return roots.set(self, root), watch(root), tools.onShadow?.(root), root;
     },
   });
-  const shadow = (e) => e.shadowRoot ?? roots.get(e);
-  const elements = (root) => [...root.querySelectorAll("*")].flatMap((e) => (shadow(e) ? [e, ...elements(shadow(e))] : e));
-  const tools = { shadow, elements };
+  // A form or a picture hides the document's property of its name, as a field does its form's. This reads the property.
+  const { getPrototypeOf } = Object;
+  const real = (node, name) => Reflect.get(getPrototypeOf(node), name, node);
+  const inside = (root) => [...real(root, "querySelectorAll").call(root, "*")];
+  const shadow = (e) => real(e, "shadowRoot") ?? roots.get(e);
+  const elements = (root) => inside(root).flatMap((e) => (shadow(e) ? [e, ...elements(shadow(e))] : e));
+  const tools = { real, shadow, elements };
   for (const add of additions) add(tools);
 
   // What scripts look for tells which other pages are worth rendering. Proxies still pass for native code.
@@ -59,15 +63,37 @@
   const isPane = (e) => e.clientHeight > innerHeight / 2 && e.scrollHeight > e.clientHeight && /auto|scroll/.test(getComputedStyle(e).overflowY);
 
   // Styles that scripts inject name many images that nothing shows. Those in use were requested.
-  const markup = (e) => [e.outerHTML, ...[e, ...elements(e), ...(shadow(e) ? elements(shadow(e)) : [])].map((e) => shadow(e)?.innerHTML)].join("").replace(/<style[^]*?<\/style>/g, "");
+  const withoutStyles = (root, html) => {
+    let [kept, from] = ["", 0];
+    for (const { outerHTML: text } of inside(root).filter((e) => e.localName === "style" || e.localName === "script")) {
+      const at = html.indexOf(text, from); // No cut reaches beyond its own element.
+      if (at >= 0) [kept, from] = [kept + html.slice(from, at) + text.replace(/<style[^]*?<\/style>/g, ""), at + text.length];
+    }
+    return kept + html.slice(from);
+  };
+  const markup = (e) => {
+    const shadows = [e, ...elements(e), ...(shadow(e) ? elements(shadow(e)) : [])].map(shadow).filter(Boolean);
+    return withoutStyles(e, real(e, "outerHTML")) + shadows.map((root) => withoutStyles(root, root.innerHTML)).join("");
+  };
   const describe = (doc) => {
-    const all = elements(doc);
+    const [all, url, root] = [elements(doc), real(doc, "URL"), real(doc, "documentElement")];
     const own = {
-      url: doc.URL.startsWith("http") ? doc.URL : doc.baseURI,
-      html: doc.documentElement ? markup(doc.documentElement) : "",
-      routes: [doc.URL, ...all.filter((e) => e.localName === "a").map((a) => a.href)].filter((url) => /^[^#]*#[!/]/.test(url)),
+      url: /^http/.test(url) ? url : real(doc, "baseURI"),
+      html: root ? markup(root) : "",
+      routes: [url, ...all.filter((e) => e.localName === "a").map((a) => a.href)].filter((url) => /^[^#]*#[!/]/.test(url)),
     };
-    return [own, ...all.flatMap((e) => (e.contentDocument ? describe(e.contentDocument) : []))];
+    return [own, ...all.flatMap((e) => (real(e, "contentDocument") ? describe(real(e, "contentDocument")) : []))];
+  };
+
+  // A navigation stops the parser for good, even if the page then stays.
+  let parsed = false;
+  addEventListener("DOMContentLoaded", () => (parsed = true), true);
+  const stored = () => {
+    try {
+      return [real(document, "cookie"), window.name, Object.entries(sessionStorage), Object.entries(localStorage)].join();
+    } catch {
+      return ""; // A sandboxed page can store nothing.
+    }
   };
 
   // Frames and CSS animations keep to real time, of which a render has little. A page that has not changed needs no frame.
@@ -82,7 +108,7 @@
   window.requestAnimationFrame = (callback) => ((dirty = true), nextFrame(() => callback(performance.now())));
   let drawn = true;
   const draw = (always) => {
-    for (const animation of document.getAnimations()) {
+    for (const animation of real(document, "getAnimations").call(document)) {
       if (animation.playState === "running" && Number.isFinite(animation.effect?.getComputedTiming().endTime)) animation.finish(), (dirty = true);
     }
     if (!always && !dirty && drawnAt === scrollY) return false;
@@ -97,7 +123,7 @@
     window.fetch = XMLHttpRequest.prototype.send = () => new Promise(() => {});
     window.navigation?.addEventListener("navigate", (event) => event.preventDefault());
     stop();
-    document.open().close();
+    real(document, "close").call(real(document, "open").call(document));
     for (let timer = later(end); timer > 0; timer--) cancel(timer);
     return true;
   };
@@ -105,13 +131,14 @@
   // What we call.
   Object.assign(tools, {
     // Many applications keep the window still, and scroll a pane in it.
-    scroll: () => (document.scrollingElement && scrollDown(document.scrollingElement)) || elements(document).filter(isPane).filter(scrollDown).length > 0,
+    scroll: () => [real(document, "scrollingElement")].filter(Boolean).some(scrollDown) || elements(document).filter(isPane).filter(scrollDown).length > 0,
     markup,
     draw,
     touch: () => (dirty = true),
     end,
     drawn: () => drawn,
     documents: () => describe(document),
+    visit: () => ({ url: real(document, "URL"), parsed, stored: stored() }),
     scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
     sought: () => [...sought].join(" "),
   });

@@ -98,6 +98,7 @@ type requests struct {
 
 	mu        sync.Mutex
 	navigated bool
+	lastGoal  string               // where the page has last tried to go by itself
 	resources map[string]*resource // by key
 	order     []*resource
 	variants  map[string]int // by path
@@ -169,6 +170,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			return empty(http.StatusNoContent)
 		}
 		if r.navigated { // The page wants to leave. This answer keeps it here, and the other page gets its own render.
+			r.lastGoal = url
 			r.link(url, crawl.HopLink)
 			r.route(url + q.Request.URLFragment)
 			return empty(http.StatusNoContent)

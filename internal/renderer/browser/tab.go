@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,7 @@ type tab struct {
 
 	documents   []*document
 	sought      string
+	flaw        string       // why it may have missed something, although it could go on
 	replied     int          // the bytes of all that evaluate has returned
 	commands    atomic.Int64 // so far
 	dialogs     atomic.Int64
@@ -227,6 +229,7 @@ func (t *tab) load() {
 	t.prepare()
 	if do(t, t.session, page.Navigate, page.NavigateParams{URL: t.page.URL, TransitionType: "link"}).ErrorText == "" {
 		t.runLoaded()
+		t.comeBack()
 	}
 }
 
@@ -255,7 +258,7 @@ func (t *tab) mayGoOn() bool {
 	return t.ctx.Err() == nil && time.Duration(t.cpu.Load()) < t.config.CPU/2
 }
 
-// evaluate leaves value as it is if the script throws.
+// evaluate leaves value as it is if the script throws, which is a flaw of the render.
 func (t *tab) evaluate(script string, value any) { t.evaluateIn(0, script, value) }
 
 // evaluateIn runs a script in a frame, which may be gone.
@@ -265,6 +268,11 @@ func (t *tab) evaluateIn(frame runtime.ExecutionContextID, script string, value 
 	err := t.tools.call(t.ctx, t.session, runtime.Evaluate.Method, runtime.EvaluateParams{Expression: script, ContextID: frame, ReturnByValue: new(true)}, &reply)
 	if err != nil && frame == 0 {
 		t.fail(err.Error())
+	}
+	// What is no page, such as a download, has none of our scripts.
+	if thrown := reply.ExceptionDetails; thrown != nil && frame == 0 && !t.leaving.Load() &&
+		(thrown.Exception == nil || !strings.Contains(thrown.Exception.Description, "__fairshare is not defined")) {
+		t.flaw = "it broke " + script
 	}
 	if reply.Result == nil || reply.ExceptionDetails != nil {
 		return

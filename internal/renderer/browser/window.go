@@ -83,9 +83,13 @@ func (t *tab) prepare() {
 	if t.page.isClicked() || t.page.Posts != "" {
 		additions += decoyScript + "," + tripwireScript
 	}
-	source := forgetLastPage + t.page.sessionScript() + fmt.Sprintf("(%s)(%d, %s)", pageScript, second, additions)
+	source := forgetLastPage + t.page.sessionScript() + fmt.Sprintf("{ const { %s } = window; (%s)(%d, %s) }", builtIns, pageScript, second, additions)
 	t.script = do(t, t.session, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: source}).Identifier
 }
+
+// builtIns keep their meaning in our scripts, although a page may have its own Map, URL or stop.
+const builtIns = `Boolean, CSS, Element, Event, HTMLAnchorElement, Map, MouseEvent, Number, Object, PointerEvent, Promise, Proxy, Reflect,
+	Set, String, URL, WeakMap, WeakSet, getComputedStyle, performance, removeEventListener, stop`
 
 // forgetLastPage clears what belongs to a window, and not to its context.
 const forgetLastPage = `try { if (window === top && navigation.activation?.navigationType !== "reload") name = "", sessionStorage.clear() } catch {};`
