@@ -64,6 +64,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	if p.closed {
 		return nil
 	}
+	p.discountOutages(now)
 	c := &PendingCommit{log: p.log, store: p.cfg.Store, renders: &rendering.Commit{}, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
 	if p.checkEnding(now) && !p.savesFirst() {
 		c.commit.Ending, c.commit.Reason = p.ending()
@@ -71,6 +72,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		if c.commit.Ending == wire.Ending_FINISH {
 			p.renders.Abandon()
 			p.warnOfDepth()
+			p.countStopped()
 		}
 		if gate.RestsLong(p.spec.Politeness.Delay()) {
 			p.changes.results++ // The next holder needs LastRequest.

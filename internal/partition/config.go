@@ -28,6 +28,9 @@ type Config struct {
 	// that were loaded, and then with each commit those from before it and after it. A checkpoint has its bytes only once.
 	Logged func([]*wire.LogPiece)
 
+	// Halted reports whether the holder knows that it lacks its lease, the leader, the store or its disk.
+	// That time uses up no limit and no patience. Nil means never.
+	Halted func() bool
 	// WebDown reports whether the holder has reason to think that it, or the whole cluster,
 	// reaches no site. Meanwhile failures are not held against URLs or hosts. Nil means never.
 	WebDown func() bool

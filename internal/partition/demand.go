@@ -34,6 +34,7 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if p.closed {
 		return nil
 	}
+	p.discountOutages(now) // A crawl that may not fetch can go without a Tick for long.
 	p.chargeState()
 	p.frontier.Review()
 	p.robots.Trim()

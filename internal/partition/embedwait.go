@@ -53,7 +53,7 @@ func (p *Partition) reviewEmbeds(now time.Time) time.Time {
 	if limit == nil || hasOwn || len(q.hosts)+int(q.window.postponed[classThirdParty]) <= q.inPhase[noWork]+len(q.reserve.held) {
 		return time.Time{}
 	}
-	if !w.noHostReady || q.fetching > 0 || !p.stopBy.IsZero() || p.webDown() {
+	if !w.noHostReady || q.fetching > 0 || !p.stopBy.IsZero() || p.inOutage() {
 		return now.Add(reviewEvery)
 	}
 	w.since = now

@@ -45,6 +45,7 @@ type bench struct {
 	// site answers a request. The default serves no links, and no robots.txt.
 	site    func(*wire.Task) *wire.Result
 	webDown bool
+	halted  bool
 	cut     func() bool // of the route, whether or not it has been noticed
 	// renderer answers a job, or returns nil as if the call had failed. Without it the cluster has none.
 	renderer      func(*wire.RenderJob) *wire.RenderReply
@@ -100,6 +101,7 @@ func (b *bench) open() (*Partition, error) {
 	cfg := Config{Store: b.store, Pool: b.pool, Memory: b.memory.Open("", func() { b.woken.Store(true) }), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
 		NewName: b.newName, Wake: func() { b.woken.Store(true) }, RequestCommit: func() {}}
 	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
+	cfg.Halted = func() bool { return b.halted }
 	cfg.WebDown = func() bool { return b.webDown }
 	cfg.Renderers = func() (live []string, expected bool) {
 		if b.renderer != nil {

@@ -6,7 +6,8 @@ package partition
 // A host's or a domain's usage is part of a record in the frontier, and so is committed with the pages that it
 // counts. A link is lent only if the host would still have room for it once every page that is on
 // loan there has been saved. Links beyond a limit are taken from the queue and dropped, without
-// a turn at their host, so that the embeds among them are found.
+// a turn at their host, so that the embeds among them are found. Those beyond a limit of the whole crawl
+// are shown as pending, so they are only put off, and return if the limit is raised.
 
 import (
 	"slices"
@@ -59,6 +60,7 @@ func (p *Partition) chargeLimits(t *task, result *wire.Result, links int64) {
 
 // limitReached returns the limit that the whole crawl has reached, if any, and otherwise when it will reach max_seconds.
 func (p *Partition) limitReached(now time.Time) (_ crawl.Skip, deadline time.Time) {
+	p.discountOutages(now)
 	limits := p.spec.Limits
 	if limits.MaxSeconds != nil {
 		deadline = p.limits.began.Add(time.Duration(*limits.MaxSeconds) * time.Second)
@@ -78,8 +80,12 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 	if reached != p.limits.reached {
 		p.applyLimits(now)
 	}
+	p.forgetStopped() // The limit may have been raised while the crawl had no holder.
 	if deadline.IsZero() {
 		return deadline
+	}
+	if p.inOutage() {
+		return now.Add(reviewEvery)
 	}
 	if now.Sub(p.limits.committed) > clockCommit {
 		p.changes.results++
@@ -90,12 +96,35 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 // applyLimits must follow a change of the limits or the lists.
 func (p *Partition) applyLimits(now time.Time) {
 	p.limits.reached, _ = p.limitReached(now)
+	p.forgetStopped()
 	p.queue.window.terms = 0
 	p.frontier.SetLists(p.lists, p.limits.reached != "")
 	for _, h := range p.queue.hosts {
 		p.hostChanged(now, h)
 	}
 	p.recallAll()
+}
+
+// forgetStopped takes the links that are about to return out of the counts, once the crawl is within its limits again.
+// Those that were dropped before format 9 do not return.
+func (p *Partition) forgetStopped() {
+	if p.limits.reached != "" || p.finishReason() == "" || p.frontier.CountPutOff()+p.frontier.Stats().Unsieved == 0 {
+		return
+	}
+	delete(p.counts.Skips, string(crawl.StopBytes))
+	delete(p.counts.Skips, string(crawl.StopSeconds))
+	p.counts.Warnings = slices.DeleteFunc(p.counts.Warnings, func(w *wire.Warning) bool { return w.Code == string(crawl.WarnCrawlLimit) })
+	p.changes.results++
+}
+
+// countStopped is for the crawl's end. It counts the links that had been put off already when the limit was reached.
+func (p *Partition) countStopped() {
+	skips := p.counts.Skips
+	if n := p.frontier.CountPutOff() - skips[string(crawl.StopBytes)] - skips[string(crawl.StopSeconds)]; n > 0 && p.limits.reached != "" {
+		skips[string(p.limits.reached)] += n
+		p.warn(crawl.WarnCrawlLimit, n, "")
+		p.changes.results++
+	}
 }
 
 // finishReason is why a crawl that has nothing left has finished early, or "".
@@ -196,6 +225,9 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 
 // dropLink leaves no record, since there may be millions.
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
+	if why == p.limits.reached && t.checkKey == 0 {
+		p.frontier.PutOff(t.item)
+	}
 	if p.settle(t); t.checkKey != 0 {
 		return
 	}

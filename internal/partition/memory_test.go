@@ -62,7 +62,7 @@ func TestLongURLsThatAreRefusedDoNotFillTheMemory(t *testing.T) {
 	})
 }
 
-func TestAPageThatNoDiskHoldsIsAskedForEverMoreRarelyAndThenFails(t *testing.T) {
+func TestAPageThatNoDiskHoldsIsAskedForEverMoreRarelyUntilThereIsRoom(t *testing.T) {
 	for _, roomAt := range []time.Duration{5 * time.Minute, time.Hour} {
 		b := newBench(t, func(s *crawl.Spec) { s.Limits.HostPatienceS = 600 })
 		began, asked := b.now, 0
@@ -73,14 +73,14 @@ func TestAPageThatNoDiskHoldsIsAskedForEverMoreRarelyAndThenFails(t *testing.T) 
 			asked++
 			return &wire.Result{Outcome: wire.Outcome_UNRECORDED}
 		}
-		for second := 1; b.ending == nil && second < 1200; second++ {
+		for second := 1; b.ending == nil && second < 4000; second++ {
 			b.advance(time.Second)
 			b.visit()
 			if b.commit(); second%30 == 0 && b.ending == nil {
 				b.takeOver()
 			}
 		}
-		if got := b.head.Position; b.ending == nil || asked > 10 || (got.Saved == 1) != (roomAt < time.Hour) {
+		if got := b.head.Position; b.ending == nil || asked > 7+int(roomAt/(5*time.Minute)) || got.Saved != 1 {
 			t.Errorf("with room after %v, it was asked for %d times: %v", roomAt, asked, got)
 		}
 	}

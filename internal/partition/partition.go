@@ -78,6 +78,7 @@ type sites struct {
 // bounds is the state of the rules by which the crawl leaves URLs out.
 type bounds struct {
 	limits     limits
+	outages    outages
 	exclusions exclusions
 	embedWait  embedWait
 	restBegan  time.Time // see inheritLongRest

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/trouble"
@@ -165,12 +166,24 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 // reviewBacklog notes what the frontier has for a host.
 func (p *Partition) reviewBacklog(h *host) {
 	retries, givenUp := len(h.trouble.Retries), h.trouble.GivenUp() != ""
-	h.cramped = retries > fewRetries && p.frontier.Stats().HandFull || h.trouble.NeverAnswered() && !p.mayTakeAhead()
+	h.cramped = retries > fewRetries && p.frontier.Stats().HandFull || h.trouble.NeverAnswered() && !p.mayTakeAhead() && !p.needsOtherProbe(h)
 	hasFailed := h.trouble.InTrouble() || retries > 0 || givenUp
 	h.loading = h.ready == 0 && hasFailed && p.frontier.Queued(h.name) > 0
 	if h.loading && h.trouble.InTrouble() {
 		p.frontier.Readmit(h.name)
 	}
+}
+
+// needsOtherProbe reports whether another URL may be served where the host's first few have failed: the
+// host takes connections, or has a bare name that is yet to be tried by http.
+func (p *Partition) needsOtherProbe(h *host) bool {
+	if len(h.trouble.Retries) > fewRetries || p.queue.tasks >= maxTasks {
+		return false
+	}
+	return slices.ContainsFunc(h.trouble.Retries, func(t *task) bool {
+		twin := otherScheme(t.item.Entry)
+		return t.failures.MayBeAtFault() || twin != "" && !h.trouble.HasFailedAt(weburl.Origin(twin))
+	})
 }
 
 // hasOtherWork reports whether a host's last tries can wait. No more URLs wait than the log can count tries for.

@@ -110,7 +110,7 @@ func (p *Partition) expireTargets(now time.Time) {
 // bringBack lets some of the pages go on that were put off. They may redirect again, so they leave room for those that are on their way.
 func (p *Partition) bringBack() {
 	all := &p.redirects
-	if room := all.room(p.cfg.Memory.OverBudget()); room > len(all.awaited) && p.frontier.CountPutOff() > 0 {
+	if room := all.room(p.cfg.Memory.OverBudget()); room > len(all.awaited) && p.limits.reached == "" && p.frontier.CountPutOff() > 0 {
 		p.frontier.BringBack(room / 4)
 		p.cfg.Wake()
 	}

@@ -44,6 +44,7 @@ func (p *renderedCrawl) Progress() rendering.Progress {
 		Settled:   p.counts.Saved + p.counts.Failed,
 		Exhausted: p.frontier.Stats().Exhausted,
 		Stopping:  !p.stopBy.IsZero(),
+		InOutage:  p.inOutage(),
 		AtLimit:   p.limits.reached != "",
 	}
 }

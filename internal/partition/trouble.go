@@ -13,8 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-func (p *Partition) webDown() bool { return p.cfg.WebDown != nil && p.cfg.WebDown() }
-
 // AnsweredSite returns the origin of a seed that has answered the crawl, or "".
 func (p *Partition) AnsweredSite() string {
 	p.mu.Lock()

@@ -3,7 +3,6 @@ package partition
 import (
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -12,19 +11,10 @@ import (
 // or keep its response.
 const unrecordedBackoff = 5 * time.Second
 
-// retryUnrecorded makes a page wait, ever longer, for a worker that has room for it. A page
-// may be larger than any disk, so it fails once those waits add up to the host's patience.
+// retryUnrecorded makes a page wait, ever longer, for a worker that has room for it. That is no fault of the page, so it never fails.
 func (p *Partition) retryUnrecorded(now time.Time, t *task) {
 	if t.lookup != nil {
 		p.retryLater(now, t)
-		return
-	}
-	var waited time.Duration
-	for i := range t.unrecorded {
-		waited += wait.Backoff(i, unrecordedBackoff, trouble.MaxRest)
-	}
-	if t.unrecorded >= trouble.MinTries && waited >= p.spec.Limits.HostPatience() {
-		p.fail(now, t, crawl.FailFetch, "no worker has had the disk for it")
 		return
 	}
 	t.failures.Defer(now.Add(wait.Backoff(t.unrecorded, unrecordedBackoff, trouble.MaxRest)))

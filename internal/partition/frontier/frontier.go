@@ -55,7 +55,7 @@ type Stats struct {
 	Unsieved         int64            // links in the backlog, and those that are filed
 	Filed            int64            // about; these may wait for hours
 	Unread           bool             // seeds are left in the lists, and the backlog waits for them
-	Exhausted        bool             // nothing is pending, put off, unsieved or unread
+	Exhausted        bool             // nothing is pending, put off, unsieved or unread, apart from what SetLists has left
 	Dirty            bool             // a commit would hold something
 	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
 	Spilled          bool
@@ -339,7 +339,7 @@ func (f *Frontier) Stats() Stats {
 		Unsieved:   f.unsieved(),
 		Filed:      f.filed.links,
 		Unread:     f.lists.unread() != nil,
-		Exhausted:  f.pending+f.ranks.putOff == 0 && f.unsieved() == 0 && f.lists.unread() == nil,
+		Exhausted:  f.pending == 0 && (f.ranks.putOff == 0 || f.lists.skip) && f.unsieved() == 0 && f.lists.unread() == nil,
 		Dirty:      f.dirty(),
 		Throttled:  f.throttled(),
 		Spilled:    f.spilled,

@@ -41,7 +41,7 @@ func (l *lists) unread() *wire.SeedListRef {
 	return l.refs[n]
 }
 
-// SetLists replaces the lists, and says whether to leave the rest of them unread.
+// SetLists replaces the lists, and says whether to leave the rest of them unread, and what is put off unfetched.
 func (f *Frontier) SetLists(refs []*wire.SeedListRef, skip bool) {
 	f.locked(func() {
 		f.lists.refs, f.lists.skip = refs, skip

@@ -5,6 +5,7 @@ package rendering
 // failed keeps its room and its page's place for one pause, which bounds the rate of calls. Then both pass on.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ type failures struct {
 	tried   map[uint64]bool // the pages whose latest call has failed
 	absent  bool            // the stall has lasted for Absence
 
+	// waited is the part of the stall in which the crawl had nothing else to do, and no other outage.
+	waited   time.Duration
+	waitedAt time.Time // up to when that is counted; zero unless it is growing
+
 	control    *wire.RenderJob // that is running
 	controlDue time.Time
 	worked     time.Time // when a control was last answered
@@ -28,6 +33,7 @@ type failures struct {
 func (f *failures) stall(now time.Time) {
 	if f.stalled.IsZero() {
 		f.stalled, f.controlDue = now, now.Add(controlGap)
+		f.waited, f.waitedAt = 0, time.Time{}
 	}
 }
 
@@ -51,12 +57,14 @@ func (f *failures) controlEnded(now time.Time, answered bool) {
 // waitedForRenderer reports whether the crawl has nothing else left, and has waited embed_wait_s for an answer about a page.
 // While controls are answered, the pages are at fault, so that wait does not end before each has been tried.
 func (q *Queue) waitedForRenderer(now time.Time) bool {
-	limit := q.crawl.Spec().Limits.EmbedWaitS
-	over := func(since time.Time) bool { return now.Sub(since) > time.Duration(*limit)*time.Second }
-	if limit == nil || q.stalled.IsZero() || !q.crawl.Progress().Exhausted {
+	limit, progress := q.crawl.Spec().Limits.EmbedWaitS, q.crawl.Progress()
+	if limit == nil || q.stalled.IsZero() || !progress.Exhausted || progress.InOutage {
+		q.waitedAt = time.Time{}
 		return false
 	}
-	return over(q.stalled) && (len(q.tried) >= q.Len() || over(q.worked.Add(controlGap)))
+	q.waited, q.waitedAt = q.waited+now.Sub(cmp.Or(q.waitedAt, now)), now
+	patience := time.Duration(*limit) * time.Second
+	return q.waited > patience && (len(q.tried) >= q.Len() || now.Sub(q.worked.Add(controlGap)) > patience)
 }
 
 // failing reports whether the page's latest call failed. That may go on for ever.

@@ -62,6 +62,7 @@ type Progress struct {
 	Settled   int64 // URLs that are saved or have failed
 	Exhausted bool  // nothing is left to fetch
 	Stopping  bool  // the partition is about to leave its holder
+	InOutage  bool  // the cluster lacks something else than renderers
 	AtLimit   bool  // it has reached a limit, and takes no further page
 }
 

@@ -89,6 +89,13 @@ func (h *Host[T]) Pause(until time.Time) {
 	}
 }
 
+// Excuse gives back the patience for a time in which we could not ask the host, as far as that has come after its latest failure.
+func (h *Host[T]) Excuse(from, until time.Time) {
+	if o := &h.outage; h.InTrouble() && !o.excused {
+		o.charged -= min(until.Sub(from), until.Sub(o.failedAt))
+	}
+}
+
 // EndRest lets the host be asked at once.
 func (h *Host[T]) EndRest(now time.Time) { h.restEnd = now }
 

@@ -80,6 +80,9 @@ type Page struct {
 // Failed reports whether a failure has been counted.
 func (p *Page) Failed() bool { return p.tries+p.refusals > 0 }
 
+// MayBeAtFault reports whether the page's latest request has reached its site, so that another page might fare better.
+func (p *Page) MayBeAtFault() bool { return p.cause != upstream }
+
 // IsNew reports whether the page has never had to wait for another try.
 func (p *Page) IsNew() bool { return p.due.IsZero() }
 

@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"net"
 	"time"
 )
@@ -17,6 +19,14 @@ const (
 	maxSlowFile        = 15 * time.Minute
 )
 
+// Servers hang up on a client that stops reading. We learn of that only after all that the buffers on the way had taken.
+const (
+	harmlessHold  = time.Second
+	bufferedBytes = 64 << 20
+)
+
+var errHeldBack = fmt.Errorf("%w: the site may have hung up while the response waited for room", ErrSpool)
+
 // A timedReader reads one response, and gives up when the site has taken too long.
 type timedReader struct {
 	stream   net.Conn      // nil until there is a connection
@@ -24,6 +34,7 @@ type timedReader struct {
 	began    time.Time     // moved forward by any time for which we held the reading back
 	received int64
 	heard    time.Time // when the latest of those came
+	suspect  int64     // an end before so many bytes may be due to our holding the reading back
 
 	samples bool          // see Request.SampleLive
 	sample  time.Duration // after which the response counts as live, or zero
@@ -75,7 +86,16 @@ func (r *timedReader) metered(ctx context.Context, m Meter) func(size int64) err
 	return func(size int64) error {
 		start := time.Now()
 		err := m.Grow(ctx, size)
-		r.began = r.began.Add(time.Since(start))
+		held := time.Since(start)
+		if r.began = r.began.Add(held); held > harmlessHold {
+			r.suspect = r.received + bufferedBytes
+		}
 		return err
 	}
+}
+
+// wasHeldBack reports whether we have lately kept the sender of a stream waiting.
+func wasHeldBack(stream io.Reader) bool {
+	r, ok := stream.(*timedReader)
+	return ok && r.received < r.suspect
 }

@@ -211,6 +211,8 @@ func (x *Exchange) readBody(r io.Reader, maxBytes int64) (reusable bool, err err
 		x.Truncated = TruncatedLength
 	case body.state == broken:
 		x.Truncated, surplus = TruncatedOther, 0 // Someone may yet make sense of what arrived.
+	case body.state != complete && !isTimeout(err) && wasHeldBack(r):
+		return false, errHeldBack
 	case body.state == complete, err == io.EOF && x.framing.left == untilClose:
 	case isTimeout(err):
 		x.Truncated = TruncatedTime

@@ -96,6 +96,11 @@ func (m *Monitor) Heard(answer *wire.Grants) {
 // lease, which should take no crawls until the leader answers, since they could get no host.
 func (m *Monitor) OutOfTouch() bool { return m.outOfTouch.Load() }
 
+// Halted reports whether the leader, the store or the disk has failed for longer than a probe takes to clear a doubt.
+func (m *Monitor) Halted() bool {
+	return max(m.leader.length(), m.Store.Failing(), m.disk.length()) > timing.WellBelow
+}
+
 // MayBorrow reports whether another worker's visits could be run here and their pages stored.
 func (m *Monitor) MayBorrow() bool {
 	return m.BorrowerPatience(time.Now().Add(-m.Store.Failing())) > 0 && m.Web.failing() == 0

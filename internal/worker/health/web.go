@@ -4,12 +4,14 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -61,7 +63,8 @@ type Web struct {
 type site struct {
 	origin   string
 	tenant   string
-	crawl    string // empty if it answered another worker
+	crawl    string     // empty if it answered another worker
+	address  netip.Addr // not valid if it is unknown
 	answered time.Time
 	missed   time.Time // when a probe of it last failed
 }
@@ -72,19 +75,26 @@ type doubt struct {
 	// route is set until a site answers. An answer says nothing about the resolver,
 	// since names are cached and connections kept, so only a probe clears that.
 	route, resolver bool
-	host            string // the first that failed
-	severalHosts    bool
-	failures        int
-	urgent          bool          // a partition waits for the outcome
-	confirmed       bool          // no known site can be reached either
-	settled         chan struct{} // closed when the doubt is confirmed or over
+	host            string   // the first that failed
+	hosts           []string // the first few that failed, in requests or in probes
+	severalDomains  bool
+	symptoms
+	failures  int
+	urgent    bool          // a partition waits for the outcome
+	confirmed bool          // no known site can be reached either
+	settled   chan struct{} // closed when the doubt is confirmed or over
 }
 
-func (d *doubt) add(host string) { d.severalHosts = d.severalHosts || host != d.host }
+func (d *doubt) add(host string) {
+	if len(d.hosts) < 2*maxSites && !slices.Contains(d.hosts, host) {
+		d.hosts = append(d.hosts, strings.Clone(host))
+	}
+	d.severalDomains = d.severalDomains || crawl.RegisteredDomain(host) != crawl.RegisteredDomain(d.host)
+}
 
 // Down reports whether failures should be held against no URL and no host. That takes
-// a site that used to answer and one more: with less, the likelier cause is a dead site,
-// and its crawl has to end.
+// a site that used to answer and one more, or two to which there is no way at all. With less,
+// the likelier cause is a dead site, and its crawl has to end.
 func (w *Web) Down() bool { return w.down.Load() && !failpoint.On("web-never-down") }
 
 // LatelyDown stays true after an outage for as long as connections that it swallowed can take to time out.
@@ -99,8 +109,11 @@ func (w *Web) Observe(tenant, crawl, url string, x *fetch.Exchange, err error) {
 	defer w.mu.Unlock()
 	if err != nil {
 		w.failed(weburl.Host(url), fetch.CauseOf(err))
+		if w.doubt != nil {
+			w.doubt.symptoms = symptomsOf(err)
+		}
 	} else if x.Truncated == "" { // a response that broke off may mark the very moment of a cut
-		w.answered(tenant, crawl, weburl.Origin(url))
+		w.answered(tenant, crawl, weburl.Origin(url), x.IP)
 	}
 }
 
@@ -127,14 +140,16 @@ func (w *Web) failed(host string, cause fetch.Cause) {
 	d.add(host)
 	d.last = time.Now()
 	d.failures++
-	if d.failures >= urgentFailures && d.severalHosts && time.Since(w.reachedAt) > longestPause { // A crawl of dead hosts must not cause many probes.
+	if d.failures >= urgentFailures && len(d.hosts) > 1 && time.Since(w.reachedAt) > longestPause { // A crawl of dead hosts must not cause many probes.
 		d.urgent = true
 	}
 	d.route, d.resolver = d.route || cause != fetch.ResolverFailed, d.resolver || cause == fetch.ResolverFailed
 }
 
-func (w *Web) answered(tenant, crawl, origin string) {
-	w.latest, w.pause = *w.note(tenant, crawl, origin, time.Now()), 0
+func (w *Web) answered(tenant, crawl, origin string, address netip.Addr) {
+	s := w.note(tenant, crawl, origin, time.Now())
+	s.address = address
+	w.latest, w.pause = *s, 0
 	if w.doubt == nil {
 		return
 	}
@@ -159,7 +174,7 @@ func (w *Web) endDoubt() {
 
 func (w *Web) publish() {
 	d := w.doubt
-	w.down.Store(d != nil && d.confirmed && d.severalHosts && len(w.sites) > 0)
+	w.down.Store(d != nil && d.confirmed && w.isOutage(d))
 }
 
 // note remembers that a site answered at a time.

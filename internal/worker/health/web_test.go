@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -204,5 +206,51 @@ func TestProofOfReachingTheWebIsFetchedOnRequest(t *testing.T) {
 		if b.noRoute.Store(true); reached("dead.test") {
 			b.Error("it has proof without a route")
 		}
+	})
+}
+
+func TestOneSiteUnderSeveralNamesIsNoOutage(t *testing.T) {
+	for _, c := range []struct {
+		other string
+		err   error
+		down  bool
+	}{
+		{"www.site.test", syscall.ETIMEDOUT, false},
+		{"new-name.test", syscall.ECONNREFUSED, false},
+		{"www.site.test", syscall.ENETUNREACH, true},
+	} {
+		withWeb(t, func(b *bench) {
+			for _, host := range []string{"site.test", c.other} {
+				b.Observe("a", "a", "http://"+host+"/", &fetch.Exchange{IP: netip.MustParseAddr("127.0.0.3")}, nil)
+			}
+			b.noRoute.Store(true)
+			b.Observe("a", "a", "http://"+c.other+"/", nil, c.err)
+			b.want(true, c.down)
+		})
+	}
+}
+
+func TestOnlyAnOutageThatManySitesShowIsBelievedForEver(t *testing.T) {
+	for sites, down := range map[int]bool{2: false, 3: true} {
+		withWeb(t, func(b *bench) {
+			for i := range sites {
+				b.fetch(fmt.Sprint(i), fmt.Sprint("site", i, ".test"))
+			}
+			b.noRoute.Store(true)
+			b.fetch("0", "site0.test")
+			b.want(true, true)
+			time.Sleep(fewSitesOutage)
+			b.want(true, down)
+		})
+	}
+}
+
+func TestAWorkerThatStartsBeforeItsUplinkBlamesNoSite(t *testing.T) {
+	withWeb(t, func(b *bench) {
+		b.Observe("a", "a", "http://news.test/", nil, syscall.EHOSTUNREACH)
+		b.Observe("a", "a", "http://blog.test/", nil, syscall.EHOSTUNREACH)
+		b.want(true, true)
+		b.fetch("a", "news.test")
+		b.want(false, false)
 	})
 }

@@ -1,0 +1,39 @@
+package partition
+
+// This file keeps the time of our own outages out of max_seconds, embed_wait_s and the patience with hosts.
+
+import "time"
+
+// outages is what the partition last saw of them. The times are zero if all was well.
+type outages struct {
+	haltedAt time.Time // when the halt began
+	anyAt    time.Time // up to when the outage has been taken off the running time
+}
+
+func (p *Partition) halted() bool { return p.cfg.Halted != nil && p.cfg.Halted() }
+
+func (p *Partition) webDown() bool { return p.cfg.WebDown != nil && p.cfg.WebDown() }
+
+// inOutage reports whether the crawl's clocks stand still.
+func (p *Partition) inOutage() bool { return p.halted() || p.webDown() }
+
+// discountOutages must come before any look at the crawl's running time.
+func (p *Partition) discountOutages(now time.Time) {
+	o := &p.outages
+	if !o.anyAt.IsZero() {
+		p.limits.began, o.anyAt = p.limits.began.Add(now.Sub(o.anyAt)), time.Time{}
+	}
+	if p.inOutage() {
+		o.anyAt = now
+	}
+	// While the web is down hosts are still probed, and each failure is excused by itself.
+	switch halted := p.halted(); {
+	case halted && o.haltedAt.IsZero():
+		o.haltedAt = now
+	case !halted && !o.haltedAt.IsZero():
+		for _, h := range p.queue.hosts {
+			h.trouble.Excuse(o.haltedAt, now)
+		}
+		o.haltedAt = time.Time{}
+	}
+}

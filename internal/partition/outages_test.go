@@ -1,0 +1,143 @@
+package partition
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// stepUntil makes local visits and commits. It must run in a bubble, so that a spilled frontier keeps up.
+func (b *bench) stepUntil(done func() bool) {
+	b.t.Helper()
+	for i := 0; !done(); i++ {
+		if i == 20_000 || b.ending != nil {
+			b.t.Fatalf("the crawl does not get there: %v", b.head.Position)
+		}
+		time.Sleep(100 * time.Millisecond)
+		synctest.Wait()
+		b.advance(100 * time.Millisecond)
+		b.visit()
+		b.commit()
+	}
+}
+
+func (b *bench) hasEnded() bool { return b.ending != nil }
+
+// idle lets time pass without a request.
+func (b *bench) idle(d time.Duration) {
+	for range d / time.Second {
+		b.advance(time.Second)
+	}
+}
+
+func TestAnOutageOfOursUsesUpNoLimit(t *testing.T) {
+	for _, halts := range []bool{true, false} {
+		for _, hop := range []crawl.Hop{crawl.HopLink, crawl.HopEmbed} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, func(s *crawl.Spec) {
+					s.Scope.Kind, s.Politeness.DelayMS = crawl.ScopeAny, 1000
+					s.Limits.MaxSeconds, s.Limits.EmbedWaitS = new(int64(300)), new(int64(20))
+				})
+				b.site = index(hop, numbered("http://other.test/%d.png", 60)...)
+				b.stepUntil(func() bool { return b.p.counts.Saved > 2 && b.p.embedWait.noHostReady })
+				b.halted, b.webDown = halts, !halts
+				b.idle(10 * time.Minute)
+				b.halted, b.webDown = false, false
+				if b.stepUntil(b.hasEnded); len(b.archived()) != 61 || b.ending.Reason != "" {
+					t.Errorf("halts %v, hop %c: %v", halts, hop, b.head.Position)
+				}
+			})
+		}
+	}
+}
+
+func TestAHaltUsesUpNoPatienceWithAHost(t *testing.T) {
+	w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Limits.HostPatienceS = 60 })
+	w.status = func(_ string, at time.Duration) int { return statusIf(at < 630*time.Second, 500) }
+	w.everySecond = func(at time.Duration) {
+		if w.halted = at == 5*time.Second; w.halted {
+			w.idle(10 * time.Minute)
+			w.halted = false
+		}
+	}
+	w.crawl(time.Hour)
+	w.want(1, 0)
+}
+
+func TestLinksThatALimitHasStoppedReturnWhenItIsLifted(t *testing.T) {
+	for _, spilled := range []bool{false, true} {
+		for _, newHolder := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxSeconds, s.Limits.EmbedWaitS = new(int64(60)), nil })
+				if spilled {
+					b.p.frontier.KeepScope()
+				}
+				b.site = func(task *wire.Task) *wire.Result {
+					result := index(crawl.HopLink, numbered("http://h0.test/a%d", 100)...)(task)
+					if len(result.Links) > 0 {
+						result.Links = append(result.Links, linking(crawl.HopEmbed, "http://other.test/a.png").Links...)
+					} else if strings.HasSuffix(task.Url, ".png") && b.spec.Limits.MaxSeconds != nil {
+						result.Outcome = wire.Outcome_UNSENT
+					}
+					return result
+				}
+				b.stepUntil(func() bool { return b.p.counts.Saved > 0 })
+				b.idle(time.Minute)
+				b.stepUntil(func() bool { return b.head.Position.Skips[string(crawl.StopSeconds)] == 100 })
+				if b.spec.Limits.MaxSeconds = nil; newHolder {
+					b.takeOver()
+				} else {
+					b.change(func(*crawl.Spec) {})
+				}
+				b.stepUntil(b.hasEnded)
+				if got := b.head.Position; len(b.archived()) != 102 || got.Discovered != 102 || b.ending.Reason != "" || len(got.Warnings) > 0 {
+					t.Errorf("spilled %v, new holder %v: %v", spilled, newHolder, b.ending)
+				}
+			})
+		}
+	}
+}
+
+func TestAHostIsProbedWithOtherSeedsWhileThousandsAreInTrouble(t *testing.T) {
+	for _, seeds := range [][]string{{"http://h0.test/bad", "http://h0.test/good"}, {"h0.test/good"}} {
+		w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) {
+			s.Seeds, s.Politeness.Robots, s.Limits.MaxSlots = seeds, crawl.RobotsIgnore, new(1) // So a visit takes one URL.
+		})
+		w.p.queue.tasks += maxSkipped
+		w.status = func(url string, _ time.Duration) int { return statusIf(url != "http://h0.test/good", dropped) }
+		for w.elapsed() < 30*time.Second && w.ending == nil {
+			w.tick()
+		}
+		if w.archived()["http://h0.test/good"] != 1 {
+			t.Errorf("with the seeds %v it has asked for %v", seeds, w.log)
+		}
+	}
+}
+
+func TestOnlyAnIdleWaitForARendererCountsAsOne(t *testing.T) {
+	for _, halts := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) { s.Render, s.Limits.EmbedWaitS = crawl.RenderAll, new(int64(20)) })
+			b.site = func(task *wire.Task) *wire.Result {
+				if task.Url != "http://h0.test/0" {
+					return &wire.Result{}
+				}
+				return &wire.Result{Status: 200, Scripts: 1, Links: linking(crawl.HopLink, "http://h0.test/1").Links}
+			}
+			b.renderer = func(*wire.RenderJob) *wire.RenderReply { return nil }
+			b.stepUntil(func() bool { return b.p.counts.Saved > 0 && b.p.frontier.Stats().Exhausted == halts })
+			b.halted = halts
+			b.idle(time.Minute)
+			b.halted = false
+			b.stepUntil(func() bool { return b.p.counts.Saved == 2 })
+			if b.idle(5 * time.Second); b.p.renders.Len() != 1 {
+				t.Errorf("halts %v: the page is given up", halts)
+			}
+			b.stepUntil(b.hasEnded)
+		})
+	}
+}
