@@ -1,5 +1,10 @@
 package crawl
 
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
 // maxRetried bounds the crawls in which a retry looks up each link.
 const maxRetried = 8
 
@@ -10,6 +15,36 @@ type Retry struct {
 	Seeds  []string `json:"seeds,omitempty" doc:"The first crawl's. They decide its scope, and where its headers go."`
 	Guests int64    `json:"guests" doc:"So many of its own seeds, the first, add nothing to its scope, as they were embeds or may have been let in by a pattern."`
 	Links  int64    `json:"links" doc:"So many more were links, so a site that they redirect to is not added to its scope."`
+
+	Scope  []string    `json:"scope,omitempty" doc:"Further URLs that decide its scope: the old crawl's listed and added seeds, and where its seeds had moved."`
+	Scoped int64       `json:"scoped,omitempty" doc:"The number of its own seeds, if it has the whole of the old scope. Otherwise each page also stands for its host or folder."`
+	Depths []SeedDepth `json:"depths,omitempty" doc:"How far its own seeds lay below the shallowest, if it has a max_depth."`
+}
+
+// A SeedDepth is that of a run of a retry's seeds.
+type SeedDepth struct {
+	Seeds int64  `json:"seeds"`
+	Depth uint32 `json:"depth"`
+}
+
+// DepthOf returns the depth of the seed of that number.
+func (r *Retry) DepthOf(seed uint32) uint32 {
+	before := int64(seed)
+	for _, run := range r.Depths {
+		if before -= run.Seeds; before < 0 {
+			return run.Depth
+		}
+	}
+	return 0
+}
+
+// HasScopeFor reports whether Seeds and Scope are all that decides about a page's links.
+func (r *Retry) HasScopeFor(page Entry) bool { return int64(page.Seed) < r.Scoped }
+
+// RetryKey stands for a URL that has gone wrong. It is stored.
+func RetryKey(url string) uint64 {
+	sum := sha256.Sum256([]byte(url))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // IsRetry reports whether the crawl retries another.
@@ -38,3 +73,6 @@ func (r *Retry) WasEmbed(e Entry) bool { return e.IsSeed() && int64(e.Seed) < r.
 // WasSeed reports whether a URL is a seed that a user gave, or was reached from one by redirects alone.
 // In a crawl that is no retry, that is so of all its seeds.
 func (r *Retry) WasSeed(e Entry) bool { return e.IsSeed() && int64(e.Seed) >= r.Guests+r.Links }
+
+// Covers reports whether the scope's kind takes in a normalised URL, by the seeds that it has in memory.
+func (s *Scope) Covers(url string) bool { return s.covers([]byte(url)) }

@@ -116,6 +116,9 @@ func (s *Scope) At(page Entry) *Scope {
 	if !page.IsSeed() && (!linked || guessed || s.matcher.Match(s.include, []byte(page.URL))) {
 		return s // Something else than a seed may have let it in.
 	}
+	if !s.mayStandForASeed(page) {
+		return s
+	}
 	other := *s
 	other.page = s.SeedKey(page.URL)
 	return &other

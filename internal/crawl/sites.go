@@ -78,10 +78,24 @@ func (s *Scope) hasFolders() bool {
 // staysInFolder reports whether a link stays in the folder that a seed has moved to. That needs no list of such
 // folders: a page that neither a seed nor a pattern covers, and that is no embed, can have come in no other way.
 func (s *Scope) staysInFolder(from Entry, url []byte) bool {
-	if !s.hasFolders() || s.listed || from.IsEmbed() || weburl.Host(from.URL) != string(weburl.HostBytes(url)) {
+	if !s.hasFolders() || from.IsEmbed() || weburl.Host(from.URL) != string(weburl.HostBytes(url)) {
 		return false
 	}
 	page := []byte(from.URL)
 	folder := urlwords.MemberFolder(page)
-	return s.retry == nil && len(folder) > 0 && bytes.Equal(folder, urlwords.MemberFolder(url)) && !s.matcher.Match(s.include, page)
+	return (s.retry == nil || !s.retry.IsGuest(from)) && len(folder) > 0 && bytes.Equal(folder, urlwords.MemberFolder(url)) && !s.matcher.Match(s.include, page)
+}
+
+// StaysOnPlatform reports whether a seed's redirect leads to a member's folder on the same host. It has no need to
+// widen the scope: either that has the host, or the seed has come there by a move into a folder.
+func (s *Scope) StaysOnPlatform(seed, target string) bool {
+	return s.hasFolders() && s.SeedKey(seed) == s.SeedKey(target) && len(urlwords.MemberFolder([]byte(target))) > 0
+}
+
+// mayStandForASeed is false of a page that may be in the crawl only because a seed has moved to its folder, and if the scope needs no such help.
+func (s *Scope) mayStandForASeed(page Entry) bool {
+	if s.retry != nil {
+		return !s.retry.HasScopeFor(page)
+	}
+	return page.Path == "" || !s.hasFolders() || len(urlwords.MemberFolder([]byte(page.URL))) == 0
 }

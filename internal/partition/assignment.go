@@ -64,7 +64,11 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 		return ErrEncrypted
 	}
 	widened := spec
-	widened.Seeds = slices.Concat(spec.Seeds, p.addedSeeds)
+	if spec.IsRetry() {
+		widened.Retry.Scope = slices.Concat(spec.Retry.Scope, p.addedSeeds)
+	} else {
+		widened.Seeds = slices.Concat(spec.Seeds, p.addedSeeds)
+	}
 	terms, err := newTerms(p.terms.version()+1, p.lease, widened, len(spec.GivenSeeds()), len(a.Lists) > 0 || p.addedSeedBytes > maxAddedSeedBytes)
 	if err != nil {
 		return fmt.Errorf("%w: %w", pack.ErrDamaged, err)

@@ -121,6 +121,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Outside:       cloneEach(p.counts.Outside),
 		CountsLate:    p.frontier.Stats().Spilled,
 		Needs:         p.counts.Needs,
+		Shallower:     maps.Clone(p.counts.Shallower),
 		Mends:         p.counts.Mends,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),

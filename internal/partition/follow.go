@@ -64,7 +64,7 @@ func (p *Partition) vetLinks(from crawl.Entry, links crawl.Links) crawl.Links {
 	}
 	return links.Without(func(link crawl.Link) bool {
 		if isSeed && link.Hop == crawl.HopRedirect {
-			p.addSeed(from.URL, string(link.URL))
+			p.addSeed(from, string(link.URL))
 		}
 		return obeys && isRobotsFile(link.URL)
 	})
@@ -91,11 +91,11 @@ func isRobotsFile[URL string | []byte](url URL) bool {
 }
 
 // addSeed widens the scope by the URL to which a seed has moved.
-func (p *Partition) addSeed(seed, url string) {
-	if p.spec.IsRetry() {
-		return // Its seeds do not decide its scope.
+func (p *Partition) addSeed(seed crawl.Entry, url string) {
+	if r := &p.spec.Retry; p.spec.IsRetry() && (!r.WasSeed(seed) || !r.HasScopeFor(seed) || p.addedSeedBytes+len(url) > maxAddedSeedBytes) {
+		return // Its frontier keeps no scope.
 	}
-	if p.terms.Scope.MovesToFolder(seed, url) && !p.terms.Scope.Listed() {
+	if p.terms.Scope.MovesToFolder(seed.URL, url) || p.terms.Scope.StaysOnPlatform(seed.URL, url) {
 		return // The scope lets links stay in such a folder.
 	}
 	if p.terms.Scope.Listed() {

@@ -40,7 +40,8 @@ type bench struct {
 	ending  *wire.Commit
 	p       *Partition
 
-	readAgain int // pages
+	readAgain int              // pages
+	wentWrong map[string]int64 // the URLs whose records need a retry, and the seeds that led there
 
 	// site answers a request. The default serves no links, and no robots.txt.
 	site    func(*wire.Task) *wire.Result

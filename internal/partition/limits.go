@@ -10,6 +10,7 @@ package partition
 // are shown as pending, so they are only put off, and return if the limit is raised.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type limits struct {
 	began     time.Time // as if it had run without a break
 	committed time.Time // when its running time last was
 	reached   crawl.Skip
+	example   string // the first link that it has stopped under this holder
 
 	linksPerPage float64 // the most that may be new, lately
 }
@@ -80,7 +82,6 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 	if reached != p.limits.reached {
 		p.applyLimits(now)
 	}
-	p.forgetStopped() // The limit may have been raised while the crawl had no holder.
 	if deadline.IsZero() {
 		return deadline
 	}
@@ -95,8 +96,9 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 
 // applyLimits must follow a change of the limits or the lists.
 func (p *Partition) applyLimits(now time.Time) {
-	p.limits.reached, _ = p.limitReached(now)
-	p.forgetStopped()
+	if p.limits.reached, _ = p.limitReached(now); p.limits.reached == "" {
+		p.limits.example = ""
+	}
 	p.queue.window.terms = 0
 	p.frontier.SetLists(p.lists, p.limits.reached != "")
 	for _, h := range p.queue.hosts {
@@ -105,24 +107,12 @@ func (p *Partition) applyLimits(now time.Time) {
 	p.recallAll()
 }
 
-// forgetStopped takes the links that are about to return out of the counts, once the crawl is within its limits again.
-// Those that were dropped before format 9 do not return.
-func (p *Partition) forgetStopped() {
-	if p.limits.reached != "" || p.finishReason() == "" || p.frontier.CountPutOff()+p.frontier.Stats().Unsieved == 0 {
-		return
-	}
-	delete(p.counts.Skips, string(crawl.StopBytes))
-	delete(p.counts.Skips, string(crawl.StopSeconds))
-	p.counts.Warnings = slices.DeleteFunc(p.counts.Warnings, func(w *wire.Warning) bool { return w.Code == string(crawl.WarnCrawlLimit) })
-	p.changes.results++
-}
-
-// countStopped is for the crawl's end. It counts the links that had been put off already when the limit was reached.
+// countStopped is for the crawl's end. Until then the links that are put off may return, and no count may fall.
 func (p *Partition) countStopped() {
 	skips := p.counts.Skips
 	if n := p.frontier.CountPutOff() - skips[string(crawl.StopBytes)] - skips[string(crawl.StopSeconds)]; n > 0 && p.limits.reached != "" {
 		skips[string(p.limits.reached)] += n
-		p.warn(crawl.WarnCrawlLimit, n, "")
+		p.warn(crawl.WarnCrawlLimit, n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
 		p.changes.results++
 	}
 }
@@ -227,15 +217,15 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
 	if why == p.limits.reached && t.checkKey == 0 {
 		p.frontier.PutOff(t.item)
+		p.spareAsEmbed(t.item.Entry, why)
+		p.limits.example = cmp.Or(p.limits.example, t.item.URL)
 	}
-	if p.settle(t); t.checkKey != 0 {
+	if p.settle(t); t.checkKey != 0 || why == p.limits.reached {
 		return
 	}
 	p.counts.Skips[string(why)]++
 	p.spareAsEmbed(t.item.Entry, why)
 	switch why {
-	case p.limits.reached:
-		p.warn(crawl.WarnCrawlLimit, 1, t.item.URL)
 	case crawl.FailDomainPages, crawl.FailDomainBytes:
 		p.counts.Failed++
 		p.warn(crawl.WarnDomainLimit, 1, t.item.URL)

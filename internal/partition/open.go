@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -35,6 +36,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.embedWait.waited = time.Duration(position.GetEmbedWaitMs()) * time.Millisecond
 	p.embedWait.committed = p.embedWait.waited
 	p.limits = newLimits(clock(), position)
+	p.counts.Shallower = maps.Clone(position.GetShallower())
 	p.countSkips(position.GetSkips())
 	p.counts.Warnings, p.counts.Outside = cloneEach(position.GetWarnings()), cloneEach(position.GetOutside())
 	p.counts.NoSeedSaved = position.GetNoSeedSaved() || position.GetSaved() == 0
@@ -78,7 +80,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) (err error) {
 	cfg := frontier.Config{
 		Pool: p.cfg.Pool, Memory: p.cfg.Memory, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
-		Scope: p.terms.Scope, Lists: p.lists, MindDepth: p.spec.Scope.MindsDepth(), Garbled: p.cfg.Garbled,
+		Scope: p.terms.Scope, Lists: p.lists, MindDepth: p.spec.Scope.MindsDepth(), Garbled: p.cfg.Garbled, Retry: p.spec.Retry,
 	}
 	if p.log.position.GetSequence() > 0 {
 		if len(entries) == 0 {

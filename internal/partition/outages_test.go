@@ -78,7 +78,7 @@ func TestLinksThatALimitHasStoppedReturnWhenItIsLifted(t *testing.T) {
 				}
 				b.site = func(task *wire.Task) *wire.Result {
 					result := index(crawl.HopLink, numbered("http://h0.test/a%d", 100)...)(task)
-					if len(result.Links) > 0 {
+					if result.Status = 200; len(result.Links) > 0 {
 						result.Links = append(result.Links, linking(crawl.HopEmbed, "http://other.test/a.png").Links...)
 					} else if strings.HasSuffix(task.Url, ".png") && b.spec.Limits.MaxSeconds != nil {
 						result.Outcome = wire.Outcome_UNSENT
@@ -87,7 +87,7 @@ func TestLinksThatALimitHasStoppedReturnWhenItIsLifted(t *testing.T) {
 				}
 				b.stepUntil(func() bool { return b.p.counts.Saved > 0 })
 				b.idle(time.Minute)
-				b.stepUntil(func() bool { return b.head.Position.Skips[string(crawl.StopSeconds)] == 100 })
+				b.stepUntil(func() bool { return b.p.frontier.CountPutOff() == 100 })
 				if b.spec.Limits.MaxSeconds = nil; newHolder {
 					b.takeOver()
 				} else {

@@ -62,10 +62,42 @@ func (r *Rereading) Read(page int, result *wire.Result) {
 	})
 }
 
+// WentWrong says that one of the job's pages needs a retry, and which seed had led to it. It reports whether
+// the page will be fetched again, because a user has added it since. Nothing more is then to be said of it.
+func (r *Rereading) WentWrong(page int, seed int64) bool {
+	if !r.Pages[page].WasAddedAfter(seed) {
+		return false
+	}
+	r.locked(func(p *Partition) {
+		if p.rereads.Found(page) != 0 {
+			p.frontier.FetchAgain(r.Pages[page])
+		}
+	})
+	return true
+}
+
+// maxShallower bounds wire.Position.Shallower, which every commit rewrites in the ledger.
+const maxShallower = 256
+
+// noteShallower keeps the depth of a better way to a URL that has gone wrong, since its record has only the first.
+func (p *Partition) noteShallower(e crawl.Entry, why frontier.Reason) {
+	if !p.spec.Scope.MindsDepth() || why&(frontier.Shallower|frontier.NowASeed|frontier.NowAPage) == 0 {
+		return
+	}
+	if p.counts.Shallower == nil {
+		p.counts.Shallower = map[uint64]uint32{}
+	}
+	key := crawl.RetryKey(e.URL)
+	if depth, known := p.counts.Shallower[key]; e.Depth < depth || !known && len(p.counts.Shallower) < maxShallower {
+		p.counts.Shallower[key] = e.Depth
+	}
+}
+
 // Failed says that the archive has only a record of why one of the job's pages was given up.
 func (r *Rereading) Failed(page int, why crawl.Skip, detail string) {
 	r.locked(func(p *Partition) {
 		e, reason := r.Pages[page], p.rereads.Found(page)
+		p.noteShallower(e, reason)
 		if routes := e.Routes(); reason&frontier.NewRoutes != 0 { // They came too late for the record, so no retry will know of them.
 			p.warn(crawl.WarnNotRendered, int64(len(routes)), e.URL+archiveindex.Printable(routes[0], ""))
 		}
@@ -81,6 +113,9 @@ func (r *Rereading) Failed(page int, why crawl.Skip, detail string) {
 
 // Listed takes the pages that lie between the job's From and an offset.
 func (r *Rereading) Listed(now time.Time, pages []crawl.Entry, end int64) {
+	for i := range pages {
+		pages[i].Depth += r.Terms.Spec.Retry.DepthOf(pages[i].Seed)
+	}
 	r.locked(func(p *Partition) { p.rereads.Listed(now, pages, end) })
 }
 
@@ -100,6 +135,9 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 	if p.terms.IsRobotsFile(e.URL) {
 		p.frontier.AddAgain(e, p.vetLinks(e, result.Links))
 		return
+	}
+	if crawl.IsWorthARetry(int(result.Status)) {
+		p.noteShallower(e, why)
 	}
 	p.takeFromCollection(result)
 	from, links := p.judgeAgain(e.InCharset(result.Charset), result)

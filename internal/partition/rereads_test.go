@@ -34,6 +34,9 @@ func (b *bench) reread(job *Rereading) {
 	for i, page := range job.Pages {
 		task := TaskOf(page)
 		task.Robots = job.Terms.IsRobotsFile(page.URL)
+		if seed, wrong := b.wentWrong[page.URL]; wrong && job.WentWrong(i, seed) {
+			continue
+		}
 		if task.Sitemaps = task.Robots && !page.IsEmbed(); archived[page.URL] > 0 {
 			b.readAgain++
 			job.Read(i, b.site(task))
@@ -376,4 +379,25 @@ func TestASecondReadingOutlastsAnOutageOfTheStoreButDoesNotWaitForDamage(t *test
 			t.Errorf("after %q it has saved %v", failure, b.archived())
 		}
 	}
+}
+
+func TestAnAddedSeedIsFetchedAlthoughItHasFailedOrWasExcludedBefore(t *testing.T) {
+	const failed, excluded, well = "http://h1.test/failed", "http://h1.test/excluded", "http://h1.test/well"
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) {
+			s.Seeds, s.Scope.Exclude = append(s.Seeds, failed, excluded, well), []string{"excluded"}
+		})
+		b.wentWrong = map[string]int64{failed: 1}
+		outcomes := map[string]wire.Outcome{failed: wire.Outcome_UNREADABLE, "http://h0.test/0": wire.Outcome_UNSENT}
+		b.site = func(task *wire.Task) *wire.Result { return &wire.Result{Outcome: outcomes[task.Url]} }
+		b.stepUntil(func() bool { return b.p.counts.Failed == 2 && b.p.counts.Saved == 1 })
+		b.addSeeds(failed, excluded, well, failed)
+		b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })
+		clear(outcomes)
+		b.stepUntil(b.hasEnded)
+		want, got := map[string]int{"http://h0.test/0": 1, failed: 1, excluded: 1, well: 1}, b.head.Position
+		if !maps.Equal(b.archived(), want) || got.Saved+got.Failed != got.Discovered {
+			t.Errorf("it has saved %v: %v", b.archived(), got)
+		}
+	})
 }

@@ -14,7 +14,7 @@ const manyStopped = 1_000_000
 
 // spareAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it.
 func (p *Partition) spareAsEmbed(e crawl.Entry, why crawl.Skip) {
-	if !e.IsEmbed() && (p.counts.Skips[string(why)] <= manyStopped || crawl.IsNamedLikeAFile(e.URL)) {
+	if !e.IsEmbed() && (p.counts.Skips[string(why)]+p.frontier.CountPutOff() <= manyStopped || crawl.IsNamedLikeAFile(e.URL)) {
 		p.frontier.Dropped(e)
 	}
 }

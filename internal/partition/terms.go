@@ -36,6 +36,11 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 			own = seeds
 		}
 	}
+	for _, seed := range spec.Retry.Scope {
+		if url, err := crawl.ParseSeed(seed); err == nil {
+			seeds = append(seeds, url)
+		}
+	}
 	scope, err := crawl.NewScope(spec.Scope, seeds)
 	if err != nil {
 		return nil, fmt.Errorf("scope: %w", err)
@@ -89,7 +94,11 @@ func (t *Terms) widen(url string) *Terms {
 		return t
 	}
 	wider.Version++
-	wider.Spec.Seeds = append(t.Spec.Seeds, url)
+	if t.Spec.IsRetry() {
+		wider.Spec.Retry.Scope = append(t.Spec.Retry.Scope, url)
+	} else {
+		wider.Spec.Seeds = append(t.Spec.Seeds, url)
+	}
 	return &wider
 }
 

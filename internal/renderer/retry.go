@@ -5,6 +5,7 @@ package renderer
 //
 // An archive knows just the first page that asked for a file, and how many pages were rendered incompletely.
 // If that was one, it is that page. If more, any page of its host may be among them, or be one that they stood for.
+// If the file lies on another host, so may any page of the crawl.
 
 import (
 	"cmp"
@@ -64,26 +65,36 @@ func (j *round) findSpoiled(ctx context.Context, retried []string) error {
 		return nil
 	}
 	host := strings.TrimSuffix(index.URLPrefix(weburl.Origin(first.URL)+"/"), " ")
-	for _, view := range views[:len(views)-1] {
-		for row, err := range index.Each(view.Rows(ctx, host)) {
+	old := views[:len(views)-1]
+	err = j.namePages(ctx, old, first, host, "")
+	if err == nil && weburl.Host(j.from.URL) != weburl.Host(first.URL) {
+		err = j.namePages(ctx, old, first, index.ByURL, host)
+	}
+	wait.Sleep(ctx, time.Duration(len(j.Again))*namingTime)
+	return err
+}
+
+// namePages names those whose keys have a prefix, except for those that have the other, unless that is empty.
+func (j *round) namePages(ctx context.Context, views []*archive.View, first index.Entry, prefix, except string) error {
+	for _, view := range views {
+		for row, err := range index.Each(view.Rows(ctx, prefix)) {
 			if err != nil {
 				return err
-			} else if j.Incomplete || !strings.HasPrefix(row.Key, host) {
+			} else if j.Incomplete || !strings.HasPrefix(row.Key, prefix) {
 				break
-			} else if e := index.Decode(row.Value); isPage(&e) {
+			} else if e := index.Decode(row.Value); isPage(&e) && (except == "" || !strings.HasPrefix(row.Key, except)) {
 				j.again(e, first)
 			}
 		}
 	}
-	wait.Sleep(ctx, time.Duration(len(j.Again))*namingTime)
 	return nil
 }
 
 func isPage(e *index.Entry) bool { return e.IsPage() && e.IsHTML() }
 
-// again names a page. The retry has kept as much of max_depth as lay below the first, so its depth counts from there.
+// again names a page. The first lies as deep as the file, so its depth counts from there.
 func (j *round) again(page, first index.Entry) {
-	depth := strings.Count(page.Hops, string(crawl.HopLink)) - strings.Count(first.Hops, string(crawl.HopLink))
+	depth := int(j.from.Depth) + strings.Count(page.Hops, string(crawl.HopLink)) - strings.Count(first.Hops, string(crawl.HopLink))
 	if _, skip := j.judge(page.URL, crawl.HopLink); skip != crawl.SkipExcluded { // It was in the old scope.
 		j.Again, j.bytes = append(j.Again, &wire.RenderPage{Url: strings.Clone(page.URL), Depth: uint32(max(0, depth))}), j.bytes+len(page.URL)
 	}

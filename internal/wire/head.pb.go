@@ -471,13 +471,14 @@ type Position struct {
 	SeedsRead        int64            `protobuf:"varint,40,opt,name=seeds_read,json=seedsRead,proto3" json:"seeds_read,omitempty"`                                                    // the number of the next seed that it will read from its lists
 	RanMs            int64            `protobuf:"varint,41,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`                                                                // for how long it has had a holder, which counts against max_seconds
 	// What it keeps in the store beside its records, for its tenant's quota.
-	FrontierBytes int64          `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
-	EntryBytes    int64          `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
-	Outside       []*OutsideHost `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
-	CountsLate    bool           `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"` // it commits links before it has counted them in discovered
-	Needs         []*Need        `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                             // archive.Needs
-	Mends         bool           `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                            // some of its embeds may belong to pages of earlier crawls
-	Import        *Import        `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"`                           // only in a crawl that imports files, and so fetches no page
+	FrontierBytes int64             `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
+	EntryBytes    int64             `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
+	Outside       []*OutsideHost    `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
+	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`                                                          // it commits links before it has counted them in discovered
+	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                                                                      // archive.Needs
+	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                                                                     // some of its embeds may belong to pages of earlier crawls
+	Shallower     map[uint64]uint32 `protobuf:"bytes,160,rep,name=shallower,proto3" json:"shallower,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.RetryKey: the depths of failures to which a better way was found later
+	Import        *Import           `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"`                                                                                    // only in a crawl that imports files, and so fetches no page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +679,13 @@ func (x *Position) GetMends() bool {
 		return x.Mends
 	}
 	return false
+}
+
+func (x *Position) GetShallower() map[uint64]uint32 {
+	if x != nil {
+		return x.Shallower
+	}
+	return nil
 }
 
 func (x *Position) GetImport() *Import {
@@ -3482,7 +3490,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xa0\b\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xa1\t\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -3513,7 +3521,8 @@ const file_head_proto_rawDesc = "" +
 	"\vcounts_late\x18G \x01(\bR\n" +
 	"countsLate\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +
-	"\x05mends\x18y \x01(\bR\x05mends\x12*\n" +
+	"\x05mends\x18y \x01(\bR\x05mends\x12A\n" +
+	"\tshallower\x18\xa0\x01 \x03(\v2\".fairshare.Position.ShallowerEntryR\tshallower\x12*\n" +
 	"\x06import\x18\x82\x01 \x01(\v2\x11.fairshare.ImportR\x06import\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
@@ -3522,7 +3531,10 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xc6\x02\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a<\n" +
+	"\x0eShallowerEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc6\x02\n" +
 	"\x06Import\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -3799,7 +3811,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -3843,9 +3855,10 @@ var file_head_proto_goTypes = []any{
 	(*Shelf)(nil),        // 39: fairshare.Shelf
 	nil,                  // 40: fairshare.Position.SkipsEntry
 	nil,                  // 41: fairshare.Position.TriesEntry
-	nil,                  // 42: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 43: fairshare.HostHistory.TroublesEntry
-	nil,                  // 44: fairshare.HostHistory.TriesEntry
+	nil,                  // 42: fairshare.Position.ShallowerEntry
+	nil,                  // 43: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 44: fairshare.HostHistory.TroublesEntry
+	nil,                  // 45: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -3860,54 +3873,55 @@ var file_head_proto_depIdxs = []int32{
 	11, // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	13, // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 11: fairshare.Position.needs:type_name -> fairshare.Need
-	6,  // 12: fairshare.Position.import:type_name -> fairshare.Import
-	1,  // 13: fairshare.Import.list:type_name -> fairshare.Ref
-	8,  // 14: fairshare.Import.open:type_name -> fairshare.ImportFile
-	1,  // 15: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	8,  // 16: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	42, // 17: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	1,  // 18: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	9,  // 19: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	17, // 20: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	39, // 21: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	31, // 22: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	32, // 23: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	31, // 24: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	31, // 25: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	39, // 26: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	27, // 27: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	25, // 28: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	24, // 29: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	21, // 30: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	19, // 31: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	18, // 32: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	20, // 33: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	23, // 34: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	22, // 35: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 36: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	26, // 37: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	43, // 38: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	44, // 39: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	28, // 40: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 41: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 42: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 43: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 44: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	36, // 45: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 46: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	34, // 47: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	1,  // 48: fairshare.Layout.spans:type_name -> fairshare.Ref
-	33, // 49: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 50: fairshare.Manifest.head:type_name -> fairshare.Head
-	33, // 51: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 52: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	30, // 53: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	29, // 54: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	42, // 12: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	6,  // 13: fairshare.Position.import:type_name -> fairshare.Import
+	1,  // 14: fairshare.Import.list:type_name -> fairshare.Ref
+	8,  // 15: fairshare.Import.open:type_name -> fairshare.ImportFile
+	1,  // 16: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	8,  // 17: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	43, // 18: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	1,  // 19: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	9,  // 20: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	17, // 21: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	39, // 22: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	31, // 23: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	32, // 24: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	31, // 25: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	31, // 26: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	39, // 27: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	27, // 28: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	25, // 29: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	24, // 30: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	21, // 31: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	19, // 32: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	18, // 33: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	20, // 34: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	23, // 35: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	22, // 36: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 37: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	26, // 38: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	44, // 39: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	45, // 40: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	28, // 41: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 42: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 43: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 44: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 45: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	36, // 46: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 47: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	34, // 48: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	1,  // 49: fairshare.Layout.spans:type_name -> fairshare.Ref
+	33, // 50: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 51: fairshare.Manifest.head:type_name -> fairshare.Head
+	33, // 52: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 53: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	30, // 54: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	29, // 55: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -3921,7 +3935,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

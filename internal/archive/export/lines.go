@@ -142,6 +142,15 @@ func appendQuoted(line []byte, text string) []byte {
 
 // EachToRetry calls see with the entry of each URL that a retry asks for.
 func (e *Exporter) EachToRetry(ctx context.Context, c Crawl, see func(*index.Entry) error) error {
+	return e.each(ctx, c, (*index.Entry).NeedsRetry, see)
+}
+
+// EachSeed calls see with the entry of each URL that was asked for as a seed, or as a seed's target.
+func (e *Exporter) EachSeed(ctx context.Context, c Crawl, see func(*index.Entry) error) error {
+	return e.each(ctx, c, func(e *index.Entry) bool { return crawl.Entry{Path: e.Hops}.IsSeed() }, see)
+}
+
+func (e *Exporter) each(ctx context.Context, c Crawl, wanted func(*index.Entry) bool, see func(*index.Entry) error) error {
 	j, err := e.newJob(ctx, c, c.Version, nil)
 	if err != nil {
 		return err
@@ -149,8 +158,9 @@ func (e *Exporter) EachToRetry(ctx context.Context, c Crawl, see func(*index.Ent
 	var found []index.Entry
 	find := func(_ job, _ *chunk, rows []index.Row) {
 		found = found[:0]
+		var e index.Entry
 		for _, row := range rows {
-			if e := index.Decode(row.Value); e.NeedsRetry() {
+			if e = index.Decode(row.Value); wanted(&e) {
 				found = append(found, e)
 			}
 		}

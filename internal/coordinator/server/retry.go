@@ -1,18 +1,13 @@
 package server
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"slices"
-	"strings"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -51,7 +46,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	if old.Spec.IsImport() {
 		return api.Crawl{}, rules.ErrImport
 	}
-	spec, counts, err := s.planRetry(ctx, old)
+	spec, plan, err := s.planRetry(ctx, old)
 	if err != nil {
 		return api.Crawl{}, err
 	}
@@ -78,7 +73,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 		reading, fail := context.WithCancelCause(ctx)
 		defer fail(nil)
 		go func() {
-			err := s.writeRetrySeeds(ctx, w, old, counts)
+			err := plan.writeSeeds(ctx, w)
 			if err != nil {
 				fail(err) // or it would pass for a fault of the list's text
 			}
@@ -94,96 +89,4 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	submitting, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return s.CreateCrawl(submitting, Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name}, spec, idempotencyKey)
-}
-
-// The kinds of a retry's seeds, in their order. See crawl.Retry.
-const (
-	guestSeed = iota
-	linkSeed
-	givenSeed
-	seedKinds
-)
-
-// planRetry returns the spec of a crawl's retry, and how many seeds of each kind it needs. It has none if they are too many for the ledger.
-func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec, counts [seedKinds]int64, _ error) {
-	spec := old.Spec
-	spec.Retry, spec.SeedList = old.Spec.NextRetry(old.ID), ""
-	var seeds [seedKinds][]string
-	var urls, size int
-	depth := math.MaxInt
-	err := s.eachRetrySeed(ctx, old, spec.Retry.Seeds, func(way crawl.Entry, kind int) error {
-		urls, size, counts[kind] = urls+1, size+len(way.URL), counts[kind]+1
-		if urls <= crawl.MaxInlineSeeds {
-			seeds[kind] = append(seeds[kind], way.URL)
-		}
-		depth = min(depth, strings.Count(way.Path, string(crawl.HopLink)))
-		return nil
-	})
-	if err == nil && urls == 0 {
-		err = fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass", ledger.ErrConflict)
-	}
-	spec.Seeds, spec.Retry.Guests, spec.Retry.Links = slices.Concat(seeds[:]...), counts[guestSeed], counts[linkSeed]
-	if urls > crawl.MaxInlineSeeds || size > maxBodyBytes/4 {
-		spec.Seeds = nil
-	}
-	if limit := spec.Scope.MaxDepth; limit != nil {
-		spec.Scope.MaxDepth = new(max(*limit-depth, 0)) // Seeds have no depth of their own.
-	}
-	return spec, counts, err
-}
-
-// writeRetrySeeds writes a retry's seeds, one kind after the other.
-func (s *Server) writeRetrySeeds(ctx context.Context, w io.Writer, old ledger.Crawl, counts [seedKinds]int64) error {
-	lines := bufio.NewWriter(w)
-	for wanted, count := range counts {
-		if count == 0 {
-			continue
-		}
-		err := s.eachRetrySeed(ctx, old, nil, func(way crawl.Entry, kind int) (err error) {
-			if kind == wanted {
-				_, err = lines.WriteString(way.URL + "\n")
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return lines.Flush()
-}
-
-// eachRetrySeed calls see with each URL to be retried, and its kind. A seed is followed by one for each of its routes, except those that the known seeds name at that very URL.
-func (s *Server) eachRetrySeed(ctx context.Context, old ledger.Crawl, known []string, see func(way crawl.Entry, kind int) error) error {
-	c, err := s.exportable(ctx, Caller{Tenant: old.Record.Tenant}, old.ID)
-	if err != nil {
-		return err
-	}
-	routes, knownRoutes := old.Spec.SeedRoutes(), (&crawl.Spec{Retry: crawl.Retry{Seeds: known}}).SeedRoutes()
-	pages := map[string]bool{}
-	return s.cfg.Exports.EachToRetry(ctx, c, func(e *index.Entry) error {
-		way := e.Way()
-		if e.Scripted != "" { // Only its page can make that request again.
-			way = crawl.Entry{URL: strings.Clone(e.Via), Path: way.Path[:max(0, len(way.Path)-1)], Seed: way.Seed}
-			if pages[way.URL] {
-				return nil
-			}
-			if len(pages) < crawl.MaxInlineSeeds { // Beyond that, the frontier drops the repeats.
-				pages[way.URL] = true
-			}
-		}
-		switch retry := &old.Spec.Retry; {
-		case retry.WasSeed(way):
-			err, own := see(way, givenSeed), knownRoutes.Of(crawl.Entry{URL: way.URL})
-			for _, route := range routes.Of(way) {
-				if err == nil && !slices.Contains(own, route) {
-					err = see(crawl.Entry{URL: way.URL + route}, givenSeed)
-				}
-			}
-			return err
-		// It does not run a tenant's patterns, and so takes any link for one that they have let in.
-		case retry.IsGuest(way), len(old.Spec.Scope.Include) > 0:
-			return see(way, guestSeed)
-		}
-		return see(way, linkSeed)
-	})
 }

@@ -66,10 +66,10 @@ func (s *Server) search(ctx context.Context, caller Caller, query api.CrawlQuery
 		shown := s.describe(c)
 		if query.Brief {
 			shown.Seeds = shown.Seeds[:1]
-			shown.OutsideHosts, shown.Retry.Seeds = nil, nil
+			shown.OutsideHosts, shown.Retry.Seeds, shown.Retry.Scope = nil, nil, nil
 		}
 		page.Crawls = append(page.Crawls, shown)
-		size += textBytes(shown.Seeds, shown.Retries, shown.Retry.Seeds, shown.Scope.Include, shown.Scope.Exclude)
+		size += textBytes(shown.Seeds, shown.Retries, shown.Retry.Seeds, shown.Retry.Scope, shown.Scope.Include, shown.Scope.Exclude)
 	}
 	return page, err
 }

@@ -21,6 +21,7 @@ const (
 	NewRoutes                     // a seed names routes in it
 	WiderScope                    // the crawl may now want links that it had left out
 	putOff                        // it is not saved yet, and is to be fetched again: see unsaved.go
+	AddedAgain                    // a user has added it as a seed, and so wants it fetched if it has gone wrong
 )
 
 // The ids of the queues. The odds that a host's id is one of them are as low as that it is another host's.

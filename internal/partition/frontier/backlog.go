@@ -291,6 +291,10 @@ func (l link) hasRoutes() bool {
 	return (l.own || l.Hop == crawl.HopRedirect) && l.from.Details.Get(crawl.Routes) != ""
 }
 
+func (l link) isAddedSeed() bool {
+	return l.own && l.kind == toFollow && l.Details.Get(crawl.AddedAt) != ""
+}
+
 func (l link) entry() crawl.Entry {
 	if l.own {
 		return *l.from

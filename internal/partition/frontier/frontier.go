@@ -29,6 +29,7 @@ type Config struct {
 	Garbled func()        // reads of one object have each brought other bytes; may be nil
 
 	Scope *crawl.Scope        // for its kind, which never changes
+	Retry crawl.Retry         // for the depths of seeds
 	Lists []*wire.SeedListRef // until SetLists
 
 	MindDepth bool // until the method of that name
@@ -204,6 +205,7 @@ func (f *Frontier) Seed(entries []crawl.Entry) {
 	defer f.mu.Unlock()
 	defer f.spillForLists()
 	for _, e := range entries {
+		e.Depth += f.cfg.Retry.DepthOf(e.Seed)
 		f.addOwn(toFollow, e)
 		f.afterChange()
 	}

@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
@@ -96,6 +97,10 @@ func (s *sieve) admitSeeds(j *job) error {
 		seeds := crawl.SeedEntries(urls, uint32(at.next))
 		at.next += int64(len(urls))
 		for i, seed := range seeds {
+			seed.Depth = s.cfg.Retry.DepthOf(seed.Seed)
+			if list.First > 0 {
+				seed.Details = seed.Details.With(crawl.AddedAt, strconv.FormatInt(list.First, 10))
+			}
 			batch.append(toFollow, &seed, nil, 1, limits)
 			s.addScopeKey(&batch, seed.URL, limits)
 			if i%blockLinks == 0 {

@@ -133,16 +133,16 @@ type admission struct {
 
 // decide returns what a link adds to the frontier, if anything. It needs no lock.
 func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
-	rank := l.rank()
+	rank, asksMore := l.rank(), l.hasRoutes() || l.isAddedSeed()
 	if !v.settles(rank) {
 		a.key = h.fingerprintOf(l).ranked(rank)
-	} else if !l.hasRoutes() || l.kind == dropped {
+	} else if !asksMore || l.kind == dropped {
 		return a, false
 	}
 	switch {
 	case l.kind == dropped && v&wasEmbedded != 0, rank.IsEmbed() && v&(wasDropped|wasEmbedded) == wasDropped:
 		a = h.spare(l)
-	case l.kind == dropped, v&covered != 0 && !l.hasRoutes():
+	case l.kind == dropped, v&covered != 0 && !asksMore:
 	case l.kind == scopeKey:
 		a.widens = true
 	case l.kind == tooDeep:
@@ -150,6 +150,7 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 	case v&wasAdmitted == 0 && l.kind == fetchedApart:
 	case v&wasAdmitted == 0:
 		a.item, a.regained = &Item{Entry: l.entry(), host: h.hostOf(l.URL)}, v&wasTooDeep != 0
+		a.item.Details = a.item.Details.With(crawl.AddedAt, "")
 	default:
 		var why Reason
 		if v&covered == 0 {
@@ -157,6 +158,9 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 		}
 		if l.hasRoutes() {
 			why |= NewRoutes
+		}
+		if l.isAddedSeed() {
+			why |= AddedAgain
 		}
 		a.item = againItem(l.entry(), why)
 	}

@@ -1,6 +1,6 @@
 package frontier
 
-// The seen-set admits a URL once. This file has the two ways back for one that has left the queue unsaved. It
+// The seen-set admits a URL once. This file has the ways back for one that has left the queue unsaved. It
 // returns under another key (crawl.PutOff, crawl.Spared), so that it is stored like any new URL.
 
 import (
@@ -24,6 +24,16 @@ func (f *Frontier) CountPutOff() int64 {
 	return f.ranks.putOff
 }
 
+// FirstPutOff returns the URL of the first such item, if that is in memory.
+func (f *Frontier) FirstPutOff() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h := f.hosts[putOffQueue]; h != nil && len(h.ready) > 0 {
+		return h.ready[0].URL
+	}
+	return ""
+}
+
 // BringBack moves up to n of the items that were put off to the ends of their hosts' queues.
 func (f *Frontier) BringBack(n int) {
 	f.locked(func() {
@@ -43,6 +53,12 @@ func (f *Frontier) BringBack(n int) {
 func (f *Frontier) Dropped(e crawl.Entry) {
 	e.Details = e.Details.With(crawl.PutOff, "")
 	f.locked(func() { f.addOwn(dropped, e) })
+}
+
+// FetchAgain queues a seed with the reason AddedAgain, whose URL has gone wrong. It does so once for all that were added together.
+func (f *Frontier) FetchAgain(e crawl.Entry) {
+	e.Details = e.Details.With(crawl.Spared, "seed "+e.Details.Get(crawl.AddedAt)).With(crawl.AddedAt, "")
+	f.locked(func() { f.addOwn(toFollow, e) })
 }
 
 // addOwn adds an entry that is no page's link.

@@ -159,6 +159,9 @@ func (q *Queue) End(now time.Time, whole bool) {
 	for _, item := range job.items {
 		switch {
 		case job.final && q.release(item):
+			if item.Again&frontier.AddedAgain != 0 {
+				q.frontier.FetchAgain(item.Entry)
+			}
 			q.frontier.Done(*item)
 		case othersWait && q.release(item):
 			q.frontier.Requeue(*item)

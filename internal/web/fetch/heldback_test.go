@@ -24,7 +24,7 @@ func TestASiteThatHangsUpWhileWeWaitForDiskIsNotBlamed(t *testing.T) {
 	for _, framing := range []string{"Content-Length: 16777216", "Connection: close"} {
 		for _, held := range []time.Duration{0, 5 * time.Minute} {
 			synctest.Test(t, func(t *testing.T) {
-				client := New(Config{SpoolDir: t.TempDir(), Dial: func(context.Context, string, string) (net.Conn, error) {
+				client := newClient(t, Config{SpoolDir: t.TempDir(), Dial: func(context.Context, string, string) (net.Conn, error) {
 					ours, theirs := net.Pipe()
 					go func() {
 						defer theirs.Close()
@@ -35,7 +35,6 @@ func TestASiteThatHangsUpWhileWeWaitForDiskIsNotBlamed(t *testing.T) {
 					}()
 					return ours, nil
 				}})
-				defer client.Close()
 				x, err := client.Do(t.Context(), Request{URL: "http://site.test/film", Disk: lateMeter{time.Now().Add(held)}})
 				if err == nil {
 					x.Close()

@@ -120,6 +120,9 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 		if err != nil || e.URL == "" {
 			return err
 		}
+		if e.NeedsRetry() && r.job.WentWrong(page, e.Seed) {
+			return nil
+		}
 		if e.Failure != "" {
 			r.job.Failed(page, crawl.Skip(e.Failure), e.Detail)
 			return nil

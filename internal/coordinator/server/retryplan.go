@@ -1,0 +1,281 @@
+package server
+
+// This file finds a retry's seeds and its scope in the old crawl's archive. The lists that that crawl had are gone by now.
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+const (
+	// maxRetryBytes bounds a retry's seeds in the ledger, and likewise its scope.
+	maxRetryBytes = maxBodyBytes / 4
+	// maxPlannedBytes bounds the seeds that a plan keeps. The archive is read again for each group that did not fit.
+	maxPlannedBytes = 8 << 20
+)
+
+// The kinds of a retry's seeds, in their order. See crawl.Retry.
+const (
+	guestSeed = iota
+	linkSeed
+	givenSeed
+)
+
+// A seedGroup is what a run of a retry's seeds have in common.
+type seedGroup struct {
+	kind  int
+	depth uint32 // zero in a crawl without max_depth
+}
+
+type retryPlan struct {
+	server *Server
+	crawls []ledger.Crawl // the old one, the one that that retries, and so on
+	asked  [][]uint64     // for each but the last, the sorted crawl.RetryKey of the seeds of which it has a record
+	scoped bool           // the whole of the old scope is known
+
+	counts map[seedGroup]int64
+	seeds  map[seedGroup][]string // the first of them
+}
+
+// planRetry returns the spec of a crawl's retry. It has no seeds if they are too many for the ledger.
+func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Spec, p *retryPlan, err error) {
+	spec, p = old.Spec, &retryPlan{server: s, counts: map[seedGroup]int64{}, seeds: map[seedGroup][]string{}}
+	spec.Retry, spec.SeedList, spec.Seeds = old.Spec.NextRetry(old.ID), "", nil
+	if err := p.findCrawls(ctx, old); err != nil {
+		return spec, nil, err
+	}
+	if spec.Retry.Scope, err = p.findScope(ctx); err != nil {
+		return spec, nil, err
+	}
+	var urls, size int64
+	err = p.eachSeed(ctx, func(url string, group seedGroup) error {
+		urls, size, p.counts[group] = urls+1, size+int64(len(url)), p.counts[group]+1
+		if size <= maxPlannedBytes {
+			p.seeds[group] = append(p.seeds[group], url)
+		}
+		return nil
+	})
+	if err != nil {
+		return spec, nil, err
+	} else if urls == 0 {
+		return spec, nil, fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass", ledger.ErrConflict)
+	}
+	if p.scoped {
+		spec.Retry.Scoped = urls
+	}
+	if p.describeSeeds(&spec); urls > crawl.MaxInlineSeeds || size > maxRetryBytes {
+		spec.Seeds = nil
+	}
+	return spec, p, nil
+}
+
+func (p *retryPlan) groups() []seedGroup {
+	return slices.SortedFunc(maps.Keys(p.counts), func(a, b seedGroup) int { return cmp.Or(a.kind-b.kind, cmp.Compare(a.depth, b.depth)) })
+}
+
+func (p *retryPlan) describeSeeds(spec *crawl.Spec) {
+	groups := p.groups()
+	shallowest := slices.MinFunc(groups, func(a, b seedGroup) int { return cmp.Compare(a.depth, b.depth) }).depth
+	if limit := spec.Scope.MaxDepth; limit != nil {
+		spec.Scope.MaxDepth = new(max(*limit-int(shallowest), 0))
+	}
+	for _, group := range groups {
+		spec.Seeds = append(spec.Seeds, p.seeds[group]...)
+		if spec.Scope.MaxDepth != nil {
+			spec.Retry.Depths = append(spec.Retry.Depths, crawl.SeedDepth{Seeds: p.counts[group], Depth: group.depth - shallowest})
+		}
+		switch group.kind {
+		case guestSeed:
+			spec.Retry.Guests += p.counts[group]
+		case linkSeed:
+			spec.Retry.Links += p.counts[group]
+		}
+	}
+}
+
+func (p *retryPlan) archiveOf(c ledger.Crawl) export.Crawl {
+	return p.server.exportableOf(c, p.server.NeededManifests(Caller{Tenant: c.Record.Tenant}, c.ID))
+}
+
+// findCrawls goes back from the old crawl, since a retry may have ended before it had asked for all its seeds.
+func (p *retryPlan) findCrawls(ctx context.Context, c ledger.Crawl) error {
+	for p.crawls = []ledger.Crawl{c}; c.Spec.IsRetry(); p.crawls = append(p.crawls, c) {
+		var asked []uint64
+		err := p.server.cfg.Exports.EachSeed(ctx, p.archiveOf(c), func(e *index.Entry) error {
+			asked = append(asked, crawl.RetryKey(e.URL))
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		slices.Sort(asked)
+		p.asked = append(p.asked, asked)
+		c, err = p.server.cfg.Catalog.Needed(ctx, "", c.Spec.Retry.Of[len(c.Spec.Retry.Of)-1])
+		if errors.Is(err, ledger.ErrNoCrawl) { // An older release has deleted it for good.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findScope returns the URLs that widen the scope of the given seeds to the one that the old crawl had at its end.
+func (p *retryPlan) findScope(ctx context.Context) ([]string, error) {
+	old := p.crawls[0]
+	scope, err := crawl.NewScope(old.Spec.Scope, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, seed := range slices.Concat(old.Spec.GivenSeeds(), old.Spec.Retry.Scope) {
+		if url, err := crawl.ParseSeed(seed); err == nil {
+			scope = scope.Widen(url)
+		}
+	}
+	ways, err := p.findSeedsBeyond(ctx, scope)
+	slices.SortStableFunc(ways, func(a, b crawl.Entry) int { return len(a.Path) - len(b.Path) }) // A redirect can be saved after its target.
+	urls := slices.Clone(old.Spec.Retry.Scope)
+	size := textBytes(urls)
+	for _, way := range ways {
+		wider := scope.Widen(way.URL)
+		if wider == scope || way.Path != "" && scope.MovesToFolder(way.Via, way.URL) {
+			continue
+		}
+		if size += len(way.URL); size > maxRetryBytes {
+			p.scoped = false
+			break
+		}
+		scope, urls = wider, append(urls, way.URL)
+	}
+	return urls, err
+}
+
+// findSeedsBeyond returns the users' seeds, and their targets, that a scope does not cover. It sets p.scoped if those are all.
+func (p *retryPlan) findSeedsBeyond(ctx context.Context, scope *crawl.Scope) (ways []crawl.Entry, _ error) {
+	errTooMany, size, keys := errors.New("too many seeds"), 0, map[string]bool{}
+	for _, c := range p.crawls {
+		err := p.server.cfg.Exports.EachSeed(ctx, p.archiveOf(c), func(e *index.Entry) error {
+			way := e.Way()
+			key := scope.SeedKey(way.URL)
+			if !c.Spec.Retry.WasSeed(way) || keys[key] || scope.Covers(way.URL) {
+				return nil
+			}
+			if size += len(e.URL) + len(e.Via); size > 8*maxRetryBytes {
+				return errTooMany
+			}
+			keys[key], way.Via = way.Path == "", strings.Clone(e.Via)
+			ways = append(ways, way)
+			return nil
+		})
+		if errors.Is(err, errTooMany) {
+			return ways, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	p.scoped = true
+	return ways, nil
+}
+
+// writeSeeds writes all of them, one group after the other.
+func (p *retryPlan) writeSeeds(ctx context.Context, w io.Writer) error {
+	lines := bufio.NewWriter(w)
+	for _, wanted := range p.groups() {
+		var err error
+		if kept := p.seeds[wanted]; int64(len(kept)) == p.counts[wanted] {
+			_, err = lines.WriteString(strings.Join(kept, "\n") + "\n")
+		} else {
+			err = p.eachSeed(ctx, func(url string, group seedGroup) (err error) {
+				if group == wanted {
+					_, err = lines.WriteString(url + "\n")
+				}
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return lines.Flush()
+}
+
+// eachSeed calls see with each URL to be retried: the old crawl's failures, and the earlier ones that no retry has come to.
+func (p *retryPlan) eachSeed(ctx context.Context, see func(url string, group seedGroup) error) error {
+	knownRoutes := (&crawl.Spec{Retry: crawl.Retry{Seeds: p.crawls[0].Spec.GivenSeeds()}}).SeedRoutes()
+	pages := map[string]bool{}
+	for i, c := range p.crawls {
+		routes := c.Spec.SeedRoutes()
+		err := p.server.cfg.Exports.EachToRetry(ctx, p.archiveOf(c), func(e *index.Entry) error {
+			way := e.Way()
+			if e.Scripted != "" { // Only its page can make that request again.
+				way = crawl.Entry{URL: strings.Clone(e.Via), Path: way.Path[:max(0, len(way.Path)-1)], Depth: way.Depth, Seed: way.Seed}
+				if pages[way.URL] {
+					return nil
+				}
+				if len(pages) < crawl.MaxInlineSeeds { // Beyond that, the frontier drops the repeats.
+					pages[way.URL] = true
+				}
+			}
+			if hasKey(p.asked[:i], crawl.RetryKey(way.URL)) {
+				return nil
+			}
+			group := p.groupOf(c, way)
+			err := see(way.URL, group)
+			if group.kind != givenSeed {
+				return err
+			}
+			// A seed is followed by one for each of its routes, except those that the given seeds name at that very URL.
+			own := knownRoutes.Of(crawl.Entry{URL: way.URL})
+			for _, route := range routes.Of(way) {
+				if err == nil && !slices.Contains(own, route) {
+					err = see(way.URL+route, group)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasKey(sorted [][]uint64, key uint64) bool {
+	return slices.ContainsFunc(sorted, func(keys []uint64) bool {
+		_, found := slices.BinarySearch(keys, key)
+		return found
+	})
+}
+
+// groupOf places a URL that has gone wrong in one of the crawls.
+func (p *retryPlan) groupOf(c ledger.Crawl, way crawl.Entry) seedGroup {
+	group := seedGroup{kind: linkSeed}
+	switch retry := &c.Spec.Retry; {
+	case retry.WasSeed(way):
+		group.kind = givenSeed
+	// It does not run a tenant's patterns, and so takes any link for one that they have let in.
+	case retry.IsGuest(way), !p.scoped && len(c.Spec.Scope.Include) > 0:
+		group.kind = guestSeed
+	}
+	if limit := p.crawls[0].Spec.Scope.MaxDepth; limit != nil {
+		depth := way.Depth + c.Spec.Retry.DepthOf(way.Seed)
+		if best, ok := c.Head.GetPosition().GetShallower()[crawl.RetryKey(way.URL)]; ok {
+			depth = min(depth, best)
+		}
+		above := *cmp.Or(c.Spec.Scope.MaxDepth, limit) - *limit // Each retry counts from its shallowest seed.
+		group.depth = uint32(max(int(depth)-max(above, 0), 0))
+	}
+	return group
+}
