@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -56,7 +57,7 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals
 	if err != nil {
 		return err
 	}
-	j.originals = *cmp.Or(originals, new(current.IsRetry()))
+	j.originals = *cmp.Or(originals, new(current.IsRetry() && !j.skipDamaged))
 	c, err = j.connect(followTimeout)
 	if err != nil {
 		return err
@@ -68,9 +69,9 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals
 		}
 		return j.deliver(ctx, c, last)
 	}
-	var outcome error
-	if !current.SeedSaved && j.spareOutput(id) {
-		outcome = &failure{errors.New("no seed is saved with a 2xx status"), exitIncomplete, ""}
+	outcome := checkOutcome(current)
+	if outcome != nil && (j.holdsEarlierPart(ctx, c, id) || !j.spareOutput(id)) {
+		outcome = nil
 	}
 	saved, err := j.save(ctx, c, id)
 	if err != nil {
@@ -80,6 +81,37 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals
 		return cmp.Or(outcome, printJSON(saved))
 	}
 	return cmp.Or(outcome, saved.announce())
+}
+
+// holdsEarlierPart reports whether the output is the beginning of the crawl's WARC, so that replacing it loses nothing.
+func (j *crawlJob) holdsEarlierPart(ctx context.Context, c *client.Client, id string) bool {
+	info, err := os.Stat(j.output)
+	if err != nil || !info.Mode().IsRegular() || isStdout(j.output) || formatOf(j.output) != "warc" || j.skipDamaged {
+		return false
+	}
+	file, err := os.Open(j.output)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	rest := &comparer{file, info.Size()}
+	_, _ = c.Download(ctx, client.Download{Crawl: id, Format: "warc", Originals: j.originals, To: rest}) // The comparer ends it.
+	return rest.unmatched == 0
+}
+
+// A comparer takes bytes for as long as they are the next ones of a file.
+type comparer struct {
+	file      io.Reader
+	unmatched int64
+}
+
+func (c *comparer) Write(p []byte) (int, error) {
+	next := make([]byte, min(int64(len(p)), c.unmatched))
+	if _, err := io.ReadFull(c.file, next); err != nil || c.unmatched == 0 || !bytes.HasPrefix(p, next) {
+		return 0, io.ErrShortWrite
+	}
+	c.unmatched -= int64(len(next))
+	return len(p), nil
 }
 
 // spareOutput is for a crawl that has gone wrong. If that would replace an archive, which may be

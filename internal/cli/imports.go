@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // parallelUploads is half of what a coordinator takes from one tenant.
@@ -142,7 +143,14 @@ func openArchive(path string) (*os.File, os.FileInfo, error) {
 
 func (j *importJob) upload(ctx context.Context, c *client.Client, file *os.File, info os.FileInfo, progress func(done int64)) (api.Crawl, error) {
 	path, _ := filepath.Abs(file.Name())
-	key, content := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, path, info.Size(), info.ModTime().UnixNano()))), io.NewSectionReader(file, 0, info.Size())
+	digest, content := sha256.New(), io.NewSectionReader(file, 0, info.Size())
+	fmt.Fprintln(digest, path)
+	for done := int64(0); done < info.Size(); done += 16 << 20 {
+		if _, err := io.CopyN(digest, content, min(16<<20, info.Size()-done)); err != nil || ctx.Err() != nil {
+			return api.Crawl{}, cmp.Or(err, ctx.Err())
+		}
+	}
+	key := fmt.Sprintf("%x", digest.Sum(nil))
 	name := clip(printable(strings.ToValidUTF8(info.Name(), "?")), 240)
 	for deleted := 0; ; deleted++ { // Each import of the file that has been deleted has used up a key.
 		made, err := c.ImportFile(ctx, j.request.Collection, name, fmt.Sprint(key, "-", deleted), content, progress)
@@ -157,7 +165,19 @@ func (j *importJob) submitList(ctx context.Context, c *client.Client, url string
 	if user := os.Getenv("FAIRSHARE_WASAPI_USER"); user != "" {
 		r.Headers = crawl.Headers{"Authorization": "Basic " + base64.StdEncoding.EncodeToString([]byte(user))}
 	}
+	earlier, err := c.ListImports(ctx, r.Collection)
+	if err != nil {
+		return nil, err
+	}
+	list, _ := weburl.Normalize(url) // The cluster says what is wrong with it.
+	if user := strings.TrimSuffix(weburl.Userinfo(list), "@"); user != "" {
+		list = strings.Replace(list, user+"@", "", 1)
+	}
 	for r.WASAPI, r.Part = url, 1; r.Part <= r.Parts; r.Part++ {
+		if i := slices.IndexFunc(earlier.Imports, func(e api.Crawl) bool { return isUnderWay(e, list, r) }); i >= 0 {
+			made = append(made, earlier.Imports[i])
+			continue
+		}
 		one, err := c.ImportList(ctx, r)
 		if err != nil {
 			return made, err
@@ -165,6 +185,12 @@ func (j *importJob) submitList(ctx context.Context, c *client.Client, url string
 		made = append(made, one)
 	}
 	return made, nil
+}
+
+// isUnderWay reports whether an import is at work on a part of a list. One that could not read the list, as with a wrong password, is not.
+func isUnderWay(c api.Crawl, list string, r api.ImportRequest) bool {
+	return slices.Equal(c.Seeds, []string{list}) && max(c.Import.Part, 1) == r.Part && max(c.Import.Parts, 1) == r.Parts &&
+		c.State != crawl.Finished && c.State != crawl.Cancelled && (c.State != crawl.Paused || c.Files.Total > 0)
 }
 
 func importDownloadCommand() *cobra.Command {

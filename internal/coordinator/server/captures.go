@@ -69,11 +69,14 @@ func (s *Server) lookUpInCollection(ctx context.Context, caller Caller, in *coll
 	}
 	lines, rest, err := lookUp(ctx, query)
 	return stream(func(w http.ResponseWriter, r *http.Request) {
-		for writeLines(w, in.Params, lines) == nil && rest != nil {
-			if lines, rest, err = lookUp(r.Context(), *rest); err != nil {
-				panic(http.ErrAbortHandler) // or the part would pass for the whole
+		for err == nil {
+			if err = writeLines(w, in.Params, lines); err == nil && rest == nil {
+				return
+			} else if err == nil {
+				lines, rest, err = lookUp(r.Context(), *rest)
 			}
 		}
+		panic(http.ErrAbortHandler) // or the part would pass for the whole
 	}), err
 }
 

@@ -79,7 +79,15 @@ func serve(ctx context.Context, listener *apiListener, handshakesPerSecond int, 
 				writeProblem(w, newProblem(http.StatusRequestHeaderFieldsTooLarge, "the request has too many header fields"))
 				return
 			}
+			tcp, ok := c.socket.(*net.TCPConn)
+			if !ok || r.ProtoAtLeast(1, 1) {
+				handler.ServeHTTP(w, r)
+				return
+			}
+			// In HTTP/1.0 a plain close ends a body, so until that is whole, any close is a reset, even by a crash.
+			_ = tcp.SetLinger(0) // It fails only if the client has gone.
 			handler.ServeHTTP(w, r)
+			_ = tcp.SetLinger(-1)
 		}),
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ConnState:         func(c net.Conn, state http.ConnState) { c.(*conn).follow(state) },

@@ -241,7 +241,7 @@ func (s *Server) createDownloadLink(ctx context.Context, caller Caller, in *down
 		return nil, err
 	}
 	link := path + "?signature=" + signature
-	if in.Format != "warc" { // A replay tool reads a WACZ in hundreds of pieces, which must be of one version.
+	if in.Format != "warc" || c.HasMore() { // Only a plain WARC changes nowhere but at its end.
 		link += fmt.Sprintf("&version=%d", c.Version)
 	}
 	if in.Format == string(export.FormatReport) {

@@ -4,7 +4,6 @@ package importer
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/base32"
 	"encoding/base64"
 	"encoding/hex"
@@ -64,7 +63,7 @@ func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) e
 		defer func() { page = nil }()
 		return list.SetPage(ctx, j.listName(), page[0].Number/imported.PageFiles, page)
 	}
-	seen := map[[sha256.Size]byte]bool{}
+	var files int64
 	for file, err := range s.files(ctx) {
 		if err == nil && len(page) == imported.PageFiles {
 			err = flush()
@@ -72,20 +71,16 @@ func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) e
 		if err != nil {
 			return err
 		}
-		identity := fmt.Append(nil, file.Name, file.Checksums)
-		if len(file.Checksums) == 0 {
-			identity = fmt.Append(identity, file.Locations)
-		}
-		if key := sha256.Sum256(identity); !seen[key] && settings.Takes(file.Name) {
-			if file.Number = int64(len(seen)); file.Number == imported.MaxFiles {
+		if settings.Takes(file.Name) {
+			if file.Number = files; files == imported.MaxFiles {
 				return blameSource("the list has more than %d files; import it in parts", imported.MaxFiles)
 			}
-			seen[key], page, bytes = true, append(page, file), bytes+file.Size
+			files, page, bytes = files+1, append(page, file), bytes+file.Size
 		}
 	}
-	if len(seen) == 0 && settings.Parts > 1 {
+	if files == 0 && settings.Parts > 1 {
 		return nil
-	} else if len(seen) == 0 {
+	} else if files == 0 {
 		return blameSource("the list has no files")
 	} else if len(page) > 0 {
 		if err := flush(); err != nil {
@@ -93,26 +88,18 @@ func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) e
 		}
 	}
 	return j.commit(ctx, change{edit: func(p *wire.Position) error {
-		p.Import.Files, p.Import.Bytes = int64(len(seen)), bytes
+		p.Import.Files, p.Import.Bytes = files, bytes
 		return j.saveList(ctx, p, list)
 	}})
 }
 
-// take stores the next file, or warns that it cannot be had. If its server fails for the list too, or has for the file before, that is not the file's fault.
+// take stores the next file, or warns that it cannot be had.
 func (j *job) take(ctx context.Context, s *source, file *wire.ImportFile) error {
-	listedBytes, err := file.Size, blameSource("it has no http or https location")
-	for i := 0; i < len(file.Locations) && errors.As(err, new(sourceError)); i++ {
-		err = s.get(ctx, file.Locations[i], func(body io.Reader) error { return j.store(ctx, file, body) })
-	}
-	failure, failed := errors.AsType[sourceError](err)
-	if failure.tries == troubleTries && s.troubled {
-		return blameSource("%s: %w", file.Name, err)
-	}
-	if s.troubled = failure.tries == troubleTries; failed {
-		file.Problem = wire.ErrorText(err)
-		if _, err = j.clearAttempts(ctx, file); err == nil {
-			_, err = s.page(ctx, s.list)
-		}
+	listedBytes := file.Size
+	problem, err := s.obtain(ctx, file, func(body io.Reader) error { return j.store(ctx, file, body) })
+	if problem != nil {
+		file.Problem = wire.ErrorText(problem)
+		_, err = j.clearAttempts(ctx, file)
 	}
 	if err != nil {
 		return err

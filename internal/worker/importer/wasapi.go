@@ -15,10 +15,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"iter"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,11 +24,9 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/store/imported"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -66,7 +62,9 @@ type source struct {
 	delay           time.Duration
 	transport       http.RoundTripper
 	notBefore       time.Time
-	troubled        bool // the last file was given up for the server's trouble
+
+	pages map[identity]string   // the URL of the page on which each file was last seen
+	fresh map[identity][]string // the locations on the page that was last read again
 }
 
 func newSource(spec *crawl.Spec, dialer *fetch.Dialer, userAgent string) *source {
@@ -98,8 +96,12 @@ func isSibling(u *url.URL, list string) bool {
 }
 
 // get calls use with a body, and again with another if the failure may pass.
-func (s *source) get(ctx context.Context, url string, use func(body io.Reader) error) (err error) {
-	for try := range troubleTries {
+func (s *source) get(ctx context.Context, url string, use func(body io.Reader) error) error {
+	return s.getWithin(ctx, troubleTries, url, use)
+}
+
+func (s *source) getWithin(ctx context.Context, tries int, url string, use func(body io.Reader) error) (err error) {
+	for try := range tries {
 		if !wait.Sleep(ctx, time.Until(s.notBefore)) {
 			break
 		}
@@ -131,7 +133,7 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 	if status := response.StatusCode; status != http.StatusOK {
 		seconds, _ := strconv.ParseInt(response.Header.Get("Retry-After"), 10, 32)
 		return min(time.Duration(seconds)*time.Second, longestPause),
-			troubleUnless(status < 500 && status != http.StatusTooManyRequests, fmt.Errorf("the server answered %d %s", status, http.StatusText(status)))
+			troubleUnless(status < 500 && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout, fmt.Errorf("the server answered %d %s", status, http.StatusText(status)))
 	}
 	body := &counter{Reader: response.Body, count: func(int) error { watchdog.Reset(stallTimeout); return nil }}
 	if err = use(body); err != nil && unlessEOF(body.err) != nil {
@@ -143,6 +145,7 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 // A page has only the fields that we need, since servers differ in the types of the others.
 type page struct {
 	Next  string
+	Count json.RawMessage
 	Files []struct {
 		Filename  string
 		Filetype  string
@@ -169,46 +172,6 @@ func (s *source) page(ctx context.Context, url string) (p page, _ error) {
 		err = blameSource("the list cannot be read: %w", failure.error)
 	}
 	return p, err
-}
-
-// files yields the files of all pages. It leaves out those that are derived from others, such as indexes.
-func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
-	return func(yield func(*wire.ImportFile, error) bool) {
-		seen := map[[sha256.Size]byte]bool{}
-		for url := s.list; url != ""; {
-			p, err := s.page(ctx, url)
-			if key := sha256.Sum256([]byte(url)); seen[key] || len(seen) == imported.MaxFiles {
-				err = blameSource("the list's pages do not end")
-			} else {
-				seen[key] = true
-			}
-			for i := 0; err == nil && i < len(p.Files); i++ {
-				listed := p.Files[i]
-				file := &wire.ImportFile{Name: wire.ErrorText(errors.New(listed.Filename)), Size: min(max(listed.Size, 0), imported.MaxFileBytes+1)}
-				file.Checksums = checksumsOf(string(listed.Checksums) + string(listed.Checksum))
-				for _, location := range listed.Locations {
-					if location, err := weburl.Resolve(url, location); err == nil && len(location) <= 2*crawl.MaxURLBytes && len(file.Locations) < maxLocations {
-						file.Locations = append(file.Locations, location)
-					}
-				}
-				derived := slices.Contains([]string{"cdx", "cdxj", "wat", "wet", "wane", "lga"}, strings.ToLower(listed.Filetype))
-				if !derived && !yield(file, nil) {
-					return
-				}
-			}
-			if p.Next == "" && err == nil {
-				return
-			} else if err == nil {
-				if url, err = weburl.Resolve(url, p.Next); err != nil {
-					err = blameSource("the list's next page has no valid URL")
-				}
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-		}
-	}
 }
 
 // checksumsOf takes {"md5": "HEX"}, as Archive-It writes them, and also "md5:HEX; sha1:HEX" or a list of such.

@@ -1,0 +1,178 @@
+package importer
+
+// This file reads a WASAPI list whose pages may shift, and whose locations may expire.
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/store/imported"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A list is read up to maxReadings times to get all its files. Up to maxProbes other files tell whether a file's host is well.
+const maxReadings, maxProbes = 4, 8
+
+// An identity tells a listed file from the others.
+type identity [sha256.Size]byte
+
+func identityOf(file *wire.ImportFile) identity {
+	text := fmt.Appendln(nil, file.Name, file.Checksums)
+	if len(file.Checksums) == 0 {
+		text = fmt.Appendln(text, file.Size)
+		for _, location := range file.Locations {
+			path, _, _ := strings.Cut(location, "?") // A signature differs at each reading.
+			text = fmt.Appendln(text, path)
+		}
+	}
+	return sha256.Sum256(text)
+}
+
+// entries yields each file of the page at url, and whether it is derived from others, as an index is.
+func (p page) entries(url string) iter.Seq2[*wire.ImportFile, bool] {
+	return func(yield func(*wire.ImportFile, bool) bool) {
+		for _, listed := range p.Files {
+			file := &wire.ImportFile{Name: wire.ErrorText(errors.New(listed.Filename)), Size: min(max(listed.Size, 0), imported.MaxFileBytes+1)}
+			file.Checksums = checksumsOf(string(listed.Checksums) + string(listed.Checksum))
+			for _, location := range listed.Locations {
+				if location, err := weburl.Resolve(url, location); err == nil && len(location) <= 2*crawl.MaxURLBytes && len(file.Locations) < maxLocations {
+					file.Locations = append(file.Locations, location)
+				}
+			}
+			if !yield(file, slices.Contains([]string{"cdx", "cdxj", "wat", "wet", "wane", "lga"}, strings.ToLower(listed.Filetype))) {
+				return
+			}
+		}
+	}
+}
+
+// walk reads the list's pages for as long as visit returns true.
+func (s *source) walk(ctx context.Context, visit func(url string, p page) bool) error {
+	seen := map[[sha256.Size]byte]bool{}
+	for url := s.list; ; {
+		key := sha256.Sum256([]byte(url))
+		if seen[key] || len(seen) == imported.MaxFiles || len(s.pages) > 2*crawl.MaxListImports*imported.MaxFiles {
+			return blameSource("the list's pages do not end")
+		}
+		seen[key] = true
+		p, err := s.page(ctx, url)
+		if err != nil || !visit(url, p) || p.Next == "" {
+			return err
+		}
+		if url, err = weburl.Resolve(url, p.Next); err != nil {
+			return blameSource("the list's next page has no valid URL")
+		}
+	}
+}
+
+// files yields each file once, apart from derived ones. If the list's count shows that its pages have shifted, it reads them again.
+func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
+	return func(yield func(*wire.ImportFile, error) bool) {
+		s.pages = map[identity]string{}
+		for range maxReadings {
+			var count, entries int
+			wanted, changed, known := true, false, len(s.pages)
+			err := s.walk(ctx, func(url string, p page) bool {
+				if n, err := strconv.Atoi(strings.Trim(string(p.Count), `"`)); err == nil {
+					count, changed = n, changed || count > 0 && n != count
+				}
+				for file, derived := range p.entries(url) {
+					id := identityOf(file)
+					isNew := s.pages[id] == ""
+					s.pages[id], entries = url, entries+1
+					wanted = wanted && (derived || !isNew || yield(file, nil))
+				}
+				return wanted
+			})
+			if err != nil {
+				yield(nil, err)
+			}
+			settled := len(s.pages) == known && entries >= count // A list may name a file twice.
+			if err != nil || !wanted || settled || !changed && len(s.pages) >= count {
+				return
+			}
+		}
+		yield(nil, blameSource("the list keeps changing, or its count is more than the %d files that it gives", len(s.pages)))
+	}
+}
+
+// refresh reads the page that lists a file again, and all pages if the file is not where it was.
+func (s *source) refresh(ctx context.Context, id identity) error {
+	reread := func() error {
+		url, listed := s.pages[id]
+		if !listed {
+			url = s.list
+		}
+		p, err := s.page(ctx, url)
+		s.fresh = map[identity][]string{}
+		for file := range p.entries(url) {
+			s.fresh[identityOf(file)] = file.Locations
+		}
+		return err
+	}
+	if s.pages != nil && reread() == nil {
+		if _, found := s.fresh[id]; found || s.pages[id] == "" {
+			return nil
+		}
+	}
+	for _, err := range s.files(ctx) {
+		if err != nil {
+			return err
+		}
+	}
+	return reread()
+}
+
+// obtain calls use with a file's body. It returns a problem only if the file itself is to blame: it fails at fresh
+// locations after the list has answered, and its host either refuses it for good or serves other files.
+func (s *source) obtain(ctx context.Context, file *wire.ImportFile, use func(io.Reader) error) (problem, _ error) {
+	id, troubled := identityOf(file), ""
+	for round := 0; ; round++ {
+		locations := s.fresh[id]
+		if locations == nil {
+			locations = file.Locations
+		}
+		problem, troubled = blameSource("it has no http or https location"), ""
+		for _, location := range locations {
+			problem = s.get(ctx, location, use)
+			if failure, failed := errors.AsType[sourceError](problem); !failed {
+				return nil, problem
+			} else if failure.tries == troubleTries {
+				troubled = weburl.Origin(location)
+			}
+		}
+		switch {
+		case round == 2, round == 1 && troubled == "":
+			return problem, nil
+		case round == 1 && !s.servesOthers(ctx, troubled, id):
+			return nil, blameSource("%s: %w", file.Name, problem)
+		}
+		if err := s.refresh(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// servesOthers reports whether an origin answers for some other file of the list.
+func (s *source) servesOthers(ctx context.Context, origin string, but identity) (serves bool) {
+	probes := 0
+	err := s.walk(ctx, func(url string, p page) bool {
+		for file := range p.entries(url) {
+			i := slices.IndexFunc(file.Locations, func(location string) bool { return weburl.Origin(location) == origin })
+			if i >= 0 && identityOf(file) != but && !serves && probes < maxProbes {
+				probes, serves = probes+1, s.getWithin(ctx, 1, file.Locations[i], func(io.Reader) error { return nil }) == nil
+			}
+		}
+		return !serves && probes < maxProbes
+	})
+	return serves && err == nil
+}
