@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
-	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -119,12 +118,12 @@ func (e *Earlier) FindSound(ctx context.Context, base, url string) (_ index.Entr
 		if sound, ok := e.sound.Load(crawl); ok {
 			return sound.(bool), nil
 		}
-		_, err := store.Read(ctx, e.index.store, DamageMark(crawl))
-		if err != nil && !errors.Is(err, store.ErrNotFound) {
+		damaged, err := e.index.IsMarkedDamaged(ctx, crawl)
+		if err != nil {
 			return false, err
 		}
-		e.sound.Store(strings.Clone(crawl), err != nil)
-		return err != nil, nil
+		e.sound.Store(strings.Clone(crawl), !damaged)
+		return !damaged, nil
 	})
 }
 

@@ -11,8 +11,10 @@ import (
 const (
 	// A crawl that needs maxNeeded others comes to need no more, but fetches and stores their URLs itself. Every commit rewrites the list.
 	maxNeeded = 256
-	// A crawl that is one of n has at most neededRuns / n of each kind. The shortest holes count as needed.
-	neededRuns = 256
+	// The same holds for one whose embeds lie in maxEmbedRuns runs. Those say what the public is shown, so they are never widened.
+	maxEmbedRuns = 1024
+	// A crawl that is one of n has at most originalRuns / n of originals. The shortest holes count as needed.
+	originalRuns = 256
 	// requestBytes is about the request record that lies between two responses.
 	requestBytes = 768
 )
@@ -44,12 +46,21 @@ func (n Needs) Names(crawl string) bool {
 	return found
 }
 
-// IsFull reports whether no further crawl should be added.
-func (n Needs) IsFull() bool { return len(n) >= maxNeeded }
+// IsFull reports whether no further crawl or embed should be added.
+func (n Needs) IsFull() bool {
+	runs := 0
+	for _, need := range n {
+		runs += len(need.Embeds) / 2
+	}
+	return len(n) >= maxNeeded || runs >= maxEmbedRuns
+}
 
 // Admits reports whether some needs may be added.
 func (n Needs) Admits(more ...*wire.Need) bool {
-	return !n.IsFull() || !slices.ContainsFunc(more, func(need *wire.Need) bool { return !n.Names(need.Crawl) })
+	return !n.IsFull() || !slices.ContainsFunc(more, func(need *wire.Need) bool {
+		i, found := n.search(need.Crawl)
+		return !found || !Includes(n[i].Embeds, need.Embeds)
+	})
 }
 
 // With returns needs that cover these and more.
@@ -62,19 +73,27 @@ func (n Needs) With(more ...*wire.Need) Needs {
 		if !found {
 			n = slices.Insert(n, i, nil)
 		}
-		most := max(2, neededRuns/len(n))
-		n[i] = &wire.Need{Crawl: need.Crawl, Embeds: united(n[i].GetEmbeds(), need.Embeds, most), Originals: united(n[i].GetOriginals(), need.Originals, most)}
+		var originals Runs
+		originals.AddAll(n[i].GetOriginals())
+		originals.AddAll(need.Originals)
+		n[i] = &wire.Need{Crawl: need.Crawl, Embeds: EmbedsOf(n[i], need), Originals: originals.encode(max(2, originalRuns/len(n)))}
 	}
 	return n
 }
 
-// EmbedsOf returns runs that cover the embeds of some needs of one crawl, whatever their order.
-func EmbedsOf(needs []*wire.Need) []int64 {
+// EmbedsOf returns runs that have exactly the embeds of some needs of one crawl, whatever their order.
+func EmbedsOf(needs ...*wire.Need) []int64 {
 	var r Runs
 	for _, need := range needs {
-		r.AddAll(need.Embeds)
+		r.runs = append(r.runs, decodeRuns(need.GetEmbeds())...)
 	}
-	return r.encode(neededRuns)
+	return r.encode(len(r.runs))
+}
+
+// Includes reports whether the runs in one field of a wire.Need have all of another's.
+func Includes(all, some []int64) bool {
+	r := Runs{decodeRuns(all)}
+	return !slices.ContainsFunc(decodeRuns(some), func(part run) bool { return !slices.Contains(r.within(part), part) })
 }
 
 // Covers reports whether the runs in a field of a wire.Need have an entry's record.
@@ -87,11 +106,11 @@ func Covers(encoded []int64, e *index.Entry) bool {
 	return false
 }
 
-func united(a, b []int64, most int) []int64 {
-	var r Runs
-	r.AddAll(a)
-	r.AddAll(b)
-	return r.encode(most)
+func decodeRuns(encoded []int64) (runs []run) {
+	for at := int64(0); len(encoded) >= 2; at, encoded = at+encoded[0]+encoded[1], encoded[2:] {
+		runs = append(runs, run{at + encoded[0], at + encoded[0] + encoded[1]})
+	}
+	return runs
 }
 
 func (r *Runs) encode(most int) (encoded []int64) {
@@ -105,7 +124,7 @@ func (r *Runs) encode(most int) (encoded []int64) {
 
 // AddAll notes the runs in a field of a wire.Need.
 func (r *Runs) AddAll(encoded []int64) {
-	for at := int64(0); len(encoded) >= 2; at, encoded = at+encoded[0]+encoded[1], encoded[2:] {
-		r.Add(index.Place{Offset: at + encoded[0], Length: encoded[1]})
+	for _, run := range decodeRuns(encoded) {
+		r.Add(index.Place{Offset: run.start, Length: run.end - run.start})
 	}
 }

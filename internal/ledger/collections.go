@@ -93,22 +93,3 @@ func (l *Ledger) Relabel(ctx context.Context, ended Crawl, key string, checkStor
 	}
 	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.Relabel(ended, key, asked, edit) })
 }
-
-// Guests is rules.State.Guests.
-func (l *Ledger) Guests() (due, others map[string]*wire.Guest) {
-	due = view(l, func(s *rules.State) (due map[string]*wire.Guest) {
-		due, others = s.Guests(time.Now())
-		return due
-	})
-	return due, others
-}
-
-// Needers is rules.State.Needers.
-func (l *Ledger) Needers(id string) map[string][]*wire.Need {
-	return view(l, func(s *rules.State) map[string][]*wire.Need { return s.Needers(id) })
-}
-
-// SettleGuest is rules.Tx.SettleGuest.
-func (term *Term) SettleGuest(ctx context.Context, c Crawl, read *wire.Guest, embeds map[string][]int64) error {
-	return term.update(ctx, func(t *rules.Tx) { t.SettleGuest(c, read, embeds) })
-}

@@ -73,7 +73,7 @@ func (j *round) dropKnown(ctx context.Context, result *browser.Result) (dropped 
 		if link.Hop == crawl.HopLink && !j.known[link] {
 			if c, err := j.archive.collection.known.Load().Has(ctx, j.from, link.URL, false, nil); err != nil {
 				return 0, err
-			} else if _, maybeList := links.IsList(link.URL, c.MIME); c.Status/100 == 2 && !maybeList && c.Kind != index.KindList || c.Kind == index.KindAlias {
+			} else if _, maybeList := links.IsList(link.URL, c.MIME); c.Status/100 == 2 && !maybeList && c.Kind != index.KindList {
 				dropped++
 				continue
 			}

@@ -133,7 +133,7 @@ type Member struct {
 	Secret        bool                   `protobuf:"varint,7,opt,name=secret,proto3" json:"secret,omitempty"`         // it had a session, or secret headers
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`       // it has been deleted, or is a guest, but the collection keeps some of its captures
 	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has deleted it, so those are not only embeds
-	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of a guest, as in Need: those that the collection has. Until that is known it has all
+	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of a guest, as in Need: those that the collection has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,16 +238,17 @@ func (x *Member) GetEmbeds() []int64 {
 	return nil
 }
 
-// Guest is a crawl whose embeds are needed in other collections than its own, or may be.
+// Guest is a crawl whose embeds are needed in collections that it is not in, or may be.
 type Guest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Members       map[string]*Member     `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by collection
-	Doubted       bool                   `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`                                                                          // they may be wrong
-	Moved         bool                   `protobuf:"varint,4,opt,name=moved,proto3" json:"moved,omitempty"`                                                                              // so may those of the crawls to which it has left embeds
-	Left          int64                  `protobuf:"varint,5,opt,name=left,proto3" json:"left,omitempty"`                                                                                // when it last left a collection that may need it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tenant          string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Members         map[string]*Member     `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by collection
+	Doubted         bool                   `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`                                                                          // they may be wrong
+	Moved           bool                   `protobuf:"varint,4,opt,name=moved,proto3" json:"moved,omitempty"`                                                                              // so may those of the crawls to which it has left embeds
+	Left            int64                  `protobuf:"varint,5,opt,name=left,proto3" json:"left,omitempty"`                                                                                // when it last left a collection that may need it
+	LeftCollections []string               `protobuf:"bytes,6,rep,name=left_collections,json=leftCollections,proto3" json:"left_collections,omitempty"`                                    // all those whose running crawls may not have noticed yet
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Guest) Reset() {
@@ -313,6 +314,13 @@ func (x *Guest) GetLeft() int64 {
 		return x.Left
 	}
 	return 0
+}
+
+func (x *Guest) GetLeftCollections() []string {
+	if x != nil {
+		return x.LeftCollections
+	}
+	return nil
 }
 
 // Membership stands in the ledger for as long as a collection's tables lack a crawl, or are wrong about it.
@@ -761,13 +769,14 @@ const file_collection_proto_rawDesc = "" +
 	"\x06secret\x18\a \x01(\bR\x06secret\x12\x18\n" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x12\x16\n" +
 	"\x06pruned\x18\x14 \x01(\bR\x06pruned\x12\x16\n" +
-	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\"\xeb\x01\n" +
+	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\"\x96\x02\n" +
 	"\x05Guest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.fairshare.Guest.MembersEntryR\amembers\x12\x18\n" +
 	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x12\n" +
-	"\x04left\x18\x05 \x01(\x03R\x04left\x1aM\n" +
+	"\x04left\x18\x05 \x01(\x03R\x04left\x12)\n" +
+	"\x10left_collections\x18\x06 \x03(\tR\x0fleftCollections\x1aM\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.fairshare.MemberR\x05value:\x028\x01\"v\n" +

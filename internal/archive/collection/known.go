@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"math/rand/v2"
@@ -82,34 +83,79 @@ type knownKey struct {
 	embed bool
 }
 
+// An answer of Has lasts for knownLife, so that a crawl does not go on relying on one that has left.
+type answer struct {
+	Capture
+	at time.Time
+}
+
 // Has returns the capture because of which a crawl with OnlyNew need not make a request that a page leads to. Its Crawl is empty if there is none.
 // An embed of a deleted crawl may be on its way out, so it counts only if that crawl is needed already.
-func (k *Known) Has(ctx context.Context, from crawl.Entry, name string, embed bool, needs archive.Needs) (Capture, error) {
+// Of a URL that has ever been a feed or a sitemap it returns such a capture, whatever the site has answered since.
+func (k *Known) Has(ctx context.Context, from crawl.Entry, name string, embed bool, needs archive.Needs) (_ Capture, err error) {
 	since := k.spec.OnlyNew.Since(k.made, embed)
 	cache, cached := k.reader.index.Cache(), knownKey{k.id, since.UnixMilli(), name, embed}
-	found, ok := cache.Get(cached).(Capture)
-	if !ok {
-		serves := func(c *Capture) bool { // Someone who is signed in is shown other pages, and the public may not see theirs.
-			return c.IsGood() && c.IsEmbed() == embed && c.Secret == k.spec.HasSecrets() && (!embed || !c.Deleted || needs.Names(c.Crawl))
-		}
-		err := k.back(ctx, name, since, func(c *Capture) bool {
-			if serves(c) {
-				found = *c
-			}
-			return found.Crawl == ""
-		})
-		if err == nil && found.Crawl == "" && !embed && k.spec.Scope.SkipTraps {
-			found, _, err = k.reader.Namesake(ctx, name, k.made, func(c *Capture) (bool, error) { return serves(c) && !c.Time.Before(since), nil })
-		}
-		if err != nil {
+	found, _ := cache.Get(cached).(answer)
+	if now := time.Now(); now.Sub(found.at) > knownLife {
+		if found.Capture, err = k.find(ctx, name, since, embed, needs); err != nil {
 			return Capture{}, err
 		}
-		cache.Put(cached, found, int64(512+3*len(name)))
+		cache.Put(cached, answer{found.Capture, now}, int64(512+3*len(name)))
 	}
 	if embed && from.IsSeed() && isContent(found.MIME) {
 		return Capture{}, nil
 	}
-	return found, nil
+	return found.Capture, nil
+}
+
+func (k *Known) find(ctx context.Context, name string, since time.Time, embed bool, needs archive.Needs) (found Capture, _ error) {
+	serves := func(c *Capture) (bool, error) { // Someone who is signed in is shown other pages, and the public may not see theirs.
+		if !c.isGood() || c.IsImported() || c.Time.Before(since) || c.IsEmbed() != embed || c.Secret != k.spec.IsSignedIn() || embed && c.Deleted && !needs.Names(c.Crawl) {
+			return false, nil
+		}
+		return k.isSound(ctx, c)
+	}
+	var failure error
+	err := k.back(ctx, name, since, func(c *Capture) bool {
+		var ok bool
+		if !embed && c.Kind == index.KindList {
+			found = *c
+			return false
+		} else if found.Crawl == "" {
+			if ok, failure = serves(c); ok {
+				found = *c
+			}
+		}
+		return failure == nil && !(ok && embed)
+	})
+	if err = cmp.Or(err, failure); err == nil && found.Crawl == "" && !embed && k.spec.Scope.SkipTraps {
+		found, _, err = k.reader.Namesake(ctx, name, k.made, serves)
+	}
+	return found, err
+}
+
+type damageKey struct {
+	known uint64
+	crawl string
+}
+
+// isSound is false if a capture or its original lies in a crawl that was known to be damaged when this one first asked.
+func (k *Known) isSound(ctx context.Context, c *Capture) (bool, error) {
+	for _, id := range []string{c.Crawl, c.Payload(c.Crawl).Crawl} {
+		cache, key := k.reader.index.Cache(), damageKey{k.id, strings.Clone(id)}
+		damaged, asked := cache.Get(key).(bool)
+		if !asked {
+			var err error
+			if damaged, err = k.reader.index.IsMarkedDamaged(ctx, id); err != nil {
+				return false, err
+			}
+			cache.Put(key, damaged, 128)
+		}
+		if damaged {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // isContent reports whether an embed of this type may be a seed's own list of what is new: a frame, or data for a script.
@@ -119,17 +165,16 @@ func isContent(mime string) bool {
 		(format == "html" || format == "plain" || strings.HasSuffix(format, "json") || strings.HasSuffix(format, "xml"))
 }
 
-// IsGood reports whether a finished crawl has the whole response, and that is a success or a redirect that will not change.
-func (c *Capture) IsGood() bool {
-	return c.Finished && c.Truncated == "" && !c.IsRobots() &&
-		(c.Status/100 == 2 || c.Status == http.StatusMovedPermanently || c.Status == http.StatusPermanentRedirect || c.Kind == index.KindAlias)
+// isGood reports whether a finished crawl has the whole response, and that is a success or a redirect that will not change.
+func (c *Capture) isGood() bool {
+	return c.Finished && !c.IsRobots() && (c.Worth() == index.Whole || c.Worth() == index.Moved)
 }
 
 // Original returns the capture that a response is most likely a repeat of: the latest of its size, or else of its status.
 func (k *Known) Original(ctx context.Context, name string, status int, size int64) (found Capture, err error) {
 	seen := 0
 	err = k.back(ctx, name, time.Time{}, func(c *Capture) bool {
-		usable := !c.Deleted && c.Status == int64(status) && c.Truncated == "" && (!c.Secret || k.spec.HasSecrets())
+		usable := !c.Deleted && c.Status == int64(status) && c.Truncated == "" && c.Secret == k.spec.IsSignedIn()
 		if usable && (found.Crawl == "" || c.Bytes == size) {
 			found = *c
 		}
@@ -143,7 +188,7 @@ func (k *Known) Original(ctx context.Context, name string, status int, size int6
 func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, err error) {
 	var n uint
 	err = k.back(ctx, seed, time.Time{}, func(c *Capture) bool {
-		if c.Hops == "" && c.Status < http.StatusBadRequest && !c.Deleted && c.Secret == k.spec.HasSecrets() {
+		if c.Hops == "" && c.Status < http.StatusBadRequest && !c.Deleted && c.Secret == k.spec.IsSignedIn() {
 			if n++; n <= eagerRuns || bits.OnesCount(n) == 1 {
 				runs = append(runs, *c)
 			}
@@ -151,29 +196,6 @@ func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, e
 		return n < lastRun
 	})
 	return runs, err
-}
-
-// IsLastPage reports whether an entry of a member is a page, or a redirect to one, that no later capture can stand for.
-// A record keeps only the first way to its URL, so a document that is embedded may be an article that is linked too.
-func (r *Reader) IsLastPage(ctx context.Context, m *wire.Member, e *index.Entry) (bool, error) {
-	if e.IsEmbed() && !isDocument(e) || e.IsRobots() || e.IsError() {
-		return false, nil
-	}
-	seen := 0
-	for c, err := range r.Scan(ctx, e.URLKey(), spanOf(e.ReplayURL()).until, false) {
-		if seen++; err != nil || seen > maxLookedAt {
-			return true, err
-		}
-		later := c.Name() == e.Name() && !c.IsImported() && c.Time.After(e.Time) && (!c.IsEmbed() || e.IsEmbed() && c.MIME == e.MIME && !c.Deleted) && c.Secret == m.Secret
-		if later && (c.IsGood() && c.Status/100 == 2 || c.Status/100 == 3 && e.Status/100 == 3) {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
-func isDocument(e *index.Entry) bool {
-	return e.IsPage() || strings.HasSuffix(strings.ToLower(e.MIME), "pdf")
 }
 
 // Mended returns the capture by which a later run has made up for an embed that was saved with an error. Its page should be replayed with that.

@@ -214,7 +214,9 @@ func (r *Reader) scan(ctx context.Context, parts []indexPart, s span, p pace, se
 		for some := range slices.Chunk(rows, p.perTurn) {
 			work := func() {
 				for i := 0; more && failure == nil && i < len(some); i++ {
-					more, failure = see(some[i])
+					if !isGuess(some[i]) {
+						more, failure = see(some[i])
+					}
 				}
 			}
 			if p.free -= len(some); p.free >= 0 || r.Compute == nil {

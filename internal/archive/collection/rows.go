@@ -88,3 +88,8 @@ func decode(row index.Row) Capture {
 func detached(row index.Row) Capture {
 	return decode(index.Row{Key: strings.Clone(row.Key), Value: strings.Clone(row.Value)})
 }
+
+// isGuess reports whether a row is no capture, although a table has it. It decodes few.
+func isGuess(row index.Row) bool {
+	return strings.HasSuffix(row.Value, index.KindAlias) && new(decode(row)).IsGuess()
+}

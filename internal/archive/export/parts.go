@@ -89,16 +89,15 @@ func (j job) shiftedRows(i int, from string) index.Rows {
 	}
 }
 
-// isReplaced reports whether a response went wrong, and a later part has one that is no error. A replay tool
+// isReplaced reports whether a response went wrong, and a later part has one that is no worse, and no refusal. A replay tool
 // prefers the capture that is nearest in time, so links would otherwise lead to the broken one.
 func (j job) isReplaced(e *index.Entry, later []crawlPart) (bool, error) {
 	if !e.NeedsRetry() || e.Failure != "" {
 		return false, nil
 	}
 	for _, p := range later {
-		again, err := p.view.Find(j.ctx, e.URL)
-		again.Truncated = "" // The retry's limits may have let it get further.
-		if err != nil || again.URL == e.URL && !again.NeedsRetry() {
+		again, err := p.view.Find(j.ctx, e.Name())
+		if err != nil || again.StandsFor(e) && again.Worth() > index.Refused {
 			return true, err
 		}
 	}

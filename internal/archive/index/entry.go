@@ -82,8 +82,9 @@ const DetailLive = "live"
 
 // The kinds of response.
 const (
-	KindList  = "list"  // a feed or a sitemap, by its text
-	KindAlias = "alias" // a redirect of our own, from another name of a saved page
+	KindList      = "list"      // a feed or a sitemap, by its text
+	KindAlias     = "alias"     // a redirect of our own, from another name of a saved page
+	KindChallenge = "challenge" // a bot filter's test
 )
 
 // IsRobots reports whether the URL was fetched as a robots.txt, and so is in no count.
@@ -122,12 +123,12 @@ func (e *Entry) isOwnFrame() bool {
 	return !crawl.IsNamedLikeAFile(e.URL) && crawl.RegisteredDomain(weburl.Host(e.URL)) == crawl.RegisteredDomain(weburl.Host(e.Via))
 }
 
-// NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or answered with an error that may pass.
+// NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or refused in a way that may pass.
 func (e *Entry) NeedsRetry() bool {
 	if e.Detail == DetailLive {
 		return false
 	}
-	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || crawl.IsWorthARetry(int(e.Status)))
+	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Worth() == Refused)
 }
 
 // End is where the entry's record ends.

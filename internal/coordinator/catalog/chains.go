@@ -42,6 +42,7 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 
 // Delete forgets a crawl that has ended.
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
+	defer c.settleAround(doomed)
 	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error { return c.delete(ctx, doomed, c.Ledger.Delete) })
 }
 
@@ -167,7 +168,7 @@ func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 			} else if err = errors.Join(err, c.load(ctx, id)); err != nil {
 				return err
 			}
-			if !t.settled {
+			if !t.settled || !slices.EqualFunc(t.needs, c.after[id].GetNeeds(), func(a, b *wire.Need) bool { return proto.Equal(a, b) }) {
 				c.doubtNeeded(c.after[id])
 			}
 			now.Files, now.Head = t.Files, proto.CloneOf(now.Head)

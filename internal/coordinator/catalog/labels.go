@@ -14,6 +14,7 @@ import (
 
 // Relabel changes the labels of a crawl that has ended, wherever its record is.
 func (c Catalog) Relabel(ctx context.Context, ended ledger.Crawl, key string, edit func(*crawl.Spec) error) error {
+	defer c.settleAround(ended)
 	return c.withCurrent(ctx, ended, func(ended ledger.Crawl) error {
 		return c.Ledger.Relabel(ctx, ended, key, func() error { return c.checkUnneeded(ctx, ended.ID) }, edit)
 	})

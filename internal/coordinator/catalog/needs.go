@@ -1,15 +1,12 @@
 package catalog
 
 // A deleted crawl of a collection also keeps what the later crawls of that have relied on: the originals of their revisits, and the
-// embeds that they have not fetched. Each has a row that says which. One that keep_days has deleted also keeps its pages that
-// have no later capture. An archive knows only the first page that embeds a file, so all its embeds stay with those,
+// embeds that they have not fetched. Each has a row that says which. One that keep_days has deleted also keeps the captures that
+// its collection cannot spare. An archive knows only the first page that embeds a file, so all its embeds stay with any such page,
 // and also if it has completed the pages of an earlier run.
 
 import (
 	"context"
-	"errors"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -98,7 +95,7 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) 
 	if x.kept.Collections[id] != nil { // Otherwise only those list them of which it is a guest.
 		r.listed = l.count
 	}
-	r.needs, r.settled = l.needs, l.hasPages && !followed && entry.GetParent() == ""
+	r.needs, r.settled = l.needs, (l.hasPages || l.hasOwn) && !followed && entry.GetParent() == ""
 	r.Changed = member != nil && (!x.kept.Idle[id].Thinned || r.listed != member.Urls) || len(l.needs) < len(entry.GetNeeds())
 	if l.count > 0 {
 		r.Listed = l.has
@@ -126,53 +123,28 @@ func (x index) needers(ctx context.Context, id string) (map[string]*wire.Need, e
 	return needs, nil
 }
 
-// NeededEmbeds returns a crawl, and those of its embeds that each collection's crawls need. One that is gone has only its id.
-func (c Catalog) NeededEmbeds(ctx context.Context, id string) (ledger.Crawl, map[string][]int64, error) {
-	found, err := c.Needed(ctx, "", id)
-	if errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, errRecordDamaged) {
-		return ledger.Crawl{ID: id}, nil, nil
-	} else if err != nil {
-		return found, nil, err
-	}
-	needs, labels := c.Ledger.Needers(id), c.Ledger.Labels(found.Record.Tenant) // first, since crawls and labels move from there
-	err = c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
-		retired, err := x.needers(ctx, id)
-		if err != nil {
-			return err
-		}
-		entries, err := x.entries(ctx, slices.Collect(maps.Keys(retired))...)
-		for needer, entry := range entries {
-			if labels[needer] != nil {
-				entry.Collection = labels[needer].Collection
-			}
-			needs[entry.Collection] = append(needs[entry.Collection], retired[needer])
-		}
-		return err
-	})
-	embeds := map[string][]int64{}
-	for collection, some := range needs {
-		embeds[collection] = archive.EmbedsOf(some)
-	}
-	return found, embeds, err
-}
-
 // A choice is the captures of a deleted crawl that stay in its collection.
 type choice struct {
 	has      func(*archiveindex.Entry) bool
 	count    int64
 	hasPages bool
+	hasOwn   bool          // some stay for their own sake
 	needs    archive.Needs // of its revisits
 }
 
 func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l choice, _ error) {
 	c, err := x.Needed(ctx, "", id)
-	var pages archive.Runs
+	var own archive.Runs
 	if member := x.kept.Idle[id].Member; err == nil && x.keepsPages(id) {
-		captures := x.captures(x.kept.Collections[id])
+		home := x.kept.Collections[id]
+		captures, reliable := x.captures(home), func(c *collection.Capture) (bool, error) {
+			return x.Ledger.IsReliable(home.Id, c.Crawl, c.Payload(c.Crawl).Crawl), nil
+		}
 		err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
-			last, err := captures.IsLastPage(ctx, member, e)
-			if l.hasPages = l.hasPages || last || c.Head.Position.GetMends() && e.IsEmbed() && !e.IsError(); last {
-				pages.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})
+			spare, err := captures.CanSpare(ctx, member, e, reliable)
+			if l.hasPages = l.hasPages || !spare && mayHaveEmbeds(e) || c.Head.Position.GetMends() && e.IsEmbed() && !e.IsError(); !spare {
+				l.hasOwn = true
+				own.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})
 			}
 			return err
 		})
@@ -180,9 +152,9 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 	if err != nil {
 		return l, err
 	}
-	isPage, isEmbed := pages.Test(), embeds.Test()
+	isOwn, isEmbed := own.Test(), embeds.Test()
 	l.has = func(e *archiveindex.Entry) bool {
-		return e.Failure == "" && (isPage(e) || e.IsEmbed() && (l.hasPages || isEmbed(e)))
+		return e.Failure == "" && (isOwn(e) || e.IsEmbed() && (l.hasPages || isEmbed(e)))
 	}
 	err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
 		if original := e.Payload(id); l.has(e) {
@@ -195,6 +167,10 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 		return nil
 	})
 	return l, err
+}
+
+func mayHaveEmbeds(e *archiveindex.Entry) bool {
+	return e.IsPage() || !e.IsEmbed() && e.Status/100 == 2
 }
 
 func (x *exam) captures(c *wire.CollectionRecord) *collection.Reader {

@@ -13,11 +13,11 @@ import (
 
 const (
 	guestInterval = 500 * time.Millisecond
-	// A deletion raises no doubt about the guests that it makes needless, so each pass also looks at some that it has not seen for guestRest.
+	// Pruning raises no doubt about the guests that it makes needless, so each pass also looks at some that it has not seen for guestRest.
 	guestRest, guestsReviewed = time.Minute, 4
 )
 
-// A guestKeeper works out in which collections the crawls that moves have parted are guests. See rules/guests.go.
+// A guestKeeper works out in which collections the crawls that moves and deletions have parted are guests. See rules/guests.go.
 type guestKeeper struct {
 	cfg     Config
 	catalog catalog.Catalog
@@ -26,6 +26,9 @@ type guestKeeper struct {
 
 // settle gives each tenant a turn.
 func (k *guestKeeper) settle(ctx context.Context) error {
+	if err := k.cfg.Ledger.DoubtOverlisted(ctx); err != nil {
+		return err
+	}
 	due, others := k.cfg.Ledger.Guests()
 	maps.DeleteFunc(k.seen, func(_ string, at time.Time) bool { return time.Since(at) > guestRest })
 	most := len(due) + guestsReviewed
@@ -43,11 +46,7 @@ func (k *guestKeeper) settle(ctx context.Context) error {
 	turns := slices.Collect(maps.Values(byTenant))
 	return tree.Each(len(turns), func(i int) (failure error) {
 		for began, ids := time.Now(), turns[i]; len(ids) > 0 && time.Since(began) < guestInterval; ids = ids[1:] {
-			c, embeds, err := k.catalog.NeededEmbeds(ctx, ids[0])
-			if err == nil {
-				err = k.cfg.Term.SettleGuest(ctx, c, due[ids[0]], embeds)
-			}
-			failure = errors.Join(failure, err)
+			failure = errors.Join(failure, k.catalog.SettleGuest(ctx, ids[0], due[ids[0]]))
 		}
 		return failure
 	})

@@ -1,10 +1,10 @@
 package rules
 
-// A crawl with only_new replays from the embeds of earlier ones. If a move parts them, the earlier crawl is a guest of the
-// later one's collection, which then lists the embeds that are needed there, and nothing else of it.
+// A crawl with only_new replays from the embeds of earlier ones. If a move or a deletion parts them, the earlier crawl is a guest
+// of the later one's collection, which then lists the embeds that are needed there, and nothing else of it.
 //
-// A crawl that leaves a collection where it may be needed stays as a guest with all its embeds, so that nothing is missing even
-// for a moment. Beyond that, a move only raises doubts, and the leader works out from the needs where each crawl is a guest.
+// What is listed errs towards less, unlike what is kept (kept.go). A crawl that leaves a collection leaves nothing behind, and only
+// raises a doubt. Whoever settles that works out from the needs where the crawl is a guest.
 
 import (
 	"maps"
@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -63,54 +64,102 @@ func (s *State) asGuest(c Crawl, embeds []int64) *wire.Member {
 
 func leavesEmbeds(need *wire.Need) bool { return len(need.Embeds) > 0 }
 
-// moveTo takes an ended crawl to another collection.
-func (t *Tx) moveTo(c Crawl, to string, asked int64) {
+// moveTo takes an ended crawl to another collection. It writes only that crawl's keys.
+func (t *Tx) moveTo(c Crawl, to string, _ int64) {
 	t.editGuest(c.ID, c.Record.Tenant, func(g *wire.Guest) {
-		from := c.Record.Collection
-		if t.collections.byID[from] != nil && t.mayBeNeeded(c, asked) {
-			g.Members[from], g.Left = t.asGuest(c, nil), t.env.Now.UnixNano()
-		}
-		t.setMember(from, c.ID, t.memberOf(c), g.Members[from])
+		t.setMember(c.Record.Collection, c.ID, t.memberOf(c), nil)
 		t.setMember(to, c.ID, g.Members[to], t.memberOf(c))
 		delete(g.Members, to)
 		g.Moved = slices.ContainsFunc(c.Head.GetPosition().GetNeeds(), leavesEmbeds)
-		g.Doubted = g.Doubted || g.Moved || len(g.Members) > 0
+		g.Doubted = g.Doubted || g.Moved || t.collections.guests[c.ID] != nil
+		t.noteLeft(g, c.Record.Collection)
 	})
 }
 
-// keepsAllEmbeds reports whether a collection that a guest has left has a reader whose needs are not known yet.
-func (s *State) keepsAllEmbeds(g *wire.Guest, collection string, now time.Time) bool {
-	return len(g.Members[collection].Embeds) == 0 && s.mayComeToBeNeeded(&wire.KeptCrawl{Tenant: g.Tenant, At: g.Left, Collection: collection}, now)
+// noteLeft does not ask whether the collection has readers, since one may be admitted before the decision lands.
+func (t *Tx) noteLeft(g *wire.Guest, collection string) {
+	if t.collections.byID[collection] != nil {
+		g.Doubted, g.Left = true, max(g.Left, t.env.Now.UnixNano())
+		g.LeftCollections = slices.Compact(slices.Sorted(slices.Values(append(g.LeftCollections, collection))))
+	}
 }
 
-// Guests returns, by crawl, the records that should be settled now, and the others. It leaves out crawls whose ends are not shown.
+// doubtGuestsOf is for a crawl that no longer counts among those that need them.
+func (t *Tx) doubtGuestsOf(c Crawl) {
+	for _, need := range c.Head.GetPosition().GetNeeds() {
+		if need.Crawl != c.ID && t.collections.guests[need.Crawl] != nil {
+			t.editGuest(need.Crawl, c.Record.Tenant, func(g *wire.Guest) { g.Doubted = true })
+		}
+	}
+}
+
+// mayGainNeeders reports whether a crawl is running that may have read a collection before a guest left that.
+func (s *State) mayGainNeeders(g *wire.Guest, now time.Time) bool {
+	return slices.ContainsFunc(g.LeftCollections, func(collection string) bool {
+		return s.mayComeToBeNeeded(&wire.KeptCrawl{Tenant: g.Tenant, At: g.Left, Collection: collection}, now)
+	})
+}
+
+// lacksEmbeds reports whether a crawl has come to need more of a guest since that was settled.
+func (s *State) lacksEmbeds(id string, g *wire.Guest) bool {
+	for collection, needs := range s.Needers(id) {
+		lacks := func(need *wire.Need) bool { return !archive.Includes(g.Members[collection].GetEmbeds(), need.Embeds) }
+		if s.collections.byID[collection] != nil && (g.Members[collection] != nil || slices.Contains(g.LeftCollections, collection)) && slices.ContainsFunc(needs, lacks) {
+			return true
+		}
+	}
+	return false
+}
+
+// DueGuest returns a crawl's record if that should be settled now.
+func (s *State) DueGuest(id string, now time.Time) *wire.Guest {
+	if g := s.collections.guests[id]; g != nil && s.isAtRest(id) && (g.Doubted || g.Left != 0 && !s.mayGainNeeders(g, now) || s.lacksEmbeds(id, g)) {
+		return g
+	}
+	return nil
+}
+
+// isAtRest reports whether a crawl has ended, and that is shown.
+func (s *State) isAtRest(id string) bool {
+	c := s.crawls[id]
+	return c == nil || c.state().Ended() && c.head.GetHolder() == "" && !s.hidesStop(c)
+}
+
+// Guests returns, by crawl, the records that should be settled now, and the others that can be.
 func (s *State) Guests(now time.Time) (due, others map[string]*wire.Guest) {
 	due, others = map[string]*wire.Guest{}, map[string]*wire.Guest{}
 	for id, g := range s.collections.guests {
-		if c := s.crawls[id]; c != nil && (!c.state().Ended() || c.head.GetHolder() != "" || s.hidesStop(c)) {
-			continue
-		}
-		isDue := g.Doubted
-		for collection, m := range g.Members {
-			isDue = isDue || len(m.Embeds) == 0 && !s.keepsAllEmbeds(g, collection, now)
-		}
-		if isDue {
+		if s.DueGuest(id, now) != nil {
 			due[id] = g
-		} else {
+		} else if s.isAtRest(id) {
 			others[id] = g
 		}
 	}
 	return due, others
 }
 
-// Needers returns what the crawls in the ledger need of one, by their collections.
+// IsUnlisted reports whether a crawl has been deleted, and none of its pages stays in its collection.
+func (s *State) IsUnlisted(id string) bool {
+	return s.IsDeleted(id) || s.IsKept(id) && !s.catalog.kept[id].Member.GetPruned()
+}
+
+// IsReliable reports whether a collection can count on a capture of a crawl, with its payload in that or another.
+// It cannot if either is known to be damaged, or if the crawl is a guest, which leaves with those that need it.
+func (s *State) IsReliable(collection, id, original string) bool {
+	return len(s.Damage(id))+len(s.Damage(original)) == 0 && s.collections.guests[id].GetMembers()[collection] == nil && !s.IsUnlisted(id)
+}
+
+// Needers returns what the pages of the crawls in the ledger need of one, by their collections.
 func (s *State) Needers(id string) map[string][]*wire.Need {
 	needs := map[string][]*wire.Need{}
 	for _, needer := range s.catalog.needers[id] {
 		c := s.crawls[needer]
-		collection := s.Labelled(Crawl{Record: c.record}, s.collections.labels[needer]).Record.Collection
+		collection := c.record.Collection
+		if label := s.collections.labels[needer]; label != nil {
+			collection = label.Collection
+		}
 		for _, need := range c.head.Position.Needs {
-			if need.Crawl == id {
+			if need.Crawl == id && !s.IsUnlisted(needer) {
 				needs[collection] = append(needs[collection], need)
 			}
 		}
@@ -124,32 +173,57 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, embeds map[string][]int64) {
 	if t.guest(c.ID) != read {
 		return
 	}
-	if c.Record == nil || t.isDeleted(c.ID) {
+	home := c.Record.GetCollection()
+	if t.isGone(c.ID) && t.catalog.kept[c.ID].GetMember() == nil {
+		home = ""
+	}
+	if c.Record == nil || t.IsDeleted(c.ID) {
 		embeds = nil
 	}
 	t.editGuest(c.ID, read.Tenant, func(g *wire.Guest) {
-		g.Members, g.Doubted, g.Moved, g.Left = map[string]*wire.Member{}, false, false, 0
+		g.Members, g.Doubted, g.Moved = map[string]*wire.Member{}, false, false
 		for collection, runs := range embeds {
-			if collection != c.Record.Collection && len(runs) > 0 {
+			if collection != home && len(runs) > 0 {
 				g.Members[collection] = t.asGuest(c, runs)
 			}
 		}
 		for collection, was := range read.Members {
-			if t.keepsAllEmbeds(read, collection, t.env.Now) {
-				g.Members[collection], g.Left = was, read.Left
-			} else if g.Members[collection] == nil {
+			if len(was.Embeds) == 0 { // Format 8 listed all while it did not know.
+				t.noteLeft(g, collection)
+			}
+			if g.Members[collection] == nil {
 				t.setMember(collection, c.ID, was, nil)
 			}
 		}
 		for collection, now := range g.Members {
-			if was := read.Members[collection]; !proto.Equal(was, now) || read.Doubted && t.IsKept(c.ID) { // which may have been thinned
+			if was := read.Members[collection]; !proto.Equal(was, now) || read.Doubted && t.catalog.kept[c.ID].GetThinned() {
 				t.setMember(collection, c.ID, was, now)
 			}
+		}
+		g.LeftCollections = slices.DeleteFunc(g.LeftCollections, func(collection string) bool { return collection == home })
+		if g.Left != 0 && !t.mayGainNeeders(g, t.env.Now) {
+			g.Left, g.LeftCollections, g.Doubted = 0, nil, true // The last reader may have ended after the needs were read.
 		}
 	})
 	for _, need := range c.Head.GetPosition().GetNeeds() {
 		if read.Moved && leavesEmbeds(need) && need.Crawl != c.ID {
 			t.editGuest(need.Crawl, read.Tenant, func(g *wire.Guest) { g.Doubted = true })
 		}
+	}
+}
+
+// HasOverlisted reports whether there are deleted crawls that format 8 has left in their collections, with more embeds than may be needed.
+func (s *State) HasOverlisted() bool { return len(s.catalog.overlisted) > 0 }
+
+// DoubtOverlisted makes guests of some of those.
+func (t *Tx) DoubtOverlisted() {
+	for id := range t.catalog.overlisted {
+		if len(t.txn.Then) >= HeadsPerTxn {
+			return
+		}
+		t.editKept(id, func(kept *wire.KeptCrawl) {
+			t.editGuest(id, kept.Tenant, func(g *wire.Guest) { g.Members[kept.Collection], g.Doubted = kept.Member, true })
+			kept.Member = nil
+		})
 	}
 }

@@ -15,20 +15,21 @@ import (
 )
 
 type catalogState struct {
-	root      *wire.Catalog
-	kept      map[string]*wire.KeptCrawl
-	keptOf    sortedSets[string]         // by tenant, apart from those that are settled
-	keptIn    sortedSets[string]         // by the collection that has some of their captures
-	needers   sortedSets[string]         // by crawl: those in the ledger that need it
-	readers   sortedSets[string]         // by tenant: the crawls that read their collections, and have not ended
-	doubted   map[string]*wire.KeptCrawl // those that are not known to be needed
-	unapplied map[string]bool            // deleted crawls that the catalog may still list
+	root       *wire.Catalog
+	kept       map[string]*wire.KeptCrawl
+	keptOf     sortedSets[string]         // by tenant, apart from those that are settled
+	keptIn     sortedSets[string]         // by the collection that has some of their captures
+	needers    sortedSets[string]         // by crawl: those in the ledger that need it
+	readers    sortedSets[string]         // by tenant: the crawls that read their collections, and have not ended
+	doubted    map[string]*wire.KeptCrawl // those that are not known to be needed
+	unapplied  map[string]bool            // deleted crawls that the catalog may still list
+	overlisted map[string]bool            // see HasOverlisted
 }
 
 func newCatalogState() catalogState {
 	return catalogState{
 		keptOf: sortedSets[string]{}, keptIn: sortedSets[string]{}, needers: sortedSets[string]{}, readers: sortedSets[string]{},
-		kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{},
+		kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{}, overlisted: map[string]bool{},
 	}
 }
 
@@ -41,6 +42,9 @@ func (s *State) setKept(id string, kept *wire.KeptCrawl) {
 	setOrDelete(s.catalog.kept, id, kept)
 	if delete(s.catalog.doubted, id); kept != nil && !kept.Needed {
 		s.catalog.doubted[id] = kept
+	}
+	if delete(s.catalog.overlisted, id); kept.GetMember() != nil && !kept.Member.Pruned {
+		s.catalog.overlisted[id] = true
 	}
 	s.indexUnapplied(id)
 }

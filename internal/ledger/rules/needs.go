@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -46,11 +44,4 @@ func (s *State) mayComeToBeNeeded(kept *wire.KeptCrawl, now time.Time) bool {
 		return (c.state() == crawl.Running || c.head.GetHolder() != "") && c.record.Created < kept.At+int64(clockSlack) &&
 			(c.record.Collection == kept.Collection || now.UnixNano() < kept.At+int64(readersGrace))
 	})
-}
-
-// keptMember returns what a collection has of a crawl from its deletion until it has been examined.
-func keptMember(was *wire.Member, pruned bool) *wire.Member {
-	now := proto.CloneOf(was)
-	now.Deleted, now.Pruned = true, pruned
-	return now
 }

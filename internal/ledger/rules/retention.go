@@ -211,10 +211,13 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	t.depend(keyDependents + record.Tenant)
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
-	kept.Secret = current.Spec.HasSecrets()
+	kept.Secret = current.Spec.IsSignedIn()
 	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id)
-	if t.collections.byID[kept.Collection] != nil && (pruned || needed) {
-		kept.Member = keptMember(t.memberOf(current), pruned)
+	if t.collections.byID[kept.Collection] != nil && pruned {
+		kept.Member = ownMember(current)
+		kept.Member.Deleted, kept.Member.Pruned = true, true
+	} else if t.doubtGuestsOf(current); needed {
+		t.editGuest(id, kept.Tenant, func(g *wire.Guest) { t.noteLeft(g, kept.Collection) })
 	}
 	t.setMember(kept.Collection, id, t.memberOf(current), kept.Member)
 	if needed || kept.Member != nil || t.isBase(doomed) || t.mayHaveRetries(id) {

@@ -161,6 +161,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	if target == "" && scope.JudgesContent() {
 		s.sketch(x, doc, from, &found)
 	}
+	if !from.IsEmbed() && s.isChallenge(x, doc, &found) { // A frame with a test may be a part of a form.
+		found.Entry.Kind = index.KindChallenge
+	}
 	searchers.Put(s)
 	if summary.Withheld > 0 {
 		found.Skip(crawl.SkipNofollow, summary.Withheld)
