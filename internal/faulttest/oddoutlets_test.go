@@ -40,7 +40,9 @@ func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
 			var first []string
 			n.await("the first run has ended", func() bool { first = n.captures(o.url("/")); return len(first) > 0 })
 			n.edit(func() { delete(o.special, "/") })
-			n.await("it is pruned", func() bool { return n.captures(o.url("/"))[0] > first[0] })
+			var later []string
+			n.await("the next has ended", func() bool { later = n.captures(o.url("/")); return len(later) > 1 })
+			n.await("both are pruned", func() bool { return n.captures(o.url("/"))[1] > later[1] })
 			n.replay(o, first[0], "/report")
 		})
 	}

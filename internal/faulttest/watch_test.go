@@ -391,7 +391,8 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 		}
 		for i, o := range outlets { // Even the last run can go.
 			n.call("PATCH /v1/schedules/"+schedules[i].ID, `{"paused": false, "keep_days": 0.0001}`, nil)
-			n.await("only the last front page is left", func() bool { return len(n.captures(o.url("/"))) == 1 })
+			n.await("only the first and the last front page are left", func() bool { return len(n.captures(o.url("/"))) == 2 })
+			n.replay(o, "1999", "/")
 			n.wantWhole(o, 1, o.articles)
 			n.replay(o, "2001", "/")
 		}
