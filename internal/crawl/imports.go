@@ -3,6 +3,7 @@ package crawl
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // Import says where the files of a crawl come from that imports archives, in place of fetching pages. Its only seed names the file or the list.
@@ -22,7 +23,10 @@ const MaxListImports = 8
 func (s *Spec) IsImport() bool { return s.Import.From != "" }
 
 // IsSignedIn reports whether the crawl's captures may show what only its user should see. An import's password is only for getting its files.
-func (s *Spec) IsSignedIn() bool { return s.HasSecrets() && !s.IsImport() }
+// Formats before 8 left passwords in the seeds.
+func (s *Spec) IsSignedIn() bool {
+	return (s.HasSecrets() || slices.ContainsFunc(s.Seeds, HasPassword)) && !s.IsImport()
+}
 
 // Takes reports whether a file of the list belongs to this part. That depends only on its name, since each part reads the list at another time.
 func (i Import) Takes(filename string) bool {

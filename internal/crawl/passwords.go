@@ -94,3 +94,13 @@ func (h Headers) At(host string) Headers {
 
 // HasOwn reports whether the user gave headers as such, and not only passwords in seeds.
 func (h Headers) HasOwn() bool { return len(h.At("")) > 0 }
+
+// WithoutPassword returns a seed that has no user and no password.
+func WithoutPassword(seed string) string {
+	if !HasPassword(seed) {
+		return seed
+	}
+	url, _ := ParseSeed(seed)
+	_, route := SplitRoute(seed)
+	return weburl.Origin(url) + weburl.RequestURI(url) + route
+}

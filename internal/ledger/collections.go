@@ -85,11 +85,7 @@ func (l *Ledger) Labelled(c Crawl, label *wire.Label) Crawl {
 	return view(l, func(s *rules.State) Crawl { return s.Labelled(c, label) })
 }
 
-// Relabel changes the labels of an ended crawl. It may call edit more than once, and ignores what else that changes. For checkStore, see Delete.
-func (l *Ledger) Relabel(ctx context.Context, ended Crawl, key string, checkStore func() error, edit func(*crawl.Spec) error) error {
-	asked, err := l.askStore(ctx, ended.ID, checkStore)
-	if err != nil {
-		return err
-	}
-	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.Relabel(ended, key, asked, edit) })
+// Relabel changes the labels of an ended crawl. It may call edit more than once, and ignores what else that changes.
+func (l *Ledger) Relabel(ctx context.Context, ended Crawl, retries []Crawl, key string, edit func(*crawl.Spec) error) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.Relabel(ended, retries, key, edit) })
 }

@@ -32,6 +32,11 @@ func (l *Ledger) IsUnlisted(id string) bool {
 	return view(l, func(s *rules.State) bool { return s.IsUnlisted(id) })
 }
 
+// LeavesCaptures is rules.State.LeavesCaptures.
+func (l *Ledger) LeavesCaptures(id string) bool {
+	return view(l, func(s *rules.State) bool { return s.LeavesCaptures(id) })
+}
+
 // IsReliable is rules.State.IsReliable.
 func (l *Ledger) IsReliable(collection, id, original string) bool {
 	return view(l, func(s *rules.State) bool { return s.IsReliable(collection, id, original) })

@@ -4,6 +4,8 @@ package renderer
 
 import (
 	"context"
+	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -11,7 +13,10 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -22,8 +27,9 @@ type borrowed struct {
 	page      crawl.Entry
 	committed archive.Needs
 
-	mu    sync.Mutex
-	needs archive.Needs // of this round
+	mu         sync.Mutex
+	needs      archive.Needs // of this round
+	unsearched []string      // the names of those among them that may have embeds
 }
 
 func (a *crawlArchive) openCollection(ctx context.Context, spec *crawl.Spec, page crawl.Entry) error {
@@ -53,7 +59,9 @@ func (b *borrowed) find(ctx context.Context, name string) (collection.Capture, e
 	if c.Crawl == "" || !b.committed.Admits(needs...) || !b.needs.Admits(needs...) {
 		return collection.Capture{}, browser.ErrMissing
 	}
-	b.needs = b.needs.With(needs...)
+	if b.needs = b.needs.With(needs...); c.Status/100 == 3 || links.Searchable(c.URL, c.MIME) {
+		b.unsearched = append(b.unsearched, name)
+	}
 	return c, nil
 }
 
@@ -85,6 +93,78 @@ func (j *round) dropKnown(ctx context.Context, result *browser.Result) (dropped 
 		}
 		kept = append(kept, link)
 	}
-	result.Links = kept
-	return dropped, nil
+	lacking, err := j.searchBorrowed(ctx)
+	result.Links = append(kept, lacking...)
+	return dropped, err
+}
+
+func (b *borrowed) takeUnsearched() (names []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	names, b.unsearched = b.unsearched, nil
+	return names
+}
+
+// searchBorrowed notes the embeds of what scripts have left to the collection, such as a playlist's segments, which
+// the browser need not ask for. It returns those that must be fetched. A worker has done the same for the page's text.
+func (j *round) searchBorrowed(ctx context.Context) (lacking []browser.Link, _ error) {
+	b, searched, judged := j.archive.collection, map[string]bool{}, map[string]bool{}
+	for names := b.takeUnsearched(); len(names) > 0; names = append(names[1:], b.takeUnsearched()...) {
+		if searched[names[0]] || j.known[browser.Link{URL: names[0], Hop: crawl.HopEmbed}] {
+			continue
+		}
+		searched[names[0]] = true
+		embeds, err := j.archive.embedsOf(ctx, names[0])
+		if errors.Is(err, browser.ErrRefused) || errors.Is(err, browser.ErrMissing) || errors.Is(err, pack.ErrDamaged) || len(judged)+len(embeds) > maxKnown {
+			lacking = append(lacking, browser.Link{URL: index.Named(names[0]).URL, Hop: crawl.HopEmbed}) // A worker will search it.
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, url := range embeds {
+			if judged[url] {
+				continue
+			}
+			judged[url] = true
+			if _, err := b.find(ctx, url); errors.Is(err, browser.ErrMissing) {
+				lacking = append(lacking, browser.Link{URL: url, Hop: crawl.HopEmbed})
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return lacking, nil
+}
+
+type embedsKey recordKey
+
+// embedsOf returns what a record embeds, or redirects to. It stops soon after maxKnown. Nobody may change them.
+func (a *crawlArchive) embedsOf(ctx context.Context, name string) (embeds []string, _ error) {
+	key, url := embedsKey{a.job.Crawl, name}, index.Named(name).URL
+	if embeds, ok := a.records.Get(key).([]string); ok {
+		return embeds, nil
+	}
+	response, err := a.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := io.ReadAll(io.LimitReader(response, links.MaxBytes))
+	if err != nil {
+		return nil, err
+	}
+	status, header, body := fetch.ParseSaved(saved, links.MaxBytes)
+	if target, err := weburl.Resolve(url, header.Get("Location")); err == nil && status/100 == 3 {
+		return []string{target}, nil
+	}
+	size := len(name)
+	doc := links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: body, Proceed: func() bool { return len(embeds) <= maxKnown && ctx.Err() == nil }}
+	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
+		if hop != crawl.HopLink && len(url) <= crawl.MaxURLBytes {
+			embeds, size = append(embeds, string(url)), size+len(url)+16
+		}
+	})
+	if ctx.Err() == nil {
+		a.records.Put(key, embeds, int64(size))
+	}
+	return embeds, ctx.Err()
 }

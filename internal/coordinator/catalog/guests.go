@@ -28,12 +28,15 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.
 // It is no part of the caller's change: whatever it fails to do, the leader does.
-func (c Catalog) settleAround(left ledger.Crawl) {
+func (c Catalog) settleAround(all ...ledger.Crawl) {
 	ctx, cancel := context.WithTimeout(context.Background(), settlePatience)
 	defer cancel()
-	ids := []string{left.ID}
-	for _, need := range left.Head.GetPosition().GetNeeds() {
-		ids = append(ids, need.Crawl)
+	var ids []string
+	for _, left := range all {
+		ids = append(ids, left.ID)
+		for _, need := range left.Head.GetPosition().GetNeeds() {
+			ids = append(ids, need.Crawl)
+		}
 	}
 	for _, id := range ids {
 		if read := c.Ledger.DueGuest(id); read != nil && c.SettleGuest(ctx, id, read) != nil {

@@ -12,11 +12,20 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// Relabel changes the labels of a crawl that has ended, wherever its record is.
+// Relabel changes the labels of a crawl that has ended, wherever its record is. Its retries move with it.
 func (c Catalog) Relabel(ctx context.Context, ended ledger.Crawl, key string, edit func(*crawl.Spec) error) error {
-	defer c.settleAround(ended)
+	var retries []ledger.Crawl
+	defer func() { c.settleAround(append(retries, ended)...) }()
 	return c.withCurrent(ctx, ended, func(ended ledger.Crawl) error {
-		return c.Ledger.Relabel(ctx, ended, key, func() error { return c.checkUnneeded(ctx, ended.ID) }, edit)
+		retries = nil
+		for _, id := range c.Ledger.Retries(ended.ID) {
+			if retry, err := c.Needed(ctx, "", id); err == nil {
+				retries = append(retries, retry)
+			} else if !c.Ledger.IsDeleted(id) {
+				return err
+			}
+		}
+		return c.Ledger.Relabel(ctx, ended, retries, key, edit)
 	})
 }
 

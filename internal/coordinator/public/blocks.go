@@ -55,6 +55,7 @@ func spell(url string) spelling {
 		authority, port = authority[:i], authority[i:]
 	}
 	path, query, _ := strings.Cut(rest, "?")
+	query = strings.Join(strings.FieldsFunc(query, func(c rune) bool { return c == '&' }), "&") // A key has an empty parameter where a session's id was.
 	return spelling{authority + ",", authority + ",)" + port + "/" + path, query}
 }
 
@@ -73,7 +74,9 @@ type rule struct {
 	parameters []string // of a prefix: the URL must have them in any order, and the last may go on
 }
 
-func (r rule) covers(s spelling, stamp string) bool {
+func (r rule) spans(stamp string) bool { return stamp >= r.from && stamp[:len(r.to)] <= r.to }
+
+func (r rule) fits(s spelling) bool {
 	for i, wanted := range r.parameters {
 		if i < len(r.parameters)-1 {
 			wanted += "&"
@@ -82,7 +85,7 @@ func (r rule) covers(s spelling, stamp string) bool {
 			return false
 		}
 	}
-	return stamp >= r.from && stamp[:len(r.to)] <= r.to
+	return true
 }
 
 // A blockList is one tenant's blocks, in a form that takes no longer for more of them.
@@ -107,15 +110,16 @@ func newBlockList(blocks []*wire.Block) *blockList {
 }
 
 func reach(b *wire.Block) (starts []string, r rule) {
-	s := spell(b.Url)
-	page, query, hasQuery := strings.Cut(b.Url, "?")
+	url := urlwords.Barest(b.Url)
+	s := spell(url)
+	page, query, hasQuery := strings.Cut(url, "?")
 	switch {
 	case b.Match == "domain":
 		return []string{s.domain}, r
 	case b.Match == "host":
 		return []string{s.domain + ")"}, r
 	case b.Match == "exact":
-		return []string{spell(urlwords.Barest(b.Url)).String()}, r
+		return []string{s.String()}, r
 	case hasQuery:
 		for parameter := range strings.SplitSeq(query, "&") {
 			r.parameters = append(r.parameters, spell(page+"?"+parameter).query)
@@ -134,10 +138,16 @@ func (l *blockList) isOf(blocks []*wire.Block) bool {
 
 // covers reports whether a capture of a normalised URL is blocked.
 func (l *blockList) covers(url string, captured time.Time) bool {
+	return l.hasRule(url, func(r rule) bool { return r.spans(stampOf(captured)) })
+}
+
+// names reports whether a normalised URL is blocked for any time.
+func (l *blockList) names(url string) bool { return l.hasRule(url, func(rule) bool { return true }) }
+
+func (l *blockList) hasRule(url string, applies func(rule) bool) bool {
 	if len(l.source) == 0 {
 		return false
 	}
-	stamp := stampOf(captured)
 	for _, variant := range slices.Compact([]string{url, urlwords.Barest(url)}) {
 		s := spell(variant)
 		whole := s.String()
@@ -145,7 +155,7 @@ func (l *blockList) covers(url string, captured time.Time) bool {
 			if n > len(whole) {
 				break
 			}
-			if slices.ContainsFunc(l.byStart[whole[:n]], func(r rule) bool { return r.covers(s, stamp) }) {
+			if slices.ContainsFunc(l.byStart[whole[:n]], func(r rule) bool { return r.fits(s) && applies(r) }) {
 				return true
 			}
 		}

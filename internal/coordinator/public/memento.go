@@ -146,9 +146,12 @@ func (r *request) eachCapture(ctx context.Context, url, period string, see func(
 			key = c.Key
 			clear(inSecond)
 		}
-		switch exists, _ := r.exists(&c); {
+		exists, unknown := r.exists(&c)
+		switch blocked, err := r.isBlocked(r.blocks, &c); {
+		case unknown != nil, err != nil:
+			return cmp.Or(unknown, err)
 		case !exists, inSecond[c.URL]:
-		case !r.blocks.coversEntry(&c.Entry):
+		case !blocked:
 			if inSecond[c.URL], outcome = true, see(&c); outcome != nil {
 				return outcome
 			}
@@ -200,10 +203,12 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 	if r.forViewer && !r.wantsPage() {
 		c, err = r.standIn(ctx, wanted, at, c, err)
 	}
-	if err == nil && r.blocks.coversEntry(&c.Entry) || err == errNotArchived && r.blocks.covers(l.url, at) {
+	if err == errNotArchived && r.blocks.covers(l.url, at) {
 		return errBlocked
 	} else if err != nil {
 		return err
+	} else if blocked, err := r.isBlocked(r.blocks, c); blocked {
+		return cmp.Or[error](err, errBlocked)
 	}
 	r.setLinks(c.URL, r.mementoLink(c, "memento"))
 	framed := l.view == replayed && c.Status/100 != 3

@@ -22,7 +22,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/sys/lru"
@@ -33,7 +32,7 @@ import (
 
 const (
 	// Readers have caches of their own, so that they push nothing of the tenants' out.
-	indexBytes, recordBytes, blockListBytes = 128 << 20, 64 << 20, 64 << 20
+	indexBytes, recordBytes, blockListBytes, signedInBytes = 128 << 20, 64 << 20, 64 << 20, 16 << 20
 
 	// Together these are the 2 s for which an answer can outlast a block.
 	recheckEvery, recheckTimeout = 400 * time.Millisecond, 1500 * time.Millisecond
@@ -56,6 +55,7 @@ type Server struct {
 	bounds     *bounds
 	index      *archive.Index
 	blockLists *lru.Cache // by tenant
+	signedIn   *lru.Cache // by crawl
 	complaints rate.Sometimes
 }
 
@@ -63,7 +63,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Catalog.Store = paidStore{cfg.Catalog.Store}
 	return &Server{
-		cfg: cfg, bounds: newBounds(runtime.GOMAXPROCS(0)), blockLists: lru.New(blockListBytes), complaints: rate.Sometimes{Interval: time.Second},
+		cfg: cfg, bounds: newBounds(runtime.GOMAXPROCS(0)), blockLists: lru.New(blockListBytes), signedIn: lru.New(signedInBytes), complaints: rate.Sometimes{Interval: time.Second},
 		index: archive.NewIndex(archive.Share(cfg.Catalog.Store, recordBytes), indexBytes),
 	}
 }
@@ -217,19 +217,6 @@ func syncedAtFirst() func(context.Context) context.Context {
 	}
 }
 
-// exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures.
-func (r *request) exists(c *collection.Capture) (bool, error) {
-	r.account.owed.Add(int64(rowCost))
-	signedIn := c.Secret || weburl.Userinfo(c.URL) != "" // Earlier releases left a seed's password in its URLs.
-	return !signedIn || r.cfg.Ledger.IsReleased(c.Crawl), nil
-}
-
-// isListed is the collection.Filter of all lists.
-func (r *request) isListed(c *collection.Capture) (bool, error) {
-	exists, err := r.exists(c)
-	return exists && !r.blocks.coversEntry(&c.Entry), err
-}
-
 // watch cuts the answer when it must not go on, until stop is called.
 func (r *request) watch() (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
@@ -260,7 +247,8 @@ func (r *request) recheck(ctx context.Context) error {
 	} else if c == nil {
 		return nil
 	}
-	if exists, _ := r.exists(c); !exists || blocks.coversEntry(&c.Entry) {
+	exists, _ := r.exists(c)
+	if blocked, _ := r.isBlocked(blocks, c); !exists || blocked || r.hasLeft(ctx, c) {
 		return errBlocked
 	}
 	return nil

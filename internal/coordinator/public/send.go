@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
@@ -49,12 +51,14 @@ func (r *request) send(c *collection.Capture, l link) error {
 	case err != nil, status/100 != 3, location == "":
 	case target == l.url && target != c.URL: // A variant stood in for the page that it leads to.
 		return errNotArchived
+	case c.Kind == index.KindAlias && urlwords.Bare(target) != urlwords.Bare(c.URL): // An earlier release has guessed it.
+		return errNotArchived
 	case r.forViewer: // Its fetch would follow a redirect unseen.
 		header.Set("X-Redirect-Status", strconv.Itoa(status))
-		header.Set("X-Orig-Location", target)
+		header.Set("X-Orig-Location", target+fragmentOf(location))
 		status = http.StatusOK
 	default:
-		header.Set("Location", r.home()+"/"+stampOf(c.Time)+map[view]string{asServed: "id_"}[l.view]+"/"+inLink(target))
+		header.Set("Location", r.home()+"/"+stampOf(c.Time)+map[view]string{asServed: "id_"}[l.view]+"/"+inLink(target)+fragmentOf(location))
 	}
 	if r.forViewer && !c.Secret {
 		header["X-Proxy-Set-Cookie"] = header["X-Archive-Orig-Set-Cookie"] // It gives them to the page's scripts.
@@ -92,6 +96,14 @@ func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
 		saved.Header.Del("Content-Encoding")
 	}
 	return saved, err
+}
+
+// fragmentOf returns that of a Location, with its mark.
+func fragmentOf(location string) string {
+	if i := strings.IndexByte(location, '#'); i >= 0 {
+		return index.Printable(location[i:], `<>"`)
+	}
+	return ""
 }
 
 // copyFields passes on the fields that describe the body. Any other could act on our origin, and is renamed as the Wayback Machine does.

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -34,7 +35,10 @@ func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlock
 	if err != nil {
 		return nil, err
 	}
-	block.Tenant, block.CreatedBy = cmp.Or(in.Body.Tenant, caller.Tenant), caller.Name
+	block.Tenant, block.CreatedBy = in.Body.Tenant, caller.Name
+	if err := s.aimBlock(ctx, caller, block); err != nil {
+		return nil, err
+	}
 	if block.Tenant != caller.Tenant {
 		if err := caller.mustBe(operator, "block for another tenant"); err != nil {
 			return nil, err
@@ -47,6 +51,29 @@ func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlock
 		return nil, err
 	}
 	return &created[api.Block]{Location: "/v1/blocks/" + block.Id, Body: describeBlock(block)}, nil
+}
+
+// aimBlock gives a block its tenant, and takes one of the archive's own links for the page that it shows.
+func (s *Server) aimBlock(ctx context.Context, caller Caller, block *wire.Block) error {
+	if tenant, archived, isOwn := s.cfg.Public.Cited(block.Url); isOwn {
+		if archived == "" {
+			return invalid("body.url", "that address of the archive shows no page of a site; to take down a whole collection, make it private")
+		} else if cmp.Or(block.Tenant, tenant) != tenant || !caller.sees(tenant) {
+			return invalid("body.url", "that link leads to a collection of another tenant")
+		}
+		block.Tenant, block.Url = tenant, archived
+	}
+	if block.Tenant == "" && caller.Operator {
+		own, err := s.cfg.Ledger.Collections(ctx, caller.Tenant, "", 1)
+		all, failure := s.cfg.Ledger.Collections(ctx, "", "", 1)
+		if err = cmp.Or(err, failure); err != nil {
+			return err
+		} else if len(own) < len(all) {
+			return invalid("body.url", "the operator has no collection that this could cover; give the page's link in the archive, or name its tenant")
+		}
+	}
+	block.Tenant = cmp.Or(block.Tenant, caller.Tenant)
+	return nil
 }
 
 // checkBlock refuses a block that could cover nothing, since its maker would believe that it does.
@@ -123,6 +150,9 @@ func (s *Server) deleteBlock(ctx context.Context, caller Caller, in *idPath) (*s
 func (s *Server) setReleased(released bool) func(context.Context, Caller, *CrawlPath) (*reply[api.Crawl], error) {
 	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.Crawl], error) {
 		c, err := s.owned(ctx, caller, in.ID)
+		if errors.Is(err, ledger.ErrNoCrawl) && s.cfg.Ledger.LeavesCaptures(in.ID) {
+			c, err = s.cfg.Catalog.Needed(ctx, caller.listsFor(""), in.ID)
+		}
 		if err == nil {
 			err = s.cfg.Ledger.SetReleased(ctx, c.ID, released)
 		}

@@ -52,6 +52,7 @@ func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Politeness.EmbedDelayMS = new(spec.Politeness.EmbedDelay().Milliseconds())
 	spec.Seeds = slices.Clone(spec.Seeds)
 	for i, seed := range spec.Seeds {
+		spec.Seeds[i] = crawl.WithoutPassword(seed)
 		if crawl.IsBareName(seed) {
 			spec.Seeds[i] = "https://" + seed
 		}

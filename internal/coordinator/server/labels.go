@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // PatchCrawl applies a patch that has been checked. One that has only labels applies after the crawl has ended too.
@@ -35,31 +36,21 @@ func (s *Server) PatchCrawl(ctx context.Context, caller Caller, id string, patch
 		return nil
 	}
 	if patch.HasOnlyLabels() {
-		c, err = s.relabel(ctx, caller, id, edit)
-	} else {
-		c, err = s.UpdateCrawl(ctx, caller, id, edit)
+		return s.relabel(ctx, caller, id, edit)
 	}
-	// If this fails half-way so does the call, and repeating it moves the rest.
-	for i := 0; err == nil && patch.Collection.Sent && i < len(c.Retries); i++ {
-		err = s.moveRetry(ctx, caller, id, c.Retries[i], patch.Collection)
-	}
-	return c, err
+	return s.UpdateCrawl(ctx, caller, id, edit)
 }
 
-// moveRetry leaves the retry of a retry to that.
-func (s *Server) moveRetry(ctx context.Context, caller Caller, of, id string, to api.Nullable[string]) error {
-	retry, err := s.owned(ctx, caller, id)
-	var parent ledger.Crawl
-	if err == nil {
-		parent, err = s.lastRetried(ctx, retry)
+// followCrawl puts a retry that has been planned into the collection that its crawl is in now. The call stands only while that stays so.
+func (s *Server) followCrawl(ctx context.Context, id string, retry *crawl.Spec) error {
+	old, err := s.cfg.Catalog.Crawl(ctx, id)
+	if err != nil {
+		return err
 	}
-	if err == nil && parent.ID == of {
-		_, err = s.PatchCrawl(ctx, caller, id, api.CrawlPatch{Collection: to})
+	if retry.Collection = old.Spec.Collection; retry.Collection == "" { // It may have had one.
+		retry.OnlyNew, retry.DedupAgainst = nil, retry.Base()
 	}
-	if errors.Is(err, ledger.ErrNoCrawl) {
-		return nil
-	}
-	return err
+	return s.cfg.Ledger.Require(ctx, func(t *rules.Tx) error { return t.CheckUnmoved(old) })
 }
 
 // lastRetried returns the latest of the crawls that one retries which users still have, or else the zero one.

@@ -61,9 +61,6 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	if err := s.cfg.Catalog.CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {
 		spec.DedupAgainst = "" // It has been deleted.
 	}
-	if spec.Collection == "" { // It may have had one.
-		spec.OnlyNew, spec.DedupAgainst = nil, spec.Base()
-	}
 	if idempotencyKey != "" {
 		idempotencyKey += "\x00" + id
 	}
@@ -88,5 +85,8 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	}
 	submitting, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if err := s.followCrawl(submitting, id, &spec); err != nil {
+		return api.Crawl{}, err
+	}
 	return s.CreateCrawl(submitting, Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name}, spec, idempotencyKey)
 }

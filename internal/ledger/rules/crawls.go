@@ -196,9 +196,7 @@ func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
 	if err := t.checkFootprint(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
 		return err
 	}
-	if record.Collection != c.record.Collection && spec.OnlyNew != nil {
-		t.editGuest(id, record.Tenant, func(g *wire.Guest) { g.Doubted, g.Moved = true, true })
-	}
+	t.noteMoving(c, record)
 	t.putCrawl(id, record, c.head)
 	return nil
 }

@@ -65,7 +65,7 @@ func (s *State) asGuest(c Crawl, embeds []int64) *wire.Member {
 func leavesEmbeds(need *wire.Need) bool { return len(need.Embeds) > 0 }
 
 // moveTo takes an ended crawl to another collection. It writes only that crawl's keys.
-func (t *Tx) moveTo(c Crawl, to string, _ int64) {
+func (t *Tx) moveTo(c Crawl, to string) {
 	t.editGuest(c.ID, c.Record.Tenant, func(g *wire.Guest) {
 		t.setMember(c.Record.Collection, c.ID, t.memberOf(c), nil)
 		t.setMember(to, c.ID, g.Members[to], t.memberOf(c))
@@ -74,6 +74,13 @@ func (t *Tx) moveTo(c Crawl, to string, _ int64) {
 		g.Doubted = g.Doubted || g.Moved || t.collections.guests[c.ID] != nil
 		t.noteLeft(g, c.Record.Collection)
 	})
+}
+
+// noteMoving takes the next record of a crawl that has not ended, which may name another collection.
+func (t *Tx) noteMoving(c *crawlState, next *wire.CrawlRecord) {
+	if next.Collection != c.record.Collection && c.spec.OnlyNew != nil {
+		t.editGuest(c.id, next.Tenant, func(g *wire.Guest) { g.Doubted, g.Moved = true, true })
+	}
 }
 
 // noteLeft does not ask whether the collection has readers, since one may be admitted before the decision lands.
@@ -141,6 +148,11 @@ func (s *State) Guests(now time.Time) (due, others map[string]*wire.Guest) {
 // IsUnlisted reports whether a crawl has been deleted, and none of its pages stays in its collection.
 func (s *State) IsUnlisted(id string) bool {
 	return s.IsDeleted(id) || s.IsKept(id) && !s.catalog.kept[id].Member.GetPruned()
+}
+
+// LeavesCaptures reports whether a crawl has been deleted, but some collection still lists a part of it.
+func (s *State) LeavesCaptures(id string) bool {
+	return s.IsKept(id) && (s.catalog.kept[id].Member != nil || len(s.collections.guests[id].GetMembers()) > 0)
 }
 
 // IsReliable reports whether a collection can count on a capture of a crawl, with its payload in that or another.

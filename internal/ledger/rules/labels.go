@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -75,8 +76,9 @@ func (t *Tx) current(c Crawl) (Crawl, error) {
 	return t.Labelled(c, label), nil
 }
 
-// Relabel changes the labels of a crawl that was shown as ended. The key is as for Edit, and asked as for mayBeNeeded.
-func (t *Tx) Relabel(ended Crawl, key string, asked int64, edit func(*crawl.Spec) error) error {
+// Relabel changes the labels of a crawl that was shown as ended. The key is as for Edit.
+// Its retries move with it. It fails with ErrStale unless it is given those that have retired.
+func (t *Tx) Relabel(ended Crawl, retries []Crawl, key string, edit func(*crawl.Spec) error) error {
 	var request string
 	if key != "" {
 		request = olderChange(ended.ID, changeKeyDigest(key))
@@ -102,11 +104,60 @@ func (t *Tx) Relabel(ended Crawl, key string, asked int64, edit func(*crawl.Spec
 		return err
 	}
 	if collection != c.Record.Collection {
-		t.moveTo(c, collection, asked)
+		if err := t.moveRetries(c, retries, collection); err != nil {
+			return err
+		}
 	}
-	t.put(keyLabel+c.ID, &wire.Label{Tenant: tenant, Labels: compactJSON(c.Spec.Labels()), Collection: collection})
+	t.putLabel(c, collection)
 	t.noteRequest(request, tenant, CrawlIDPrefix(t.env.Now))
 	return t.checkFootprint(tenant)
+}
+
+// putLabel gives an ended crawl the labels of its spec, whose collection has this id.
+func (t *Tx) putLabel(c Crawl, collection string) {
+	if collection != c.Record.Collection {
+		t.moveTo(c, collection)
+	}
+	t.put(keyLabel+c.ID, &wire.Label{Tenant: c.Record.Tenant, Labels: compactJSON(c.Spec.Labels()), Collection: collection})
+}
+
+func (t *Tx) moveRetries(c Crawl, read []Crawl, collection string) error {
+	t.depend(keyDependents + c.Record.Tenant)
+	for _, id := range t.Retries(c.ID) {
+		if t.isGone(id) {
+			continue
+		} else if running, err := t.unended(id); err == nil {
+			spec := running.spec
+			spec.Collection = c.Spec.Collection
+			record := WithSpec(running.record, spec)
+			record.Collection = collection
+			t.noteMoving(running, record)
+			t.putCrawl(id, record, running.head)
+			continue
+		}
+		retry := Crawl{ID: id}
+		if i := slices.IndexFunc(read, func(r Crawl) bool { return r.ID == id }); i >= 0 {
+			retry = read[i]
+		} else if !t.HasCrawl(id) {
+			return ErrStale
+		}
+		retry, err := t.current(retry)
+		if err != nil {
+			return err
+		}
+		retry.Spec.Collection = c.Spec.Collection
+		t.putLabel(retry, collection)
+	}
+	return nil
+}
+
+// CheckUnmoved fails with ErrStale if a crawl may have left the collection in which it was read.
+func (t *Tx) CheckUnmoved(read Crawl) error {
+	now, err := t.current(read)
+	if err == nil && now.Record.Collection != read.Record.Collection {
+		return ErrStale
+	}
+	return err
 }
 
 // dropLabels is for those that the catalog has now. One that has changed again stays.

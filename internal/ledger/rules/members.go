@@ -95,7 +95,9 @@ func (t *Tx) setMember(collection, id string, was, now *wire.Member) {
 // noteEnd enters a crawl that ends in its collection, and takes one out whose finish is taken back.
 func (t *Tx) noteEnd(old *crawlState, record *wire.CrawlRecord, head *wire.Head) {
 	if crawl.State(record.State).Ended() && record.State != old.record.State {
-		t.setMember(record.Collection, old.id, nil, t.memberOf(Crawl{ID: old.id, Record: record, Spec: old.spec, Head: head}))
+		spec := old.spec
+		spec.Seeds = old.seeds
+		t.setMember(record.Collection, old.id, nil, t.memberOf(Crawl{ID: old.id, Record: record, Spec: spec, Head: head}))
 	} else if old.state().Ended() && !crawl.State(record.State).Ended() {
 		t.setMember(old.record.Collection, old.id, nil, nil)
 	}

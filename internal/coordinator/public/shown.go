@@ -1,0 +1,73 @@
+package public
+
+// This file decides which of a collection's captures a reader is shown.
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/store/pack"
+)
+
+// exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures.
+func (r *request) exists(c *collection.Capture) (bool, error) {
+	r.account.owed.Add(int64(rowCost))
+	signedIn, err := r.wasSignedIn(c)
+	return err == nil && (!signedIn || r.cfg.Ledger.IsReleased(c.Crawl)), err
+}
+
+// wasSignedIn reads the record of a crawl that is older than its collection. Releases from before
+// collections left passwords in seeds and URLs, and an index may have taken such a crawl for a plain one.
+func (r *request) wasSignedIn(c *collection.Capture) (bool, error) {
+	if is := c.Secret || weburl.Userinfo(c.URL) != ""; is || c.Crawl >= catalog.FirstID(time.Unix(0, r.collection.Created)) {
+		return is, nil
+	} else if is, known := r.signedIn.Get(c.Crawl).(bool); known {
+		return is, nil
+	}
+	id := strings.Clone(c.Crawl)
+	found, err := r.cfg.Catalog.Needed(kv.Synced(r.ctx), r.tenant, id)
+	if errors.Is(err, ledger.ErrNoCrawl) || pack.IsDamage(err) { // Nothing of it can be served.
+		return true, nil
+	} else if err == nil {
+		r.signedIn.Put(id, found.Spec.IsSignedIn(), 64)
+	}
+	return found.Spec.IsSignedIn(), err
+}
+
+// isListed is the collection.Filter of all lists.
+func (r *request) isListed(c *collection.Capture) (bool, error) {
+	if exists, err := r.exists(c); !exists {
+		return false, err
+	}
+	blocked, err := r.isBlocked(r.blocks, c)
+	return !blocked, err
+}
+
+// isBlocked finds the original of an imported revisit, if a block may cover that. It is true if it fails.
+func (r *request) isBlocked(blocks *blockList, c *collection.Capture) (bool, error) {
+	if covered := blocks.coversEntry(&c.Entry); covered || c.Kind != index.KindRevisit {
+		return covered, nil
+	} else if url, _, _ := c.Referent(); !blocks.names(url) {
+		return false, nil
+	}
+	original, found, err := r.captures.OriginalOf(r.ctx, c, r.exists)
+	return err != nil || found && blocks.coversEntry(&original.Entry), err
+}
+
+// hasLeft reports whether the collection is known to have a capture no longer.
+func (r *request) hasLeft(ctx context.Context, sent *collection.Capture) bool {
+	for c, err := range r.openCaptures().Scan(ctx, sent.Key, sent.Key+"\x00", false) {
+		if err != nil || c.Crawl == sent.Crawl && c.Offset == sent.Offset {
+			return false
+		}
+	}
+	return true
+}
