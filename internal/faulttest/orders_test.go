@@ -2,12 +2,14 @@ package faulttest
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -107,6 +109,7 @@ func TestRequestsStopWithinTwoSecondsOfTheCallToCancel(t *testing.T) {
 }
 
 // A crawl with a seed list counts its links late, but its holder could not commit them.
+// Only the answer waits for the store, and then says that the cancel is not yet safe.
 func TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway(t *testing.T) {
 	largeAlone := func(r *run) {
 		r.users = r.users[:1]
@@ -119,9 +122,22 @@ func TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway(t *testing.T) {
 		r.during("the store is away", func() {
 			defer r.impose(pick(d, stallStore, failStore)(everyone))()
 			r.sleep(20 * second)
-			began := r.now()
-			if r.users[0].cancel(); r.now()-began > 2*second {
-				r.breach("the cancel took %v", r.now()-began)
+			u, began := r.users[0], r.now()
+			u.locked(func() { u.cancelled = true })
+			var asked *server.Server
+			got, err := insist(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+				asked = b
+				return b.CancelCrawl(ctx, u.caller(), u.id)
+			})
+			inForce := r.now()
+			u.locked(func() { u.quiet = append(u.quiet, interval{inForce, never}) })
+			if err != nil || got.State != crawl.Cancelled || inForce-began > 2*second {
+				r.breach("the cancel took %v, and left the crawl %s: %v", inForce-began, got.State, err)
+			}
+			ctx, hangUp := context.WithTimeout(context.Background(), 45*second)
+			defer hangUp()
+			if err := asked.Confirm(ctx); !errors.Is(err, ledger.ErrUnconfirmed) || r.now()-inForce > 4100*ms {
+				r.breach("the answer came %v after the cancel, and must say that it is unconfirmed: %v", r.now()-inForce, err)
 			}
 		})
 		r.awaitCrawls()
