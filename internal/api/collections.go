@@ -21,9 +21,10 @@ type CollectionRequest struct {
 
 // CollectionPatch changes a collection. What it leaves out stays.
 type CollectionPatch struct {
-	Title    *string        `json:"title,omitzero" maxLength:"1000"`
-	Access   *string        `json:"access,omitzero" enum:"private,unlisted,public" nullable:"false" doc:"Default private. Anyone who has the link can read the others."`
-	Metadata crawl.Metadata `json:"metadata,omitzero" doc:"Dublin Core's elements, each a text or a list of texts. It replaces all of them."`
+	Title       *string        `json:"title,omitzero" maxLength:"1000"`
+	Access      *string        `json:"access,omitzero" enum:"private,unlisted,public" nullable:"false" doc:"Default private. Anyone who has the link can read the others."`
+	Metadata    crawl.Metadata `json:"metadata,omitzero" doc:"Dublin Core's elements, each a text or a list of texts. It replaces all of them."`
+	MetadataWas crawl.Metadata `json:"metadata_was,omitzero" doc:"The metadata as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
 }
 
 // Collection is a set of crawls whose captures can be looked up together.

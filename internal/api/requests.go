@@ -61,8 +61,9 @@ type CrawlPatch struct {
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero"`
 
-	Collection Nullable[string] `json:"collection,omitzero" maxLength:"100" doc:"Null takes it out of its collection. Like name and metadata, this can be changed after the crawl has ended."`
-	Metadata   crawl.Metadata   `json:"metadata,omitzero" doc:"Replaces all of it."`
+	Collection  Nullable[string] `json:"collection,omitzero" maxLength:"100" doc:"Null takes it out of its collection. Like name and metadata, this can be changed after the crawl has ended."`
+	Metadata    crawl.Metadata   `json:"metadata,omitzero" doc:"Replaces all of it."`
+	MetadataWas crawl.Metadata   `json:"metadata_was,omitzero" doc:"The metadata as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
 }
 
 // ScopeRequest sets crawl.ScopeRules.
@@ -233,7 +234,7 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 
 // HasOnlyLabels reports whether the patch changes some of crawl.Labels, and nothing else.
 func (p CrawlPatch) HasOnlyLabels() bool {
-	return !reflect.ValueOf(p).IsZero() && reflect.DeepEqual(p, CrawlPatch{Name: p.Name, Collection: p.Collection, Metadata: p.Metadata})
+	return !reflect.ValueOf(p).IsZero() && reflect.DeepEqual(p, CrawlPatch{Name: p.Name, Collection: p.Collection, Metadata: p.Metadata, MetadataWas: p.MetadataWas})
 }
 
 // ApplyTo sets the fields that were sent.

@@ -116,7 +116,7 @@ func TestASeedWithoutASchemeIsHTTPS(t *testing.T) {
 	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
 	sh.write("seeds", []byte("c.test/news?from=http://d.test/\nhttp://e.test/\n"))
 	seeds := strings.Join(sh.crawl("crawl", "--detach", "a.test", "b.test:8443/x", "--seeds", "seeds").Seeds, " ")
-	if want := "https://a.test/ https://b.test:8443/x https://c.test/news?from=http://d.test/ http://e.test/"; seeds != want {
+	if want := "a.test/ b.test:8443/x c.test/news?from=http://d.test/ http://e.test/"; seeds != want {
 		t.Errorf("the seeds are %s, want %s", seeds, want)
 	}
 	for _, slip := range []string{"news", "./seeds.txt", "me@a.test", "ftp://a.test/"} {

@@ -38,12 +38,11 @@ func collectionCommand() *cobra.Command {
 			return c.CreateCollection(ctx, made)
 		}, showCollection),
 		withCall(set, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
-			old, err := c.Collection(ctx, args[0])
-			if err != nil {
-				return old, err
-			}
-			patch.Metadata = withMetadata(old.Metadata, patch.Metadata)
-			return c.UpdateCollection(ctx, args[0], patch)
+			return amend(ctx, args[0], c.Collection, c.UpdateCollection, func(old api.Collection) (api.CollectionPatch, error) {
+				p := patch
+				p.MetadataWas, p.Metadata = metadataWas(old.Metadata, p.Metadata), withMetadata(old.Metadata, p.Metadata)
+				return p, nil
+			})
 		}, showCollection),
 		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.CollectionPage, error) {
 			all, err := c.ListCollections(ctx)

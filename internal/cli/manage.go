@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -186,43 +185,18 @@ func setCommand() *cobra.Command {
 	})
 	addMetadataFlag(cmd, &patch.Metadata)
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
-		if patch.Metadata != nil {
-			old, err := c.Crawl(ctx, args[0])
-			if err != nil {
-				return old, err
-			}
-			patch.Metadata = withMetadata(old.Metadata, patch.Metadata)
-		}
-		if len(exclude)+len(unexclude) == 0 {
+		if patch.Metadata == nil && len(exclude)+len(unexclude) == 0 {
 			return c.UpdateCrawl(ctx, args[0], patch)
 		}
-		return updateExclusions(ctx, c, args[0], patch, exclude, unexclude)
-	}, showCrawl)
-}
-
-// updateExclusions reads the list and writes it back, and begins again if someone else has changed it in between.
-func updateExclusions(ctx context.Context, c *client.Client, id string, patch api.CrawlPatch, add, remove []string) (api.Crawl, error) {
-	const maxTries = 100
-	for tries := 1; ; tries++ {
-		current, err := c.Crawl(ctx, id)
-		if err != nil {
-			return current, err
-		}
-		was := current.Scope.Exclude
-		for _, pattern := range remove {
-			if tries == 1 && !slices.Contains(was, pattern) {
-				return current, usageError("--unexclude: the crawl has no pattern %q", pattern)
+		return amend(ctx, args[0], c.Crawl, c.UpdateCrawl, func(old api.Crawl) (p api.CrawlPatch, err error) {
+			p = patch
+			p.MetadataWas, p.Metadata = metadataWas(old.Metadata, p.Metadata), withMetadata(old.Metadata, p.Metadata)
+			if p.Scope.ExcludeWas, p.Scope.Exclude, err = withPatterns(old.Scope.Exclude, exclude, unexclude); err != nil {
+				return p, usageError("--unexclude: the crawl %w", err)
 			}
-		}
-		patch.Scope.ExcludeWas = was
-		patch.Scope.Exclude = append(slices.DeleteFunc(slices.Clone(was), func(pattern string) bool {
-			return slices.Contains(remove, pattern) || slices.Contains(add, pattern)
-		}), add...)
-		changed, err := c.UpdateCrawl(ctx, id, patch)
-		if client.StatusOf(err) != http.StatusConflict || current.State.Ended() || tries == maxTries {
-			return changed, err
-		}
-	}
+			return p, nil
+		})
+	}, showCrawl)
 }
 
 func addVerifyFlag(cmd *cobra.Command, verify **bool) {

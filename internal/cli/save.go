@@ -86,6 +86,9 @@ func linksTo(ctx context.Context, c *client.Client, saved api.Crawl) (links []st
 			"An admin who has looked at them can publish them: fairshare release " + saved.ID}
 	}
 	for _, seed := range saved.Seeds {
+		if crawl.IsBareName(seed) {
+			seed = "https://" + seed
+		}
 		capture, err := c.Capture(ctx, saved.ID, seed)
 		if err != nil {
 			return links, err

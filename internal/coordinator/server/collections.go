@@ -75,6 +75,11 @@ func patchCollection(caller Caller, record *wire.CollectionRecord, patch api.Col
 			return err
 		}
 	}
+	var now crawl.Metadata
+	_ = json.Unmarshal(record.Metadata, &now) // It may have none.
+	if err := checkMetadataWas(patch.MetadataWas, now); err != nil {
+		return err
+	}
 	record.Title, record.Access = *cmp.Or(patch.Title, &record.Title), *cmp.Or(patch.Access, &record.Access)
 	if patch.Metadata != nil {
 		record.Metadata, err = json.Marshal(patch.Metadata)

@@ -53,9 +53,6 @@ func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Seeds = slices.Clone(spec.Seeds)
 	for i, seed := range spec.Seeds {
 		spec.Seeds[i] = crawl.WithoutPassword(seed)
-		if crawl.IsBareName(seed) {
-			spec.Seeds[i] = "https://" + seed
-		}
 	}
 	spec.Posts, spec.Clicks = cmp.Or(spec.Posts, crawl.PostsNone), cmp.Or(spec.Clicks, crawl.ClicksNone)
 	spec = spec.Redacted()

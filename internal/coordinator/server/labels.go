@@ -27,6 +27,9 @@ func (s *Server) PatchCrawl(ctx context.Context, caller Caller, id string, patch
 		}
 	}
 	edit := func(spec *crawl.Spec) error {
+		if err := checkMetadataWas(patch.MetadataWas, spec.Metadata); err != nil {
+			return err
+		}
 		if was := patch.Scope.ExcludeWas; was != nil && !slices.Equal(was, spec.Scope.Exclude) {
 			return fmt.Errorf("%w: scope.exclude is no longer what exclude_was says", ledger.ErrConflict)
 		} else if patch.Collection.Sent && spec.Collection != from && !caller.is(admin) { // It may have been published meanwhile.

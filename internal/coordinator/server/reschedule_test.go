@@ -3,6 +3,8 @@ package server_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
 func TestAChangeOfAScheduleLeavesWhatItDoesNotName(t *testing.T) {
@@ -66,4 +68,18 @@ func TestAChangeOfAScheduleLeavesWhatItDoesNotName(t *testing.T) {
 	curator.want(403, patch, `{"crawl": {"name": "B"}}`)
 	owner.want(200, patch, `{"keep_days": null}`).has(t, `{"keep_days": null}`)
 	operator.as(cluster.Tenant(t, "neighbour")).want(404, patch, `{"paused": true}`)
+}
+
+func TestMetadataThatHasChangedSinceItWasReadIsNotReplaced(t *testing.T) {
+	_, operator := start(t)
+	made := func(what, body string) string {
+		return operator.want(201, "POST /v1/"+what, body).Header.Get("Location")
+	}
+	ended := made("crawls", `{"seeds": ["`+localtest.Seed("a.test", 100_000)+`"]}`)
+	operator.want(200, "POST "+ended+"/cancel", "")
+	for _, path := range []string{ended, made("collections", `{"name": "news"}`)} {
+		operator.want(200, "PATCH "+path, `{"metadata": {"title": "A"}, "metadata_was": {}}`)
+		operator.want(409, "PATCH "+path, `{"metadata": {"rights": "B"}, "metadata_was": {}}`)
+		operator.want(200, "PATCH "+path, `{"metadata": {}, "metadata_was": {"title": ["A"]}}`)
+	}
 }

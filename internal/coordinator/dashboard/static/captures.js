@@ -90,8 +90,10 @@ export function findCard({ index, tenant, actionsOf, lacks }) {
 }
 
 // frontPage is where a replay begins, if a crawl has only one such place.
-export function frontPage({ retry, seeds, seed_count, seed_saved, files }) {
-  return retry ? retry.seeds?.length === 1 && retry.seeds[0] : !files && seed_saved && seed_count === 1 && seeds[0];
+export async function frontPage({ id, retry, seeds, seed_count, seed_saved, files }) {
+  const seed = retry ? retry.seeds?.length === 1 && retry.seeds[0] : !files && seed_saved && seed_count === 1 && seeds[0];
+  if (!seed || seed === withScheme(seed)) return seed;
+  return (await lookUp(indexOfCrawl(id), undefined, { url: withScheme(seed), matchType: "exact", sort: "reverse" }))[0]?.url; // It may have only http.
 }
 
 function whyNoCitation(crawl, collection) {
@@ -104,8 +106,8 @@ function whyNoCitation(crawl, collection) {
 
 export async function share(me, crawl, collection) {
   const why = whyNoCitation(crawl, collection);
-  const [seed] = why || crawl.import ? [] : await lookUp(indexOfCrawl(crawl.id), undefined, { url: (crawl.retry?.seeds ?? crawl.seeds)[0], matchType: "exact", sort: "reverse" });
-  const replay = me.replay_url && await replayLink(me, crawl.id, { url: frontPage(crawl) }).catch(() => null);
+  const [seed] = why || crawl.import ? [] : await lookUp(indexOfCrawl(crawl.id), undefined, { url: withScheme((crawl.retry?.seeds ?? crawl.seeds)[0]), matchType: "exact", sort: "reverse" });
+  const replay = me.replay_url && await replayLink(me, crawl.id, { url: await frontPage(crawl) }).catch(() => null);
   const passing = replay || await call("POST", path`/v1/crawls/${crawl.id}/download-link?format=wacz&originals=true`);
   dialog({ title: "Share this crawl", verb: "Done" },
     why ? h("p", {}, why) : [seed && citationField(collection, seed), h("p", { class: "hint" }, "“Find a URL” has such a link for each of its pages.")],

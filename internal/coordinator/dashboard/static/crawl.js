@@ -47,7 +47,7 @@ export function crawlPage(main, { me, id, signal }) {
     resume: act(() => order("POST", `${url}/resume`)),
     verify: act(() => order("POST", `${url}/verify`)),
     download: act(() => download(id, "warc")),
-    view: act(() => view(me, id, { url: frontPage(crawl) })),
+    view: act(async () => view(me, id, { url: await frontPage(crawl) })),
     share: act(() => share(me, crawl, collection)),
     schedule: act(() => scheduleCrawl(crawl, me)),
     edit: () => editCrawl(crawl, me, refresh),

@@ -19,11 +19,11 @@ const kinds = {
   },
   number: {
     control(setting, value, { me: { limits } }) {
-      const { path, unit, none, unsaid, min, max, floor, ceiling } = setting;
+      const { path, unit, none, min, max, floor, ceiling } = setting;
       const least = limits[floor] ?? min;
       const shown = value === null ? null : scaled(Math.max(value, least), setting);
       return h("input", {
-        type: "number", name: path, value: unsaid ? null : shown, placeholder: unsaid ? shown : none, required: !none && !unsaid,
+        type: "number", name: path, value: shown, placeholder: none, required: !none,
         min: unit && !floor ? 0 : scaled(least, setting), max: limits[ceiling] ?? max, step: unit && "any",
       });
     },
@@ -93,7 +93,7 @@ function put(body, path, value) {
 
 // copyOf returns a request for a crawl with the same settings, apart from its seeds and its secrets.
 export function copyOf(crawl) {
-  const body = {};
+  const body = { metadata: crawl.metadata };
   for (const setting of Object.values(settings)) {
     const value = valueOf(crawl, setting);
     if (!setting.secret && (value !== (setting.usual ?? null) || "absent" in setting || ["number", "check"].includes(setting.kind))) put(body, setting.path, value);
@@ -136,17 +136,23 @@ export function settingFields(crawl, context, offers = () => true) {
   ];
 
   // changes lays what the user has changed over a request. The rest is the API's to choose, or someone else may have set it meanwhile.
-  async function changes(body = {}) {
+  // A new crawl also gets the numbers that are shown higher than they were, for the tenant's limits.
+  async function changes(body = {}, { isNew } = {}) {
     for (const setting of Object.values(settings)) {
       const { control, first } = shown.get(setting) ?? {};
-      if (!control || stateOf(control) === first) continue;
+      const isRaised = isNew && valueOf(crawl, setting) < (context.me.limits[setting.floor] ?? -1);
+      if (!control || (stateOf(control) === first && !isRaised)) continue;
       if (setting.path.startsWith("only_new.") && !control.form.elements.only_new.checked) continue;
-      if (setting.path === "politeness.delay_ms") delete body.politeness?.embed_delay_ms;
       try {
         put(body, setting.path, await kinds[setting.kind].read(control, setting, context));
       } catch (problem) {
         throw wrong(setting.path, problem.message);
       }
+    }
+    const rest = settings["politeness.embed_delay_ms"];
+    const { control, first } = shown.get(rest) ?? {};
+    if (control && control.value === first && body.politeness?.delay_ms !== undefined) { // A delay that is sent alone would set both.
+      put(body, rest.path, Math.min(kinds.number.read(control, rest), body.politeness.delay_ms));
     }
     return body;
   }

@@ -24,7 +24,7 @@ export function metadataFields(metadata) {
       edited[elements[i]] = (i === 0 ? [value] : value.split("\n")).map((text) => text.trim()).filter(Boolean);
       if (edited[elements[i]].length === 0) delete edited[elements[i]];
     }
-    return controls.some(({ value, defaultValue }) => value !== defaultValue) ? { metadata: edited } : {};
+    return controls.some(({ value, defaultValue }) => value !== defaultValue) ? { metadata: edited, metadata_was: metadata ?? {} } : {};
   }
   const hint = h("p", { class: "hint" }, "Put each subject or name on a line of its own.");
   return { fields: [description, row(others.splice(0, common.length - 1)), hint, more("More of Dublin Core", row(others))], changes };

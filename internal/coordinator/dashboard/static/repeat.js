@@ -20,14 +20,21 @@ const rhythms = {
 };
 const isWhole = (rhythm) => rhythm.split(" ").length === 5;
 
-function parse(cron) {
-  const [, minute, hour, days] = /^(\d+) (\d+) (.*)$/.exec(cron) ?? [];
-  return rhythms[days] ? { rhythm: days, time: `${hour.padStart(2, "0")}:${minute.padStart(2, "0")}` } : { rhythm: rhythms[cron] && cron };
+const shorthands = {
+  "@HOURLY": "0 * * * *", "@DAILY": "0 0 * * *", "@MIDNIGHT": "0 0 * * *", "@WEEKLY": "0 0 * * SUN", "@MONTHLY": "0 0 1 * *", "@YEARLY": "0 0 1 1 *", "@ANNUALLY": "0 0 1 1 *",
+};
+
+// parse returns a line's rhythm if that is one of ours, and its time of day if it has only one.
+function parse(line) {
+  const plain = line.trim().toUpperCase().replace(/\s+/g, " ");
+  const cron = shorthands[plain] ?? plain.replace(/(?<= )[0-6]$/, (day) => weekdays[day].slice(0, 3).toUpperCase());
+  const [, minute, hour, rhythm = cron] = /^(\d+) (\d+) (.*)$/.exec(cron) ?? [];
+  return { rhythm: rhythms[rhythm] && rhythm, time: hour && `${hour.padStart(2, "0")}:${minute.padStart(2, "0")}` };
 }
 
 export function cronInWords(cron) {
   const { rhythm, time } = parse(cron);
-  return time ? `${rhythms[rhythm]} at ${time}` : rhythms[rhythm] ?? cron;
+  return rhythm && time ? `${rhythms[rhythm]} at ${time}` : rhythms[rhythm] ?? cron;
 }
 
 function timeFields({ cron: line, timezone = Intl.DateTimeFormat().resolvedOptions().timeZone }) {
@@ -66,13 +73,17 @@ function scheduleDialog({ title, schedule, base, seeds: known, context, layout, 
   async function submit(read) {
     if (read.checked("only_new") && !read.text("collection")) throw wrong("collection", "Choose one, in which each run can see what is new.");
     const body = schedule.id ? read.changes(readOwn) : readOwn(read);
-    const crawl = { ...((!schedule.id || seeds.changed()) && await seeds.request()), ...(await crawlFields.changes(schedule.id ? {} : structuredClone(schedule.crawl))) };
+    const crawl = { ...((!schedule.id || seeds.changed()) && await seeds.request()), ...(await crawlFields.changes(schedule.id ? {} : structuredClone(schedule.crawl), { isNew: !schedule.id })) };
     if ("dedup" in body || "collection" in crawl) {
       const [wanted, collection] = [read.checked("dedup"), read.text("collection")];
       body.dedup = wanted && !collection;
       crawl.dedup_against = wanted ? (collection ? "collection" : base ?? "") : "";
     }
     if (Object.keys(crawl).length > 0) body.crawl = crawl;
+    if (schedule.id && body.crawl) {
+      const { seeds: urls, scope } = schedule.crawl;
+      body.crawl_was = { seeds: seeds.changed() ? urls : undefined, include: crawl.scope?.include && scope.include, exclude: crawl.scope?.exclude && scope.exclude };
+    }
     done(await (schedule.id ? order("PATCH", path`/v1/schedules/${schedule.id}`, { body, tenant }) : create("/v1/schedules", { body, tenant })));
   }
 

@@ -31,7 +31,8 @@ export async function seedsOf(crawl) {
   let urls = crawl.seeds;
   if (crawl.seed_count > urls.length && crawl.seed_count <= mostRecovered) {
     const report = await call("GET", path`/v1/crawls/${crawl.id}/report` + (crawl.seed_count <= 1000 ? "?top=1000" : ""), { timeoutMs: 120_000 });
-    urls = [...new Set([...urls, ...report.seeds.map(({ name }) => name).filter((name) => /^https?:/.test(name))])];
+    const given = new Set(urls.map((url) => url.replace(/\/$/, ""))); // The report adds a scheme to those that have none.
+    urls = [...new Set([...urls, ...report.seeds.map(({ name }) => name).filter((name) => /^https?:/.test(name) && !given.has(name.replace(/^https?:\/\/|\/$/g, "")))])];
   }
   return { urls, lacking: Math.max(crawl.seed_count - urls.length, 0) };
 }

@@ -33,9 +33,7 @@ export const settings = Object.fromEntries([
     "Or the word collection. If you delete an earlier crawl, the pages that this one needs stay."],
 
   ["politeness.delay_ms", "Seconds between pages", rest(1000)],
-  // It is empty until the user chooses, since a delay that is sent alone sets both.
-  ["politeness.embed_delay_ms", "Shortest rest, in seconds", { ...rest(30), unsaid: true },
-    "After a quick image or script. If you change only the seconds between pages, those apply here too."],
+  ["politeness.embed_delay_ms", "Shortest rest, in seconds", rest(30), "After a quick image or script. It is at most the seconds between pages."],
   ["politeness.connections", "Connections to each host", number({ usual: 1, max: 64, ceiling: "max_connections", live: true })],
   ["politeness.robots", "robots.txt", choice({ obey: "Obey it", links: "Obey it, except for images, styles and scripts", ignore: "Ignore it" },
     { bold: ["links", "ignore"], leave: "may_ignore_robots", live: true })],

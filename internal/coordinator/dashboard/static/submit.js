@@ -30,6 +30,7 @@ export async function newCrawlPage(main, { me, query, signal }) {
   let start = { crawl: { collection: query.get("collection") }, context: { me, tenant: (me.operator && query.get("tenant")) || undefined } };
   try {
     if (query.has("like")) start = await like(await call("GET", path`/v1/crawls/${query.get("like")}`), me);
+    else start.context.me = await call("GET", "/v1/me", { tenant: start.context.tenant }); // Its limits may have changed.
   } catch (problem) {
     return signal.aborted || render(main, failure(problem));
   }
@@ -38,7 +39,7 @@ export async function newCrawlPage(main, { me, query, signal }) {
   const seeds = seedFields(start.seeds, start.context, query.getAll("add"));
   const { fields, others, changes } = settingFields(crawl, start.context);
   async function submit() {
-    const body = { ...(await seeds.request()), ...(await changes(crawl.id ? copyOf(crawl) : { collection: crawl.collection ?? undefined })) };
+    const body = { ...(await seeds.request()), ...(await changes(crawl.id ? copyOf(crawl) : { collection: crawl.collection ?? undefined }, { isNew: true })) };
     goTo(await create("/v1/crawls", { body, tenant: start.context.tenant }));
   }
   render(main, h("div", { class: "narrow" }, heading(crawl.id ? "Crawl again" : "New crawl"), h("div", { class: "card" }, form(submit,
@@ -57,7 +58,7 @@ export function editCrawl(crawl, me, changed) {
 
 export function retryCrawl(crawl, me) {
   const { others, changes } = settingFields(crawl, { me }, isLive);
-  const submit = async () => goTo(await create(path`/v1/crawls/${crawl.id}/retry`, { body: await changes(), timeoutMs: 600_000 }));
+  const submit = async () => goTo(await create(path`/v1/crawls/${crawl.id}/retry`, { body: await changes({}, { isNew: true }), timeoutMs: 600_000 }));
   dialog({ title: "Retry what went wrong?", verb: "Start the retry", submit },
     h("p", {}, "A new crawl with these settings fetches the URLs that failed, were cut short, or met a server that was failing or too busy, and the pages that only they link to."),
     others());

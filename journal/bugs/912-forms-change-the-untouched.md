@@ -1,0 +1,16 @@
+# 912. Forms change what the user did not touch
+
+Status: partly mended
+Still wrong: *Crawl again…* and *Schedule* can still put `https://` before a seed without a scheme if it lay in a seed list or was added later.
+
+**Found by** an independent check of the dashboard.
+
+**Showed as** a site with only http that dropped out of a schedule, a colleague's lost description or seeds, a shortest rest and a time of day that changed by themselves, and a form that was refused for a value that it did not show.
+
+**Cause.** The API showed seeds with `https://` added, and forms sent that back. Metadata and lists are replaced as a whole, and nothing noticed a change in between. A delay that is sent alone sets both rests. The form knew only its own spelling of cron lines.
+
+**Fix.** Seeds are shown as given. Forms and commands send what they read, as `metadata_was` or `crawl_was`; on 409 a form says so, and a command begins again. Forms send the rests that they show, and read shorthands and numbered days in cron lines.
+
+**Cost.** A program that reads `seeds` may meet one without a scheme. Two edits of different elements conflict in the dashboard.
+
+**Test.** Those of `untouched_test.go` in `internal/coordinator/dashboard`, and `TestMetadataThatHasChangedSinceItWasReadIsNotReplaced` in `internal/coordinator/server`.
