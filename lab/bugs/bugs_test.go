@@ -1,0 +1,95 @@
+package bugs
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+const scriptTimeout = 4 * time.Minute
+
+var verdictLine = regexp.MustCompile(`(?m)^(OK|FAULT): .*`)
+
+func scripts(t *testing.T) []string {
+	paths, err := filepath.Glob("scripts/*/[0-9]*.py")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d scripts: %v", len(paths), err)
+	}
+	return paths
+}
+
+func numberOf(path string) string {
+	number, _, _ := strings.Cut(filepath.Base(path), "-")
+	return number
+}
+
+// The scripts run on a real clock, so any one may fail to tell. If most do, their set-up is broken.
+func TestOpenBugs(t *testing.T) {
+	if os.Getenv("FAIRSHARE_TEST_BUGS") == "" {
+		t.Skip("needs root and FAIRSHARE_TEST_BUGS=1")
+	}
+	program := filepath.Join(t.TempDir(), "fairshare")
+	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/fairshare").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	all, undecided := scripts(t), new(atomic.Int64)
+	t.Cleanup(func() {
+		if n := int(undecided.Load()); n > len(all)/2 {
+			t.Errorf("%d of %d scripts gave no verdict", n, len(all))
+		}
+	})
+	for _, script := range all {
+		t.Run(filepath.Base(script), func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+			defer cancel()
+			run := exec.CommandContext(ctx, "python3", "-B", script, "--bin", program)
+			run.WaitDelay = time.Second
+			output, err := run.CombinedOutput()
+			switch verdict := string(verdictLine.Find(output)); {
+			case verdict == "":
+				undecided.Add(1)
+				t.Logf("no verdict (%v): %s", err, output[max(0, len(output)-300):])
+			case strings.HasPrefix(verdict, "OK"):
+				t.Log("it did not show:", verdict)
+			default:
+				knownbug.MayShow(t, numberOf(script), errors.New(verdict))
+			}
+		})
+	}
+}
+
+func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries, _ := filepath.Glob("../../journal/bugs/[0-9]*.md")
+	status, open := regexp.MustCompile(`(?m)^Status: (mended|refuted|open|partly mended)`), map[string]bool{}
+	for _, entry := range entries {
+		text, err := os.ReadFile(entry)
+		found := status.FindStringSubmatch(string(text))
+		if found == nil {
+			t.Fatalf("%s has no status: %v", entry, err)
+		}
+		isOpen := found[1] == "open" || found[1] == "partly mended"
+		if listed := strings.Contains(string(readme), "(journal/bugs/"+filepath.Base(entry)+")"); listed != isOpen {
+			t.Errorf("%s is %s; in the README: %v", entry, found[1], listed)
+		}
+		open[numberOf(entry)] = open[numberOf(entry)] || isOpen
+	}
+	for _, script := range scripts(t) {
+		if !open[numberOf(script)] {
+			t.Errorf("%s belongs to no open bug", script)
+		}
+	}
+}
