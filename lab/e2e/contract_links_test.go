@@ -85,7 +85,7 @@ func nofollowAndKnownTraps(u user) {
 	j := u.submit(seed, hasty)
 	j.finishes(host, always, 0)
 	j.get("/report").has(u.T, "skips", "map[known_trap:2 nofollow:2]")
-	j.get("").has(u.T, "warnings.0.code", "nofollow", "warnings.0.count", 2, "warnings.1.code", "trap_suspected", "warnings.1.count", 2)
+	j.get("").has(u.T, "warnings.0.code", "trap_suspected", "warnings.0.count", 2, "warnings.1.code", "nofollow", "warnings.1.count", 2)
 
 	j = u.submit(seed+"meta", hasty)
 	j.finishes(host, "/meta /i", 0)
