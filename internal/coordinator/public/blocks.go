@@ -78,7 +78,7 @@ func (r rule) spans(stamp string) bool { return stamp >= r.from && stamp[:len(r.
 
 func (r rule) fits(s spelling) bool {
 	for i, wanted := range r.parameters {
-		if i < len(r.parameters)-1 {
+		if i < len(r.parameters)-1 && wanted != "" { // A spelling has no empty parameters.
 			wanted += "&"
 		}
 		if !strings.Contains("&"+s.query+"&", "&"+wanted) {
