@@ -1,7 +1,6 @@
 # 107. Repeats revive a seed list, leave a second import, or get 422
 
-Status: partly mended
-Still wrong: A repeated move of a crawl that has a retry gets 422 if the crawl has been moved again since.
+Status: mended
 
 **Found by** an independent check that recorded clients' calls among faults.
 

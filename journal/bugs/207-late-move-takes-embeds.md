@@ -1,0 +1,14 @@
+# 207. A pause during a move loses pictures
+
+Status: partly mended
+Still wrong: A pause during a move may leave articles without their pictures. It is a race, and its fix is not yet shown to hold.
+
+**Found by** an independent check of collections and schedules.
+
+**Showed as** follows. A pause during a move leaves articles without pictures. It is a race, so one pass proves little.
+
+**Cause.** The docstring of each of its scripts names the code.
+
+**Fix.** A crawl that leaves a collection is unlisted whole, and exactly what others need is listed again.
+
+**Test.** Its script in `lab/bugs` is expected to fail.
