@@ -314,11 +314,32 @@ func (j *judge) judgeStoreAway() {
 				slices.ContainsFunc(j.Faults, func(f *Fault) bool { return f.T0 < call.T1 && f.T1 > call.T0-15 && !harmless(f) }) {
 				continue
 			}
-			inForce := call.Whole && call.Status == 503 && strings.Contains(call.Text, "urn:fairshare:problem:unconfirmed")
-			if call.Op != "get" && call.T0 < away.T0+5 { // Its effect does not wait, but its answer gives a silent store 4 s.
-				within += 3
+			inForce := call.Op != "get" && call.Whole && call.Status == 503 && strings.Contains(call.Text, "urn:fairshare:problem:unconfirmed")
+			if inForce {
+				j.judgeInForce(call, min(call.T1, call.T0+within), away.T1)
+				if call.T0 < away.T0+5 { // Its effect does not wait, but its answer gives a silent store 4 s.
+					within += 3
+				}
 			}
 			j.check(78, (call.definite() || inForce) && call.T1-call.T0 < within, "during %s, %v of %s got %d %s %s", away.Name, call, call.Path, call.Status, call.Err, call.Text)
+		}
+	}
+}
+
+// judgeInForce requires the reads in [from, to] to show an unconfirmed suspend or cancel. judgeStarts sees to a submission.
+func (j *judge) judgeInForce(call *Call, from, to float64) {
+	c := j.lives[call.Crawl]
+	if c == nil || call.Op == "submit" {
+		return
+	}
+	for _, w := range c.writes["state"] {
+		if w.group > call.Group {
+			to = min(to, w.T0)
+		}
+	}
+	for _, r := range c.reads {
+		if r.T0 > from && r.T1 < to {
+			j.check(78, r.State == call.Sets["state"] || r.State == "finished", "%v was in force by %.3f, but %v is %s in %v", call, from, c, r.State, r.Call)
 		}
 	}
 }
