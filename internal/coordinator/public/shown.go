@@ -6,11 +6,9 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
-	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -24,10 +22,10 @@ func (r *request) exists(c *collection.Capture) (bool, error) {
 	return err == nil && (!signedIn || r.cfg.Ledger.IsReleased(c.Crawl)), err
 }
 
-// wasSignedIn reads the record of a crawl that is older than its collection. Releases from before
+// wasSignedIn reads the record of a crawl that is older than its collection, by their ids. Releases from before
 // collections left passwords in seeds and URLs, and an index may have taken such a crawl for a plain one.
 func (r *request) wasSignedIn(c *collection.Capture) (bool, error) {
-	if is := c.Secret || weburl.Userinfo(c.URL) != ""; is || c.Crawl >= catalog.FirstID(time.Unix(0, r.collection.Created)) {
+	if is := c.Secret || weburl.Userinfo(c.URL) != ""; is || c.Crawl >= r.collection.GetId() {
 		return is, nil
 	} else if is, known := r.signedIn.Get(c.Crawl).(bool); known {
 		return is, nil
