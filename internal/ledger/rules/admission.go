@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -28,9 +29,10 @@ const (
 	SafeRunning = 100
 )
 
+// maxRunning is never more than the workers would take, or crawls would run without one, and a full cluster make no room for other tenants.
 func (s *State) maxRunning() int {
 	if s.config.MaxRunning > 0 {
-		return s.config.MaxRunning
+		return cmp.Or(min(s.config.MaxRunning, s.mostHeld), s.config.MaxRunning)
 	}
 	return s.room
 }

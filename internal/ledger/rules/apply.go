@@ -351,7 +351,7 @@ func (s *State) recountWorkers() {
 		}
 		return cmp.Or(cmp.Compare(b.Serial, a.Serial), strings.Compare(a.Lease.Id, b.Lease.Id))
 	})
-	s.workers, s.slots, s.room = s.workers[:0], 0, 0
+	s.workers, s.slots, s.room, s.mostHeld = s.workers[:0], 0, 0, 0
 	for i, l := range all {
 		l.replaced = i > 0 && all[i-1].Lease.Name == l.Lease.Name
 		if !l.replaced {
@@ -360,6 +360,7 @@ func (s *State) recountWorkers() {
 		if l.usable() {
 			s.slots += int(l.Lease.Slots)
 			s.room += roomOf(l.Lease)
+			s.mostHeld += mostHeldBy(l.Lease)
 		}
 	}
 	s.leasesChanged.Fire()

@@ -93,9 +93,17 @@ func (t *Tx) hasRoom(l *leaseState) bool {
 	if h := t.holdings[l.Lease.Id]; h != nil {
 		held += len(h.crawls)
 	}
-	hasMemory := l.Lease.MaxCrawls == 0 || held < int(l.Lease.MaxCrawls)*3/2
+	hasMemory := held < mostHeldBy(l.Lease)
 	hasSlots := t.config.MaxRunning > 0 || held < 2*int(l.Lease.Slots)*crawlsPerSlot // An operator may want more crawls to a slot.
 	return hasMemory && hasSlots
+}
+
+// mostHeldBy is how many partitions a worker's memory allows.
+func mostHeldBy(l *wire.Lease) int {
+	if l.MaxCrawls == 0 {
+		return math.MaxInt32
+	}
+	return int(l.MaxCrawls) * 3 / 2
 }
 
 func (t *Tx) notePlaced(l *leaseState, giant bool, n int) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestTheFirstWorkerToReturnTakesOnlyWhatItHasRoomFor(t *testing.T) {
@@ -25,5 +26,19 @@ func TestTheFirstWorkerToReturnTakesOnlyWhatItHasRoomFor(t *testing.T) {
 		if b.adoptOrphans(); len(b.Orphans()) != want {
 			t.Errorf("%d crawls wait beside %d workers, want %d", len(b.Orphans()), i+1, want)
 		}
+	}
+}
+
+func TestNoCrawlIsAdmittedThatNoWorkerHasTheMemoryFor(t *testing.T) {
+	b := newBook(t, 1000)
+	b.do(func(t *rules.Tx) {
+		_, err := t.Renew(&wire.RenewRequest{Lease: &wire.Lease{Id: "a", Name: "a", Slots: 8, MaxCrawls: 80}, First: true})
+		b.check(err)
+	})
+	for range 130 {
+		b.submit("tenant")
+	}
+	if orphans := len(b.Orphans()); orphans > 0 {
+		t.Errorf("%d crawls run without a worker", orphans)
 	}
 }

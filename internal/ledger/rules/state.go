@@ -74,6 +74,7 @@ type State struct {
 	workers  []*leaseState          // the newest lease of each worker's name, by name
 	slots    int                    // of the workers' usable leases
 	room     int                    // for crawls, on those
+	mostHeld int                    // crawls that the memory of those allows
 
 	requestsByAge map[string]map[string]struct{} // their digests, by ageOf
 
