@@ -40,9 +40,10 @@ func (t *Tx) editGuest(id, tenant string, edit func(*wire.Guest)) {
 	proto.Merge(g, old)
 	edit(g)
 	maps.DeleteFunc(g.Members, func(collection string, _ *wire.Member) bool { return t.collections.byID[collection] == nil })
-	if g.Doubted || len(g.Members) > 0 && !proto.Equal(g, old) { // A doubt is written even if there is one, since that may be about to be settled.
+	matters := len(g.Members) > 0 || g.Left != 0      // A running crawl may yet come to need one that has left.
+	if g.Doubted || matters && !proto.Equal(g, old) { // A doubt is written even if there is one, since that may be about to be settled.
 		t.put(keyGuest+id, g)
-	} else if len(g.Members) == 0 && old != nil {
+	} else if !matters && old != nil {
 		t.delete(keyGuest + id)
 	}
 }
