@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** Embeds with unique URLs stay.
 
-**Test.** The scripts that showed it pass. It has no Go test yet.
+**Test.** The scripts that showed it pass. `TestACaptureStandsOnlyForOneThatIsNoBetter` in `internal/archive/index` covers only the order.

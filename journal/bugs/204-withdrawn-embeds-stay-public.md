@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** Needed embeds are missing until they are listed again.
 
-**Test.** The scripts that showed it pass. It has no Go test yet.
+**Test.** `TestARunThatLeavesWhileAnotherRunsLeavesExactlyWhatThatNeeds` in `internal/faulttest`.

@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** `index.Worth` is the one order of captures, which pruning, `only_new` and the downloads of retries ask.
 
-**Test.** The scripts that showed it pass. It has no Go test yet.
+**Test.** The scripts that showed it pass. `TestACaptureStandsOnlyForOneThatIsNoBetter` in `internal/archive/index` covers only the order.
