@@ -48,6 +48,8 @@ func CheckPatterns(texts []string) (int, error) {
 		if textBytes > maxListBytes {
 			return i, fmt.Errorf("the patterns together are longer than %d bytes, where <, >, & and control characters count as six", maxListBytes)
 		}
+	}
+	for i, text := range texts {
 		n, err := CheckPattern(text, maxListInstructions-instructions)
 		if err != nil {
 			return i, err
