@@ -1,7 +1,7 @@
 # 201. A bad capture counts as good
 
 Status: partly mended
-Still wrong: `only_new` does not ask again for a page whose capture is known to be lost.
+Still wrong: `only_new` does not ask again for a page whose capture is known to be lost, or is a soft 404.
 
 **Found by** an independent check of collections and schedules.
 

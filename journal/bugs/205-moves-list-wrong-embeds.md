@@ -12,3 +12,5 @@ Still wrong: A page can lose its picture when a later run moves, and an import i
 **Fix.** A crawl that leaves a collection is unlisted whole, and exactly what others need is listed again.
 
 **Test.** Its script in `lab/bugs` is expected to fail.
+
+Ranges of embeds that format 8 has widened stay wide, and the mending of its listings at the upgrade is untested.

@@ -11,3 +11,5 @@ Status: mended
 **Fix.** Blocks cover more spellings and imported revisits, and resolve the archive's own links.
 
 **Test.** The scripts that showed it pass. It has no Go test yet.
+
+Blocks of the archive's own links are untested.

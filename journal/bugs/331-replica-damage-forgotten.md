@@ -12,3 +12,5 @@ Still wrong: A failed repair of the replica is forgotten until the next check, a
 **Fix.** None has been tried yet.
 
 **Test.** Its script in `lab/bugs` is expected to fail.
+
+The script has passed once since 301 was mended, which may have mended this too.

@@ -12,3 +12,5 @@ Still wrong: A new leader shows the replica's lag as 0 while the replica is stil
 **Fix.** None has been tried yet.
 
 **Test.** Its script in `lab/bugs` is expected to fail.
+
+The script has passed once since 301 was mended, which may have mended this too.

@@ -10,3 +10,5 @@ Still wrong: If a seed's script forwards to another host or folder, the crawl sa
 **Cause.** Those fixes made each of a script's navigations a plain link, also one that every visitor takes.
 
 **Fix.** None has been tried yet.
+
+[A patch](../experiments/follow-a-seeds-script.patch) has a fix that has not been through the whole of CI.

@@ -1,7 +1,7 @@
 # 708. After a restart the first worker takes all crawls
 
 Status: partly mended
-Still wrong: After all workers have restarted, many crawls may fall short of their shares for minutes.
+Still wrong: After all workers have restarted, many crawls may fall short of their shares for minutes if cores are busy.
 
 **Found by** an independent check of the isolation between tenants.
 

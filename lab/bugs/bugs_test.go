@@ -2,7 +2,6 @@ package bugs
 
 import (
 	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,8 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const scriptTimeout = 4 * time.Minute
@@ -61,8 +58,10 @@ func TestOpenBugs(t *testing.T) {
 				t.Logf("no verdict (%v): %s", err, output[max(0, len(output)-300):])
 			case strings.HasPrefix(verdict, "OK"):
 				t.Log("it did not show:", verdict)
+			case os.Getenv("FAIRSHARE_KNOWN_BUGS") == "fail": // as in package knownbug, which the lab may not import
+				t.Error(verdict)
 			default:
-				knownbug.MayShow(t, numberOf(script), errors.New(verdict))
+				t.Log("expected failure:", verdict)
 			}
 		})
 	}
