@@ -116,12 +116,17 @@ func TestAPrefixHoldsAllOfAClustersObjects(t *testing.T) {
 }
 
 func TestAStoreThatThrottlesAThirdOfAllRequestsFailsNoCall(t *testing.T) {
+	throttleAThird(t, http.StatusServiceUnavailable, "SlowDown")
+	throttleAThird(t, http.StatusTooManyRequests, "TooManyRequests")
+}
+
+func throttleAThird(t *testing.T, status int, code string) {
 	synctest.Test(t, func(t *testing.T) {
 		var requests atomic.Int64
 		s, _ := scripted(t, func(r *http.Request) (*http.Response, error) {
 			switch n := requests.Add(1); {
 			case n > 20 && xxh3.HashString(fmt.Sprint(n))%3 == 0:
-				return refuse(http.StatusServiceUnavailable, "SlowDown")
+				return refuse(status, code)
 			case strings.HasSuffix(r.URL.Path, noClaim):
 				return refuse(http.StatusNotFound, "NoSuchKey")
 			}

@@ -1,13 +1,16 @@
 package store
 
-// Amazon answers SlowDown to a part of all requests while it makes room for a busy prefix. Such a gateway is neither broken nor
+// Amazon answers SlowDown to a part of all requests while it makes room for a busy prefix, and MinIO 429. Such a gateway is neither broken nor
 // another store, so the request waits and is sent again, outside the budget of gateways.go. The wait is what slows the node down.
 
 import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -23,7 +26,10 @@ const (
 var errBacklog = errors.New("the gateway has yet to answer on the last new connection")
 
 // IsThrottled reports whether the store has more requests than it can serve.
-func IsThrottled(err error) bool { return errorCode(err) == "SlowDown" || errors.Is(err, errBacklog) }
+func IsThrottled(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.Code == "SlowDown" || response.StatusCode == http.StatusTooManyRequests || errors.Is(err, errBacklog)
+}
 
 // awaitProof notes that a new connection waits for its proof. While that is overdue no other is opened, and requests make do with
 // those that there are. Each try would add two connections, and a gateway that does nothing but accept them never catches up.

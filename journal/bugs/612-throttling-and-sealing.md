@@ -1,7 +1,6 @@
 # 612. MinIO's throttling stalls saving, and sealing sticks to a bad worker
 
-Status: open
-Still wrong: A MinIO that answers 429 all but stops saving, and a worker without the store delays sealing for minutes.
+Status: mended
 
 **Found by** independent checks of the stores and of the record of requests.
 
@@ -9,4 +8,8 @@ Still wrong: A MinIO that answers 429 all but stops saving, and a worker without
 
 **Cause.** `IsThrottled` knows only `SlowDown`. Jobs go by CPU load alone.
 
-**Fix.** None has been tried yet.
+**Fix.** Any 429 is throttling. A barred worker loses its jobs of sealing, and gets no more.
+
+**Cost.** A worker that is barred for its disk or the web seals nothing either.
+
+**Test.** `TestAStoreThatThrottlesAThirdOfAllRequestsFailsNoCall` in `internal/store`, and `TestABarredWorkerLosesItsJobAndGetsNoOther` in `internal/coordinator/upkeep`.

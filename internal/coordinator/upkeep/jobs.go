@@ -45,6 +45,7 @@ type jobs struct {
 	running map[runner]*backlog
 	idle    []*waiter            // empty unless due is
 	failed  map[string]time.Time // by crawl: when a job last did
+	barred  map[string]bool      // by lease
 }
 
 // A runner is one of the goroutines with which a worker does jobs.
@@ -106,18 +107,23 @@ func (j *jobs) plan(ctx context.Context) error {
 	return j.cfg.Term.DropLogs(ctx, j.review(began, roots))
 }
 
-// releaseLost ends the jobs of workers that have gone.
+// releaseLost ends the jobs of workers that have gone or are barred. The latter have no crawls, and so would get every job.
 func (j *jobs) releaseLost(leases []*wire.LeaseRecord) {
-	live := make(map[string]bool, len(leases))
+	live, barred := make(map[string]bool, len(leases)), map[string]bool{}
 	for _, record := range leases {
-		live[record.Lease.Id] = true
+		if record.Barred {
+			barred[record.Lease.Id] = true
+		} else {
+			live[record.Lease.Id] = true
+		}
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.barred = barred
 	j.idle = slices.DeleteFunc(j.idle, func(w *waiter) bool { return !live[w.lease] })
 	for r := range j.running {
 		if !live[r.lease] {
-			j.endLocked(r, "its worker's lease has ended")
+			j.endLocked(r, "its worker has gone, or is barred")
 		}
 	}
 }
@@ -236,9 +242,11 @@ func (j *jobs) take(ctx context.Context, request *wire.WorkRequest) *wire.Job {
 	w := &waiter{runner: runner{request.Lease, request.Runner}, load: request.CpuLoad, job: make(chan *wire.Job, 1)}
 	j.mu.Lock()
 	j.endLocked(w.runner, request.Failure)
-	if len(j.due) > 0 {
+	switch {
+	case j.barred[w.lease]:
+	case len(j.due) > 0:
 		w.job <- j.startLocked(w.runner)
-	} else {
+	default:
 		j.idle = append(j.idle, w)
 	}
 	j.mu.Unlock()

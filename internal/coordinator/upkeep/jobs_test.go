@@ -3,6 +3,7 @@ package upkeep
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -45,4 +46,20 @@ func TestFilesShrinkWhileSealingKeepsFailingAndGrowBack(t *testing.T) {
 	if failing, well := run(5, "stalled"), run(15, ""); failing != archive.SafeFileBytes || well != policy.SealBytes {
 		t.Errorf("files of %d bytes after failures, and of %d once all is well", failing, well)
 	}
+}
+
+func TestABarredWorkerLosesItsJobAndGetsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJobs(Config{Policy: DefaultPolicy(), Term: &ledger.Term{}, Log: slog.New(slog.DiscardHandler)})
+		roots := []ledger.Root{{Crawl: "c", State: crawl.Finished, Record: &wire.CrawlRecord{}, Head: &wire.Head{Position: &wire.Position{ArchiveBytes: 1}}}}
+		j.review(time.Now(), roots)
+		if j.take(t.Context(), &wire.WorkRequest{Lease: "cut"}) == nil {
+			t.Fatal("there is no job")
+		}
+		j.releaseLost([]*wire.LeaseRecord{{Lease: &wire.Lease{Id: "cut"}, Barred: true}, {Lease: &wire.Lease{Id: "well"}}})
+		j.review(time.Now().Add(2*firstPause), roots)
+		if j.take(t.Context(), &wire.WorkRequest{Lease: "cut", Runner: 1}) != nil || j.take(t.Context(), &wire.WorkRequest{Lease: "well", CpuLoad: 1}) == nil {
+			t.Error("the job has not gone to the worker that is well")
+		}
+	})
 }
