@@ -44,6 +44,12 @@ func (n *Namer) generation(delay time.Duration) int64 {
 	return generation
 }
 
+// hasOutlasted reports whether an object that was stored so much later than it was named for may lie below the floor.
+func (n *Namer) hasOutlasted(name string, late time.Duration) bool {
+	current, length := n.ledger.Generation()
+	return late > length && pack.Generation(name) < current
+}
+
 // UseHeadStart puts all names from now on further from the floor. Where commits are slow
 // and the collector's grace is short, most of them would otherwise be too old.
 func (n *Namer) UseHeadStart() { n.headStart.Store(true) }

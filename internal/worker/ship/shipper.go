@@ -18,6 +18,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -59,6 +60,7 @@ type Shipper struct {
 	ledger Ledger
 	store  store.Store
 	shared *semaphore.Weighted // the shared packs on their way
+	perMiB atomic.Int64        // the nanoseconds that the latest large page's upload took for each
 
 	mu       sync.Mutex
 	open     *shipment // the shared pack that crawls may still write to, or nil

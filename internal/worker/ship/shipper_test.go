@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -166,4 +167,36 @@ func TestACommitThatIsHandedBackIsSentAgainAlone(t *testing.T) {
 			t.Errorf("%d calls to the ledger, want 2", calls)
 		}
 	})
+}
+
+// A runningLedger begins a generation every 15 s.
+type runningLedger struct {
+	fakeLedger
+	began time.Time
+}
+
+func (l *runningLedger) Generation() (int64, time.Duration) {
+	return int64(time.Since(l.began) / (15 * time.Second)), 15 * time.Second
+}
+
+func TestALargePageHasANameThatCanBeCommittedHoweverSlowItsUpload(t *testing.T) {
+	for perMiB, wantPuts := range map[time.Duration]int{time.Second / 10: 3, time.Minute: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger, objects := &runningLedger{began: time.Now()}, storetest.New()
+			objects.SetHook(func(c storetest.Call) storetest.Fault {
+				return storetest.Fault{Delay: time.Duration(c.Size>>20) * perMiB}
+			})
+			s, page, checksums := New(t.Context(), ledger, objects, time.Second), make([]byte, 4<<20), new(pack.Splitter)
+			_, _ = checksums.Write(page)
+			for range 3 {
+				spans, err := s.StorePage(t.Context(), "c", bytes.NewReader(page), checksums)
+				if current, _ := ledger.Generation(); err != nil || pack.Generation(spans[0].Ref.Object) < current {
+					t.Fatalf("in generation %d it has stored %v: %v", current, spans, err)
+				}
+			}
+			if puts := objects.Stats().Puts; puts != wantPuts {
+				t.Errorf("%d uploads at %v for each MiB", puts, perMiB)
+			}
+		})
+	}
 }
