@@ -64,6 +64,23 @@ func storeOutage(d *dice) condition {
 	return pick(d, stallStore(everyone), failStore(everyone), slow)
 }
 
+func TestACrawlThatRestsGetsAStandby(t *testing.T) {
+	resting := func(r *run) {
+		oneLargeCrawl(r)
+		u := r.users[0]
+		u.site.pages, u.site.hosts, u.spec.Politeness.DelayMS = 3, 1, 30_000
+	}
+	forSeeds(t, seeds(t)/4, resting, func(r *run, _ *dice) {
+		r.sleep(25 * second)
+		r.heads.mu.Lock()
+		if head := r.heads.latest[r.users[0].crawlID()]; head.GetStandby() == "" {
+			r.breach("the crawl has no standby: %v", head)
+		}
+		r.heads.mu.Unlock()
+		r.awaitCrawls()
+	})
+}
+
 func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T) {
 	forSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
 		r.awaitSpill(r.users[0])

@@ -1,7 +1,6 @@
 # 609. A slow crawl has no standby
 
-Status: open
-Still wrong: A crawl with a long delay that loses its worker while the store is away waits for the store.
+Status: mended
 
 **Found by** an independent check of the known defects.
 
@@ -9,4 +8,8 @@ Still wrong: A crawl with a long delay that loses its worker while the store is 
 
 **Cause.** Only a commit asks for a standby, and a crawl that rests makes none.
 
-**Fix.** None has been tried yet.
+**Fix.** A holder whose commits have not asked for a standby 2 s after one is due asks by a commit that has nothing else, as a hand-over does.
+
+**Cost.** One more write to the ledger for each holding of a resting crawl.
+
+**Test.** `TestACrawlThatRestsGetsAStandby` in `internal/faulttest`.

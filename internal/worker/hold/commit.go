@@ -77,6 +77,9 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	}
 	p.Committed(time.Now(), pending, result)
 	h.standby.SetStandby(result.StandbyAddress)
+	if commit.GetWantsStandby() {
+		h.standbyAsked.Store(true)
+	}
 	if h.takeover != nil {
 		h.takeover.committed.Store(true)
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// standbyAfter is how long a crawl runs before it gets a standby. Many have ended by then.
 	standbyAfter = 10 * time.Second
+	// restingAfter leaves time for a commit that is due anyway.
+	restingAfter = 2 * time.Second
 	// A call to the standby costs up to a quarter of a page. It is made at once for a commit of copyPages, for a crawl
 	// with as many visits, and for freeCopies others of each worker in a second. The rest are copied if they take copyIfLate.
 	copyPages, freeCopies = 4, 2
@@ -75,7 +77,11 @@ func (l *leaving) advance(h *holder, p *partition.Partition, successor string) (
 	}
 	if l.named == nil && !h.cfg.Health.Web.Down() {
 		l.ordered, l.named = now, make(chan struct{})
-		go h.nameSuccessor(l.named)
+		go func() {
+			defer h.wake.Raise()
+			defer close(l.named)
+			h.nameStandby()
+		}()
 	}
 	if next = l.ordered.Add(successorPatience); now.Before(next) && !(wait.Closed(l.named) && h.standby.Settled()) {
 		return next
@@ -85,13 +91,24 @@ func (l *leaving) advance(h *holder, p *partition.Partition, successor string) (
 	return time.Time{}
 }
 
-func (h *holder) nameSuccessor(named chan struct{}) {
-	defer h.wake.Raise()
-	defer close(named)
+// standByWhileResting gets a standby for a crawl that makes no commit to ask with.
+func (h *holder) standByWhileResting(ranBefore time.Duration) {
+	for pause := max(standbyAfter-ranBefore, 0) + restingAfter; wait.Sleep(h.ctx, pause); pause = standbyAfter {
+		if h.standbyAsked.Load() {
+			return
+		}
+		h.nameStandby()
+	}
+}
+
+// nameStandby asks for a standby, which is the successor if there is one, by a commit that has nothing else.
+func (h *holder) nameStandby() {
 	a, _ := h.orders()
 	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Epoch: a.Epoch}
 	h.askForStandby(commit)
+	commit.WantsStandby = true
 	if result, err := h.cfg.Shipper.Commit(h.ctx, commit); err == nil && !result.Rejected {
+		h.standbyAsked.Store(true)
 		h.standby.SetStandby(result.StandbyAddress)
 	}
 }
