@@ -217,14 +217,14 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
 	if why == p.limits.reached && t.checkKey == 0 {
 		p.frontier.PutOff(t.item)
-		p.spareAsEmbed(t.item.Entry, why)
+		p.spareAsEmbed(t.item.Entry)
 		p.limits.example = cmp.Or(p.limits.example, t.item.URL)
 	}
 	if p.settle(t); t.checkKey != 0 || why == p.limits.reached {
 		return
 	}
 	p.counts.Skips[string(why)]++
-	p.spareAsEmbed(t.item.Entry, why)
+	p.spareAsEmbed(t.item.Entry)
 	switch why {
 	case crawl.FailDomainPages, crawl.FailDomainBytes:
 		p.counts.Failed++

@@ -164,6 +164,7 @@ func (p *Partition) saveAlias(now time.Time, t *task, original string) {
 	var target crawl.LinksBuilder // The alias may be a shorter way to it.
 	target.Add([]byte(original), crawl.HopRedirect)
 	p.frontier.Add(t.item.Entry, target.Links())
+	p.chargeLimits(t, &wire.Result{RecordBytes: int64(record.Len())}, 0)
 	p.settle(t)
 	p.counts.Saved++
 	p.counts.Skips[string(crawl.SkipAlias)]++

@@ -134,6 +134,19 @@ func TestAliasesTakeNoCrawlPastMaxPages(t *testing.T) {
 	}
 }
 
+func TestAliasesTakeNoHostPastItsLimit(t *testing.T) {
+	for limit := int64(2); limit < 21; limit++ {
+		b := newBench(t, func(s *crawl.Spec) {
+			ignoringRobots(s)
+			s.Politeness.DelayMS, s.Limits.MaxPagesPerHost = 0, &limit
+		})
+		b.site = tracked(map[string]int{})
+		if b.runToEnd(); b.head.Position.Saved != limit {
+			t.Errorf("saved %d of at most %d", b.head.Position.Saved, limit)
+		}
+	}
+}
+
 func TestASeedThatMovesToAPlatformDoesNotTakeInItsHost(t *testing.T) {
 	b := newBench(t, ignoringRobots)
 	b.site = func(task *wire.Task) *wire.Result {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -138,6 +139,27 @@ func TestOnlyAnIdleWaitForARendererCountsAsOne(t *testing.T) {
 				t.Errorf("halts %v: the page is given up", halts)
 			}
 			b.stepUntil(b.hasEnded)
+		})
+	}
+}
+
+func TestARefusedAddressCostsNoPageOfASiteThatHasAnswered(t *testing.T) {
+	for lasts, saved := range map[time.Duration]int{30 * time.Second: 40, time.Hour: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS, s.Limits.HostPatienceS = 1000, 120 })
+			b.site = index(crawl.HopLink, numbered("http://h0.test/page%d", 39)...)
+			b.stepUntil(func() bool { return b.p.counts.Saved >= 10 })
+			saved := max(saved, int(b.p.counts.Saved))
+			for until := b.now.Add(lasts); b.now.Before(until) && !b.hasEnded(); b.commit() {
+				b.advance(100 * time.Millisecond)
+				if v, _, _ := b.p.Lend(b.now); v != nil {
+					b.p.Deliver(b.now, &wire.Result{Task: v.Tasks[0].Id, Outcome: wire.Outcome_REFUSED}, pack.Run{}, nil)
+					b.p.EndVisit(b.now, &wire.VisitEnd{Visit: v.Id, Tried: 1, Failure: &wire.Failure{Kind: wire.Failure_LOCAL, HasResult: true}})
+				}
+			}
+			if b.stepUntil(b.hasEnded); len(b.archived()) != saved || int(b.head.Position.Failed) != 40-saved {
+				t.Errorf("refused for %v: %v", lasts, b.head.Position)
+			}
 		})
 	}
 }

@@ -54,7 +54,7 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 	case wire.Outcome_UNSENT:
 		p.retryLater(now, t)
 	case wire.Outcome_REFUSED:
-		p.fail(now, t, crawl.FailRefused, result.Error)
+		p.addressRefused(now, t, result.Error)
 	default:
 		p.fail(now, t, crawl.FailFetch, result.Error)
 	}

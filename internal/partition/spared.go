@@ -9,12 +9,9 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// manyStopped links are all noted, at the price of a key each. A national crawl stops billions, of which only files are.
-const manyStopped = 1_000_000
-
-// spareAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it.
-func (p *Partition) spareAsEmbed(e crawl.Entry, why crawl.Skip) {
-	if !e.IsEmbed() && (p.counts.Skips[string(why)]+p.frontier.CountPutOff() <= manyStopped || crawl.IsNamedLikeAFile(e.URL)) {
+// spareAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it. That costs a key.
+func (p *Partition) spareAsEmbed(e crawl.Entry) {
+	if !e.IsEmbed() {
 		p.frontier.Dropped(e)
 	}
 }

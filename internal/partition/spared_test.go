@@ -88,3 +88,25 @@ func TestASecondEndDoesNotCountTheDepthsLinksAgain(t *testing.T) {
 		t.Errorf("it warns %v", w)
 	}
 }
+
+func TestAnEmbedIsSparedHoweverManyLinksHaveBeenStopped(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsLinks })
+	b.site = gallery(map[string]string{"/0": "/x1 /a", "/a": "/b", "/b": "+/x1"})
+	b.p.counts.Skips[string(crawl.FailRobots)] = 1 << 30
+	if b.runToEnd(); b.archived()["http://h0.test/x1"] != 1 {
+		t.Errorf("it saved %v", b.archived())
+	}
+}
+
+func TestEveryLinkBeyondTheDepthIsCounted(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Seeds, s.Scope.MaxDepth = numbered("http://h0.test/%d", 30), new(0) })
+	b.site = func(task *wire.Task) *wire.Result {
+		if isRobots(task.Url) {
+			return &wire.Result{}
+		}
+		return &wire.Result{Status: 200, TooDeep: linking(crawl.HopLink, numbered(task.Url+"/%d", 1000)...).Links}
+	}
+	if b.runToEnd(); len(b.p.counts.Warnings) != 1 || b.p.counts.Warnings[0].Count != 30_000 {
+		t.Errorf("it warns %v", b.p.counts.Warnings)
+	}
+}

@@ -67,6 +67,20 @@ func (p *Partition) applyOutcomes(now time.Time, h *host, v *visit, tried int, e
 	}
 }
 
+// addressRefused settles a task whose host has no address that may be dialled. At a site that
+// has answered, that is more likely a passing fault of DNS, like a name that vanishes.
+func (p *Partition) addressRefused(now time.Time, t *task, detail string) {
+	f := &wire.Failure{Kind: wire.Failure_UNREACHABLE, Error: detail}
+	switch {
+	case p.standing(t.item.Entry, f) != wire.HostStanding_ANSWERED:
+		p.fail(now, t, crawl.FailRefused, detail)
+	case t.lookup != nil:
+		p.lookupFailed(now, t, f, false)
+	default: // That is never a page's own fault, and so not its last try.
+		p.pageFailed(now, t, trouble.Visit{Probe: t.host.trouble.InTrouble()}, p.describeFailure(t.item.Entry, f, false))
+	}
+}
+
 func (p *Partition) pagesServed(now time.Time, h *host, v *visit, answers []wire.Answer) {
 	for i, answer := range answers {
 		page := v.tasks[i].item.Entry

@@ -631,7 +631,7 @@ func TestADeadImageHostCostsLittleTime(t *testing.T) {
 		"refused":                    {"http://dead.test", reset, 13 * time.Second},
 		"503":                        {"http://dead.test", 503, 13 * time.Second},
 		"dropped packets":            {"http://dead.test", timeOut, 15 * time.Second},
-		"silence":                    {"http://dead.test", hang, 15 * time.Second},
+		"silence":                    {"http://dead.test", hang, time.Minute + 5*time.Second}, // No sooner can it be told from a slow host.
 		"no such name":               {"http://dead.test", noSuchName, time.Second},
 		"a dead port of a well host": {"https://h0.test", reset, 15 * time.Second},
 	} {
@@ -650,6 +650,26 @@ func TestADeadImageHostCostsLittleTime(t *testing.T) {
 				t.Errorf("%d requests", len(w.log))
 			}
 		})
+	}
+}
+
+func TestASlowImageHostIsNotGivenUp(t *testing.T) {
+	for _, latency := range []time.Duration{12 * time.Second, 55 * time.Second} {
+		w := newTroubledWeb(t, 1, 0, nil)
+		w.site = index(crawl.HopEmbed, numbered("http://images.test/%d.png", 3)...)
+		w.status = func(string, time.Duration) int { return 200 }
+		w.latencyOf = func(url string) time.Duration {
+			return map[bool]time.Duration{true: latency, false: step}[strings.Contains(url, "images")]
+		}
+		w.everyStep = func() {
+			for _, v := range w.running {
+				if timeout := time.Duration(v.Tasks[0].TimeoutNs); timeout > 0 && timeout < latency {
+					t.Fatalf("%s gets only %v", v.Tasks[0].Url, timeout)
+				}
+			}
+		}
+		w.crawl(10 * time.Minute)
+		w.want(4, 0)
 	}
 }
 

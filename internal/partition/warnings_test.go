@@ -83,6 +83,9 @@ func TestWarningsSayWhatIsMissing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, func(*crawl.Spec) {})
 			rules := &wire.Result{Status: 200, RobotsRules: robots.Parse([]byte("User-agent: *\nDisallow: " + c.disallow)).Encode()}
+			if c.seed.GetOutcome() == wire.Outcome_REFUSED { // The address is the file's too.
+				rules = c.seed
+			}
 			site := map[string]*wire.Result{"http://h0.test/robots.txt": rules, seed: c.seed, page: c.page}
 			b.site = func(task *wire.Task) *wire.Result { return site[task.Url] }
 			b.runToEnd()

@@ -1,7 +1,6 @@
 # 613. Some counts of limits are not exact
 
-Status: open
-Still wrong: `depth_limit_reached` stops counting at 10,000, aliases can pass `max_pages_per_host`, and some embeds are missed after a million dropped links.
+Status: mended
 
 **Found by** an independent check of the way of a page.
 
@@ -9,4 +8,8 @@ Still wrong: `depth_limit_reached` stops counting at 10,000, aliases can pass `m
 
 **Cause.** The bounds `maxLeftOut` and `manyStopped`, and `saveAlias`, which charges no limit.
 
-**Fix.** None has been tried yet.
+**Fix.** Both bounds are gone, and an alias is charged to its host and domain, as it was to `max_pages`.
+
+**Cost.** One key in the seen-set for every URL that a depth, a limit or `robots: links` leaves out. A shallow crawl leaves out many times as many as it fetches. This was not measured at size.
+
+**Test.** `TestEveryLinkBeyondTheDepthIsCounted`, `TestAliasesTakeNoHostPastItsLimit` and `TestAnEmbedIsSparedHoweverManyLinksHaveBeenStopped` in `internal/partition`.

@@ -1,7 +1,6 @@
 # 633. One wrong answer of the resolver ends a crawl
 
-Status: open
-Still wrong: If the resolver once answers 0.0.0.0 for a site, its queued URLs fail with a warning, and need a retry.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -9,4 +8,8 @@ Still wrong: If the resolver once answers 0.0.0.0 for a site, its queued URLs fa
 
 **Cause.** A refused address is final for each URL, and is cached for 30 s.
 
-**Fix.** None has been tried yet.
+**Fix.** At a site that has answered the crawl, a refused address is trouble of the host, like a name that vanishes. It is still never dialled.
+
+**Cost.** A site that moves to a private address for good holds its crawl for `host_patience_s`.
+
+**Test.** `TestARefusedAddressCostsNoPageOfASiteThatHasAnswered` in `internal/partition`. The case of a private address in `TestWarningsSayWhatIsMissing` had robots.txt served from the address that was refused, and now refuses both.

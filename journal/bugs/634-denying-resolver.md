@@ -1,7 +1,6 @@
 # 634. A resolver that denies every name ends new crawls
 
-Status: open
-Still wrong: New crawls on a worker whose resolver denies every name finish empty, with a warning that blames the site.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -9,4 +8,8 @@ Still wrong: New crawls on a worker whose resolver denies every name finish empt
 
 **Cause.** A denied name raises no doubt about the worker.
 
-**Fix.** None has been tried yet.
+**Fix.** After a denial the worker asks for the names of sites in other domains that have answered. If none resolves, the request has failed by the resolver, and the cached denials are dropped. A cluster that knows no such site still believes its resolver.
+
+**Cost.** One more question to the resolver for each denied request.
+
+**Test.** `TestADeniedNameIsBelievedUnlessTheResolverDeniesKnownSitesToo` in `internal/worker/health`.

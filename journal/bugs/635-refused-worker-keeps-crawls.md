@@ -1,7 +1,6 @@
 # 635. A worker that its proxy refuses keeps its crawls until their hosts are given up
 
-Status: open
-Still wrong: A worker that its proxy refuses keeps its crawls until their hosts are given up.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -9,6 +8,6 @@ Still wrong: A worker that its proxy refuses keeps its crawls until their hosts 
 
 **Cause.** `web/fetch/probe.go`, `probePastProxy`, and `errProxyRefuses` in general, count a refusal as a working way.
 
-**Fix.** None has been tried yet.
+**Fix.** A probe goes only to sites that have answered, so the proxy's refusal of it is a failure of the worker's way.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Test.** `TestAProbeNoticesWhatAProxyLacksWhereTunnelsToPort80AreRefused` in `internal/web/fetch`.

@@ -1,7 +1,6 @@
 # 640. An added seed is not fetched if its URL has answered 404
 
-Status: open
-Still wrong: Adding a seed has no effect if that URL has already answered 404 in the crawl, although the page exists by then.
+Status: mended
 
 **Found by** an independent check of the fix for 604, in one run.
 
@@ -9,4 +8,6 @@ Still wrong: Adding a seed has no effect if that URL has already answered 404 in
 
 **Cause.** `readPage` has a seed fetched again only if its record needs a retry.
 
-**Fix.** None has been tried yet.
+**Fix.** Any error's status has it fetched again.
+
+**Test.** `TestAnAddedSeedIsFetchedAlthoughItWasNotFoundBefore` in `internal/coordinator/server`.

@@ -66,3 +66,36 @@ func TestAddedSeedsBringBackTheLinksThatLedToThem(t *testing.T) {
 		request.DedupAgainst = c.ID
 	}
 }
+
+func TestAnAddedSeedIsFetchedAlthoughItWasNotFoundBefore(t *testing.T) {
+	var published atomic.Bool
+	release := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch url := r.Host + r.URL.Path; {
+		case url == "slow.test/": // It keeps the crawl from finishing.
+			select {
+			case <-release:
+			case <-r.Context().Done():
+			}
+		case url == "a.test/news" && published.Load():
+			fmt.Fprint(w, "<html><a href=/story></a>")
+		case url != "a.test/story":
+			http.NotFound(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	c, err := cluster.Operator.CreateCrawl(t.Context(), localtest.Hasty("http://a.test/news", "http://slow.test/"))
+	for err == nil && c.Progress.Saved < 1 {
+		c, err = cluster.Operator.Crawl(t.Context(), c.ID)
+	}
+	if published.Store(true); err == nil {
+		_, err = cluster.Operator.AddSeeds(t.Context(), c.ID, []byte("http://a.test/news"))
+	}
+	if close(release); err != nil {
+		t.Fatal(err)
+	}
+	if c = cluster.Await(t, c.ID); c.Progress.Saved != 4 { // with the 404, and the slow page
+		t.Errorf("it ended at %+v", c.Progress)
+	}
+}

@@ -9,12 +9,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-const (
-	// While so many URLs are left out, no further one is noted. A shallow crawl leaves out many times as many as it fetches.
-	maxLeftOut = 10_000
-	// Every commit holds the examples.
-	maxExamples = 4
-)
+// Every commit holds the examples.
+const maxExamples = 4
 
 // leftOut is the URLs that only max_depth keeps out of the crawl.
 type leftOut struct {
@@ -27,11 +23,7 @@ func (f *Frontier) LeaveOut(links crawl.Links) {
 	if len(links) == 0 {
 		return
 	}
-	f.locked(func() {
-		if f.ranks.leftOut.count < maxLeftOut {
-			f.add(tooDeep, crawl.Entry{}, links)
-		}
-	})
+	f.locked(func() { f.add(tooDeep, crawl.Entry{}, links) })
 }
 
 // LeftOut returns how many of the URLs that were given to LeaveOut have not been admitted, and one of them if it remembers any.

@@ -162,6 +162,13 @@ func (c *nameCache) ask(ctx context.Context, host string) ([]netip.Addr, error) 
 	return a.addresses, a.err
 }
 
+// forgetDenials is for a resolver that has failed at a name which is known to exist.
+func (c *nameCache) forgetDenials() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.missing)
+}
+
 // alternateFamilies returns the first few addresses, IPv4 and IPv6 by turns, so
 // that a broken route for one family cannot use up a fetch's attempts.
 func alternateFamilies(addresses []netip.Addr) (chosen []netip.Addr) {

@@ -17,6 +17,7 @@ func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 	host, port := hostAndPort(origin)
 	if c.dialer.usesResolver(host) {
 		if found := c.dialer.names.lookup(ctx, "ip", host); len(found.addresses) == 0 {
+			c.dialer.names.forgetDenials()
 			return found.err
 		}
 	}
@@ -36,6 +37,7 @@ func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 
 // probePastProxy tries port 443 first. The host need not speak https, and a proxy's answer
 // does not tell that from the loss of its own way to the web. Only a request then does.
+// The site has answered before, so a proxy that refuses this too does not admit the worker.
 func (c *Client) probePastProxy(ctx context.Context, origin, host string) error {
 	tunnelling, cancel := context.WithTimeout(ctx, StuckAfter)
 	defer cancel()
@@ -43,9 +45,7 @@ func (c *Client) probePastProxy(ctx context.Context, origin, host string) error 
 		return socket.Close()
 	}
 	x, err := c.Do(ctx, Request{URL: origin + "/robots.txt", UserAgent: "fairshare/1.0", HeadOnly: true})
-	if errors.Is(err, errProxyRefuses) {
-		return nil
-	} else if err == nil {
+	if err == nil {
 		x.Close()
 	}
 	return err

@@ -257,10 +257,13 @@ func TestAProbeNoticesWhatAProxyLacksWhereTunnelsToPort80AreRefused(t *testing.T
 	for _, c := range []struct {
 		tunnel, head int
 		reached      bool
-	}{{407, 407, false}, {503, 503, false}, {503, 504, false}, {503, 404, true}, {403, 200, true}, {200, 0, true}} {
+	}{{407, 407, false}, {503, 503, false}, {503, 504, false}, {503, 404, true}, {403, 200, true}, {403, 403, false}, {200, 0, true}} {
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case r.Method == http.MethodHead:
+				if c.head == http.StatusForbidden { // It does not admit this worker.
+					w.Header().Set("Server", "tinyproxy/1.11.1")
+				}
 				w.WriteHeader(cmp.Or(c.head, 200)) // The tunnel may have been too slow.
 			case r.RequestURI == "public.test:443":
 				w.WriteHeader(c.tunnel)

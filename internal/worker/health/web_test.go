@@ -23,6 +23,7 @@ type bench struct {
 	*testing.T
 	*Web
 	noRoute, noResolver atomic.Bool
+	deniesAll           atomic.Bool
 	connections         atomic.Int64 // that probes have opened
 }
 
@@ -46,6 +47,8 @@ func (b *bench) Probe(_ context.Context, origin string, connect bool) error {
 func (b *bench) errorAt(url string, connect bool) error {
 	if b.noResolver.Load() {
 		return &net.DNSError{IsTimeout: true}
+	} else if b.deniesAll.Load() || strings.Contains(url, "//gone") {
+		return &net.DNSError{IsNotFound: true}
 	} else if connect && (b.noRoute.Load() || strings.Contains(url, "//dead")) {
 		return errors.New("connection refused")
 	}
@@ -252,5 +255,24 @@ func TestAWorkerThatStartsBeforeItsUplinkBlamesNoSite(t *testing.T) {
 		b.want(true, true)
 		b.fetch("a", "news.test")
 		b.want(false, false)
+	})
+}
+
+func TestADeniedNameIsBelievedUnlessTheResolverDeniesKnownSitesToo(t *testing.T) {
+	withWeb(t, func(b *bench) {
+		ask := func(url string, want fetch.Cause) {
+			err := b.CheckDenial(b.Context(), url, b.errorAt(url, true))
+			if b.Observe("a", "a", url, nil, err); fetch.CauseOf(err) != want {
+				b.Errorf("%s: %v", url, err)
+			}
+		}
+		ask("http://gone.test/", fetch.NoSuchName)
+		b.Learn("http://gone2.test", 0)
+		b.Learn("http://news.test", 0)
+		ask("http://gone.test/", fetch.NoSuchName)
+		b.want(false, false)
+		b.deniesAll.Store(true)
+		ask("http://blog.test/", fetch.ResolverFailed)
+		b.want(true, true)
 	})
 }

@@ -56,6 +56,7 @@ func withRig(t *testing.T, cfg Config, site http.HandlerFunc, test func(*testing
 		}
 		cfg.Fetcher, cfg.Observe = fetcher, func(string, string, string, *fetch.Exchange, error) {}
 		cfg.RetryAfter = func(host string, until time.Time) { r.locked(func() { r.retryAfters[host] = until.Sub(r.began) }) }
+		cfg.CheckDenial = func(_ context.Context, _ string, err error) error { return err }
 		cfg.DiskFailed = func() { r.locked(func() { r.diskFailures++ }) }
 		r.Resources = NewResources(cfg)
 		t.Cleanup(func() {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -120,7 +121,7 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 		if err != nil || e.URL == "" {
 			return err
 		}
-		if e.NeedsRetry() && r.job.WentWrong(page, e.Seed) {
+		if (e.NeedsRetry() || e.Status >= http.StatusBadRequest && !task.Robots) && r.job.WentWrong(page, e.Seed) {
 			return nil
 		}
 		if e.Failure != "" {

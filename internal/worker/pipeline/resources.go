@@ -42,6 +42,8 @@ type Config struct {
 	Archives    func(crawl string) archive.Source
 	Collections func(tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error)
 
+	// CheckDenial may turn a request's error from a name that does not exist into a failure of the resolver.
+	CheckDenial func(ctx context.Context, url string, err error) error
 	// Observe is told the outcome of each request that was not cut short here.
 	Observe func(tenant, crawl, url string, x *fetch.Exchange, err error)
 	// RetryAfter is called as soon as a host has asked to be left alone until some time.

@@ -299,6 +299,7 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 		request.Stuck = func() { p.opts.Stuck(task.Url) }
 	}
 	x, err := p.shared.cfg.Fetcher.Do(v.ctx, request)
+	err = p.shared.cfg.CheckDenial(v.ctx, task.Url, err)
 	if _, located := errors.AsType[fetch.Located](err); !located && v.ctx.Err() == nil && !errors.Is(err, fetch.ErrWithheld) {
 		p.shared.cfg.Observe(p.opts.Tenant, p.opts.Crawl, task.Url, x, err)
 	}
