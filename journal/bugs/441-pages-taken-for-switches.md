@@ -1,7 +1,6 @@
 # 441. Pages that are named like a switch are saved signed out
 
-Status: open
-Still wrong: A signed-in crawl saves links such as `/files/lang.pdf` or `?cur=2` signed out, with the warning `session_not_sent`.
+Status: mended
 
 **Found by** an independent check of the fixes for sessions.
 
@@ -9,4 +8,8 @@ Still wrong: A signed-in crawl saves links such as `/files/lang.pdf` or `?cur=2`
 
 **Cause.** `cookies.OnlySwitches` goes by a path's end or a parameter's name, whatever the extension or the value, and such a link gets nothing of the session.
 
-**Fix.** None has been tried yet.
+**Fix.** A file is never a switch, and a parameter is one only if its value is a language or a currency. A link that is only named like one, such as `/docs/language/de`, is first asked for signed out. Unless that sends its visitor back, it is asked for again with the session. Links that can hardly be anything else, such as `/lang/cy`, `/setlang?id=2` and a page's own `?lang=cy`, still go signed out, with a warning.
+
+**Cost.** One more request for each such page. A switch under a doubtful name that answers a stranger with a page or a form for signing in now gets the session.
+
+**Test.** `TestOnlyASwitchOfTheLanguageGoesWithoutTheUsersSession` in `internal/worker/pipeline`.

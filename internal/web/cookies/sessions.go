@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -26,19 +27,25 @@ func (l List) WithoutIDs() List {
 }
 
 const (
-	languageWords = `lang|language|lng|hl|locale|culture|langue|sprache|idioma|lingua|taal|iaith|currency|curr|cur|waehrung|devise|moneda`
+	plainWords    = `lang|language|locale|langue|sprache|idioma|lingua|taal|iaith|currency|waehrung|moneda`
+	languageWords = plainWords + `|lng|hl|culture|curr|cur|devise` // These may also be a longitude, a highlight or a cursor.
 	choiceWords   = languageWords + `|theme|skin|style|layout|mode|view|mobile|desktop|contrast|fontsize|textsize|units|region|country|edition|store|timezone`
 	verbs         = `set|switch|change|choose|select|toggle`
 )
 
 var (
-	namesSession  = regexp.MustCompile(`(?i)sess|sid$`).MatchString
-	isWord        = regexp.MustCompile(`^[a-z]{1,10}$`).MatchString
-	namesLanguage = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + languageWords + `)(_?(id|code))?$`).MatchString
-	namesChoice   = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + choiceWords + `)(_?(id|code))?$`).MatchString
+	namesSession   = regexp.MustCompile(`(?i)sess|sid$`).MatchString
+	isWord         = regexp.MustCompile(`^[a-z]{1,10}$`).MatchString
+	namesLanguage  = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + languageWords + `)(_?(id|code))?$`).MatchString
+	namesItPlainly = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + plainWords + `)(_?(id|code))?$`).MatchString
+	namesChoice    = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + choiceWords + `)(_?(id|code))?$`).MatchString
 	// isSwitchsPath is true of /lang/cy, /setlang.php and /switch/mobile.
 	isSwitchsPath = regexp.MustCompile(`(?i)/((` + verbs + `)[/_-]?(` + choiceWords + `)(\.\w+|/[\w-]+)?|(` + languageWords + `)[/_-]?(` + verbs + `)(\.\w+|/[\w-]+)?|` +
 		`(lang|language|locale)/[a-z]{2}([_-][a-z]{2})?|lang(\.\w+)?)/?$`).MatchString
+	// setsLanguage is true of those that can hardly be anything else, if they come with a choice.
+	setsLanguage = regexp.MustCompile(`(?i)/(` + verbs + `)[/_-]?(` + languageWords + `)|/(` + languageWords + `)[/_-]?(` + verbs + `)|^/(lang|language|locale)\b`).MatchString
+	// isLanguagesID is true of what sites call a language, beside its code of two letters.
+	isLanguagesID = regexp.MustCompile(`(?i)^(\d{1,4}|[a-z]{3}|[a-z]+(ish|sch|lsh|nch|tch|ese|ian|man|bic|eek)|cymraeg|gaeilge|fran.ais|espa.ol|italiano|nederlands|svenska|polski)$`).MatchString
 )
 
 // MaySwitch reports whether a link of a page may choose how the site shows its other pages. It errs towards yes.
@@ -51,13 +58,24 @@ func MaySwitch(link, page string) bool {
 	})
 }
 
-// OnlySwitches reports whether a link of a page plainly does no more than choose a language or the like.
+// OnlySwitches reports whether a link of a page is named as if it did no more than choose a language or the like.
 func OnlySwitches(link, page string) bool {
 	if pathOf(link) != pathOf(page) {
-		return isSwitchsPath(pathOf(link))
+		return isSwitchsPath(pathOf(link)) && !crawl.IsNamedLikeAFile(link)
 	}
 	isNew := func(name, value string) bool { return !strings.Contains(page+"&", name+"="+url.QueryEscape(value)+"&") }
-	return hasParameter(link, isNew) && !hasParameter(link, func(name, value string) bool { return isNew(name, value) && !namesLanguage(name) })
+	return hasParameter(link, isNew) && !hasParameter(link, func(name, value string) bool { return isNew(name, value) && !choosesLanguage(name, value) })
+}
+
+func choosesLanguage(name, value string) bool {
+	return namesLanguage(name) && isLanguageOrCurrency(value) || namesItPlainly(name) && isLanguagesID(value)
+}
+
+// MayBePage reports whether a link that is named like a switch may be a page after all, as /docs/language/de may.
+func MayBePage(link, page string) bool {
+	at := pathOf(link)
+	hasChoice := strings.Contains(link, "?") || isLanguageOrCurrency(path.Base(at)) || isLanguagesID(path.Base(at))
+	return at != pathOf(page) && !(setsLanguage(at) && hasChoice)
 }
 
 // SwitchesBack reports whether a link that may switch has done so, and redirects to where its visitor was.

@@ -49,7 +49,13 @@ func (s *Session) accessOf(e crawl.Entry, isPage bool) access {
 
 // Switches reports whether a link would change its user's language or the like, and so gets nothing of the session.
 func Switches(e crawl.Entry) bool {
-	return strings.HasSuffix(e.Path, string(crawl.HopLink)) && e.Via != "" && cookies.OnlySwitches(e.URL, e.Via)
+	return strings.HasSuffix(e.Path, string(crawl.HopLink)) && e.Via != "" && e.Details.Get(crawl.NoSwitch) == "" && cookies.OnlySwitches(e.URL, e.Via)
+}
+
+// IsNoSwitch reports whether a link that got nothing of the session as a switch has shown itself
+// to be a page, since it has not sent its visitor back. The target is that of its redirect, or empty.
+func IsNoSwitch(e crawl.Entry, target string) bool {
+	return Switches(e) && cookies.MayBePage(e.URL, e.Via) && (target == "" || !cookies.SwitchesBack(e.URL, e.Via, target))
 }
 
 func sameSite(a, b string) bool {

@@ -44,6 +44,9 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 		if r.isPrivate = signed.OnlyToPass() && target == ""; r.isPrivate {
 			return
 		}
+		if r.isNoSwitch = !r.task.Robots && signin.IsNoSwitch(partition.EntryOf(r.task), target); r.isNoSwitch {
+			return
+		}
 		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL))
 		r.cookies = s.Keep(request, signed, r.cookies)
 		r.signedOut = !r.task.Robots && !signin.Switches(partition.EntryOf(r.task)) && s.Ended(request, r.Exchange, r.cookies)

@@ -171,7 +171,7 @@ func (r *rig) crawl(name string, adjust ...func(*crawl.Spec, *Options)) *testCra
 		change(&spec, &opts)
 	}
 	text, _ := json.Marshal(spec)
-	terms, err := partition.DecodeTerms(&wire.Terms{Lease: name + "/1", Spec: text})
+	terms, err := partition.DecodeTerms(&wire.Terms{Lease: name + "/1", Spec: text, Given: int32(len(spec.Seeds))})
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -1,0 +1,55 @@
+package pipeline
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ask makes a task's requests as a holder would, until one's outcome stands.
+func (c *testCrawl) ask(task *wire.Task) Page {
+	for {
+		c.lastID += 2
+		task.Id = c.lastID
+		c.Start(c.t.Context(), &wire.Visit{Id: c.lastID - 1, Tasks: []*wire.Task{task}}, c.terms)
+		pages, ends := c.finish()
+		if failure := ends[len(ends)-1].Failure; failure != nil {
+			c.t.Fatalf("%s: %v", task.Url, failure)
+		}
+		page := pages[len(pages)-1]
+		if page.Result.Outcome != wire.Outcome_ASK_AGAIN {
+			return page
+		}
+		task.Details = page.Result.Details
+	}
+}
+
+func TestOnlyASwitchOfTheLanguageGoesWithoutTheUsersSession(t *testing.T) {
+	for link, isPage := range map[string]bool{
+		"/files/lang.pdf": true, "/docs/lang": true, "/docs/language/de": true, "/select/store": true, "/?cur=2": true, "/?hl=budget": true,
+		"/?lng=12": true, "/?language=python": true, "/select/language": true, "/members/locale/fr": true,
+		"/?lang=cy": false, "/?sprache=welsh": false, "/?language_id=2": false, "/?cur=EUR": false, "/lang/cy": false, "/setlang.php?id=2": false, "/switch/mobile": false,
+	} {
+		signedIn := 0
+		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Header.Get("Cookie") != "":
+				signedIn++
+			case r.URL.Path == "/switch/mobile":
+				http.Redirect(w, r, "/", http.StatusFound)
+			case r.URL.Path == "/members/locale/fr":
+				http.Redirect(w, r, "/login", http.StatusFound)
+			}
+		}, func(t *testing.T, r *rig) {
+			c := r.crawl("c", func(s *crawl.Spec, _ *Options) {
+				s.Session = &crawl.Session{Cookies: []crawl.SessionCookie{{Name: "sid", Value: "HIDDEN-1", Domain: "a.test", Path: "/"}}}
+			})
+			page := c.ask(&wire.Task{Url: "http://a.test" + link, Via: "http://a.test/", Path: "L"})
+			if (signedIn == 1) != isPage || isPage && len(page.Result.Warnings) > 0 {
+				t.Errorf("%s: %d requests were signed in, with the warnings %v", link, signedIn, page.Result.Warnings)
+			}
+		})
+	}
+}
