@@ -1,7 +1,7 @@
 # 510. A surplus response or a proxy's redirect is saved as a page
 
 Status: partly mended
-Still wrong: If a site answers one request twice, later pages on that connection can be saved with each other's content.
+Still wrong: If a site sends a late second answer that is neither like its first nor a 400 or 500, later pages on that connection can be saved with each other's content.
 
 **Found by** independent checks of the known issues and of other programs' reports.
 
@@ -9,6 +9,9 @@ Still wrong: If a site answers one request twice, later pages on that connection
 
 **Cause.** A connection is checked for surplus bytes only before it is used again. A proxy's signature was looked for only from status 400 up.
 
-**Fix.** A redirect that Squid has signed, and that has passed only one proxy, is a refusal. Nothing has been tried yet for the surplus response.
+**Fix.** A redirect that Squid has signed, and that has passed only one proxy, is a refusal.
+A response on a kept connection is doubted if it has the content of the one before, or its status, type and size, or is a 400 or a 500. The sending is then ended, and the response stands only if the site hangs up without sending more. Otherwise the URL is asked for on a new connection. Asking again at each doubt was rejected, since it would double the requests for error pages and like pictures. Nothing in HTTP/1.1 shows a second answer that looks like any other page, so only a connection for each request would end that case.
 
-**Test.** `TestAProxysOwnPageIsNeverTheSites` in `internal/web/fetch`.
+**Cost.** One more connection for each answer that a site gives to two URLs in a row, and a hash of each body.
+
+**Test.** `TestAProxysOwnPageIsNeverTheSites`, `TestALateSecondAnswerIsTakenForNoLaterPage` and `TestASiteThatGivesManyURLsOneAnswerIsAskedOnceForEach` in `internal/web/fetch`.

@@ -111,6 +111,7 @@ type Client struct {
 	idle    *idlePool
 	storage *storage
 	habits  *lru.Cache // by line
+	usual   *lru.Cache // by usualAnswer
 }
 
 // NewClient returns a client, or an error if cfg is malformed.
@@ -123,7 +124,7 @@ func NewClient(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage, habits: lru.New(habitsBytes)}, nil
+	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage, habits: lru.New(habitsBytes), usual: lru.New(usualBytes)}, nil
 }
 
 // Close closes the idle connections, and those in use as their fetches end.
@@ -223,6 +224,9 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 		x.wire.reserve = reader.metered(ctx, req.Disk)
 	}
 	reusable, err := converse(conn, reader, cmp.Or(req.MaxBodyBytes, math.MaxInt64), x)
+	if err == nil && c.mayBeSurplus(conn, x) {
+		reusable, err = false, c.checkStep(conn)
+	}
 	if !stop() {
 		reusable, err = false, ctx.Err()
 	}

@@ -32,6 +32,8 @@ type conn struct {
 	near    bool // its round trip is too short to matter
 	stray   bool // the site has sent more than was asked for
 
+	last likeness // of its latest response
+
 	// With TLS:
 	records      *recordReader
 	http2        *http2Conn // nil unless it is the stream
