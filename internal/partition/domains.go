@@ -76,9 +76,8 @@ func (p *Partition) roomIn(d *domain) (room int64, reached crawl.Skip) {
 		return 0, ""
 	}
 	used, _ := p.frontier.UsedBy(d.usage)
-	used.Pages += p.redirects.pagesIn[d.name]
 	b := budget{limits.MaxPagesPerDomain, limits.MaxBytesPerDomain, crawl.FailDomainPages, crawl.FailDomainBytes}
-	return b.room(used, d.lent, limits.MaxBodyBytes)
+	return b.room(used, p.redirects.pagesIn[d.name], d.lent, limits.MaxBodyBytes)
 }
 
 // waitForDomain puts a host in its domain's line if that has no room, and otherwise takes it out. It reports which.

@@ -57,7 +57,7 @@ func (p *Partition) pagesAllowed() int {
 		}
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil {
-		left := *limit - p.counts.Saved - p.reserved - int64(len(p.redirects.held))
+		left := p.redirects.pages().leave(*limit-p.counts.Saved) - p.reserved
 		if failpoint.On("unreserved-pages") {
 			left += p.reserved
 		}

@@ -136,9 +136,7 @@ func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
 	}
 	room = p.linkRoom()
 	if b := (budget{limits.MaxPagesPerHost, limits.MaxBytesPerHost, crawl.FailHostPages, crawl.FailHostBytes}); b.pages != nil || b.bytes != nil {
-		used := p.frontier.Used(h.name)
-		used.Pages += p.redirects.pagesAt[h.name]
-		own, reached := b.room(used, h.lent, limits.MaxBodyBytes)
+		own, reached := b.room(p.frontier.Used(h.name), p.redirects.pagesAt[h.name], h.lent, limits.MaxBodyBytes)
 		if room = min(room, own); reached != "" {
 			return 0, reached
 		}
@@ -157,10 +155,10 @@ type budget struct {
 }
 
 // room is roomAt for one budget, of which so much is used, with so many pages on loan.
-func (b budget) room(used frontier.Usage, lent int, maxBodyBytes int64) (room int64, reached crawl.Skip) {
+func (b budget) room(used frontier.Usage, held heldPages, lent int, maxBodyBytes int64) (room int64, reached crawl.Skip) {
 	room = plenty
 	if b.pages != nil {
-		if room = *b.pages - used.Pages; room <= 0 {
+		if room = held.leave(*b.pages - used.Pages); room <= 0 {
 			return 0, b.byPages
 		}
 	}
@@ -215,6 +213,7 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 
 // dropLink leaves no record, since there may be millions.
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
+	p.redirects.stopAt(cmp.Or(t.checkKey, digest(t.item.URL)), why)
 	if why == p.limits.reached && t.checkKey == 0 {
 		p.frontier.PutOff(t.item)
 		p.spareAsEmbed(t.item.Entry)

@@ -113,6 +113,9 @@ func (p *Partition) saveRedirect(now time.Time, t *task, r *heldRedirect, seenBe
 	if len(r.result.Redirect.Records) > 0 && !capture.IsPermanent(int(r.result.Status)) && !p.switchesBack(t, r.result.Redirect.Target) && p.askWithInnerCookies(t) {
 		return
 	}
+	if p.lacksRoom(t, r) {
+		return
+	}
 	if r.broken || seenBefore && p.redirects.mayNeedCheck(r) {
 		p.warn(crawl.WarnRedirectLoop, 1, r.item.URL)
 	}

@@ -36,6 +36,8 @@ type heldRedirect struct {
 	bytes    int
 	unlikely bool // to come back: browsers may remember it, and no cookie has been set
 	broken   bool // its target is a check, so if it is saved it will not replay
+
+	beyond crawl.Skip // the limit that has stopped its target, if any
 }
 
 // A target is a URL that held redirects wait for.
@@ -57,9 +59,10 @@ type redirects struct {
 	listed  map[uint64]bool // the same
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
 
-	pagesAt, pagesIn map[string]int64 // those that the limits of a host, and of a domain, must leave room for
+	heldByPlace
 
 	due       bool // something may have no more to wait for
+	cramped   bool // something waits only for room within a limit
 	changed   bool // since the last commit
 	reviewed  time.Time
 	reclaimed time.Time // when an inherited target last got its redirect
@@ -93,21 +96,25 @@ func (s *redirects) mayNeedCheck(r *heldRedirect) bool {
 
 // hold reports false if the redirect must be saved at once.
 func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
-	r.key, r.bytes = digest(r.item.URL), proto.Size(r.result)
 	room := 2 * maxRedirectBytes
 	if r.unlikely {
 		room = maxRedirectBytes / 16
 	} else if shortOfMemory {
 		room /= 16
 	}
-	if len(r.result.Redirect.Records) == 0 || s.bytes+r.bytes > room { // Large records come as other pages' do.
+	if len(r.result.Redirect.Records) == 0 || s.bytes+proto.Size(r.result) > room { // Large records come as other pages' do.
 		s.giveUp(r.awaits)
 		return false
 	}
-	s.held = append(s.held, r)
-	s.count(r, 1)
+	s.keep(r)
 	s.due = s.due || len(s.parked) > 0
 	return true
+}
+
+func (s *redirects) keep(r *heldRedirect) {
+	r.key, r.bytes = digest(r.item.URL), proto.Size(r.result)
+	s.held = append(s.held, r)
+	s.count(r, 1)
 }
 
 func (s *redirects) count(r *heldRedirect, sign int) {
@@ -118,10 +125,16 @@ func (s *redirects) count(r *heldRedirect, sign int) {
 		return
 	}
 	if s.pagesAt == nil {
-		s.pagesAt, s.pagesIn = map[string]int64{}, map[string]int64{}
+		s.pagesAt, s.pagesIn = map[string]heldPages{}, map[string]heldPages{}
 	}
-	add := func(pages map[string]int64, name string) {
-		if pages[name] += int64(sign); pages[name] == 0 {
+	add := func(pages map[string]heldPages, name string) {
+		held := pages[name]
+		if r.unlikely {
+			held.unlikely += int64(sign)
+		} else {
+			held.likely += int64(sign)
+		}
+		if pages[name] = held; held == (heldPages{}) {
 			delete(pages, name)
 		}
 	}

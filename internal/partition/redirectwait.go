@@ -29,15 +29,17 @@ func (p *Partition) reviewRedirects(now time.Time) {
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+int64(len(all.held)) >= *limit {
 		for _, r := range all.held { // An earlier holder's redirects will not be saved, so their targets must stay uncounted.
-			all.forget(r.awaits)
+			if r.unlikely || p.onlyRedirectsAreLeft() {
+				all.forget(r.awaits)
+			}
 		}
 	} else if p.onlyRedirectsAreLeft() {
 		all.forgetAll()
 	}
 	// The next holder would ask for them again, which those that are unlikely to come back are not worth.
 	leaving := !p.stopBy.IsZero()
-	for due := leaving; due || all.due; due = false {
-		all.due = false
+	for due := leaving || all.cramped; due || all.due; due = false {
+		all.due, all.cramped = false, false
 		for _, r := range all.take(func(r *heldRedirect) bool { return !all.isAwaited(r.awaits) || leaving && all.mayLetGo(r) }) {
 			all.giveUp(r.awaits)
 			p.withTask(now, r.item, func(t *task) { p.saveRedirect(now, t, r, false) })

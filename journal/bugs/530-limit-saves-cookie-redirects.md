@@ -1,7 +1,6 @@
 # 530. At a limit, articles are saved as their check of cookies
 
-Status: open
-Still wrong: When a crawl reaches a limit, a few pages behind a check of cookies are saved as bare redirects, without a warning.
+Status: mended
 
 **Found by** an independent check of the core.
 
@@ -9,6 +8,8 @@ Still wrong: When a crawl reaches a limit, a few pages behind a check of cookies
 
 **Cause.** The limit drops the check's URL, and `reviewRedirects` then saves the held redirect.
 
-**Fix.** None has been tried yet.
+**Fix.** A held redirect that may come back lends its room within the limits to one request at a time, so its check can be asked. If that room is then gone, or a limit has stopped its target, the redirect is itself a link beyond the limit, and is not saved (`partition/redirectroom.go`).
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** At a limit, the last page saved may be the target of a temporary redirect that found no room.
+
+**Test.** `TestNoLimitSavesAPageAsTheRedirectToItsCheck` in `internal/partition`.
