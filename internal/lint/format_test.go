@@ -12,7 +12,7 @@ import (
 )
 
 // decided is the state of the formats when someone last asked whether wire.Format must rise.
-const decided = "format 9, 816916154c61edcc"
+const decided = "format 9, 7309ba73af0108f4"
 
 func TestWhoeverChangesAFormatHasDecidedOnItsNumber(t *testing.T) {
 	files, err := filepath.Glob("../wire/*.proto")

@@ -31,6 +31,7 @@ type CollectionRecord struct {
 	Metadata      []byte                 `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"` // crawl.Metadata as JSON
 	Created       int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
 	ReindexBelow  string                 `protobuf:"bytes,8,opt,name=reindex_below,json=reindexBelow,proto3" json:"reindex_below,omitempty"` // while its index is made again: the crawls below this id are yet to be entered
+	Before        *MemberTotals          `protobuf:"bytes,9,opt,name=before,proto3" json:"before,omitempty"`                                 // meanwhile: what it held when that began
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +120,13 @@ func (x *CollectionRecord) GetReindexBelow() string {
 		return x.ReindexBelow
 	}
 	return ""
+}
+
+func (x *CollectionRecord) GetBefore() *MemberTotals {
+	if x != nil {
+		return x.Before
+	}
+	return nil
 }
 
 // Member is an ended crawl as a collection has it.
@@ -749,7 +757,7 @@ var File_collection_proto protoreflect.FileDescriptor
 const file_collection_proto_rawDesc = "" +
 	"\n" +
 	"\x10collection.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xd7\x01\n" +
+	"head.proto\"\x88\x02\n" +
 	"\x10CollectionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -758,7 +766,8 @@ const file_collection_proto_rawDesc = "" +
 	"\x06access\x18\x05 \x01(\tR\x06access\x12\x1a\n" +
 	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12#\n" +
-	"\rreindex_below\x18\b \x01(\tR\freindexBelow\"\xf6\x01\n" +
+	"\rreindex_below\x18\b \x01(\tR\freindexBelow\x12/\n" +
+	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\"\xf6\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -842,19 +851,20 @@ var file_collection_proto_goTypes = []any{
 	(*Ref)(nil),                // 10: fairshare.Ref
 }
 var file_collection_proto_depIdxs = []int32{
-	9,  // 0: fairshare.Guest.members:type_name -> fairshare.Guest.MembersEntry
-	1,  // 1: fairshare.Membership.now:type_name -> fairshare.Member
-	1,  // 2: fairshare.Membership.indexed:type_name -> fairshare.Member
-	10, // 3: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	4,  // 4: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	5,  // 5: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	3,  // 6: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	1,  // 7: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
+	9,  // 1: fairshare.Guest.members:type_name -> fairshare.Guest.MembersEntry
+	1,  // 2: fairshare.Membership.now:type_name -> fairshare.Member
+	1,  // 3: fairshare.Membership.indexed:type_name -> fairshare.Member
+	10, // 4: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	4,  // 5: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	5,  // 6: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	3,  // 7: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	1,  // 8: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }

@@ -71,6 +71,9 @@ func (s *State) Collection(tenant, name string) (Collection, error) {
 }
 
 func (s *State) describeCollection(record *wire.CollectionRecord) Collection {
+	if held := record.Before; held != nil { // Its index is being made again.
+		return Collection{record, held.Crawls, held.Bytes, held.First, held.Last}
+	}
 	var have, stale wire.MemberTotals
 	index := s.collections.indexes[record.Id]
 	for _, table := range index.tables {

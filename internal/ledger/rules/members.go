@@ -138,6 +138,8 @@ func (t *Tx) Reindex(c *wire.CollectionRecord, damaged string) {
 		}
 	}
 	record := proto.CloneOf(t.collections.byID[c.Id])
+	held := t.describeCollection(record)
+	record.Before = &wire.MemberTotals{Crawls: held.Crawls, Bytes: held.Bytes, First: held.First, Last: held.Last}
 	record.ReindexBelow = aboveAllIDs + damaged // A step of an earlier round must not pass for one of this.
 	t.putCollection(record)
 }

@@ -113,7 +113,9 @@ func (t *Tx) Reenter(c *wire.CollectionRecord, ended []Crawl, below string) {
 		}
 	}
 	record := proto.CloneOf(t.collections.byID[c.Id])
-	record.ReindexBelow = below
+	if record.ReindexBelow = below; below == "" {
+		record.Before = nil
+	}
 	t.putCollection(record)
 }
 
