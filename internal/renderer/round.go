@@ -12,6 +12,7 @@ import (
 	"unicode"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
@@ -176,6 +177,11 @@ func series(url string) string {
 	return weburl.Origin(url) + strings.Join(strings.FieldsFunc(weburl.RequestURI(url)+" ", unicode.IsDigit), "0")
 }
 
+// mayMoveTo reports whether the page is a seed whose script may give it a new home at a URL, as a redirect would.
+func (j *round) mayMoveTo(url string) bool {
+	return j.from.IsSeed() && j.Page.Url == j.from.URL && url != j.from.URL && !(urlwords.ActionRule{SignedIn: true}).Matches([]byte(url))
+}
+
 // report puts into the reply what the browser has found, as far as that is in scope and not known.
 func (j *round) report(result browser.Result) {
 	var fresh, tooDeep crawl.LinksBuilder
@@ -219,6 +225,9 @@ func (j *round) report(result browser.Result) {
 		}
 	}
 	for _, link := range result.Links {
+		if link.URL == result.Forward && link.Hop == crawl.HopLink && j.mayMoveTo(link.URL) {
+			link.Hop = crawl.HopRedirect
+		}
 		add(link, "")
 	}
 	j.Links, j.TooDeep = fresh.Links(), tooDeep.Links()

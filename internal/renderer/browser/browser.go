@@ -106,6 +106,7 @@ type Result struct {
 	Missed     []Miss
 	Needed     []string       // the scripts that it asked for, and their data, whether or not it got them
 	Links      []Link         // of the final DOM
+	Forward    string         // where it goes by itself although its scripts lack nothing, as it would for any visitor
 	Routes     []string       // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
 	Uncaptured []string       // examples of what no crawl can save, such as "POST https://example.org/graphql"
 	Withheld   []string       // examples of what its controls asked for, and might change something

@@ -56,6 +56,7 @@ type resource struct {
 	repeats    int
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
+	lacking    bool   // The archive did not have it, for whatever reason.
 	doubtful   bool   // Only clicks have asked for it, and nothing has shown it to be content.
 	refused    bool   // It has failed to show that.
 	moot       bool   // If it stays doubtful, it is worth no warning.
@@ -170,7 +171,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			return empty(http.StatusNoContent)
 		}
 		if r.navigated { // The page wants to leave. This answer keeps it here, and the other page gets its own render.
-			r.lastGoal = url
+			r.lastGoal, r.found.Forward = url, url
 			r.link(url, crawl.HopLink)
 			r.route(url + q.Request.URLFragment)
 			return empty(http.StatusNoContent)
@@ -228,6 +229,7 @@ func (r *requests) load(ctx context.Context, res *resource, own string) (answer 
 		defer saved.Close()
 		answer, err = r.decode(saved)
 	}
+	r.locked(func() { res.lacking = err != nil })
 	switch {
 	case errors.Is(err, ErrMissing) && res.surplus:
 		r.cannotCapture(cmp.Or(res.Details.Get(crawl.Method), "GET"), res.URL)

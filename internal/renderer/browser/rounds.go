@@ -108,6 +108,9 @@ func (r *requests) result() Result {
 			result.Earlier = append(result.Earlier, r.page.note(res))
 		}
 	}
+	if len(result.Uncaptured) > 0 || slices.ContainsFunc(r.order, func(res *resource) bool { return res.forScripts && res.lacking }) {
+		result.Forward = "" // It may be a branch for errors.
+	}
 	size := 0
 	result.Earlier = slices.DeleteFunc(result.Earlier, func(url string) bool {
 		size += len(url)
