@@ -130,6 +130,7 @@ func coordinatorCommand() *cobra.Command {
 	cfg.WarmRate = leader.DefaultWarmRate
 	flags.Var((*byteSize)(&cfg.WarmRate), "warm-rate",
 		"how much all workers together may read each second to cache the frontiers that they take over")
+	flags.BoolVar(&cfg.ForgetRenderers, "forget-renderers", false, "the renderers are gone for good, so new crawls are not to wait for one")
 	flags.Var(new(byteSize), "export-disk", "")
 	_ = flags.MarkDeprecated("export-disk", "outputs no longer take any disk") // it fails only for an unknown flag
 	addNetworkFlags(flags, &cfg.AllowNets, &cfg.ConnectTo, &cfg.Resolver, &cfg.Proxy)

@@ -82,6 +82,8 @@ type Parts struct {
 	// Convening is as in witness.Config.
 	Convening func() witness.Convening
 	Log       *slog.Logger
+
+	ForgetRenderers bool // see leader.Config
 }
 
 // Coordinator answers that it is unavailable unless Run is running.
@@ -112,6 +114,7 @@ func New(parts Parts) *Coordinator {
 	c.leader = leader.New(leader.Config{
 		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore, HandOver: parts.HandOver,
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Fixity: parts.Fixity, Dialer: parts.Dialer, Log: parts.Log,
+		ForgetRenderers: parts.ForgetRenderers,
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
 	c.catalog = catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}

@@ -46,10 +46,11 @@ type Config struct {
 	MaxWidth          int           // zero: gate.DefaultMaxWidth
 	StoreCapacity     int64         // zero: what a folder's disk has room for, or else no bound
 	WarmRate          int64         // zero: leader.DefaultWarmRate
-	TLSCert, TLSKey   string        // files, if the API is to serve TLS
-	PublicListen      string        // empty: this coordinator serves no public links
-	PublicURL         string        // where readers reach that, or another coordinator's; empty: derived from PublicListen
-	ReplayURL         string        // of a copy of ReplayWeb.page, if there is one to link to
+	ForgetRenderers   bool
+	TLSCert, TLSKey   string // files, if the API is to serve TLS
+	PublicListen      string // empty: this coordinator serves no public links
+	PublicURL         string // where readers reach that, or another coordinator's; empty: derived from PublicListen
+	ReplayURL         string // of a copy of ReplayWeb.page, if there is one to link to
 	Upkeep            upkeep.Policy
 	Restart           func() error `json:"-"` // as in member.Config
 	Log               *slog.Logger
@@ -126,7 +127,8 @@ func Run(ctx context.Context, cfg Config) error {
 		Convening: func() witness.Convening { return joined.Load().Convening() }, LedgerStore: ledgerStore,
 		Fixity:  fixity.Options{Period: cfg.FixityPeriod, Replica: replica},
 		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
-		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+		ForgetRenderers: cfg.ForgetRenderers,
+		StoreCapacity:   cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	nodeServer := security.NewServer()

@@ -108,6 +108,28 @@ func TestSitesThatScriptsBuildAreCompleteAmidAStormOfFaults(t *testing.T) {
 	})
 }
 
+func TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt(t *testing.T) {
+	forSeeds(t, 1, func(r *run) {
+		r.mu.Lock()
+		r.renderers = []string{"r0"}
+		r.mu.Unlock()
+		r.start("r0")
+		r.sleep(2 * second)
+		r.process("r0").kill()
+		r.sleep(120 * second)
+		for _, s := range r.web.sites {
+			s.scripted, s.pages = true, min(s.pages, 30)
+		}
+		for _, u := range r.users {
+			u.spec.Render, u.judgeMore = crawl.RenderAuto, u.judgeRenderWarnings
+		}
+	}, func(r *run, _ *dice) {
+		r.during("the renderer is away", func() { r.sleep(90 * second) })
+		r.start("r0")
+		r.awaitCrawls()
+	})
+}
+
 // judgeRenderWarnings allows none, unless max_pages has cut the crawl short.
 func (u *user) judgeRenderWarnings(final api.Crawl, _, _ map[string]bool) {
 	for _, w := range final.Warnings {

@@ -228,7 +228,7 @@ func TestRenderersThatAreListedButNeverAnswerKeepNoCrawlBeyondEmbedWait(t *testi
 					b.now = b.now.Add(time.Second)
 					tick, _ := b.p.Tick(b.now)
 					for _, call := range tick.Renders {
-						calls[call.Job] = b.now.Add(c.takes)
+						calls[call] = b.now.Add(c.takes)
 					}
 					for job, ends := range calls {
 						if !b.now.Before(ends) {

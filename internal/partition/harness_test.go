@@ -143,12 +143,12 @@ func (b *bench) advance(d time.Duration) {
 	}
 	for _, call := range result.Renders {
 		var reply *wire.RenderReply
-		if call.Job.Page != nil {
-			reply = b.renderer(proto.CloneOf(call.Job))
+		if call.Page != nil {
+			reply = b.renderer(proto.CloneOf(call))
 		} else if b.rendererWorks != nil && b.rendererWorks() {
 			reply = &wire.RenderReply{}
 		}
-		b.p.Rendered(b.now, call.Job, reply)
+		b.p.Rendered(b.now, call, reply)
 	}
 	b.agent.Tick(b.now)
 	b.gate.Tick(b.now)

@@ -365,7 +365,7 @@ func TestARendererThatWasAwayWhileNoPageNeededItCountsAsPresent(t *testing.T) {
 func TestLinksThatWaitForRendersUseUpNoneOfTheWaitForEmbeds(t *testing.T) {
 	b := newScriptedBench(t, 50, func(spec *crawl.Spec) { spec.Limits.MaxPages, spec.Limits.EmbedWaitS = new(int64(20)), new(int64(60)) })
 	b.browsing(func(page string) []string { return []string{strings.Replace(page, "h0", "cdn", 1)} })
-	var queued []rendering.Call
+	var queued []*wire.RenderJob
 	for len(queued) == 0 {
 		b.advance(100 * time.Millisecond)
 		b.visit()
@@ -378,7 +378,7 @@ func TestLinksThatWaitForRendersUseUpNoneOfTheWaitForEmbeds(t *testing.T) {
 		b.visit()
 	}
 	b.p.table.RetryAfter(b.now, "cdn.test", b.now.Add(30*time.Second))
-	b.p.Rendered(b.now, queued[0].Job, b.renderer(proto.CloneOf(queued[0].Job)))
+	b.p.Rendered(b.now, queued[0], b.renderer(proto.CloneOf(queued[0])))
 	for range 60 {
 		b.advance(time.Second)
 		b.visit()

@@ -5,18 +5,19 @@ import (
 
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // A TickResult is what the holder must do after Tick.
 type TickResult struct {
-	Recalled  []int64          // visits on this worker that must make no further request
-	Cut       []int64          // and those that must cut their open request short too
-	Next      time.Time        // when to call Tick again at the latest; zero if never
-	Closed    bool             // results are refused, so visits may as well be aborted
-	Unchecked bool             // CheckExclusions must be called, once
-	Visits    int              // running, here or elsewhere
-	Renders   []rendering.Call // calls to make, each of which must end in Rendered
-	Reread    *Rereading       // to carry out, unless it is nil
+	Recalled  []int64           // visits on this worker that must make no further request
+	Cut       []int64           // and those that must cut their open request short too
+	Next      time.Time         // when to call Tick again at the latest; zero if never
+	Closed    bool              // results are refused, so visits may as well be aborted
+	Unchecked bool              // CheckExclusions must be called, once
+	Visits    int               // running, here or elsewhere
+	Renders   []*wire.RenderJob // to send to renderers, each of which must end in Rendered
+	Reread    *Rereading        // to carry out, unless it is nil
 }
 
 // Tick does what time and background work have made due. After an error the

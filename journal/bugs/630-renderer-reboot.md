@@ -1,7 +1,6 @@
 # 630. A crawl that begins while the only renderer restarts is not rendered
 
-Status: open
-Still wrong: If all renderers are away for over a minute, crawls that began meanwhile finish unrendered, without a warning.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -9,4 +8,8 @@ Still wrong: If all renderers are away for over a minute, crawls that began mean
 
 **Cause.** The leader forgets its renderers after a minute, and only a crawl that has seen one warns.
 
-**Fix.** None has been tried yet.
+**Fix.** The ledger no longer forgets that the cluster has renderers. Any length of time would only have moved the fault, since an outage looks like a removal. The operator tells them apart with `--forget-renderers`, which `fairshare up` passes when it starts no renderer.
+
+**Cost.** After the last renderer is removed without that flag, each crawl with scripts waits `embed_wait_s` at its end, and warns.
+
+**Test.** `TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt` in `internal/faulttest`.

@@ -45,6 +45,9 @@ func (c *Cluster) plan(host, publicHost string) {
 		port := strconv.Itoa(c.publicPorts.First + i)
 		c.public = append(c.public, "http://"+net.JoinHostPort(reachableAt(publicHost), port))
 		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ","), "--public-listen", net.JoinHostPort(publicHost, port)}
+		if c.cfg.RendererFlags == nil { // An earlier run may have had one.
+			flags = append(flags, "--forget-renderers")
+		}
 		n := c.newNode("coordinator", numbered("c", i), "", append(flags, c.cfg.CoordinatorFlags...))
 		n.env, n.ownGroup = env, ownGroup
 		c.coordinators = append(c.coordinators, n)

@@ -5,16 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
-
-// renderersMemory is how long a cluster counts as having renderers after a leader last heard one. The ledger
-// keeps that, or crawls that began while the whole cluster was restarting would do without them.
-const renderersMemory = time.Minute
 
 // renderers are those that have lately announced themselves. The leader only passes their
 // addresses on: holders call them, and each renderer divides its own time.
@@ -56,16 +53,13 @@ func (r *renderers) live(knownFor time.Duration) (live []*wire.RendererReport) {
 	return live
 }
 
-// noteRenderers keeps the ledger's note true, until ctx ends.
-func (l *leader) noteRenderers(ctx context.Context) error {
-	heard := time.Now()
+// noteRenderers has the ledger say that the cluster has renderers once one has been heard, until ctx ends. No absence
+// undoes that, since it may be an outage of any length. Only the operator can, and that order is carried out once.
+func (l *leader) noteRenderers(ctx context.Context, forget *atomic.Bool) error {
 	return wait.Every(ctx, planInterval, func() error {
-		live := len(l.renderers.live(0)) > 0
-		if live {
-			heard = time.Now()
-		}
-		if noted := l.term.HasRenderers(); live && !noted || noted && time.Since(heard) > renderersMemory {
-			_ = l.term.SetHasRenderers(ctx, live) // it is tried again
+		has := len(l.renderers.live(0)) > 0 || l.term.HasRenderers() && !forget.Load()
+		if has == l.term.HasRenderers() || l.term.SetHasRenderers(ctx, has) == nil { // or it is tried again
+			forget.Store(false)
 		}
 		return nil
 	})

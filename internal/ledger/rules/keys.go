@@ -79,7 +79,7 @@ const (
 	keyAdmissions    = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
 	keyDependents    = "resting/"    // + tenant: by each batch in which one of its new crawls has a base, or is a retry
 	keyTokensChanged = "tokens/"     // + tenant: by each change of its tokens
-	keyRenderers     = "renderers/"  // it exists while the cluster has renderers, and for a while after
+	keyRenderers     = "renderers/"  // it exists once the cluster has had a renderer
 
 	ReencryptedKey = kv.WipeKey // after secrets were encrypted anew
 )

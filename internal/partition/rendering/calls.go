@@ -1,7 +1,6 @@
 package rendering
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,16 +31,10 @@ type openPage struct {
 	pausing  bool      // job is that call's, and has not been sent again
 }
 
-// A Call is one to make to a renderer. It must end in Rendered.
-type Call struct {
-	Address string
-	Job     *wire.RenderJob
-}
-
 func settled(counts *wire.Position) int64 { return counts.GetSaved() + counts.GetFailed() }
 
-// Review returns the calls that are due, or gives the pages up if no renderer comes.
-func (q *Queue) Review(now time.Time) (calls []Call) {
+// Review returns the jobs that are due, each of which must end in Rendered. It gives the pages up if no renderer comes.
+func (q *Queue) Review(now time.Time) (calls []*wire.RenderJob) {
 	q.charge()
 	live, expected := q.renderers()
 	if len(live) == 0 {
@@ -57,7 +50,7 @@ func (q *Queue) Review(now time.Time) (calls []Call) {
 		return nil
 	}
 	if job := q.nextControl(now); job != nil {
-		calls = append(calls, Call{live[rand.N(len(live))], job})
+		calls = append(calls, job)
 	}
 	if q.crawl.Progress().AtLimit {
 		q.abandonSpilled() // The crawl is to end soon.
@@ -69,7 +62,7 @@ func (q *Queue) Review(now time.Time) (calls []Call) {
 	for _, o := range q.inTurn() {
 		if !o.running && (o.job != nil || q.hasRoomForJob() && q.hasTurn(o)) && q.prepareJob(now, o) {
 			o.running, o.pausing, o.job.ArchiveBytes = true, false, q.committed.GetArchiveBytes()
-			calls = append(calls, Call{live[rand.N(len(live))], o.job})
+			calls = append(calls, o.job)
 		}
 	}
 	return calls

@@ -73,6 +73,7 @@ type Config struct {
 	// New makes these.
 	takeoverReads *semaphore.Weighted
 	unreached     *unreached
+	dispatcher    *dispatcher
 	freeCopies    *rate.Limiter
 }
 
@@ -96,6 +97,7 @@ type Crawls struct {
 func New(cfg Config) *Crawls {
 	cfg.takeoverReads = semaphore.NewWeighted(maxTakeoverReads)
 	cfg.freeCopies = rate.NewLimiter(freeCopies, freeCopies)
+	cfg.dispatcher = newDispatcher(cfg.Session.Log())
 	cfg.unreached = &unreached{confirmed: map[string]bool{}}
 	return &Crawls{
 		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/partition"
-	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -23,15 +22,19 @@ func (h *holder) renderers() (live []string, expected bool) {
 	return grants.GetRenderers(), grants == nil || grants.HasRenderers
 }
 
-// render makes one call, and gives the partition its outcome.
-func (h *holder) render(p *partition.Partition, call rendering.Call) {
+// render has a job done, and gives the partition its outcome.
+func (h *holder) render(p *partition.Partition, job *wire.RenderJob) {
 	defer crash.Recover(h.Crashed)
 	ctx, cancel := context.WithTimeout(h.ctx, renderTimeout)
 	defer cancel()
-	reply, err := rpc.NewRendererClient(h.cfg.Network.Conn(call.Address)).Render(ctx, call.Job)
-	if status.Code(err) == codes.Internal { // The page made it panic, and would again.
-		h.log.Error("a page could not be rendered", "url", call.Job.Page.GetUrl(), "error", err)
-		reply = &wire.RenderReply{Page: call.Job.Page, Incomplete: true}
-	}
-	p.Rendered(time.Now(), call.Job, reply)
+	live, _ := h.renderers()
+	reply := h.cfg.dispatcher.Send(ctx, live, func(ctx context.Context, address string) (*wire.RenderReply, error) {
+		reply, err := rpc.NewRendererClient(h.cfg.Network.Conn(address)).Render(ctx, job)
+		if status.Code(err) == codes.Internal { // The page made it panic, and would again.
+			h.log.Error("a page could not be rendered", "url", job.Page.GetUrl(), "error", err)
+			return &wire.RenderReply{Page: job.Page, Incomplete: true}, nil
+		}
+		return reply, err
+	})
+	p.Rendered(time.Now(), job, reply)
 }
