@@ -1,7 +1,7 @@
 # 404. Secrets reach the WARC, the index, the log and other sites
 
 Status: partly mended
-Still wrong: A value under four characters, or one that reads as a setting, a text, a path or a plain word within JSON, still reaches pages' scripts.
+Still wrong: A value that reads as a setting, a path, or a plain word within JSON still reaches pages' scripts, unless its name shows it to be a secret.
 
 **Found by** an independent check of capture.
 
@@ -9,8 +9,8 @@ Still wrong: A value under four characters, or one that reads as a setting, a te
 
 **Cause.** Links were kept unredacted, and only words that looked random got stand-ins.
 
-**Fix.** Links and titles are redacted before they are kept. A word gets a stand-in unless it is known to be something else.
+**Fix.** Links and titles are redacted before they are kept. A word gets a stand-in unless it is known to be something else. So do the words of a phrase, and values of any length under names such as `pin` or `pw`. What is left cannot be hidden without breaking the scripts that go by it, such as those that choose a language or a plan.
 
 **Cost.** A script may meet a stand-in for a harmless setting.
 
-**Test.** Only the script that showed it; it has no Go test yet.
+**Test.** `TestAPageGetsNoSecretThatLooksHarmlessAndKeepsWhatItGoesBy` in `internal/web/signin`.

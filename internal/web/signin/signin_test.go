@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
@@ -92,6 +93,34 @@ func TestPagesGetStandInsWhichOnlyTheirOwnSiteGetsRevealed(t *testing.T) {
 			t.Errorf("%s gets %s", url, reveal(shown))
 		}
 	}
+}
+
+func TestAPageGetsNoSecretThatLooksHarmlessAndKeepsWhatItGoesBy(t *testing.T) {
+	for _, c := range []struct{ name, value, hidden string }{
+		{"a", "8374920193847561", "83749"}, {"a", "kqzvhwnbxtrmplsd", "kqzvh"}, {"a", "4938172", "4938172"},
+		{"token", "xyz", "xyz"}, {"a", "correct horse battery", "horse"}, {"a", "correct%20horse", "horse"},
+		{"a", `{"pw": "hunter"}`, "hunter"}, {"a", `{"user": {"pin": 7042}}`, "7042"}, {"a", `{"passphrase": "open sesame"}`, "sesame"},
+		{"a", "en", ""}, {"theme", "solar", ""}, {"a", "Europe/Berlin", ""}, {"a", "Mon Jan 01 2024", ""}, {"a", `{"view": "compact", "plan": "gold"}`, ""},
+	} {
+		s := New(&crawl.Spec{Session: &crawl.Session{Origins: []crawl.SessionOrigin{
+			{Origin: "https://news.test", LocalStorage: []crawl.StorageItem{{Name: c.name, Value: c.value}}},
+		}}}, trusting("https://news.test/"))
+		shown := s.ForPages().Origins[0].LocalStorage[0].Value
+		if c.hidden == "" && shown != c.value || c.hidden != "" && (strings.Contains(shown, c.hidden) || signed(s, "https://news.test/", "", true).Reveal(shown) != c.value) {
+			t.Errorf("for %s=%s a page gets %s", c.name, c.value, shown)
+		}
+	}
+}
+
+func TestAPageGetsNoSecretThatIsAPlainWordWithinJSON(t *testing.T) {
+	s := New(&crawl.Spec{Session: &crawl.Session{Origins: []crawl.SessionOrigin{
+		{Origin: "https://news.test", LocalStorage: []crawl.StorageItem{{Name: "a", Value: `{"k": "swordfish"}`}}},
+	}}}, trusting("https://news.test/"))
+	var breach error
+	if shown := fmt.Sprint(s.ForPages()); strings.Contains(shown, "swordfish") {
+		breach = fmt.Errorf("a page gets %s", shown)
+	}
+	knownbug.Shows(t, "404", breach)
 }
 
 func TestNoPieceOfASecretInBase64IsShown(t *testing.T) {

@@ -108,26 +108,31 @@ func decode(text string) (value any, ok bool) {
 	return value, err == nil
 }
 
-// A shorter word than minWordBytes could be guessed.
+// A shorter word than minWordBytes is taken for a secret only by its name.
 const minWordBytes = 4
 
 var (
 	anyWord = regexp.MustCompile(`%[0-9A-Fa-f]{2}|\\u[0-9A-Fa-f]{4}|\\.|[\w-]+`)
+	// namesCode takes the names of short secrets, which people choose or type.
+	namesCode = regexp.MustCompile(`(?i)((^|[^a-z])(pw|pin|otp|pass|login|user)|pwd|passwd|pass(phrase|code)|(access|secret|login|auth).?code|user.?(name|id))$`).MatchString
+	// isPhrase is true of words with spaces between them, and false of what scripts parse: paths, zones and dates.
+	isPhrase = regexp.MustCompile(`^[\pL\pN_.'-]+( [\pL_.'-]+)+$`).MatchString
 	// isTerm is true of what programs use for their states and kinds within JSON.
 	isTerm = regexp.MustCompile(`^(\d{1,5}|[A-Za-z][a-z]{0,12}([A-Z_-][a-z]{2,12})*|[A-Z]{2,13}(_[A-Z]{2,13})*)$`).MatchString
 )
 
 // findWords finds what may be a secret although it does not look like one. That is every word of a value,
-// unless the value is known to be something else: a flag, a time, a setting, a text, a path or a term within JSON.
+// unless the value is known to be something else: a flag, a time, a setting, a path or a term within JSON.
 func findWords(name, value string, found func(string)) {
 	walk(name, value, false, func(name, value string, isMember bool) {
 		name = name[max(0, len(name)-16):]
-		named := namesSecret(name)
-		if isFlagOrTime(value) || isSetting(name+"="+value) || strings.Contains(value, "eyJ") || !named && strings.ContainsAny(unescaped(value), " /") {
+		named, isPhrase := namesSecret(name) || namesCode(name), isPhrase(unescaped(value))
+		if isFlagOrTime(value) || isSetting(name+"="+value) || strings.Contains(value, "eyJ") || !named && !isPhrase && strings.ContainsAny(unescaped(value), " /") {
 			return
 		}
 		for _, w := range anyWord.FindAllString(value, -1) {
-			if len(w) >= minWordBytes && w[0] != '\\' && !isFlagOrTime(w) && !isDate(w) && (named || !isTerm(w) || !isMember && w == value && !isAnswer(w)) {
+			isLong := len(w) >= minWordBytes || named && w == value
+			if isLong && w[0] != '\\' && !isFlagOrTime(w) && !isDate(w) && (named || !isTerm(w) || !isMember && (w == value || isPhrase) && !isAnswer(w)) {
 				found(w)
 			}
 		}
