@@ -32,8 +32,15 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 			h.pages = slices.Insert(h.pages, 0, t)
 			break
 		}
+		alone := p.terms.MayChange(t.item.Entry) // See failOpenPosts.
+		if alone && len(tasks) > 0 {
+			h.pages = slices.Insert(h.pages, 0, t)
+			break
+		} else if alone {
+			size = 1
+		}
 		verdict := p.check(now, t, turn, len(tasks))
-		mayBeSpare := verdict == allowed && t.lost == 0 && t.failures.IsNew() && !(turn.EmbedsOnly && h.spare != nil && h.spare.isPage())
+		mayBeSpare := verdict == allowed && !alone && t.lost == 0 && t.failures.IsNew() && !(turn.EmbedsOnly && h.spare != nil && h.spare.isPage())
 		if mayBeSpare && (h.spare != nil || h.wantsSpare(now)) {
 			// Each page takes the place of the one before, so that they keep their order.
 			if t, h.spare = h.spare, t; t == nil {

@@ -73,6 +73,8 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 			p.renders.Abandon()
 			p.warnOfDepth()
 			p.countStopped()
+		} else {
+			p.failOpenPosts(now)
 		}
 		if gate.RestsLong(p.spec.Politeness.Delay()) {
 			p.changes.results++ // The next holder needs LastRequest.

@@ -6,23 +6,14 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/post"
+	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // mayChange reports whether a task is a POST that would act again if it were sent again.
 func (v *visit) mayChange(task *wire.Task) bool {
-	details := crawl.Details(task.Details)
-	if v.terms.Spec.Posts != crawl.PostsAll || details.Get(crawl.Method) == "" || task.Robots || task.Head {
-		return false
-	}
-	call := post.Call{URL: task.Url, Page: task.Via, Header: http.Header{}, Body: details.Get(crawl.Body)}
-	for name, value := range details.Headers() {
-		call.Header.Add(name, value)
-	}
-	return call.Judge() == post.MayChange
+	return !task.Robots && !task.Head && v.terms.MayChange(partition.EntryOf(task))
 }
 
 // failForGood returns nil if a request that has got no response is to be tried again.
@@ -32,7 +23,7 @@ func (v *visit) failForGood(task *wire.Task, err error) *wire.Result {
 	case err == nil, task.Robots, task.Head:
 		return nil
 	case v.lastSent == task && v.mayChange(task):
-		result.Error = "the POST got no answer, and is not repeated since it may have changed the site"
+		result.Error = partition.NotRepeated
 	case errors.Is(err, fetch.ErrCertificate) && !v.terms.Trust.HasSeedAt(task.Url): // Its host may be well for all that has no secret.
 		result.Error = wire.ErrorText(fetch.Explain(err))
 	default:
