@@ -83,5 +83,5 @@ func (v *View) leftovers(ctx context.Context, end *wire.Position, pace func()) (
 // mayPass reports whether a GET went wrong, and not because of a rule.
 func mayPass(e *index.Entry) bool {
 	forbidden := e.Failure == string(crawl.FailRefused) || e.Failure == string(crawl.FailRobots) && e.Detail == ""
-	return (e.NeedsRetry() || e.IsError()) && !forbidden && e.Method == ""
+	return (e.NeedsRetry() || e.IsError()) && !forbidden && e.Name() == e.URL
 }

@@ -48,6 +48,7 @@ const (
 	Trial         Detail = 23 // by which protocol it is to be made, since the other seems to be refused
 	EndedAt       Detail = 24 // the sizes of earlier bodies that may have been cut short
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
+	Apart         Detail = 84 // its ScriptHeaders may get another answer than a visitor would. It has another key than a link to its URL
 )
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
@@ -92,7 +93,7 @@ func (d Details) split(field Detail) (before Details, value string, after Detail
 }
 
 func (d Details) isPlain() bool {
-	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == "" && d.Get(PutOff) == "" && d.Get(Spared) == ""
+	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == "" && d.Get(PutOff) == "" && d.Get(Spared) == "" && d.Get(Apart) == ""
 }
 
 // appendIdentity turns a URL into the key of a request that is not plain.
@@ -100,6 +101,6 @@ func (d Details) appendIdentity(url []byte) []byte {
 	if digest, _, saved := strings.Cut(d.Get(SavedBody), " "); saved {
 		return append(url, " "+d.Get(Method)+" "+digest...)
 	}
-	digest := sha256.Sum256([]byte(d.Get(Body) + d.Get(PutOff) + d.Get(Spared)))
+	digest := sha256.Sum256([]byte(d.Get(Body) + d.Get(PutOff) + d.Get(Spared) + d.Get(Apart)))
 	return hex.AppendEncode(append(url, " "+d.Get(Method)+" "...), digest[:])
 }

@@ -9,6 +9,12 @@ import (
 // that script's page. The crawl follows no redirect of it: the browser does, so each step is judged as the first was.
 func (d Details) IsScripted() bool { return d.Get(Method) != "" || d.Get(ScriptHeaders) != "" }
 
+// AsksForURL reports whether the request's answer is that of its URL, as it is not for a POST.
+func (d Details) AsksForURL() bool { return d.Get(Method) == "" && d.Get(Apart) == "" }
+
+// SetApart returns the details of a GET that is another request than a visitor's for its URL.
+func (d Details) SetApart() Details { return d.With(Apart, "script") }
+
 // Headers yields the names and values in ScriptHeaders.
 func (d Details) Headers() iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {

@@ -51,7 +51,7 @@ func (c *content) size() int64 {
 
 // judge returns the links to follow from a page that is being saved, and the page with the trail that they inherit.
 func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links) (crawl.Entry, crawl.Links) {
-	if e.Details.Get(crawl.Method) != "" { // Its URL does not say what it is.
+	if !e.Details.AsksForURL() { // Its URL does not say what it is.
 		return e, links
 	}
 	if !p.terms.Scope.JudgesContent() {
@@ -121,7 +121,7 @@ func (p *Partition) countDropped(links int64, pageURL string) {
 
 // checkAlias saves a URL without a request if it is only another name of a saved page. Any other it briefs.
 func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
-	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 || t.item.Details.Get(crawl.Method) != "" {
+	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 || !t.item.Details.AsksForURL() {
 		return allowed
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil && p.redirects.pages().leave(*limit-p.counts.Saved) <= p.reserved+int64(chosen) {

@@ -20,9 +20,6 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// A larger record than maxRecordBytes is kept from the browser. It is most likely a video.
-const maxRecordBytes = cacheBytes / 4
-
 // A crawlArchive is what one crawl had committed when a round began. It is browser.Archive.
 type crawlArchive struct {
 	*Renderer
@@ -71,8 +68,10 @@ func (a *crawlArchive) find(ctx context.Context, name string) (c collection.Capt
 	if c.Entry, found, err = a.index.Find(ctx, a.locate, name); err == nil && (!found || c.End() > a.reader.Size()) {
 		c, err = a.collection.find(ctx, name)
 	}
-	if err == nil && (c.Failure != "" || c.Payload(c.Crawl).Length > maxRecordBytes) {
+	if err == nil && c.Failure != "" {
 		err = browser.ErrRefused
+	} else if err == nil && c.Payload(c.Crawl).Length > browser.MaxRecordBytes { // It is most likely a video.
+		err = browser.ErrTooLarge
 	}
 	return c, err
 }
@@ -127,7 +126,7 @@ func (a *crawlArchive) record(ctx context.Context, url string) (record, error) {
 	defer a.reading.Unlock()
 	// A page may name thousands of large files, and the browser takes no more than this of them anyway.
 	if a.readBytes > 2*cacheBytes {
-		return record{}, browser.ErrRefused
+		return record{}, browser.ErrTooLarge
 	}
 	a.readBytes += e.Payload(a.job.Crawl).Length
 	r := record{data: make([]byte, e.Length), captured: e.Time}

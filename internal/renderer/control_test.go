@@ -78,3 +78,26 @@ func TestARealBrowserRunsThePageOfAControl(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A mortalBrowser dies so often, and then works.
+type mortalBrowser struct {
+	Browser
+	deaths int
+}
+
+func (b *mortalBrowser) Render(context.Context, browser.Page, browser.Archive) (browser.Result, error) {
+	if b.deaths--; b.deaths >= 0 {
+		return browser.Result{}, errors.Join(browser.ErrPage, browser.ErrDied)
+	}
+	return browser.Result{}, nil
+}
+
+func TestAPageIsBlamedOnlyOnceSeveralBrowsersHaveDiedOfIt(t *testing.T) {
+	for deaths, want := range map[int]error{1: nil, 2: nil, 1000: browser.ErrPage} {
+		var r Renderer
+		r.idle.put(&mortalBrowser{deaths: deaths}, "")
+		if _, err := r.load(t.Context(), browser.Page{}, nil); !errors.Is(err, want) {
+			t.Errorf("after %d deaths: %v", deaths, err)
+		}
+	}
+}

@@ -105,6 +105,9 @@ func (b *borrowed) takeUnsearched() (names []string) {
 	return names
 }
 
+// maxBorrowed bounds the embeds that a round looks up in the collection.
+const maxBorrowed = 10_000
+
 // searchBorrowed notes the embeds of what scripts have left to the collection, such as a playlist's segments, which
 // the browser need not ask for. It returns those that must be fetched. A worker has done the same for the page's text.
 func (j *round) searchBorrowed(ctx context.Context) (lacking []browser.Link, _ error) {
@@ -115,7 +118,7 @@ func (j *round) searchBorrowed(ctx context.Context) (lacking []browser.Link, _ e
 		}
 		searched[names[0]] = true
 		embeds, err := j.archive.embedsOf(ctx, names[0])
-		if errors.Is(err, browser.ErrRefused) || errors.Is(err, browser.ErrMissing) || errors.Is(err, pack.ErrDamaged) || len(judged)+len(embeds) > maxKnown {
+		if errors.Is(err, browser.ErrRefused) || errors.Is(err, browser.ErrMissing) || errors.Is(err, pack.ErrDamaged) || len(judged)+len(embeds) > maxBorrowed {
 			lacking = append(lacking, browser.Link{URL: index.Named(names[0]).URL, Hop: crawl.HopEmbed}) // A worker will search it.
 			continue
 		} else if err != nil {
@@ -138,7 +141,7 @@ func (j *round) searchBorrowed(ctx context.Context) (lacking []browser.Link, _ e
 
 type embedsKey recordKey
 
-// embedsOf returns what a record embeds, or redirects to. It stops soon after maxKnown. Nobody may change them.
+// embedsOf returns what a record embeds, or redirects to. It stops soon after maxBorrowed. Nobody may change them.
 func (a *crawlArchive) embedsOf(ctx context.Context, name string) (embeds []string, _ error) {
 	key, url := embedsKey{a.job.Crawl, name}, index.Named(name).URL
 	if embeds, ok := a.records.Get(key).([]string); ok {
@@ -157,7 +160,7 @@ func (a *crawlArchive) embedsOf(ctx context.Context, name string) (embeds []stri
 		return []string{target}, nil
 	}
 	size := len(name)
-	doc := links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: body, Proceed: func() bool { return len(embeds) <= maxKnown && ctx.Err() == nil }}
+	doc := links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: body, Proceed: func() bool { return len(embeds) <= maxBorrowed && ctx.Err() == nil }}
 	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
 		if hop != crawl.HopLink && len(url) <= crawl.MaxURLBytes {
 			embeds, size = append(embeds, string(url)), size+len(url)+16

@@ -9,6 +9,7 @@ package renderer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -30,6 +31,9 @@ import (
 
 // cacheBytes bounds each of a renderer's caches: of indexes, records, patterns and accounts.
 const cacheBytes = 64 << 20
+
+// maxDeaths is how many browsers must die of one page for it to get the blame. The kernel or a person may have killed one.
+const maxDeaths = 3
 
 // Config is a renderer's command line.
 type Config struct {
@@ -189,10 +193,14 @@ func (r *Renderer) load(ctx context.Context, page browser.Page, saved browser.Ar
 		}
 	}
 	defer r.idle.put(b, page.Crawl)
-	result, err = b.Render(ctx, page, saved)
-	r.renders.Add(1)
-	r.cpu.Add(int64(result.CPU))
-	return result, err
+	for try := 1; ; try++ {
+		result, err = b.Render(ctx, page, saved)
+		r.renders.Add(1)
+		r.cpu.Add(int64(result.CPU))
+		if !errors.Is(err, browser.ErrDied) || try == maxDeaths {
+			return result, err
+		}
+	}
 }
 
 // idleBrowsers are in the order in which they fell idle. Further ones are started when they are needed.

@@ -27,8 +27,6 @@ import (
 const (
 	// maxAwaited bounds the URLs that a page remembers between rounds. It keeps the last, which are fetched last.
 	maxAwaited, maxAwaitedBytes = 32, 32 * crawl.MaxURLBytes
-	// maxKnown is how many of the URLs in a page's text are looked at.
-	maxKnown = 10_000
 	// maxFoundBytes bounds the URLs in a reply, which a holder may get for many pages at once.
 	maxFoundBytes = 1 << 20
 	// matchingTime bounds what a tenant's patterns may take in one round.
@@ -79,7 +77,7 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 	} else {
 		err = j.render(ctx, terms)
 	}
-	if errors.Is(err, browser.ErrPage) || errors.Is(err, browser.ErrRefused) || errors.Is(err, pack.ErrDamaged) {
+	if errors.Is(err, browser.ErrRefused) || errors.Is(err, pack.ErrDamaged) {
 		j.Incomplete, j.Missing, err = true, 0, nil // Trying again would end the same way.
 	}
 	return &j.RenderReply, err
@@ -110,6 +108,13 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope,
 		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session,
 	}, j.archive)
+	if errors.Is(err, browser.ErrPage) { // It may do better once it has what it missed.
+		result.Cut, err = err.Error(), nil
+	}
+	if result.Cut != "" && err == nil {
+		j.Incomplete = true
+		j.archive.cfg.Log.Info("a round was cut short", "crawl", j.archive.job.Crawl, "url", j.Page.Url, "why", result.Cut)
+	}
 	for _, retried := range spec.Retry.Of {
 		if err := j.dropRetried(ctx, &result, j.archive.coordinators.Archive(retried)); err != nil {
 			return err
@@ -135,7 +140,7 @@ func (j *round) search(document record, session *signin.Session) (embeds []strin
 	}
 	saved, err := io.ReadAll(io.LimitReader(response, links.MaxBytes))
 	_, header, body := fetch.ParseSaved(saved, links.MaxBytes)
-	doc := links.Document{URL: j.from.URL, ContentType: strings.Join(header.Values("Content-Type"), ","), Body: body, Proceed: func() bool { return len(j.known) < maxKnown }}
+	doc := links.Document{URL: j.from.URL, ContentType: strings.Join(header.Values("Content-Type"), ","), Body: body, Proceed: func() bool { return len(j.known) < browser.MaxLinks }}
 	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
 		if link := (browser.Link{URL: session.Hide(string(url)), Hop: hop}); len(url) <= crawl.MaxURLBytes && !j.known[link] {
 			j.known[link] = true
@@ -213,8 +218,8 @@ func (j *round) report(result browser.Result) {
 		if !miss.Used {
 			hop = links.PrefetchHop([]byte(miss.URL))
 		}
-		// A site may answer a script with a part of a page, and a crawl has one answer for each URL.
-		if miss.Details != "" && miss.Name() == miss.URL && linked[series(miss.URL)] {
+		// A site may answer a script with a part of a page, and replay tools go by the URL alone. So the page is tried first.
+		if miss.Details.Get(crawl.Method) == "" && !miss.Second && linked[series(miss.URL)] {
 			miss.Details = ""
 		}
 		if add(browser.Link{URL: miss.URL, Hop: hop}, miss.Details) && miss.Again {
@@ -226,7 +231,11 @@ func (j *round) report(result browser.Result) {
 	}
 	for _, link := range result.Links {
 		if link.URL == result.Forward && link.Hop == crawl.HopLink && j.mayMoveTo(link.URL) {
-			link.Hop = crawl.HopRedirect
+			if !result.Misled {
+				link.Hop = crawl.HopRedirect
+			} else if !j.inScope(link.URL, link.Hop) {
+				j.Incomplete = true
+			}
 		}
 		add(link, "")
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
@@ -202,6 +204,113 @@ func TestASessionSignsInAndIsInNoFileAnswerOrOtherSitesRequest(t *testing.T) {
 	ended.Store(true)
 	if done := web.Finished(t, request); !warns(done, crawl.WarnSessionEnded) {
 		t.Errorf("once the session had ended it warned of %+v", done.Warnings)
+	}
+}
+
+func TestASeedsScriptForwardsItsCrawlUnlessThatMayBeABranchForErrors(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.Host + r.URL.Path {
+		case "old.test/":
+			fmt.Fprint(w, `<script>location.replace("http://ne" + "w.test/")</script>`)
+		case "broken.test/":
+			fmt.Fprint(w, `<script>fetch("/da" + "ta").then(r => r.json()).catch(() => location = "http://ne" + "w.test/")</script>`)
+		case "new.test/":
+			fmt.Fprint(w, `<!DOCTYPE html><a href="/story">story</a>`)
+		case "broken.test/data":
+			w.WriteHeader(http.StatusNotFound)
+		}
+	})
+	for seed, follows := range map[string]bool{"http://old.test/": true, "http://broken.test/": false} {
+		done := web.Finished(t, localtest.Hasty(seed))
+		if got := web.take("GET"); slices.Contains(got, "GET new.test/story") != follows || warns(done, crawl.WarnRenderIncomplete) == follows {
+			t.Errorf("from %s it fetched %q, and warned of %+v", seed, got, done.Warnings)
+		}
+	}
+}
+
+func TestACrawlHasWhatAScriptAddsOrElseWarns(t *testing.T) {
+	const add = `document.body.insertAdjacentHTML("beforeend", "<a href=/sto" + "ry>story</a>")`
+	chain := func(n int) string {
+		return fmt.Sprintf(`(async () => { for (let i = 0; i < %d; i++) await (await fetch("/part/" + i)).text(); %s })()`, n, add)
+	}
+	large := func(mib int) string {
+		return fmt.Sprintf(`fetch("/lar" + "ge?%d").then(r => r.arrayBuffer()).then(() => %s)`, mib, add)
+	}
+	cases := []struct {
+		script string
+		status int
+		whole  bool
+	}{
+		{add, http.StatusNotFound, true},
+		{chain(browser.MaxRounds - 1), http.StatusOK, true},
+		{chain(browser.MaxRounds), http.StatusOK, false},
+		{large(20), http.StatusOK, true},
+		{large(40), http.StatusOK, false},
+		{`add = () => ` + add + `; document.body.style.height = "99999px"; onscroll = () => scrollY > 90000 && add()`, http.StatusOK, false},
+	}
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		var n int64
+		if _, err := fmt.Sscanf(r.RequestURI, "/page/%d", &n); err == nil {
+			w.WriteHeader(cases[n].status)
+			fmt.Fprintf(w, `<!DOCTYPE html><body><div id=app></div><script>%s</script>`, cases[n].script)
+		} else if _, err := fmt.Sscanf(r.RequestURI, "/large?%d", &n); err == nil {
+			w.Header().Set("Content-Type", "model/gltf-binary")
+			io.CopyN(w, rand.NewChaCha8([32]byte{}), n<<20)
+		}
+	})
+	for i, c := range cases {
+		request := localtest.Hasty(fmt.Sprint("http://a.test/page/", i))
+		done := web.Finished(t, request)
+		if got := web.take("GET"); slices.Contains(got, "GET a.test/story") != c.whole || warns(done, crawl.WarnRenderIncomplete) == c.whole {
+			t.Errorf("for page %d it fetched %q, and warned of %+v", i, got, done.Warnings)
+		}
+	}
+}
+
+func TestAutoRendersThePagesWhoseDataTellsACommonScriptToLoadMore(t *testing.T) {
+	const pages = 120
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		var n int
+		if _, err := fmt.Sscanf(r.RequestURI, "/item/%d", &n); err == nil {
+			fmt.Fprintf(w, `<!DOCTYPE html><p>%s<div id=box data-kind=%s></div><script>if (box.dataset.kind == "map") fetch("/da" + "ta" + location.pathname)</script>`,
+				strings.Repeat("Some words. ", 100), map[bool]string{true: "map", false: "text"}[n%40 == 39])
+		} else if r.RequestURI == "/" {
+			for n := range pages {
+				fmt.Fprintf(w, `<a href="/item/%d">item</a>`, n)
+			}
+		}
+	})
+	web.Finished(t, localtest.Hasty("http://a.test/"))
+	if got := web.take("GET a.test/data/"); len(got) != pages/40 {
+		t.Errorf("it fetched %q", got)
+	}
+}
+
+func TestAURLThatAnswersScriptsAndVisitorsDifferentlyIsSavedForBoth(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch name := r.URL.Path[1:]; {
+		case r.Header.Get("X-Requested-With") != "" || r.Header.Get("Accept") == "application/json":
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprintf(w, `["%s"]`, name)
+		case name == "":
+			fmt.Fprint(w, `<!DOCTYPE html><body><a href="/linked">first</a><script>const json = {Accept: "application/json"}, ajax = {"X-Requested-With": "XMLHttpRequest"};
+				for (const [name, headers] of [["", json], ["linked", json], ["later", json], ["unlinked", ajax]]) fetch("/" + name, {headers}).then(r => r.json())
+					.then(([name]) => document.body.innerHTML += "<img src=/data-" + name + ".png><a href=/" + (name == "later" ? name : "") + ">more</a>")</script>`)
+		case strings.Contains(name, "."):
+			w.WriteHeader(http.StatusNotFound)
+		default:
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="/page-%s.png">`, name)
+		}
+	})
+	done := web.Finished(t, localtest.Hasty("http://a.test/"))
+	got := web.take("GET")
+	for _, name := range []string{"data-", "data-linked", "data-later", "data-unlinked", "page-linked", "page-later"} {
+		if !slices.Contains(got, "GET a.test/"+name+".png") {
+			t.Errorf("%s is not among %q", name, got)
+		}
+	}
+	if len(done.Warnings) > 0 {
+		t.Errorf("it warned of %+v", done.Warnings)
 	}
 }
 

@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** Pages that only a form leads to are missed.
 
-**Test.** Only the script that showed it; it has no Go test yet.
+**Test.** `TestNoFormIsSubmittedHoweverAPageGoesAboutIt` in `internal/renderer/browser`.

@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** A navigation counted as a seed's redirect.
 
-**Fix.** It is a plain link.
+**Fix.** It is a plain link if the page's scripts have lacked anything. See also [440](440-seeds-script-forward-lost.md).
 
-**Cost.** A host to which only a seed's script forwards needs a seed.
+**Cost.** A host to which only such a script forwards needs a seed.
 
 **Test.** `TestTheResultDescribesTheFinalPage` in `internal/renderer/browser`.

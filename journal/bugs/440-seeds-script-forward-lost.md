@@ -1,7 +1,6 @@
 # 440. A seed that forwards by a script is saved alone
 
-Status: open
-Still wrong: If a seed's script forwards to another host or folder, the crawl saves nothing there, without a warning.
+Status: mended
 
 **Found by** an independent check of the fixes for 405 and 408.
 
@@ -9,6 +8,8 @@ Still wrong: If a seed's script forwards to another host or folder, the crawl sa
 
 **Cause.** Those fixes made each of a script's navigations a plain link, also one that every visitor takes.
 
-**Fix.** None has been tried yet.
+**Fix.** A seed's first navigation counts as a redirect, unless its scripts had lacked data or a file that is still to come by then. In that case it stays a link, and the crawl warns `render_incomplete` if that is out of scope. Judging at the end of the render was tried first: one dead counter then cost the whole site.
 
-[A patch](../experiments/follow-a-seeds-script.patch) has a fix that has not been through the whole of CI.
+**Cost.** A seed that forwards after a failed request needs its target as a seed.
+
+**Test.** `TestOnlyAPageWhoseScriptsLackNothingForwards` in `internal/renderer/browser`, and `TestASeedsScriptForwardsItsCrawlUnlessThatMayBeABranchForErrors` in `internal/renderer`.

@@ -1,7 +1,6 @@
 # 803. A gallery, a close button or a killed browser costs a page's render
 
-Status: open
-Still wrong: A page with a thousand pictures or a button that closes its window, or whose browser is killed, loses what its scripts add, with the warning `render_incomplete`.
+Status: mended
 
 **Found by** an independent check of capture.
 
@@ -9,6 +8,8 @@ Still wrong: A page with a thousand pictures or a button that closes its window,
 
 **Cause.** Stand-ins for pictures are SVGs, which cost Chromium much CPU. A script may close the window. A stopped page gets no further round.
 
-**Fix.** None has been tried yet.
+**Fix.** The stand-in is a PNG, and `window.close` does nothing. A page whose browser dies within the bounds is run again at once, three times in all. One that was stopped gets its next round if it has missed something.
 
-**Test.** None in Go yet. See `capture/gallery_is_never_rendered.py`, `capture/close_button_ends_render.py` and `capture/killed_browser_loses_page.py`.
+**Cost.** A page that crashes its browser, or is stopped in each round, takes more turns. Its tenant pays for them.
+
+**Test.** `TestAGalleryWhosePicturesAreYetToComeIsRendered`, `TestNoHarmlessHabitCostsAPageItsLinks` and `TestABrowserThatIsKilledSaysThatItDied` in `internal/renderer/browser`. `TestAPageIsBlamedOnlyOnceSeveralBrowsersHaveDiedOfIt` in `internal/renderer`.

@@ -1,7 +1,6 @@
 # 804. A page is saved as a script's fragment, or a script's data as a page
 
-Status: open
-Still wrong: If one URL answers visitors and scripts differently, only one of the answers is saved.
+Status: mended
 
 **Found by** an independent check of the known issues.
 
@@ -9,6 +8,9 @@ Still wrong: If one URL answers visitors and scripts differently, only one of th
 
 **Cause.** A crawl fetches each URL once, whatever headers it was asked for with.
 
-**Fix.** None has been tried yet.
+**Fix.** A script's GET for a URL that may be a page has a key and a name of its own (`crawl.Apart`), if its headers say that a script asks or that it wants data. So a later link is fetched too.
+Where a link is likely, the page is still asked for first, as [entry 122](../122-misjudged-requests.md) has it. The script's request follows only if the script asked for data, or tried to read the page as JSON. Always making both would double the requests of every site that ignores those headers.
 
-**Test.** None in Go yet. See `known/fragment_saved_for_page.py` and `known/script_gets_page_for_data.py`.
+**Cost.** Such a URL can have two captures in a crawl. Public links prefer the visitor's, but other replay tools take the nearer in time, so one of the two may replay with the other's answer. A script that takes whatever type comes still gets the page alone.
+
+**Test.** `TestAURLThatAnswersScriptsAndVisitorsDifferentlyIsSavedForBoth` in `internal/renderer`.

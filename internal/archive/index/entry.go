@@ -104,6 +104,8 @@ func (e *Entry) Way() crawl.Entry {
 	details := crawl.Details("").With(crawl.Routes, routes)
 	if e.Method != "" {
 		details = details.With(crawl.Method, e.Method).With(crawl.SavedBody, e.BodyDigest+" "+e.Query)
+	} else if e.IsApart() {
+		details = details.SetApart()
 	}
 	return crawl.Entry{
 		URL: strings.Clone(e.URL), Details: details,
@@ -115,7 +117,7 @@ func (e *Entry) Way() crawl.Entry {
 // A record keeps the first way to its URL, so it does not say whether such a frame was linked later.
 func (e *Entry) IsPage() bool {
 	way := crawl.Entry{Path: e.Hops}
-	return e.Status/100 == 2 && !e.IsRobots() && (e.Method == "" || !e.IsImported()) && (way.IsSeed() || e.IsHTML() && (!way.IsEmbed() || e.isOwnFrame()))
+	return e.Status/100 == 2 && !e.IsRobots() && !e.IsApart() && (e.Method == "" || !e.IsImported()) && (way.IsSeed() || e.IsHTML() && (!way.IsEmbed() || e.isOwnFrame()))
 }
 
 // isOwnFrame is false of the page that a site serves in place of a missing picture or script.

@@ -25,24 +25,36 @@ func (e *Entry) SetRequest(d crawl.Details) {
 		e.parsePost(d.Get(crawl.Method) + " " + saved)
 	} else if d.Get(crawl.Method) != "" {
 		e.SetPost(d.Header("Content-Type"), d.Get(crawl.Body))
+	} else if d.Get(crawl.Apart) != "" {
+		e.BodyDigest = apart
 	}
 }
 
-// Name tells the requests of a crawl apart, and is all that a lookup needs. That of a GET is its URL,
+// apart is the BodyDigest of a GET with crawl.Apart. Replay tools find it by its URL, like a visitor's.
+const apart = "script"
+
+// IsApart reports whether the entry is that of a script's GET, beside which its crawl may have a visitor's.
+func (e *Entry) IsApart() bool { return e.BodyDigest == apart }
+
+// Name tells the requests of a crawl apart, and is all that a lookup needs. That of a plain GET is its URL,
 // and every other begins with the URL and a space. It has at most a few KiB.
 func (e *Entry) Name() string {
-	if e.Method == "" {
+	if e.Method == "" && !e.IsApart() {
 		return e.URL
 	}
 	return e.URL + " " + e.Post()
 }
 
-// Post is what the Name of a POST has beyond its URL.
+// Post is what the Name has beyond its URL.
 func (e *Entry) Post() string {
 	return strings.TrimSpace(e.Method + " " + e.BodyDigest + " " + e.Query)
 }
 
 func (e *Entry) parsePost(text string) {
+	if text == apart {
+		e.BodyDigest = apart
+		return
+	}
 	e.Method, text, _ = strings.Cut(text, " ")
 	e.BodyDigest, e.Query, _ = strings.Cut(text, " ")
 }

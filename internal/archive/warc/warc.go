@@ -42,7 +42,7 @@ const (
 	FieldCharset    = "Fairshare-Charset"     // of the document where it was found, if the URL needs a retry
 	FieldRoutes     = "Fairshare-Routes"      // that seeds name in it, likewise
 	FieldScripted   = "Fairshare-Scripted"    // "true" if only a script can make the request, likewise
-	FieldPost       = "Fairshare-Post"        // on a metadata record: the method, the digest and the query of a POST, which has no request record
+	FieldPost       = "Fairshare-Post"        // on a metadata record: the method, the digest and the query of a POST, which has no request record. On any: "script" for crawl.Apart
 	FieldSeed       = "Fairshare-Seed"        // index into the crawl's seeds
 	FieldDuration   = "Fairshare-Fetch-Ms"    // on a response: milliseconds from WARC-Date to its end
 	FieldTitle      = "Fairshare-Title"       // on a response: the title of its page

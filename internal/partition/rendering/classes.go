@@ -5,6 +5,7 @@ package rendering
 //
 // A common script may still load something for a few pages of a class only: those that have the element which it
 // looks for. So each name that a class's scripts have looked for is sampled too, among the pages that have it.
+// So is each value of a data attribute that they have read.
 //
 // Nothing here is committed. A new holder only renders a few pages more.
 
@@ -23,6 +24,8 @@ const (
 	// A class is closed once CloseAfter pages in a row have found nothing. Then one in SampleEvery is still rendered.
 	CloseAfter  = 3
 	SampleEvery = 50
+	// maxValues is how many values of a data attribute are sampled. One that has more is a name, and no choice.
+	maxValues = 16
 
 	// maxRemembered bounds a crawl's routes, and its classes that have no pages.
 	maxRemembered = 10_000
@@ -32,7 +35,8 @@ const (
 
 // A class is the pages of one section of a site whose scripts are alike. Their routes with a query make another.
 type class struct {
-	sought map[uint16]int8 // by each of the names: its pages in a row that have found nothing. It is nil until a page has been rendered
+	sought map[uint16]int8            // by each of the names: its pages in a row that have found nothing. It is nil until a page has been rendered
+	values map[uint16]map[uint16]int8 // likewise, by each of those that is a data attribute, and by its value
 
 	queue []*wire.RenderPage
 	open  int // but for those that have stepped aside
@@ -124,15 +128,36 @@ func (c *class) seeks(page *wire.RenderPage) bool {
 			return true
 		}
 	}
+	for name, value := range crawl.Names(page.Names).Pairs() {
+		if c.samples(name, value) && c.values[name][value] < CloseAfter {
+			return true
+		}
+	}
 	return false
+}
+
+// samples reports whether the pages that have a data attribute with a value are sampled apart.
+func (c *class) samples(name, value uint16) bool {
+	_, isRead := c.sought[name]
+	_, isKnown := c.values[name][value]
+	return isRead && (isKnown || len(c.values[name]) < maxValues)
 }
 
 // namesToKeep saves a waiting page's memory, once it is known which of its names matter.
 func (q *Queue) namesToKeep(page *wire.RenderPage) (kept crawl.Names) {
 	sought := q.classOf(page).sought
+	matters := func(name uint16) bool {
+		_, ok := sought[name]
+		return (ok || sought == nil) && q.crawl.Spec().Render == crawl.RenderAuto
+	}
 	for name := range crawl.Names(page.Names).All() {
-		if _, ok := sought[name]; (ok || sought == nil) && q.crawl.Spec().Render == crawl.RenderAuto {
+		if matters(name) {
 			kept = kept.With(name)
+		}
+	}
+	for name, value := range crawl.Names(page.Names).Pairs() {
+		if matters(name) {
+			kept = kept.WithPair(name, value)
 		}
 	}
 	return kept
@@ -143,13 +168,13 @@ func (q *Queue) noteSought(page *wire.RenderPage, names crawl.Names) {
 	if q.names > q.bound(maxSought) {
 		q.names = 0
 		for _, c := range q.byKey {
-			c.sought, c.fruitless = nil, 0
+			c.sought, c.values, c.fruitless = nil, nil, 0
 		}
 	}
 	c := q.classOf(page)
 	for name := range names.All() {
 		if c.sought == nil {
-			c.sought = map[uint16]int8{}
+			c.sought, c.values = map[uint16]int8{}, map[uint16]map[uint16]int8{}
 		}
 		if _, ok := c.sought[name]; !ok {
 			c.sought[name], q.names = 0, q.names+1
@@ -216,6 +241,17 @@ func (q *Queue) judge(page *wire.RenderPage) {
 			c.sought[name] = 0
 		} else if ok {
 			c.sought[name] = min(fruitless+1, CloseAfter)
+		}
+	}
+	for name, value := range crawl.Names(page.Names).Pairs() {
+		if !c.samples(name, value) {
+			continue
+		}
+		if c.values[name] == nil {
+			c.values[name], q.names = map[uint16]int8{}, q.names+maxValues
+		}
+		if c.values[name][value] = min(c.values[name][value]+1, CloseAfter); page.Found {
+			c.values[name][value] = 0
 		}
 	}
 }

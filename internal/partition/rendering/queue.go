@@ -10,6 +10,7 @@
 package rendering
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -131,13 +132,18 @@ func (q *Queue) renderers() (live []string, expected bool) {
 
 // Offer makes a page that is being saved await a render, if it should have one. So do these routes of it.
 func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
-	if result.Status/100 != 2 || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
+	if !q.isShown(result) || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
 	q.offer(pageOf(e, result))
 	for _, route := range routes {
 		q.offerRoute(e, route, result.Scripts)
 	}
+}
+
+// isShown reports whether a response may be content. A host for static files serves an application's inner addresses with 404.
+func (q *Queue) isShown(result *wire.Result) bool {
+	return result.Status/100 == 2 || result.Status == http.StatusNotFound && result.Scripts != 0 && (result.NeedsBrowser || q.crawl.Spec().Render == crawl.RenderAll)
 }
 
 func pageOf(e crawl.Entry, result *wire.Result) *wire.RenderPage {
@@ -152,7 +158,7 @@ func pageOf(e crawl.Entry, result *wire.Result) *wire.RenderPage {
 func (q *Queue) OfferAgain(e crawl.Entry, result *wire.Result, routes []string, mayFindMore bool) {
 	if _, expected := q.renderers(); mayFindMore && expected && q.wanted(pageOf(e, result)) {
 		q.Offer(e, result, routes)
-	} else if result.Status/100 == 2 && result.Scripts != 0 {
+	} else if q.isShown(result) && result.Scripts != 0 {
 		for _, route := range routes {
 			q.offerRoute(e, route, result.Scripts)
 		}

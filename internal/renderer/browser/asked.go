@@ -125,12 +125,29 @@ var (
 	asksForPage = regexp.MustCompile(`^(X-Inertia|X-Pjax|Hx-Boosted|X-Barba|X-Up-Target|Turbo-Frame)$`)
 	// saysOnlyScript matches the headers of a request that differs from a visitor's only in that a script makes it.
 	saysOnlyScript = regexp.MustCompile(`^(Accept: text/html.*\n)?((Hx-[\w-]+|X-Requested-With): .*\n)+$`)
+	// saysScript and wantsData match the headers by which a site may choose something else than a page.
+	saysScript = regexp.MustCompile(`(?m)^(Hx-[\w-]+|X-Requested-With): `)
+	wantsData  = regexp.MustCompile(`(?m)^Accept: (application/([\w.-]+\+)?json|application/xml|text/(xml|javascript|csv|vnd\.))`)
 )
+
+// mayBePage reports whether visitors may get a page at a URL that a script asks for.
+func mayBePage(url string) bool {
+	return !crawl.IsNamedLikeAFile(url) && !codeWords.senseOf(url).has(forScripts)
+}
 
 // mayBeLinked reports whether a script seems to ask for a part of a page to which some other page may link. Later pages of
 // a list do not count, since many sites give a script JSON for those, without which it would stop.
 func mayBeLinked(url, headers string) bool {
-	return saysOnlyScript.MatchString(headers) && !crawl.IsNamedLikeAFile(url) && !codeWords.senseOf(url).has(forScripts) && !senseOfURL(url).has(paging|onward)
+	return saysOnlyScript.MatchString(headers) && mayBePage(url) && !senseOfURL(url).has(paging|onward)
+}
+
+// apart returns the details of a GET as the script makes it, if a visitor may get another answer at its URL. Otherwise they are empty.
+func apart(url string, details crawl.Details) crawl.Details {
+	headers := details.Get(crawl.ScriptHeaders) + details.Get(crawl.HeldHeaders)
+	if details.Get(crawl.Method) != "" || !saysScript.MatchString(headers) && !wantsData.MatchString(headers) || !mayBePage(url) {
+		return ""
+	}
+	return crawl.Details("").With(crawl.ScriptHeaders, headers).SetApart()
 }
 
 // scriptHeaders returns crawl.ScriptHeaders. Only requests that may depend on the page's own cookies carry those.

@@ -21,7 +21,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,12 +42,16 @@ var (
 
 	// ErrBroken means that this machine cannot run a contained browser.
 	ErrBroken = errors.New("cannot run a contained browser")
-	// ErrPage means that a page went beyond its bounds, crashed or broke our scripts. It would do so again.
+	// ErrPage means that a page went beyond its bounds or crashed.
 	ErrPage = errors.New("the page was stopped")
+	// ErrDied comes with ErrPage if the browser failed within the bounds. That may not be the page's fault.
+	ErrDied = errors.New("the browser failed")
 
 	// ErrMissing is an Archive's answer for a URL that it lacks, and ErrRefused for one that it will never have.
 	ErrMissing = errors.New("not in the archive")
 	ErrRefused = errors.New("never to be in the archive")
+	// ErrTooLarge is its answer for a response that it has, and that is beyond a render's bounds.
+	ErrTooLarge = fmt.Errorf("too large, and so as if %w", ErrRefused)
 )
 
 // Find returns the program that a setting names: auto, off or a path. The default is FAIRSHARE_BROWSER, and then auto.
@@ -71,7 +74,7 @@ func Find(setting string) (program string, err error) {
 type Config struct {
 	Program     string
 	Cgroup      string        // from DivideCgroup. Without one, a page can pass its bounds for a moment.
-	CPU         time.Duration // 10 s. A page that has used half is not scrolled any further.
+	CPU         time.Duration // 10 s. Clicks end at half. See also overrun.
 	Time        time.Duration // 60 s, apart from the time that the Archive takes
 	MemoryBytes int64         // 1 GiB
 }
@@ -106,7 +109,9 @@ type Result struct {
 	Missed     []Miss
 	Needed     []string       // the scripts that it asked for, and their data, whether or not it got them
 	Links      []Link         // of the final DOM
-	Forward    string         // where it goes by itself although its scripts lack nothing, as it would for any visitor
+	Forward    string         // where it first goes by itself
+	Misled     bool           // Its scripts had lacked something by then, so that may be a branch for errors.
+	Cut        string         // the first bound or flaw that may have cost it content, although it could go on
 	Routes     []string       // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
 	Uncaptured []string       // examples of what no crawl can save, such as "POST https://example.org/graphql"
 	Withheld   []string       // examples of what its controls asked for, and might change something
@@ -123,11 +128,12 @@ type Miss struct {
 	Again   bool // With its answer the page may ask for more, so it is worth another round.
 	Chained bool // A click asked for it that other clicks had led to.
 	Used    bool // The page has not only prefetched it.
+	Second  bool // The archive has a page at its URL, which is not what its script wants.
 
 	Details crawl.Details
 }
 
-// Name is the miss's normalised URL, or for a POST the name that it has in an index.
+// Name is the miss's normalised URL, or for any but a plain GET the name that it has in an index.
 func (m Miss) Name() string { return index.NameOf(crawl.Request{URL: m.URL, Details: m.Details}) }
 
 // A Link is a normalised URL that a page refers to.
@@ -241,9 +247,6 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	result.CPU = time.Duration(t.cpu.Load())
 	if err != nil || b.jail.usage().memoryBytes > b.config.MemoryBytes/2 {
 		b.Close()
-	}
-	if err == nil && t.flaw != "" && !slices.ContainsFunc(result.Missed, func(m Miss) bool { return m.Again }) { // or the next round may do better
-		err = fmt.Errorf("%w: %s", ErrPage, t.flaw)
 	}
 	return result, err
 }

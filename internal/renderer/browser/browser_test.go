@@ -117,9 +117,10 @@ func TestARenderTellsWhatItsScriptsLookedFor(t *testing.T) {
 	t.Parallel()
 	result, _ := scripted(`document.querySelector('.a'), document.body.querySelectorAll('#b > .c'), document.getElementById('d'),
 		document.getElementsByClassName('e'), document.body.classList.contains('f'), document.body.matches('.g'), document.body.closest('.h');
+		document.body.getAttribute('data-i'), document.body.getAttribute('href'), document.body.setAttribute('data-j', 1), document.body.dataset.j;
 		if (!/native code/.test(document.querySelectorAll)) document.querySelector('.noticed')`).crawl(t, start(t, Config{}))
 	var want links.NameSet
-	if want.Add([]byte("a b c d e f g h")); !bytes.Equal(result.Sought, want.Names) {
+	if want.Add([]byte("a b c d e f g h data-i data-j")); !bytes.Equal(result.Sought, want.Names) {
 		t.Errorf("names %x, want %x", result.Sought, want.Names)
 	}
 }
@@ -249,8 +250,9 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 		Links:      []Link{{home + "elsewhere", crawl.HopLink}},
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
-		Sketch:     got.Sketch,
-		CPU:        max(got.CPU, 1),
+		Forward:    home + "elsewhere", Misled: true,
+		Sketch: got.Sketch,
+		CPU:    max(got.CPU, 1),
 	}
 	if len(got.Sketch) == 0 {
 		t.Error("the page has no sketch")

@@ -54,7 +54,7 @@ func (t *tab) click() {
 			return
 		case c != nil && r.leavesToNextRound(c):
 			return
-		case clicks == maxClicks || !t.mayGoOn():
+		case clicks == maxClicks || t.hasUsed(0.5):
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() }))
 			return
 		case c != nil:
@@ -190,7 +190,7 @@ func (r *reader) scrollAfter(c *control, asked bool) (moved bool) {
 		r.scroll()
 		return true
 	}
-	for screens := 0; screens < maxScreens && r.mayGoOn() && (asked || screens < patience); screens++ {
+	for screens := 0; screens < maxScreens && (asked || screens < patience) && r.mayGoOn(); screens++ {
 		moved = false
 		if r.evaluateIn(c.frame.context, "__fairshare.reveal()", &moved); !moved {
 			return screens > 0

@@ -15,15 +15,14 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
-// run advances the page's clock by each of the steps, and by a few more while the page asks for new URLs.
+// run advances the page's clock by each of the steps, and by a few more while the page asks for new URLs or computes.
 // Frames, workers and storage keep to real time, so they get their turn between steps.
 func (t *tab) run(steps ...time.Duration) {
 	for i := 0; i < len(steps) && t.mayGoOn(); i++ {
 		asked := t.requests.distinct()
 		t.draw()
 		t.advance(steps[i])
-		t.await(t.idle)
-		if t.requests.distinct() > asked && len(steps) < maxSteps {
+		if rests := t.await(t.idle); !rests && i == len(steps)-1 || t.requests.distinct() > asked && len(steps) < maxSteps {
 			steps = append(steps, stepTime)
 		}
 	}

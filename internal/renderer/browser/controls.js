@@ -68,7 +68,9 @@
   const label = (e) => e.ariaLabel || text(e.labels?.[0] ?? e, 80) || e.title || (e.type !== "range" && e.value) || text(e.getRootNode().host ?? e, 80);
   const state = /active|selected|current|open|checked|focus|hover|show|collapsed|loading|visible|^is-|^on$/i;
   const sort = (e) => (e.localName + "." + ([...e.classList].find((name) => !state.test(name)) ?? "")).replace(/\d+/g, "");
-  const family = (e) => e.localName + lineage(parent(e), 3).map(sort) + Object.keys(e.dataset ?? {}).filter((name) => e.dataset[name] && !state.test(name)) + (menu(e)?.name || menu(e)?.id || (e.type === "radio" ? e.name : ""));
+  const dataset = Object.getOwnPropertyDescriptor(HTMLElement.prototype, "dataset").get; // page.js would take our look for the page's.
+  const dataOf = (e) => (e instanceof HTMLElement ? dataset.call(e) : (e.dataset ?? {}));
+  const family = (e) => e.localName + lineage(parent(e), 3).map(sort) + Object.keys(dataOf(e)).filter((name) => dataOf(e)[name] && !state.test(name)) + (menu(e)?.name || menu(e)?.id || (e.type === "radio" ? e.name : ""));
   const areAlike = (a, b) => !a.classList.length || !b.classList.length || [...a.classList].some((name) => [...b.classList].includes(name));
   const menu = (e) => (e.localName === "option" ? within(e, "select") : null);
   // The methods that a handler calls, such as classList.add, say nothing of its purpose. Nor does a title among its data.
@@ -151,7 +153,7 @@
       }
       if (present.set(numbers.get(key), e).size === 2000) break;
     }
-    return { fresh, present: [...present.keys()] };
+    return { fresh, present: [...present.keys()], more: all.slice(2000).some(([e]) => !address(e)) };
   };
 
   const isItem = (e) => e && !is(e, "p,br,button,input,:has(input),a:not([class])") && e.previousElementSibling && sort(e.previousElementSibling) === sort(e) && !first(e, ":scope > button:only-child");

@@ -4,6 +4,7 @@ package browser
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -16,7 +17,8 @@ import (
 // A document is the page or one of its frames, as page.js describes it.
 type document struct {
 	URL, HTML string
-	Routes    [maxURLs]string // Decoding drops what an array has no room for.
+	Routes    *[maxURLs + 1]string // Decoding drops what an array has no room for.
+	foreign   bool                 // It lies in a frame of another origin, and so says nothing of how new the page is.
 }
 
 func (r *requests) search(ctx context.Context, documents []*document, selectors string) {
@@ -36,21 +38,29 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 		if err != nil {
 			continue
 		}
-		summary := finder.Find(links.Document{
-			URL: base, ContentType: "text/html; charset=utf-8", Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room > 0 && ctx.Err() == nil },
-			Reader: &sketcher,
-		}, func(url []byte, hop crawl.Hop) {
+		source := links.Document{
+			URL: base, ContentType: "text/html; charset=utf-8", Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room >= 0 && ctx.Err() == nil },
+		}
+		if !doc.foreign {
+			source.Reader = &sketcher
+		}
+		summary := finder.Find(source, func(url []byte, hop crawl.Hop) {
 			if room -= len(url); room < 0 {
 				return
 			}
-			sketcher.Link(url, hop)
+			if !doc.foreign {
+				sketcher.Link(url, hop)
+			}
 			// What the page has requested is saved or missed already, perhaps with another time in its URL.
-			if hop == crawl.HopLink || r.resources[r.page.key(string(url))] == nil && !urlwords.IsBeacon(url) {
+			if hop == crawl.HopLink || !r.hasAsked(r.page.key(string(url))) && !urlwords.IsBeacon(url) {
 				r.link(string(url), hop)
 			}
 		})
-		if summary.Withheld == 0 {
-			for _, route := range doc.Routes[:] {
+		if room < 0 || summary.CutShort {
+			r.found.cut("it shows more than can be searched")
+		}
+		if summary.Withheld == 0 && doc.Routes != nil {
+			for _, route := range doc.Routes {
 				r.route(route)
 			}
 		}
@@ -62,14 +72,18 @@ func (r *requests) need(scripts []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, script := range scripts {
-		if url, err := weburl.Normalize(script); err == nil && len(url) <= crawl.MaxURLBytes && r.resources[r.page.key(url)] == nil {
+		if url, err := weburl.Normalize(script); err == nil && len(url) <= crawl.MaxURLBytes && !r.hasAsked(r.page.key(url)) {
 			r.found.Needed = append(r.found.Needed, url)
 		}
 	}
 }
 
 func (r *requests) link(url string, hop crawl.Hop) {
-	if link := (Link{url, hop}); !r.linked[link] && !strings.Contains(url, decoyMark) && len(r.linked) < 5*maxURLs {
+	switch link := (Link{url, hop}); {
+	case r.linked[link] || strings.Contains(url, decoyMark):
+	case len(r.linked) == MaxLinks:
+		r.found.cut("it has more than %d links", MaxLinks)
+	default:
 		r.linked[link], r.found.Links = true, append(r.found.Links, link)
 	}
 }
@@ -81,7 +95,11 @@ func (r *requests) route(raw string) {
 	}
 	url, err := weburl.Normalize(raw)
 	url += "#" + fragment
-	if err == nil && url != r.page.URL && !r.routes[url] && len(r.routes) < maxURLs {
+	switch {
+	case err != nil || url == r.page.URL || r.routes[url]:
+	case len(r.routes) == maxURLs:
+		r.found.cut("it has more than %d routes", maxURLs)
+	default:
 		r.routes[url], r.found.Routes = true, append(r.found.Routes, url)
 	}
 }
@@ -100,4 +118,13 @@ func (r *requests) followRoute(raw string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.route(raw)
+}
+
+// cut is how every bound says that it has dropped something.
+func (r *requests) cut(format string, args ...any) { r.locked(func() { r.found.cut(format, args...) }) }
+
+func (r *Result) cut(format string, args ...any) {
+	if r.Cut == "" {
+		r.Cut = fmt.Sprintf(format, args...)
+	}
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// maxFrames bounds those whose controls are clicked.
-const maxFrames = 20
+// maxFrames bounds those that are searched for links, and maxClickedFrames those whose controls are clicked.
+const maxFrames, maxClickedFrames = 100, 20
 
 type frame struct {
 	context  runtime.ExecutionContextID // zero for the page's own
@@ -25,26 +25,62 @@ type frame struct {
 	present  []int
 }
 
-// listFrames asks for the frames only when there may be new ones. To be told of them is also to be told all that the page logs.
+// innerFrames asks the browser for up to one more than maxFrames. To be told of them is also to be told all that the page logs.
+func (t *tab) innerFrames() (frames []*frame) {
+	if t.navigations.Load() == 0 {
+		return nil
+	}
+	do(t, t.session, runtime.DiscardConsoleEntries, cdp.Empty{})
+	do(t, t.session, runtime.Enable, cdp.Empty{})
+	do(t, t.session, runtime.Disable, cdp.Empty{})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	frames, t.announced = t.announced, nil
+	return frames
+}
+
+// harvest keeps the page as it now is. Each frame that its parent cannot read is asked itself.
+func (t *tab) harvest() {
+	room := 1 + maxFrames
+	for _, f := range append([]*frame{{}}, t.innerFrames()...) {
+		var documents [2 + maxFrames]*document // The page can forge the answer, so its length must not decide what we allocate.
+		t.evaluateIn(f.context, "__fairshare.documents()", &documents)
+		for _, doc := range documents {
+			if doc == nil {
+				continue
+			} else if room--; room < 0 {
+				t.requests.cut("it has more than %d frames", maxFrames)
+				return
+			}
+			doc.foreign, t.documents = f.context != 0, append(t.documents, doc)
+		}
+	}
+}
+
+// keep adds to what is searched for links.
+func (t *tab) keep(documents []*document) { t.documents = append(t.documents, documents...) }
+
+// listFrames asks for the frames only when there may be new ones.
 func (r *reader) listFrames() {
 	navigations := r.navigations.Load()
-	if navigations == r.listed || navigations == 0 {
+	if navigations == r.listed {
 		return
 	}
 	r.listed = navigations
-	do(r.tab, r.session, runtime.DiscardConsoleEntries, cdp.Empty{})
-	do(r.tab, r.session, runtime.Enable, cdp.Empty{})
-	do(r.tab, r.session, runtime.Disable, cdp.Empty{})
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	frames := []*frame{r.frames[0]}
-	for _, f := range r.announced {
+	for _, f := range r.innerFrames() {
 		if i := slices.IndexFunc(r.frames, func(old *frame) bool { return old.context == f.context }); i >= 0 {
 			f = r.frames[i]
 		}
-		frames = append(frames, f)
+		if len(frames) <= maxClickedFrames {
+			frames = append(frames, f)
+			continue
+		}
+		hasControls := false
+		r.evaluateIn(f.context, "__fairshare.controls().fresh?.some((c) => !c.link)", &hasControls)
+		r.requests.leaveUnclicked(hasControls)
 	}
-	r.frames, r.announced = frames, nil
+	r.frames = frames
 }
 
 func (t *tab) announce(event []byte) {
@@ -58,7 +94,7 @@ func (t *tab) announce(event []byte) {
 	json.Unmarshal(event, &created)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if c := created.Context; c.AuxData.FrameID != t.frame && len(t.announced) < maxFrames {
+	if c := created.Context; c.AuxData.FrameID != t.frame && len(t.announced) <= maxFrames {
 		t.announced = append(t.announced, &frame{context: c.ID, origin: c.Origin})
 	}
 }
@@ -74,12 +110,14 @@ func (r *reader) look() (seen []sight) {
 	for _, f := range r.frames {
 		var found struct { // The page can forge the answer, so its length must not decide what we allocate.
 			Same    bool
+			More    bool // It has buttons beyond these.
 			Fresh   [maxControls]*description
 			Present [maxControls + 1]int
 		}
 		if r.evaluateIn(f.context, "__fairshare.controls()", &found); found.Same {
 			continue
 		}
+		r.requests.leaveUnclicked(found.More)
 		f.present = found.Present[:max(0, slices.Index(found.Present[:], 0))]
 		for _, d := range found.Fresh {
 			if d != nil && !strings.Contains(d.Key, decoyMark) {

@@ -30,6 +30,9 @@
   // Chromium sees that it has no network. Some applications then ask for nothing.
   Object.defineProperty(Navigator.prototype, "onLine", { get: () => true });
 
+  // The window's history is short enough for Chromium to let a script close it.
+  window.close = new Proxy(close, { apply() {} });
+
   const roots = new WeakMap(); // closed ones too
   Element.prototype.attachShadow = new Proxy(Element.prototype.attachShadow, {
     apply(attach, self, args) {
@@ -54,12 +57,35 @@
       if (Object.hasOwn(prototype, name)) prototype[name] = new Proxy(prototype[name], note);
     }
   }
+  // So do the data attributes that they read.
+  const noteData = (name) => typeof name === "string" && name.startsWith("data-") && sought.size < 2000 && sought.add(name.slice(0, 500));
+  Element.prototype.getAttribute = new Proxy(Element.prototype.getAttribute, { apply: (get, self, args) => (noteData(args[0]), Reflect.apply(get, self, args)) });
+  const { getAttributeNames } = Element.prototype;
+  const dataset = Object.getOwnPropertyDescriptor(HTMLElement.prototype, "dataset").get;
+  Object.defineProperty(HTMLElement.prototype, "dataset", {
+    get: new Proxy(dataset, { apply: (get, self) => (getAttributeNames.call(self).forEach(noteData), Reflect.apply(get, self, [])) }),
+  });
+
+  // A script that takes markup for JSON may have got a visitor's page in place of its data.
+  let choked = false;
+  JSON.parse = new Proxy(JSON.parse, { apply: (parse, self, args) => ((choked ||= typeof args[0] === "string" && /^\s*</.test(args[0])), Reflect.apply(parse, self, args)) });
+  const isMarkup = (type) => /html/.test(type);
+  Response.prototype.json = new Proxy(Response.prototype.json, {
+    apply: (json, self, args) => Reflect.apply(json, self, args).catch((error) => ((choked ||= isMarkup(self.headers.get("Content-Type"))), Promise.reject(error))),
+  });
+  XMLHttpRequest.prototype.send = new Proxy(XMLHttpRequest.prototype.send, {
+    apply(send, self, args) {
+      self.addEventListener("load", () => (choked ||= self.responseType === "json" && self.response === null && isMarkup(self.getResponseHeader("Content-Type"))));
+      return Reflect.apply(send, self, args);
+    },
+  });
 
   const scrollDown = (e) => {
     const before = e.scrollTop;
     e.scrollBy({ top: Math.min(e.clientHeight, innerHeight), behavior: "instant" });
     return e.scrollTop > before && (dirty = true);
   };
+  const hasMore = (e) => e.scrollHeight - e.clientHeight - e.scrollTop > 1;
   const isPane = (e) => e.clientHeight > innerHeight / 2 && e.scrollHeight > e.clientHeight && /auto|scroll/.test(getComputedStyle(e).overflowY);
 
   // Styles that scripts inject name many images that nothing shows. Those in use were requested.
@@ -80,10 +106,12 @@
     const own = {
       url: /^http/.test(url) ? url : real(doc, "baseURI"),
       html: root ? markup(root) : "",
-      routes: [url, ...all.filter((e) => e.localName === "a").map((a) => a.href)].filter((url) => /^[^#]*#[!/]/.test(url)),
+      routes: [...new Set([url, ...all.filter((e) => e.localName === "a").map((a) => a.href)])].filter((url) => /^[^#]*#[!/]/.test(url)),
     };
     return [own, ...all.flatMap((e) => (real(e, "contentDocument") ? describe(real(e, "contentDocument")) : []))];
   };
+
+  const isReadable = window.frameElement !== null;
 
   // A navigation stops the parser for good, even if the page then stays.
   let parsed = false;
@@ -131,15 +159,17 @@
   // What we call.
   Object.assign(tools, {
     // Many applications keep the window still, and scroll a pane in it.
-    scroll: () => [real(document, "scrollingElement")].filter(Boolean).some(scrollDown) || elements(document).filter(isPane).filter(scrollDown).length > 0,
+    scroll: (onlyAsk, move = onlyAsk ? hasMore : scrollDown) =>
+      [real(document, "scrollingElement")].filter(Boolean).some(move) || elements(document).filter(isPane).filter(move).length > 0,
     markup,
     draw,
     touch: () => (dirty = true),
     end,
     drawn: () => drawn,
-    documents: () => describe(document),
+    documents: () => (isReadable ? [] : describe(document)), // A parent that can read a frame describes it.
     visit: () => ({ url: real(document, "URL"), parsed, stored: stored() }),
     scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
+    choked: () => choked,
     sought: () => [...sought].join(" "),
   });
   Object.defineProperty(window, "__fairshare", { value: tools });

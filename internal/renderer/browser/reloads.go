@@ -31,8 +31,8 @@ func (t *tab) comeBack() {
 		}
 		mayDiffer := visit.Stored != stored || goal == own && reloads == 0
 		if !mayDiffer || reloads == maxOwnReloads || !t.mayGoOn() {
-			if goal == own && !visit.Parsed {
-				t.flaw = "it kept reloading before it was parsed"
+			if mayDiffer || goal == own && !visit.Parsed {
+				t.requests.cut("it kept reloading")
 			}
 			return
 		}

@@ -1,7 +1,6 @@
 package browser
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -17,6 +16,7 @@ func TestNoHarmlessHabitCostsAPageItsLinks(t *testing.T) {
 			document.lastChild.lastChild.insertAdjacentHTML('beforeend', '<form name=' + name + '></form>')`,
 		"named fields":         `add('<form><input name=contentDocument><input name=shadowRoot><input name=attributes><button type=button>More</button></form>')`,
 		"its own globals":      `var URL = '/', performance = 1, Element = 2, Reflect = 3; function Map() {} function Set() {}`,
+		"a button that closes": `add('<button onclick="window.close()">Close window</button><button onclick="open(\'\', \'_self\').close()">More</button>')`,
 		"a cookie and reload":  `if (!document.cookie) { document.cookie = 'a=1'; location.reload() }`,
 		"two reloads":          `if ((sessionStorage.n ?? '') != 'xx') { sessionStorage.n = (sessionStorage.n ?? '') + 'x'; location = location.href }`,
 		"a notice, shown once": `if (!localStorage.seen) { localStorage.seen = 1; location = '/welcome' }`,
@@ -33,9 +33,9 @@ func TestNoHarmlessHabitCostsAPageItsLinks(t *testing.T) {
 func TestARenderThatCouldNotSeeThePageSaysSo(t *testing.T) {
 	t.Parallel()
 	b := start(t, Config{})
-	for script, want := range map[string]error{`location.reload()`: ErrPage, `Array.prototype.flatMap = null`: ErrPage, `location = '/moved'`: nil} {
-		if _, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted(script)); !errors.Is(err, want) {
-			t.Errorf("%s: %v, want %v", script, err, want)
+	for script, want := range map[string]bool{`location.reload()`: true, `Array.prototype.flatMap = null`: true, `location = '/moved'`: false} {
+		if got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted(script)); err != nil || (got.Cut != "") != want {
+			t.Errorf("%s: cut short as %q: %v", script, got.Cut, err)
 		}
 	}
 }

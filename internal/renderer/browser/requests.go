@@ -3,6 +3,7 @@ package browser
 import (
 	"cmp"
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -25,10 +27,14 @@ import (
 
 // The bounds of one render.
 const (
-	maxURLs      = 2000     // that it asks for, and routes
+	MaxLinks     = 100_000
+	maxURLs      = 2000     // that it asks for, and routes. It may ask for as many leaves besides.
 	maxVariants  = 100      // queries of one path, as for the pages of an endless list, and repeats of one query. Leaves are free.
 	maxExamples  = 10       // of what is not fetched
 	maxBodyBytes = 32 << 20 // Of a larger response the page gets the beginning. All together may have four times as much.
+
+	// MaxRecordBytes has room for such a body with its header and framing.
+	MaxRecordBytes = maxBodyBytes + 1<<20
 
 	// maxHeardBytes bounds each of the browser's replies, all its events together, and the URLs in the final DOM.
 	maxHeardBytes = links.MaxBytes
@@ -42,26 +48,42 @@ var picture = regexp.MustCompile(`(?i)^[^?]*\.(jpe?g|png|webp|avif)($|\?)`)
 // IsPicture reports whether a render need not wait for a URL. If the archive lacks it, the page gets a blank picture.
 func IsPicture(url string) bool { return picture.MatchString(url) }
 
+// blankPNG is a bitmap, since Chromium makes a document of each SVG.
+//
+//go:embed blank.png
+var blankPNG string
+
 func blankPicture() response {
-	const svg = `<svg xmlns="http://www.w3.org/2000/svg" width="640" height="360"/>`
-	return response{status: http.StatusOK, header: http.Header{"Content-Type": {"image/svg+xml"}}, body: []byte(svg)}
+	return response{status: http.StatusOK, header: http.Header{"Content-Type": {"image/png"}}, body: []byte(blankPNG)}
 }
 
 // A resource is what the page has asked for, once or more.
 type resource struct {
 	Miss
 	key        string
-	name       string // under which the archive has it
-	forScripts bool   // It is a script, or a script has asked for it as data.
+	name       string        // under which the archive has it
+	forScripts bool          // It is a script, or a script has asked for it as data.
+	apart      crawl.Details // see the function of that name
+	gotPage    bool          // It is a script's own request, and has got a visitor's page.
 	repeats    int
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
-	lacking    bool   // The archive did not have it, for whatever reason.
+	awaited    bool   // It is a leaf that has no stand-in, and for which a script may wait.
 	doubtful   bool   // Only clicks have asked for it, and nothing has shown it to be content.
 	refused    bool   // It has failed to show that.
 	moot       bool   // If it stays doubtful, it is worth no warning.
 	wire       string // the mark of its tripwire, if it must pass one
 	load       func() response
+}
+
+// An identity tells resources apart. A page may ask its own URL for data.
+type identity struct {
+	key     string
+	isApart bool
+}
+
+func (r *requests) hasAsked(key string) bool {
+	return r.resources[identity{key, false}] != nil || r.resources[identity{key, true}] != nil
 }
 
 // A response without a status is a failure.
@@ -71,6 +93,9 @@ type response struct {
 	held   bool   // There is no answer yet.
 	header http.Header
 	body   []byte
+
+	toCome  bool // The archive lacks it so far.
+	tooMuch bool // All or a part of it is beyond the bounds.
 }
 
 // size is about what a response costs to keep, and to send. A site can give it tens of thousands of fields.
@@ -99,8 +124,11 @@ type requests struct {
 
 	mu        sync.Mutex
 	navigated bool
-	lastGoal  string               // where the page has last tried to go by itself
-	resources map[string]*resource // by key
+	lacks     bool   // Its scripts have gone without something that a visitor's would get.
+	choked    bool   // A script has tried to read markup as JSON.
+	leaves    int    // among the resources
+	lastGoal  string // where the page has last tried to go by itself
+	resources map[identity]*resource
 	order     []*resource
 	variants  map[string]int // by path
 	linked    map[Link]bool
@@ -113,7 +141,7 @@ type requests struct {
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
 		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16),
-		resources: map[string]*resource{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
+		resources: map[identity]*resource{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
 }
 
@@ -133,9 +161,20 @@ func (r *requests) admit(ctx context.Context, q request, mainFrame bool, tools *
 }
 
 func (r *requests) answer(ctx context.Context, tools *devTools, q request, answer response) {
+	if answer.status != 0 && r.bytesSent.Add(int64(answer.size())) > 4*maxBodyBytes {
+		answer = response{tooMuch: true}
+	}
+	switch {
+	case q.ResourceType == "Image" && (answer.tooMuch || answer.toCome): // A script may wait for it.
+		answer = blankPicture()
+	case answer.tooMuch && !q.isLeaf():
+		r.cut("it loads more than %d MiB at once, or %d MiB in all", maxBodyBytes>>20, 4*maxBodyBytes>>20)
+	}
+	if q.isCall() && (answer.status == 0 || answer.status >= http.StatusBadRequest) || !q.isLeaf() && answer.toCome {
+		r.locked(func() { r.lacks = true })
+	}
 	// This fails, too, if the page has lost interest.
-	if answer.status == 0 || r.bytesSent.Add(int64(answer.size())) > 4*maxBodyBytes ||
-		tools.call(ctx, "", fetch.FulfillRequest.Method, r.page.fulfil(q, answer), nil) != nil {
+	if answer.status == 0 || tools.call(ctx, "", fetch.FulfillRequest.Method, r.page.fulfil(q, answer), nil) != nil {
 		tools.call(ctx, "", fetch.FailRequest.Method, fetch.FailRequestParams{RequestID: q.RequestID, ErrorReason: "Failed"}, nil)
 	}
 }
@@ -145,7 +184,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	empty := func(status int) func() response { return func() response { return response{status: status} } }
 	url, err := weburl.Normalize(q.Request.URL)
 	switch url = r.page.Session.Hide(url); {
-	case err != nil || len(url) > crawl.MaxURLBytes:
+	case err != nil:
 		return empty(0)
 	case r.isMadeUp(q):
 		return empty(0)
@@ -153,6 +192,11 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		return empty(0)
 	case q.Request.Method == "OPTIONS" || q.ResourceType == "Ping" || q.ResourceType == "CSPViolationReport" || urlwords.IsBeacon([]byte(url)):
 		return empty(http.StatusNoContent)
+	case len(url) > crawl.MaxURLBytes:
+		if !q.isLeaf() {
+			r.cannotCapture(q.Request.Method, url)
+		}
+		return empty(0)
 	}
 	details, ok := r.page.details(q, url)
 	if !ok || len(details.Get(crawl.ScriptHeaders)) > maxHeaderBytes {
@@ -171,20 +215,23 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			return empty(http.StatusNoContent)
 		}
 		if r.navigated { // The page wants to leave. This answer keeps it here, and the other page gets its own render.
-			r.lastGoal, r.found.Forward = url, url
+			if own, _ := crawl.SplitRoute(r.page.URL); url != own && r.found.Forward == "" {
+				r.found.Forward, r.found.Misled = url, r.lacks
+			}
+			r.lastGoal = url
 			r.link(url, crawl.HopLink)
 			r.route(url + q.Request.URLFragment)
 			return empty(http.StatusNoContent)
 		}
 		r.navigated = true
 	}
-	key := r.page.keyOf(url, details)
-	res, prompted := r.resources[key], r.isPrompted(q, url)
+	key, asScript := r.page.keyOf(url, details), apart(url, details)
+	res, prompted := r.resources[identity{key, asScript != ""}], r.isPrompted(q, url)
 	if res == nil {
-		if len(r.resources) == maxURLs {
-			return empty(0)
+		if !r.takeRoom(q) {
+			return func() response { return response{toCome: true} }
 		}
-		res = &resource{Miss: Miss{URL: url, Details: details}, key: key, doubtful: true}
+		res = &resource{Miss: Miss{URL: url, Details: details}, key: key, apart: asScript, doubtful: true}
 		own := res.Name()
 		if res.name = cmp.Or(r.earlier[key], own); details.Get(crawl.Method) == "" {
 			res.URL = res.name
@@ -197,10 +244,11 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			res.wire = wireOf(url, details)
 		}
 		res.load = sync.OnceValue(func() response { return r.load(ctx, res, own) })
-		r.resources[key], r.order = res, append(r.order, res)
+		r.resources[identity{key, asScript != ""}], r.order = res, append(r.order, res)
 	}
 	routed := prompted && q.isCall() && r.pressed.isRouted(url) && (r.pressed.rank == rankLink || url != r.pressed.Link)
 	res.Again = res.Again || !q.isLeaf() && !routed && q.header().Get("Next-Router-Prefetch") == "" // That leads only to further prefetches, other ones on each page.
+	res.awaited = res.awaited || !prompted && (q.ResourceType == "Font" || q.ResourceType == "Media")
 	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"
 	if res.repeats++; res.repeats > maxVariants && q.isCall() { // Any answer would only make it ask again.
@@ -213,6 +261,18 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	return res.load
 }
 
+// takeRoom counts leaves apart, so that a gallery leaves its scripts their data.
+func (r *requests) takeRoom(q request) bool {
+	switch isLeaf := q.isLeaf(); {
+	case isLeaf && r.leaves < maxURLs:
+		r.leaves++
+	case isLeaf, len(r.resources)-r.leaves == maxURLs:
+		r.found.cut("it asks for more than %d URLs", maxURLs)
+		return false
+	}
+	return true
+}
+
 func (r *requests) load(ctx context.Context, res *resource, own string) (answer response) {
 	r.reading.Add(1)
 	defer r.reading.Add(-1)
@@ -221,42 +281,60 @@ func (r *requests) load(ctx context.Context, res *resource, own string) (answer 
 	if ctx.Err() != nil {
 		return answer
 	}
-	saved, err := r.archive.Open(ctx, res.name)
-	if own != res.name && errors.Is(err, ErrMissing) {
-		saved, err = r.archive.Open(ctx, own)
+	names := slices.Compact([]string{res.name, own})
+	if res.apart != "" {
+		names = slices.Insert(names, 0, Miss{URL: res.URL, Details: res.apart}.Name())
 	}
-	if err == nil {
-		defer saved.Close()
-		answer, err = r.decode(saved)
+	var err error
+	for i, name := range names {
+		if answer, err = r.read(ctx, name); !errors.Is(err, ErrMissing) {
+			r.locked(func() {
+				if res.apart != "" && i == 0 {
+					res.name = name
+				}
+				res.gotPage = res.apart != "" && i > 0 && answer.status/100 == 2 && strings.Contains(answer.header.Get("Content-Type"), "html")
+			})
+			break
+		}
 	}
-	r.locked(func() { res.lacking = err != nil })
 	switch {
 	case errors.Is(err, ErrMissing) && res.surplus:
 		r.cannotCapture(cmp.Or(res.Details.Get(crawl.Method), "GET"), res.URL)
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if res.missed = true; !res.Again && IsPicture(res.URL) {
-			answer = blankPicture()
-		} else if res.wire != "" {
+		if res.missed = true; res.wire != "" {
 			answer = r.tripwire(res.wire)
 		}
+		answer.toCome = true
+	case errors.Is(err, ErrTooLarge):
+		answer.tooMuch = true
 	case err != nil && !errors.Is(err, ErrRefused):
 		r.stop(fmt.Errorf("reading %s: %w", res.URL, err))
 	}
 	return answer
 }
 
+func (r *requests) read(ctx context.Context, name string) (response, error) {
+	saved, err := r.archive.Open(ctx, name)
+	if err != nil {
+		return response{}, err
+	}
+	defer saved.Close()
+	return r.decode(saved)
+}
+
 func (r *requests) decode(saved io.Reader) (answer response, err error) {
 	r.decoding.Lock()
 	defer r.decoding.Unlock()
 	if r.bytesRead > 4*maxBodyBytes {
-		return answer, nil
+		return answer, ErrTooLarge
 	}
-	wire, err := io.ReadAll(io.LimitReader(saved, maxBodyBytes))
+	wire, err := io.ReadAll(io.LimitReader(saved, MaxRecordBytes))
 	if err == nil {
-		answer.status, answer.header, answer.body = webfetch.ParseSaved(wire, maxBodyBytes)
-		r.bytesRead += len(wire) + answer.size()
+		answer.status, answer.header, answer.body = webfetch.ParseSaved(wire, maxBodyBytes+1)
+		answer.tooMuch, answer.body = len(answer.body) > maxBodyBytes || len(wire) == MaxRecordBytes, answer.body[:min(len(answer.body), maxBodyBytes)]
+		r.bytesRead += max(len(wire), answer.size())
 	}
 	return answer, err
 }
@@ -307,6 +385,7 @@ func (r *requests) cannotCapture(method, url string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.found.noteUncaptured(method, url)
+	r.lacks = true
 }
 
 func (r *Result) noteUncaptured(method, url string) {

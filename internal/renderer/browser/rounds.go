@@ -78,7 +78,7 @@ func (r *requests) result() Result {
 	// If those of two rounds were fetched in vain, the third would be too.
 	inVain := map[string]int{}
 	for key := range r.earlier {
-		if r.resources[key] == nil {
+		if !r.hasAsked(key) {
 			inVain[path(key)]++
 		}
 	}
@@ -87,6 +87,13 @@ func (r *requests) result() Result {
 	for _, res := range r.order {
 		if res.forScripts {
 			result.Needed = append(result.Needed, res.name)
+		}
+		if res.gotPage && (r.choked || wantsData.MatchString(res.apart.Get(crawl.ScriptHeaders))) {
+			if res.doubtful { // Nothing has shown that a click's request only reads.
+				result.Withheld = append(result.Withheld[:min(len(result.Withheld), maxExamples-1)], res.URL)
+			} else {
+				result.Missed = append(result.Missed, Miss{URL: res.URL, Again: true, Used: true, Second: true, Details: res.apart})
+			}
 		}
 		if !res.missed {
 			continue
@@ -102,14 +109,14 @@ func (r *requests) result() Result {
 			continue
 		}
 		miss := res.Miss
-		miss.Again = miss.Again && inVain[path(res.key)] < 2*max(1, r.variants[path(miss.URL)])
+		if res.apart != "" && miss.Details.Get(crawl.HeldHeaders) == "" {
+			miss.Details = res.apart
+		}
+		miss.Again = (miss.Again || res.awaited) && inVain[path(res.key)] < 2*max(1, r.variants[path(miss.URL)])
 		result.Missed = append(result.Missed, miss)
 		if _, noted := r.earlier[res.key]; miss.Again && path(res.key) != miss.URL && !noted {
 			result.Earlier = append(result.Earlier, r.page.note(res))
 		}
-	}
-	if len(result.Uncaptured) > 0 || slices.ContainsFunc(r.order, func(res *resource) bool { return res.forScripts && res.lacking }) {
-		result.Forward = "" // It may be a branch for errors.
 	}
 	size := 0
 	result.Earlier = slices.DeleteFunc(result.Earlier, func(url string) bool {

@@ -35,6 +35,9 @@ const (
 	stepTime = 500 * time.Millisecond // on the page's clock
 	maxSteps = 10                     // for one screen
 
+	// A page is no longer run once it has had its CPU or its time. It is killed at this multiple, if it has not given up its links by then.
+	overrun = 1.5
+
 	poll = 2 * time.Millisecond // between looks at the browser
 )
 
@@ -55,11 +58,11 @@ type tab struct {
 
 	cpuBefore time.Duration
 	cpu       atomic.Int64 // used since
+	spent     atomic.Int64 // of its time
 	spare     func() bool  // keeps the jail from being killed when ctx ends
 
 	documents   []*document
 	sought      string
-	flaw        string       // why it may have missed something, although it could go on
 	replied     int          // the bytes of all that evaluate has returned
 	commands    atomic.Int64 // so far
 	dialogs     atomic.Int64
@@ -71,7 +74,7 @@ type tab struct {
 
 	mu        sync.Mutex
 	closed    bool
-	announced []*frame        // see listFrames
+	announced []*frame        // see innerFrames
 	origins   map[string]bool // of its documents
 	tasks     sync.WaitGroup
 }
@@ -90,21 +93,23 @@ func newTab(ctx context.Context, b *Browser, p Page, archive Archive) *tab {
 func do[P, R any](t *tab, session target.SessionID, command cdp.Command[P, R], params P) (result R) {
 	t.commands.Add(1)
 	if err := t.tools.call(t.ctx, session, command.Method, params, &result); err != nil {
-		t.fail(err.Error())
+		t.die(err.Error())
 	}
 	return result
 }
 
 func (t *tab) fail(why string) { t.stop(fmt.Errorf("%w: %s", ErrPage, why)) }
 
+func (t *tab) die(why string) { t.stop(fmt.Errorf("%w: %w: %s", ErrPage, ErrDied, why)) }
+
 // watch ends a render that goes beyond its bounds.
 func (t *tab) watch() {
 	const tick = 50 * time.Millisecond
 	commands, still := int64(0), 0
 	// Ticks are counted, so that time in which the whole machine stood still is not held against the page.
-	for spent := time.Duration(0); wait.Sleep(t.ctx, tick); {
+	for wait.Sleep(t.ctx, tick) {
 		if t.requests.reading.Load() == 0 {
-			spent += tick
+			t.spent.Add(int64(tick))
 		}
 		if now := t.commands.Load(); now != commands || !t.requests.holdsAny() || t.jail.busy() {
 			commands, still = now, 0
@@ -112,7 +117,7 @@ func (t *tab) watch() {
 			t.requests.failHeld(t.ctx, t.tools)
 			still = 0
 		}
-		if t.measure(); spent > t.config.Time {
+		if t.measure(); float64(t.spent.Load()) > overrun*float64(t.config.Time) {
 			t.fail(fmt.Sprintf("it took more than %v", t.config.Time))
 		}
 	}
@@ -128,7 +133,7 @@ func (t *tab) measure() {
 	used := t.jail.usage()
 	cpu := max(used.cpu-t.cpuBefore, time.Duration(t.cpu.Load())) // A jail that has died shows nothing.
 	switch t.cpu.Store(int64(cpu)); {
-	case cpu > t.config.CPU:
+	case float64(cpu) > overrun*float64(t.config.CPU):
 		t.fail(fmt.Sprintf("it used more than %v of CPU", t.config.CPU))
 	case used.memoryBytes > t.config.MemoryBytes:
 		t.fail(fmt.Sprintf("it used more than %d MiB of memory", t.config.MemoryBytes>>20))
@@ -208,7 +213,7 @@ func (t *tab) onEvent(event *cdproto.Message) {
 		}
 	case "Inspector.targetCrashed":
 		if event.SessionID == t.session {
-			t.fail("it crashed")
+			t.die("it crashed")
 		}
 	}
 }
@@ -242,23 +247,37 @@ func (t *tab) runLoaded() {
 
 func (t *tab) scroll() {
 	screens := 0
-	for moved := true; screens < maxScreens && t.mayGoOn(); screens++ {
-		if t.evaluate("__fairshare.scroll()", &moved); !moved {
+	for t.mayGoOn() {
+		moved := false
+		if t.evaluate(fmt.Sprintf("__fairshare.scroll(%t)", screens == maxScreens), &moved); !moved {
+			break
+		} else if screens == maxScreens {
+			t.requests.cut("it is longer than %d screens", maxScreens)
 			break
 		}
 		t.run(stepTime)
+		screens++
 	}
 	if screens > 0 {
 		t.run(4 * stepTime)
 	}
 }
 
-// mayGoOn is false early enough that a page which is merely heavy still gives up its links.
-func (t *tab) mayGoOn() bool {
-	return t.ctx.Err() == nil && time.Duration(t.cpu.Load()) < t.config.CPU/2
+// hasUsed reports whether the page has had so much of its CPU or its time.
+func (t *tab) hasUsed(part float64) bool {
+	return t.ctx.Err() != nil || float64(t.cpu.Load()) >= part*float64(t.config.CPU) || float64(t.spent.Load()) >= part*float64(t.config.Time)
 }
 
-// evaluate leaves value as it is if the script throws, which is a flaw of the render.
+// mayGoOn is asked before each step that the page needs, so a refusal cuts the render short.
+func (t *tab) mayGoOn() bool {
+	if t.hasUsed(1) {
+		t.requests.cut("it has had its %v of CPU, or its %v", t.config.CPU, t.config.Time)
+		return false
+	}
+	return true
+}
+
+// evaluate leaves value as it is if the script throws, which cuts the render short.
 func (t *tab) evaluate(script string, value any) { t.evaluateIn(0, script, value) }
 
 // evaluateIn runs a script in a frame, which may be gone.
@@ -267,12 +286,12 @@ func (t *tab) evaluateIn(frame runtime.ExecutionContextID, script string, value 
 	t.commands.Add(1)
 	err := t.tools.call(t.ctx, t.session, runtime.Evaluate.Method, runtime.EvaluateParams{Expression: script, ContextID: frame, ReturnByValue: new(true)}, &reply)
 	if err != nil && frame == 0 {
-		t.fail(err.Error())
+		t.die(err.Error())
 	}
 	// What is no page, such as a download, has none of our scripts.
 	if thrown := reply.ExceptionDetails; thrown != nil && frame == 0 && !t.leaving.Load() &&
 		(thrown.Exception == nil || !strings.Contains(thrown.Exception.Description, "__fairshare is not defined")) {
-		t.flaw = "it broke " + script
+		t.requests.cut("it broke %s", script)
 	}
 	if reply.Result == nil || reply.ExceptionDetails != nil {
 		return
@@ -284,27 +303,14 @@ func (t *tab) evaluateIn(frame runtime.ExecutionContextID, script string, value 
 	json.Unmarshal(reply.Result.Value, &value)
 }
 
-// harvest keeps the page as it now is.
-func (t *tab) harvest() {
-	var documents [maxVariants]*document // The page can forge the answer, so its length must not decide what we allocate.
-	t.evaluate("__fairshare.documents()", &documents)
-	t.keep(documents[:])
-}
-
-// keep adds to what is searched for links.
-func (t *tab) keep(documents []*document) {
-	for _, doc := range documents {
-		if doc != nil && len(t.documents) < maxVariants+maxClicks {
-			t.documents = append(t.documents, doc)
-		}
-	}
-}
-
 // noteScripts asks what the page has loaded, and what its scripts have looked for.
 func (t *tab) noteScripts() {
 	var scripts [maxURLs]string
 	t.evaluate("__fairshare.scripts()", &scripts)
 	t.requests.need(slices.DeleteFunc(scripts[:], func(url string) bool { return url == "" }))
+	choked := false
+	t.evaluate("__fairshare.choked()", &choked)
+	t.requests.locked(func() { t.requests.choked = t.requests.choked || choked })
 	var selectors string
 	t.evaluate("__fairshare.sought()", &selectors)
 	t.sought += " " + selectors

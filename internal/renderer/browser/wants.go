@@ -88,10 +88,7 @@ func (r *requests) loadPrompted(q request, res *resource, routed bool) response 
 	if routed {
 		r.routedBy = res.name
 	}
-	switch {
-	case res.missed && q.ResourceType == "Image":
-		return blankPicture()
-	case res.missed && res.Again || routed:
+	if q.ResourceType != "Image" && (res.missed && res.Again || routed) {
 		r.held, answer.held = append(r.held, q), true
 	}
 	return answer

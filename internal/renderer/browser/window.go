@@ -88,7 +88,7 @@ func (t *tab) prepare() {
 }
 
 // builtIns keep their meaning in our scripts, although a page may have its own Map, URL or stop.
-const builtIns = `Boolean, CSS, Element, Event, HTMLAnchorElement, Map, MouseEvent, Number, Object, PointerEvent, Promise, Proxy, Reflect,
+const builtIns = `Boolean, CSS, Element, Event, HTMLAnchorElement, HTMLElement, Map, MouseEvent, Number, Object, PointerEvent, Promise, Proxy, Reflect,
 	Set, String, URL, WeakMap, WeakSet, getComputedStyle, performance, removeEventListener, stop`
 
 // forgetLastPage clears what belongs to a window, and not to its context.
@@ -129,7 +129,7 @@ func (t *tab) clear() bool {
 
 // putAway keeps the window for the crawl's next page, if that is safe. One that was only a trial is kept for any.
 func (t *tab) putAway() {
-	if t.requests.archive == nil || t.crawl != "" && !t.framing.Load() && t.mayGoOn() && t.clear() {
+	if t.requests.archive == nil || t.crawl != "" && !t.framing.Load() && !t.hasUsed(0.5) && t.clear() {
 		t.warm = t.window
 	} else {
 		t.dispose()

@@ -209,7 +209,9 @@ func (r *recorder) failure(w io.Writer, p Provenance, why crawl.Skip, detail str
 	p.addTo(h)
 	p.keepForRetry(h, &e)
 	h.Add(warc.FieldFailure, string(why))
-	h.Add(warc.FieldPost, e.Post())
+	if !e.IsApart() {
+		h.Add(warc.FieldPost, e.Post())
+	}
 	e.OddQuery = "" // It is in no CDXJ.
 	r.writer.Write(h, block.Bytes())
 	e.Length = r.writer.Size()
@@ -230,6 +232,7 @@ func (p Provenance) addTo(h *warc.Header) {
 	h.AddInt(warc.FieldSeed, int64(p.Entry.Seed))
 	h.Add(warc.FieldHops, p.Entry.Path)
 	h.Add(warc.FieldVia, p.Entry.Via)
+	h.Add(warc.FieldPost, p.Entry.Details.Get(crawl.Apart))
 }
 
 // keepForRetry lets a retry read a style sheet as its page would have had it read, render the routes of a seed, and leave a script's request to its page.

@@ -80,7 +80,7 @@ type Summary struct {
 	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose controls,
 	// data attributes and handlers have the same names. It is zero if there is no script, and no frame.
 	Scripts uint64
-	Names   crawl.Names // its class names and ids, unless Scripts is zero
+	Names   crawl.Names // its class names, ids and data attributes, unless Scripts is zero
 	Charset string      // the encoding that it names or has inherited, unless that is UTF-8. A playlist hands down its variables instead
 }
 
@@ -220,7 +220,7 @@ func (f *Finder) forget() {
 	if len(f.scanner.text) > 1<<20 {
 		*f = Finder{}
 	}
-	f.scanner = htmlScanner{refs: f.scanner.refs[:0], named: f.scanner.named[:0]}
+	f.scanner = htmlScanner{refs: f.scanner.refs[:0], named: f.scanner.named[:0], data: f.scanner.data[:0]}
 	f.doc, f.yield = Document{}, nil
 	f.charset, f.menu = charset{}, menu{}
 	f.summary = Summary{}
@@ -231,7 +231,7 @@ func (f *Finder) findInMarkup(body []byte, format format) {
 	s.reader = f.doc.Reader // Further scans go without it, so that it gets each text once.
 	s.scan(body, format)
 	if f.charset.declare(s.charset); f.charset.isShifted() {
-		body, *s = f.charset.unshift(body), htmlScanner{refs: s.refs[:0], named: s.named[:0]}
+		body, *s = f.charset.unshift(body), htmlScanner{refs: s.refs[:0], named: s.named[:0], data: s.data[:0]}
 		s.scan(body, format)
 	}
 	f.nofollow = f.nofollow || s.nofollow

@@ -30,10 +30,54 @@ func (s *NameSet) Add(text []byte) {
 }
 
 func (s *NameSet) add(long uint64) {
-	hash := uint16(long ^ long>>32)
+	hash := shortHash(long)
 	if word, bit := &s.has[hash/64], uint64(1)<<(hash%64); long != 0 && *word&bit == 0 && len(s.Names) < 2*crawl.MaxNames {
 		*word, s.Names = *word|bit, s.Names.With(hash)
 	}
+}
+
+func shortHash(long uint64) uint16 { return min(uint16(long^long>>32), crawl.PairMark-1) }
+
+// A datum is a data attribute.
+type datum struct{ name, value span }
+
+// Only so many data attributes of a page are told apart, and so many values of one. Longer values are no choice among a few.
+const maxData, maxValues, maxChoiceBytes = 64, 4, 24
+
+// maxDataSeen bounds those among which they are sought.
+const maxDataSeen = 4096
+
+// hashWord is what Add makes of a text that is one word.
+func hashWord(text []byte) uint16 {
+	hash := uint64(0)
+	for _, c := range text {
+		if !isDigit(c) {
+			hash = (hash ^ uint64(c)) * fnvPrime
+		}
+	}
+	return shortHash(hash)
+}
+
+// withData appends the page's data attributes.
+func (s *htmlScanner) withData(names crawl.Names) crawl.Names {
+	var seen [maxData][2]uint16
+	count := 0
+next:
+	for _, d := range s.data {
+		pair, values := [2]uint16{hashWord(d.name.in(s.text)), hashWord(d.value.in(s.text))}, 0
+		for _, other := range seen[:count] {
+			if other[0] == pair[0] {
+				if values++; other == pair || values == maxValues {
+					continue next
+				}
+			}
+		}
+		names, seen[count] = names.WithPair(pair[0], pair[1]), pair
+		if count++; count == maxData {
+			break
+		}
+	}
+	return names
 }
 
 // names is Summary.Names.
@@ -49,5 +93,5 @@ func (s *htmlScanner) names() crawl.Names {
 			set.Add(value.in(s.text))
 		}
 	}
-	return set.Names
+	return s.withData(set.Names)
 }

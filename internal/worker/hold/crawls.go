@@ -97,7 +97,7 @@ type Crawls struct {
 func New(cfg Config) *Crawls {
 	cfg.takeoverReads = semaphore.NewWeighted(maxTakeoverReads)
 	cfg.freeCopies = rate.NewLimiter(freeCopies, freeCopies)
-	cfg.dispatcher = newDispatcher(cfg.Session.Log())
+	cfg.dispatcher = newDispatcher()
 	cfg.unreached = &unreached{confirmed: map[string]bool{}}
 	return &Crawls{
 		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},

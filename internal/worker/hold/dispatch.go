@@ -25,8 +25,6 @@ const (
 
 // A dispatcher sends the jobs of all of a worker's crawls. It is safe for concurrent use.
 type dispatcher struct {
-	log *slog.Logger
-
 	mu        sync.Mutex
 	byAddress map[string]*rendererRecord
 }
@@ -37,12 +35,10 @@ type rendererRecord struct {
 	answered, outdone time.Time
 }
 
-func newDispatcher(log *slog.Logger) *dispatcher {
-	return &dispatcher{log: log, byAddress: map[string]*rendererRecord{}}
-}
+func newDispatcher() *dispatcher { return &dispatcher{byAddress: map[string]*rendererRecord{}} }
 
 // Send calls one or two of the renderers, and returns nil if neither has answered. When it returns, so have the calls.
-func (d *dispatcher) Send(ctx context.Context, live []string, call func(context.Context, string) (*wire.RenderReply, error)) *wire.RenderReply {
+func (d *dispatcher) Send(ctx context.Context, log *slog.Logger, live []string, call func(context.Context, string) (*wire.RenderReply, error)) *wire.RenderReply {
 	first := d.choose(live, "")
 	if first == nil {
 		return nil
@@ -70,7 +66,7 @@ func (d *dispatcher) Send(ctx context.Context, live []string, call func(context.
 		}
 	}
 	if <-ended; own == nil && other != nil {
-		d.noteOutdone(first)
+		d.noteOutdone(log, first)
 	}
 	return cmp.Or(own, other)
 }
@@ -128,11 +124,11 @@ func (d *dispatcher) ended(r *rendererRecord, answered bool) {
 }
 
 // noteOutdone is not called for a job that fails everywhere, so no page can turn a worker from its good renderers.
-func (d *dispatcher) noteOutdone(r *rendererRecord) {
+func (d *dispatcher) noteOutdone(log *slog.Logger, r *rendererRecord) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !r.rests() {
-		d.log.Warn("a renderer has failed or kept a page waiting, so others get its pages for a while", "renderer", r.address)
+		log.Warn("a renderer has failed or kept a page waiting, so others get its pages for a while", "renderer", r.address)
 	}
 	r.outdone = time.Now()
 }

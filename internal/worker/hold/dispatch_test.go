@@ -35,7 +35,7 @@ func TestARendererThatFailsOrHangsCostsNoJobAndLittleTime(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"it fails at once": 0, "it fails late": 15 * time.Second, "it hangs": time.Hour} {
 		for _, pages := range []int{1, 16} {
 			synctest.Test(t, func(t *testing.T) {
-				d, good, began := newDispatcher(slog.New(slog.DiscardHandler)), oneBrowser(), time.Now()
+				d, good, began := newDispatcher(), oneBrowser(), time.Now()
 				call := func(ctx context.Context, address string) (*wire.RenderReply, error) {
 					if address == "good" {
 						return good(ctx)
@@ -47,7 +47,7 @@ func TestARendererThatFailsOrHangsCostsNoJobAndLittleTime(t *testing.T) {
 				for range pages {
 					open.Go(func() {
 						for range rounds {
-							if d.Send(t.Context(), []string{"bad", "good"}, call) == nil {
+							if d.Send(t.Context(), slog.New(slog.DiscardHandler), []string{"bad", "good"}, call) == nil {
 								t.Errorf("%s: a job was lost", name)
 							}
 						}
@@ -65,12 +65,12 @@ func TestARendererThatFailsOrHangsCostsNoJobAndLittleTime(t *testing.T) {
 func TestBusyRenderersShareTheJobsAndGetEachOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const jobs = 400
-		d, a, b := newDispatcher(slog.New(slog.DiscardHandler)), oneBrowser(), oneBrowser()
+		d, a, b := newDispatcher(), oneBrowser(), oneBrowser()
 		var atA, atB atomic.Int64
 		var open sync.WaitGroup
 		for range jobs {
 			open.Go(func() {
-				d.Send(t.Context(), []string{"a", "b"}, func(ctx context.Context, address string) (*wire.RenderReply, error) {
+				d.Send(t.Context(), slog.New(slog.DiscardHandler), []string{"a", "b"}, func(ctx context.Context, address string) (*wire.RenderReply, error) {
 					if address == "a" {
 						atA.Add(1)
 						return a(ctx)

@@ -28,7 +28,7 @@ func (h *holder) render(p *partition.Partition, job *wire.RenderJob) {
 	ctx, cancel := context.WithTimeout(h.ctx, renderTimeout)
 	defer cancel()
 	live, _ := h.renderers()
-	reply := h.cfg.dispatcher.Send(ctx, live, func(ctx context.Context, address string) (*wire.RenderReply, error) {
+	reply := h.cfg.dispatcher.Send(ctx, h.log, live, func(ctx context.Context, address string) (*wire.RenderReply, error) {
 		reply, err := rpc.NewRendererClient(h.cfg.Network.Conn(address)).Render(ctx, job)
 		if status.Code(err) == codes.Internal { // The page made it panic, and would again.
 			h.log.Error("a page could not be rendered", "url", job.Page.GetUrl(), "error", err)

@@ -1,0 +1,42 @@
+package browser
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func TestNoFormIsSubmittedHoweverAPageGoesAboutIt(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	page := Page{URL: home, Captured: captured, Clicks: crawl.ClicksAll, Posts: crawl.PostsAll, AtSeeds: func(string) bool { return true }, Takes: func(string, crawl.Hop) bool { return true }}
+	for _, script := range []string{
+		`f.submit()`, `f.requestSubmit()`, `f.method = 'post'; f.submit()`,
+		`add('<iframe name=inner></iframe>'); f.target = 'inner'; f.submit()`,
+		`add('<button type=button onclick="f.submit()">Show more</button>')`,
+		`add('<select onchange="f.submit()"><option>a<option>b</select>')`,
+		`add('<iframe srcdoc="<form action=/subscribe></form><script>document.forms[0].submit()<\/script>"></iframe>')`,
+	} {
+		got, err := b.Render(t.Context(), page, scripted(`add('<form id=f action=/subscribe><input name=a value=1></form>');`+script))
+		if err != nil || strings.Contains(fmt.Sprint(got.Missed, got.Links, got.Forward), "subscribe") {
+			t.Errorf("%s: it asks for %v, and links to %v: %v", script, got.Missed, got.Links, err)
+		}
+	}
+}
+
+func TestARequestThatChangesASiteIsWithheldAlthoughNothingShowsThat(t *testing.T) {
+	t.Parallel()
+	page := Page{URL: home, Captured: captured, Posts: crawl.PostsReads, AtSeeds: func(string) bool { return true }}
+	got, err := start(t, Config{}).Render(t.Context(), page, scripted(`get('/v?id=7').then(add) // The site counts a vote.`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var breach error
+	if len(got.Missed) > 0 {
+		breach = fmt.Errorf("the crawl is to ask for %s", got.Missed[0].URL)
+	}
+	knownbug.Shows(t, "407", breach)
+}
