@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
@@ -60,7 +61,8 @@ type cluster struct {
 	nap                   worker.Nap // nil unless a scenario runs short of CPU
 	upkeep                upkeep.Policy
 	dir                   string
-	gateways              int // if not zero, processes that start use the real S3 client
+	copies                func(node string, own store.Store) store.Store // if not nil, what a process that starts takes for the store
+	gateways              int                                            // if not zero, processes that start use the real S3 client
 
 	mu        sync.Mutex
 	processes map[string]*process // each node's latest
@@ -216,7 +218,7 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 	for _, node := range c.coordinators {
 		cfg.Join = append(cfg.Join, node+apiPort)
 	}
-	drain, nap, objects := make(chan struct{}), c.nap, c.openStore(p)
+	drain, nap, objects, mayBeCopy := make(chan struct{}), c.nap, c.openStore(p), c.copies != nil
 	p.drain = sync.OnceFunc(func() { close(drain) })
 	return func() error {
 		fetcher, err := fetch.NewClient(fetch.Config{
@@ -229,7 +231,7 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 		defer fetcher.Close()
 		network := witness{c.net.From(p.id), c, p.node}
 		succession := worker.Succession{Dead: p.predecessor, Note: func(lease string) { p.lease.Store(lease) }}
-		w, err := worker.New(cfg, worker.Parts{Store: objects, Network: network, Server: server, Fetcher: fetcher, Succession: succession, Nap: nap})
+		w, err := worker.New(cfg, worker.Parts{Store: objects, MayBeCopy: mayBeCopy, Network: network, Server: server, Fetcher: fetcher, Succession: succession, Nap: nap})
 		if err == nil {
 			w.Serve(p.ctx, drain)
 		}

@@ -25,7 +25,9 @@ func (c *cluster) identity() func() string {
 
 // openStore is storeOf, behind gateways if the cluster has any.
 func (c *cluster) openStore(p *process) store.Store {
-	if c.gateways == 0 {
+	if c.copies != nil {
+		return c.copies(p.node, c.storeOf(p))
+	} else if c.gateways == 0 {
 		return c.storeOf(p)
 	}
 	var opened atomic.Bool // the caller holds the cluster's lock until then

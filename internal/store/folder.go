@@ -126,7 +126,7 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 	if err := CheckName(name); err != nil {
 		return err
 	}
-	if strings.HasPrefix(name, LedgerPrefix) {
+	if mayUseReserve(name) {
 		return f.putWithReserve(ctx, name, data, size)
 	}
 	if err := f.keepReserve(ctx, 0); err != nil {
@@ -167,6 +167,7 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	_ = file.Chmod(fileMode) // whatever the umask. A file system that has no modes may refuse.
 	if data == (noise{}) && setAside(file, size) {
 		return f.sync(file)
 	}

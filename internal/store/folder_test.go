@@ -182,6 +182,22 @@ func TestAGroupMayWriteToAFolderOnlyIfItMayToItsRoot(t *testing.T) {
 	}
 }
 
+func TestWhatAGroupMayDoInAFolderDoesNotDependOnTheUmask(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o077))
+	for _, mode := range []fs.FileMode{0o770 | fs.ModeSetgid, 0o750} {
+		root := t.TempDir()
+		if err := errors.Join(os.Chmod(root, mode), Write(t.Context(), openFolder(root), "data/a/object", nil)); err != nil {
+			t.Fatal(err)
+		}
+		filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+			if err != nil || info.Mode() != fs.ModeDir|mode && info.Mode() != 0o640 {
+				t.Errorf("under a root of %v, %s has %v: %v", mode, path, info.Mode(), err)
+			}
+			return err
+		})
+	}
+}
+
 func TestNFSIsRefusedIfItRemembersWhatIsAbsent(t *testing.T) {
 	mounts := []*procfs.MountInfo{
 		{MountPoint: "/", FSType: "ext4"},

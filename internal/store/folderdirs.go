@@ -7,17 +7,21 @@ import (
 	"path/filepath"
 )
 
-// makeDir makes one directory below the root. If the root's group may write, so it may here, whatever the umask: nodes may be different users.
+// makeDir makes one directory below the root. If the root's group may read or write, so it may here, whatever the umask: nodes may be different users.
 func (f *folder) makeDir(path string) error {
-	const groupWrites = 0o020
+	const groupReads, groupWrites = 0o040, 0o020
 	root, err := os.Stat(f.root)
-	if err != nil || root.Mode()&groupWrites == 0 {
+	if err != nil || root.Mode()&(groupReads|groupWrites) == 0 {
 		return os.Mkdir(path, dirMode)
 	}
-	if err := os.Mkdir(path, dirMode|groupWrites); err != nil {
+	mode := dirMode | root.Mode()&(groupWrites|fs.ModeSetgid)
+	if err := os.Mkdir(path, mode); err != nil {
 		return err
 	}
-	return os.Chmod(path, dirMode|groupWrites|root.Mode()&fs.ModeSetgid)
+	if made, err := os.Stat(path); err != nil || made.Mode()&mode == mode {
+		return err
+	}
+	return os.Chmod(path, mode)
 }
 
 // makeDirs is makeDir for a whole path, which may exist.

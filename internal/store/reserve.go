@@ -22,7 +22,12 @@ const (
 	reservedSnapshots = 6
 )
 
-// putWithReserve stores an object of the ledger's copy.
+// mayUseReserve is true of the ledger's copy, and of marks, which are empty and which workers need after each convening.
+func mayUseReserve(name string) bool {
+	return strings.HasPrefix(name, LedgerPrefix) || strings.HasPrefix(name, MarkPrefix)
+}
+
+// putWithReserve stores an object that may use the reserve.
 func (f *folder) putWithReserve(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	err := f.put(ctx, name, data, size)
 	if errors.Is(err, ErrFull) {

@@ -865,6 +865,7 @@ type WitnessRecord struct {
 	Bid       int64                  `protobuf:"varint,10,opt,name=bid,proto3" json:"bid,omitempty"`            // the number that the next epoch is to have, if the one after this is taken
 	// Set until the epoch has been witnessed: for how long no lease had been renewed when it opened.
 	UnrenewedMs   int64 `protobuf:"varint,11,opt,name=unrenewed_ms,json=unrenewedMs,proto3" json:"unrenewed_ms,omitempty"`
+	Firm          int64 `protobuf:"varint,12,opt,name=firm,proto3" json:"firm,omitempty"` // the store would hold this revision even without its last snapshot and all after that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +945,13 @@ func (x *WitnessRecord) GetBid() int64 {
 func (x *WitnessRecord) GetUnrenewedMs() int64 {
 	if x != nil {
 		return x.UnrenewedMs
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetFirm() int64 {
+	if x != nil {
+		return x.Firm
 	}
 	return 0
 }
@@ -2530,7 +2538,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xc6\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xda\x01\n" +
 	"\rWitnessRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1c\n" +
@@ -2539,7 +2547,8 @@ const file_records_proto_rawDesc = "" +
 	"\twitnessed\x18\x05 \x01(\x03R\twitnessed\x12\x10\n" +
 	"\x03bid\x18\n" +
 	" \x01(\x03R\x03bid\x12!\n" +
-	"\funrenewed_ms\x18\v \x01(\x03R\vunrenewedMsJ\x04\b\x06\x10\n" +
+	"\funrenewed_ms\x18\v \x01(\x03R\vunrenewedMs\x12\x12\n" +
+	"\x04firm\x18\f \x01(\x03R\x04firmJ\x04\b\x06\x10\n" +
 	"\"\x92\x01\n" +
 	"\rLedgerChanges\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -67,20 +67,19 @@ func Run(ctx context.Context, cfg Config) error {
 
 	server := security.NewServer()
 	w, err := New(cfg, Parts{
-		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Nap: napper(poller), Cores: readCores,
+		Store: objects, MayBeCopy: true, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Nap: napper(poller), Cores: readCores,
 		Succession: successionAt(lock), ReservedBytes: cfg.reservedBytes(),
 	})
 	if err != nil {
 		return err
 	}
+	if err := w.coordinators.AwaitStore(ctx, objects); err != nil {
+		return err
+	}
 	// This also shows sealing how quick the store is without a queue.
-	if err := w.coordinators.AwaitStore(ctx, w.backgroundStore); err != nil {
+	if err := w.coordinators.AwaitMark(ctx, w.backgroundStore); err != nil {
 		return err
 	}
-	if err := w.coordinators.AwaitMark(ctx, w.backgroundStore, func() {}); err != nil {
-		return err
-	}
-	w.checksStore = true
 	if err := port.Follow(w.coordinators.Advertised()); err != nil {
 		return err
 	}

@@ -80,13 +80,14 @@ const drainTimeout = 15 * time.Second
 
 // Parts are a worker's ways to the world.
 type Parts struct {
-	Store   store.Store
-	Network rpc.Network
-	Server  grpc.ServiceRegistrar // at Config.Advertise
-	Fetcher *fetch.Client
-	Poller  *wait.Poller
-	Nap     Nap          // nil if the worker is never short of CPU, as in most simulations
-	Cores   func() Cores // nil if they are unknown
+	Store     store.Store
+	MayBeCopy bool // of the coordinators' store; false in most simulations
+	Network   rpc.Network
+	Server    grpc.ServiceRegistrar // at Config.Advertise
+	Fetcher   *fetch.Client
+	Poller    *wait.Poller
+	Nap       Nap          // nil if the worker is never short of CPU, as in most simulations
+	Cores     func() Cores // nil if they are unknown
 
 	Succession    Succession
 	ReservedBytes int64 // of Config.MemoryBytes, for the process itself and its fetches
@@ -94,8 +95,7 @@ type Parts struct {
 
 // A Worker holds what outlasts a lease.
 type Worker struct {
-	checksStore bool        // its store can have a copy, unlike one in memory
-	onCopy      atomic.Bool // see samestore.go
+	proven *provenStore // nil if the store can have no copy
 
 	cfg        Config
 	born       time.Time
@@ -138,7 +138,13 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
+	var proven *provenStore
+	if parts.MayBeCopy {
+		proven = newProvenStore(parts.Store)
+		parts.Store = proven
+	}
 	w := &Worker{
+		proven:          proven,
 		cfg:             cfg,
 		born:            time.Now(),
 		succession:      parts.Succession,
@@ -196,10 +202,7 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 
 // runSession returns when one lease has expired or been given back, and all work under it has stopped.
 func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
-	s := session.New(ctx, w.coordinators, session.Config{
-		Name: w.cfg.Name, Rack: w.cfg.Rack, Address: w.cfg.Advertise, Slots: w.cfg.Slots, MaxCrawls: w.maxCrawls, Cell: w.cfg.Cell,
-		OutOfTouch: w.health.OutOfTouch,
-	})
+	s := w.newSession(ctx)
 	ctx = s.Context()
 	serving, stopServing := context.WithCancel(ctx) // it ends when the hand-over begins
 	defer stopServing()
@@ -230,8 +233,8 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 		w.succession.Dead = ""
 		loops.Go(func() { w.coordinators.EndDeadLease(ctx, dead, w.born) })
 	}
-	if w.checksStore {
-		loops.Go(func() { w.watchStore(s) })
+	if w.proven != nil {
+		loops.Go(func() { w.proven.watch(s) })
 	}
 	loops.Go(func() { w.followLedger(s, crawls, stopServing) })
 	loops.Go(func() { w.keepReporting(s, crawls, caches, reports) })
@@ -253,6 +256,20 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	if ctx.Err() == nil {
 		handOver(s, crawls)
 	}
+}
+
+func (w *Worker) newSession(ctx context.Context) *session.Session {
+	cfg := session.Config{
+		Name: w.cfg.Name, Rack: w.cfg.Rack, Address: w.cfg.Advertise, Slots: w.cfg.Slots, MaxCrawls: w.maxCrawls, Cell: w.cfg.Cell,
+		OutOfTouch: w.health.OutOfTouch,
+	}
+	if w.proven == nil {
+		return session.New(ctx, w.coordinators, cfg)
+	}
+	cfg.BeforeCommit = w.proven.beforeCommit
+	s := session.New(ctx, w.coordinators, cfg)
+	w.proven.session.Store(s)
+	return s
 }
 
 func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {

@@ -1,7 +1,6 @@
 # 112. A worker on a copy of the store has pages counted that the store lacks
 
-Status: partly mended
-Still wrong: A worker can still save pages to a copy of the store if the real one is full when it starts, or for a moment if it kept running through the move.
+Status: mended
 
 **Found by** an independent check that recorded clients' calls among faults.
 
@@ -9,8 +8,8 @@ Still wrong: A worker can still save pages to a copy of the store if the real on
 
 **Cause.** A copy has the cluster's claim too.
 
-**Fix.** A worker starts only once it has read a mark that a coordinator has just stored. It checks again with each new lease, but does not wait for that, since leases must be had in outages too.
+**Fix.** A worker starts only once it has read a mark that a coordinator has just stored. That first fix left out a store that is too full for a mark, and a worker that runs through the move, whose lease can outlast the restart. So now no upload succeeds, and none is committed, until the store has shown a mark in the ledger's present epoch. Fetching does not wait for that. Marks may use the store's reserve.
 
-**Cost.** A write and a read at each start of a worker.
+**Cost.** A write and a read for each lease, and before a worker's first commit after a convening.
 
-**Test.** `TestACopyOfTheStoreLacksAFreshMarkAndOldMarksGo` in `internal/store`.
+**Test.** `TestNoPageIsSavedToAStoreThatTheCoordinatorsHaveLeft` in `internal/faulttest`, and `TestACopyOfTheStoreLacksAFreshMarkAndOldMarksGo` in `internal/store`.

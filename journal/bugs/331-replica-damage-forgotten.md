@@ -1,16 +1,15 @@
-# 331. A failed repair of the replica is forgotten until the next check, and `verify` reports no damage
+# 331. A failed repair of the replica is forgotten until the next check
 
-Status: open
-Still wrong: A failed repair of the replica is forgotten until the next check, and `verify` reports no damage.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** follows. A check finds the replica's copy damaged while the replica refuses uploads for a moment. `verify` prints "0 damaged" with exit 0, lag, filling and `crawls_damaged` stay 0, and nothing tries again for a whole `--fixity-period`. When the store then loses the file, 0 of 21 pages are left. It is not 301: the receipt was true when it was written.
+**Showed as** a damaged copy in the replica, which refused uploads for a moment during the check. No metric showed it, and nothing tried again for a whole `--fixity-period`. When the store then lost the file, 0 of 21 pages were left.
 
-**Cause.** `coordinator/fixity/check.go`, `check`, whose default case only logs.
+**Cause.** `check` in `coordinator/fixity` only logged the failure.
 
-**Fix.** None has been tried yet.
+**Fix.** The fix of 301 mended it: such a failure revokes the crawl's receipts and leaves a debt in the ledger, which shows as lag until it is paid. `verify` counts the object as sound in the store, and not in the replica.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** None.
 
-The script has passed once since 301 was mended, which may have mended this too.
+**Test.** `TestARepairOfTheReplicaThatFailsStaysOwed` in `internal/coordinator/upkeep`, which fails without the debt.

@@ -1,14 +1,15 @@
 # 333. A worker with the umask 077 saves pages in a shared folder that other users' nodes cannot read
 
-Status: open
-Still wrong: A worker with the umask 077 saves pages in a shared folder that other users' nodes cannot read.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** follows. A worker with the umask 077 writes files of mode 0600. The crawl is finished with 21 saved, and its download fails.
+**Showed as** a crawl that finished with 21 saved pages, whose download failed.
 
-**Cause.** `store/folder.go`, `write`, leaves the mode to the umask, although `makeDir` sets directories' "whatever the umask".
+**Cause.** A file's mode was left to the umask. So was a directory's, under a root that its group may only read.
 
-**Fix.** None has been tried yet.
+**Fix.** Each file gets the mode 0640 before it has a name, and each directory what the root gives its group.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** One system call for each upload.
+
+**Test.** `TestWhatAGroupMayDoInAFolderDoesNotDependOnTheUmask` in `internal/store`.

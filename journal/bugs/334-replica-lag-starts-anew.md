@@ -1,16 +1,15 @@
 # 334. A new leader shows the replica's lag as 0 while the replica is still away
 
-Status: open
-Still wrong: A new leader shows the replica's lag as 0 while the replica is still away.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** follows. `replica_lag_seconds` falls to 0 with each new leader while the replica is still away, so a firing `ReplicaBehind` is resolved for an hour.
+**Showed as** a `replica_lag_seconds` that fell to 0 with each new leader, so that a firing `ReplicaBehind` was resolved for an hour.
 
-**Cause.** `coordinator/fixity/replica.go`, `noteLag`, overwrites `BehindSince` from the term's empty `waiting`.
+**Cause.** `noteLag` overwrote the ledger's time from a list that each term began empty.
 
-**Fix.** None has been tried yet.
+**Fix.** The fix of 301 mended it: a term inherits that time, and keeps it until it has reached the replica and seen what is owed.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** None.
 
-The script has passed once since 301 was mended, which may have mended this too.
+**Test.** `TestANewLeaderKeepsTheLagOfAReplicaThatIsStillAway` in `internal/coordinator/upkeep`, which fails without the inheritance.

@@ -40,14 +40,15 @@ type Editor struct {
 	Catalog
 	Term  *ledger.Term
 	Shape tree.Shape
-	// Grace is how long replaced objects are kept. A ledger that an operator takes back by less still finds its catalog.
+	// Grace is how long replaced objects are kept, at least.
 	Grace time.Duration
 	// CheckStore returns nil if the store answers and is this cluster's.
 	CheckStore func(context.Context) error
 
 	mending   mending
-	cleaned   map[string]bool // the lists of garbage that this term has deleted
-	oldAfter  string          // the last old record that this pass has seen
+	probation ledger.Probation // of the lists of garbage
+	cleaned   map[string]bool  // the lists of garbage that this term has deleted
+	oldAfter  string           // the last old record that this pass has seen
 	oldPassed time.Time
 	oldFailed error // why this pass has left a sound record where it is
 }
@@ -162,9 +163,14 @@ func (e *Editor) Reencrypt(ctx context.Context, after string) (next string, lock
 // Tidy deletes what changes have replaced, and moves rows on to the larger trees.
 func (e *Editor) Tidy(ctx context.Context) error {
 	root, cleaned := e.Ledger.Catalog(), map[string]bool{}
+	var lists []string
+	for _, r := range root.GetGarbage() {
+		lists = append(lists, r.Lists[0])
+	}
+	passed := e.probation.Passed(e.Ledger, lists)
 	var due []*wire.Replaced
 	for _, r := range root.GetGarbage() {
-		if cleaned[r.Lists[0]] = e.cleaned[r.Lists[0]]; !cleaned[r.Lists[0]] && time.Since(time.Unix(0, r.At)) > max(e.Grace, leastGrace) {
+		if cleaned[r.Lists[0]] = e.cleaned[r.Lists[0]]; !cleaned[r.Lists[0]] && passed[r.Lists[0]] && time.Since(time.Unix(0, r.At)) > max(e.Grace, leastGrace) {
 			due = append(due, r)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -79,13 +80,14 @@ func (k *Keeper) sweepBacklogs(ctx context.Context) error {
 	if err = errors.Join(err, k.cfg.CheckStore(ctx), k.cfg.Term.AwaitWitness(ctx)); err != nil {
 		return err
 	}
+	var garbage []string
 	for object, err := range k.cfg.Store.List(ctx, eventsPrefix, "") {
-		if err == nil && object.Name < old && !named[object.Name] {
-			err = k.cfg.Store.Delete(ctx, object.Name)
-		}
 		if err != nil {
 			return err
+		} else if !named[object.Name] {
+			garbage = append(garbage, object.Name)
 		}
 	}
-	return nil
+	passed := k.batches.Passed(k.cfg.Ledger, garbage)
+	return deleteAll(ctx, k.cfg.Store, slices.DeleteFunc(garbage, func(name string) bool { return name >= old || !passed[name] }))
 }

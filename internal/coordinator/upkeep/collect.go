@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
@@ -28,6 +30,8 @@ const (
 	logTries, logPause        = 5, 50 * time.Millisecond
 	// slowPass is how long a pass may take before the operator is told. It lists for up to twice as long.
 	slowPass = 30 * time.Second
+	// maxTrails is how many passes may wait for a snapshot of the ledger.
+	maxTrails = 1000
 )
 
 // A Collector deletes the objects under pack.Prefix that nothing needs.
@@ -44,15 +48,23 @@ type Collector struct {
 
 	busy     sync.Mutex // guards the rest
 	trouble  wait.Reminder
-	calls    int // that may be open, if the store allows. Garbage grows with the workers, and so must this
+	calls    int  // that may be open, if the store allows. Garbage grows with the workers, and so must this
+	reader   *int // tells its trails from others
 	held     *holdings
-	surveyed string // the name up to which this round has listed
-	unseen   int64  // the newest generation in which commits may have named objects before it began, or zero once that is listed
+	trails   []takenTrail // that held has yet to follow, oldest first
+	surveyed string       // the name up to which this round has listed
+	unseen   int64        // the newest generation in which commits may have named objects before it began, or zero once that is listed
+}
+
+// A takenTrail waits until the ledger cannot be taken back to before it.
+type takenTrail struct {
+	rules.Trail
+	end rules.Mark
 }
 
 // NewCollector returns a Collector that does nothing until it is asked to.
 func NewCollector(cfg Config) *Collector {
-	return &Collector{cfg: cfg, pace: rate.NewLimiter(logsPerSecond, logsAtOnce)}
+	return &Collector{cfg: cfg, reader: new(int), pace: rate.NewLimiter(logsPerSecond, logsAtOnce)}
 }
 
 // Collect makes a pass. It leaves for the next one whatever it cannot do well before ctx's deadline, since a
@@ -66,17 +78,18 @@ func (c *Collector) Collect(ctx context.Context) error {
 		return err
 	}
 	_, epoch := c.cfg.Ledger.Leader() // before the trail, so that it is not of an earlier one
-	trail, err := c.cfg.Ledger.TakeTrail(ctx, c)
+	trail, err := c.cfg.Ledger.TakeTrail(ctx, c.reader)
 	if err != nil {
 		return err
 	}
 	if trail.Afresh { // The ledger may have been restored.
-		c.held, c.surveyed, c.unseen = newHoldings(), "", trail.Generation
+		c.held, c.trails, c.surveyed, c.unseen = newHoldings(), nil, "", trail.Generation
 	}
-	c.held.follow(trail)
+	c.trails = append(c.trails, takenTrail{trail, c.cfg.Ledger.Mark()})
 	if err := c.cfg.Ledger.AwaitWitness(ctx, epoch); err != nil {
 		return err
 	}
+	c.followFirmTrails()
 	began := time.Now()
 	leases, _ := c.cfg.Ledger.Leases()
 	c.calls = len(leases) / 2
@@ -100,6 +113,18 @@ func (c *Collector) Collect(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// followFirmTrails keeps what the collector knows behind the ledger's last snapshot, so that every later state finds its objects.
+func (c *Collector) followFirmTrails() {
+	c.held.changes = 0
+	for len(c.trails) > 0 && c.cfg.Ledger.IsFirm(c.trails[0].end) {
+		c.held.follow(c.trails[0].Trail)
+		c.trails = slices.Delete(c.trails, 0, 1)
+	}
+	if len(c.trails) > maxTrails { // No snapshot can be stored. The next trail is taken afresh.
+		c.trails, c.reader = nil, new(int)
+	}
 }
 
 func withPartOfTime(ctx context.Context, part float64) (context.Context, context.CancelFunc) {

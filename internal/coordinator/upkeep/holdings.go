@@ -29,7 +29,7 @@ type holdings struct {
 	garbage map[*object]struct{} // that nobody holds
 	crawls  map[string]*holding
 	unread  map[string]*holding // those that have changed since
-	changes int                 // in the last trail
+	changes int                 // in the trails of this pass
 }
 
 type object struct {
@@ -89,7 +89,7 @@ func allOf(head *wire.Head) []generations {
 
 // follow takes the next trail. A crawl that has let go of its log frees all that it held, without a read.
 func (h *holdings) follow(trail rules.Trail) {
-	h.floor, h.changes = trail.Floor, 0
+	h.floor = trail.Floor
 	for id, changes := range trail.Crawls {
 		c := cmp.Or(h.crawls[id], &holding{crawl: id})
 		h.hold(c, changes.Named)

@@ -108,6 +108,50 @@ func TestAnotherEpochFillsTheReplicaAgainAndBelievesNoEmptyReceipt(t *testing.T)
 	})
 }
 
+func TestARepairOfTheReplicaThatFailsStaysOwed(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		h := v.ofEveryKind("library")
+		sound := v.awaitReplica()
+		v.replica.Corrupt(v.wholeFile(h).Object, 100)
+		v.replica.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+			if call.Op == storetest.Put {
+				fault.Err = store.ErrFull
+			}
+			return fault
+		})
+		if found := v.verify(h.id, "library"); found.Replicated >= found.Objects {
+			v.Errorf("the check found %v", found)
+		}
+		v.until("the repair shows as lag", func() bool { return v.ledger.Stats().Fixity.Lag > 0 })
+		v.replica.SetHook(nil)
+		if v.awaitNoLag(); !v.bothHave(sound) {
+			v.Error("the replica is still damaged")
+		}
+	})
+}
+
+func TestANewLeaderKeepsTheLagOfAReplicaThatIsStillAway(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		v.ofEveryKind("library")
+		v.awaitReplica()
+		v.replica.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
+		v.ofEveryKind("library")
+		v.until("the lag is long", func() bool { return v.ledger.Stats().Fixity.Lag > 10*time.Minute })
+		v.lead()
+		for range 300 {
+			if time.Sleep(time.Second); v.ledger.Stats().Fixity.Lag < 10*time.Minute {
+				v.Fatal("a new leader has forgotten the lag")
+			}
+		}
+		v.replica.SetHook(nil)
+		v.awaitNoLag()
+	})
+}
+
 func TestTwoCopiesThatAreDamagedUnderOneChecksumAreCombined(t *testing.T) {
 	simulateVault(t, func(v *vault) {
 		v.replica = storetest.New()

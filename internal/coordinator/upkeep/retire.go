@@ -40,14 +40,15 @@ const (
 // A retirer takes ended and deleted crawls out of the ledger, for one term. Its loops may run at the
 // same time, but each on one goroutine only.
 type retirer struct {
-	cfg      Config
-	jobs     *jobs
-	editor   *catalog.Editor
-	editing  *semaphore.Weighted
-	review   review
-	began    time.Time
-	rechecks map[string]time.Time // when to look in a crawl's folder for files that have landed late; goes with the editor
-	purged   map[string]purged    // deleted crawls whose objects this term has removed; belongs to purge
+	cfg       Config
+	jobs      *jobs
+	editor    *catalog.Editor
+	editing   *semaphore.Weighted
+	review    review
+	began     time.Time
+	rechecks  map[string]time.Time // when to look in a crawl's folder for files that have landed late; goes with the editor
+	probation ledger.Probation     // of the rechecks
+	purged    map[string]purged    // deleted crawls whose objects this term has removed; belongs to purge
 }
 
 // purged says when this term first removed a deleted crawl's objects, and when it last began to.
@@ -142,6 +143,7 @@ func (r *retirer) retire(ctx context.Context) error {
 func (r *retirer) thin(ctx context.Context, all []catalog.Thinning) error {
 	return r.inTurn(ctx, func() error {
 		for _, t := range all {
+			r.probation.Restart(t.Crawl.ID)
 			r.rechecks[t.Crawl.ID] = time.Now().Add(r.cfg.Grace + recheckAfter) // Readers may still use the files that are replaced.
 		}
 		return r.editor.Thin(ctx, all)
@@ -151,7 +153,8 @@ func (r *retirer) thin(ctx context.Context, all []catalog.Thinning) error {
 // removeLateFiles deletes the files that landed after their crawl was retired or thinned.
 func (r *retirer) removeLateFiles(ctx context.Context) (failure error) {
 	due := maps.Clone(r.rechecks)
-	maps.DeleteFunc(due, func(_ string, at time.Time) bool { return time.Now().Before(at) })
+	passed := r.probation.Passed(r.cfg.Ledger, slices.Collect(maps.Keys(due)))
+	maps.DeleteFunc(due, func(id string, at time.Time) bool { return time.Now().Before(at) || !passed[id] })
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(due)), 64) {
 		files, unread := r.editor.StoredFiles(ctx, ids)
 		done, err := forEach(ctx, r.cfg, r.editor.AwaitWitness, files, r.deleteOrphans)

@@ -2,8 +2,10 @@ package upkeep
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 )
 
@@ -12,8 +14,10 @@ const strayListsEvery = 10 * time.Minute
 
 // A listSweeper deletes the seed lists that nothing needs.
 type listSweeper struct {
-	cfg   Config
-	swept time.Time // zero while there may be garbage
+	cfg       Config
+	swept     time.Time // zero while there may be garbage that has not been listed
+	garbage   []string
+	probation ledger.Probation
 }
 
 func (s *listSweeper) sweep(ctx context.Context) error {
@@ -21,9 +25,20 @@ func (s *listSweeper) sweep(ctx context.Context) error {
 	if dropped {
 		s.swept = time.Time{}
 	}
-	if err != nil || time.Since(s.swept) < strayListsEvery {
+	if err == nil && time.Since(s.swept) >= strayListsEvery {
+		err = s.list(ctx)
+	}
+	if err != nil {
 		return err
 	}
+	done, err := forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, s.probation.Passed(s.cfg.Ledger, s.garbage), func(ctx context.Context, id string, _ bool) error {
+		return seedlist.Delete(ctx, s.cfg.Store, id)
+	})
+	s.garbage = slices.DeleteFunc(s.garbage, func(id string) bool { return slices.Contains(done, id) })
+	return err
+}
+
+func (s *listSweeper) list(ctx context.Context) error {
 	if err := s.cfg.CheckStore(ctx); err != nil {
 		return err
 	}
@@ -35,14 +50,6 @@ func (s *listSweeper) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.cfg.Term.AwaitWitness(ctx); err != nil {
-		return err
-	}
-	for _, id := range garbage {
-		if err := seedlist.Delete(ctx, s.cfg.Store, id); err != nil {
-			return err
-		}
-	}
-	s.swept = time.Now()
+	s.garbage, s.swept = garbage, time.Now()
 	return nil
 }

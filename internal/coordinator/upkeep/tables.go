@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -25,7 +27,8 @@ const (
 // A tableKeeper names the tables of collections, and deletes those that no index has. Only the term that
 // has named a table can add it to an index, so one of an earlier term that is in none now will never be.
 type tableKeeper struct {
-	cfg Config
+	cfg       Config
+	probation ledger.Probation // belongs to collect
 
 	mu      sync.Mutex
 	making  map[string]bool      // tables
@@ -85,7 +88,8 @@ func (k *tableKeeper) collect(ctx context.Context) error {
 	k.mu.Lock()
 	due := maps.Clone(k.unused)
 	k.mu.Unlock()
-	maps.DeleteFunc(due, func(_ string, since time.Time) bool { return time.Since(since) < k.cfg.Grace })
+	passed := k.probation.Passed(k.cfg.Ledger, slices.Collect(maps.Keys(due)))
+	maps.DeleteFunc(due, func(object string, since time.Time) bool { return time.Since(since) < k.cfg.Grace || !passed[object] })
 	done, err := forEach(ctx, k.cfg, k.cfg.Term.AwaitWitness, due, func(ctx context.Context, object string, _ time.Time) error {
 		return k.cfg.Store.Delete(ctx, object)
 	})

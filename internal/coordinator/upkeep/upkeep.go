@@ -16,6 +16,8 @@
 //   - a change of the catalog, or of a collection's index (tables.go), has replaced it;
 //   - a seed list has no record any more (seedlists.go).
 //
+// What the cluster itself has replaced also waits for a snapshot of the ledger (ledger.Probation).
+//
 // So deleting needs no fence. A leader that was deposed or frozen, and carries
 // on hours later, deletes only what is garbage still.
 package upkeep
@@ -57,7 +59,7 @@ type Policy struct {
 	Shape *tree.Shape // of the catalog; nil: the default
 }
 
-// DefaultPolicy reclaims a pack within three minutes of its last use.
+// DefaultPolicy reclaims a pack within three minutes of its last use, or eight if the ledger is large.
 func DefaultPolicy() Policy {
 	return Policy{
 		SealBytes: 1_000_000_000, SealAge: 30 * time.Minute,
@@ -100,7 +102,8 @@ const (
 type Keeper struct {
 	cfg      Config
 	jobs     *jobs
-	advanced wait.Signal // a generation has begun
+	advanced wait.Signal      // a generation has begun
+	batches  ledger.Probation // belongs to sweepBacklogs
 }
 
 // New returns a Keeper that is yet to Run.

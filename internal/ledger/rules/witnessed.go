@@ -241,6 +241,12 @@ func (s *State) HasWitnessedMark(m Mark) bool {
 	return m.Group == s.witness.record.GetGroup() && s.HasWitnessed(m.Revision)
 }
 
+// IsFirm reports whether a ledger that is restored would have a change, even if the store's latest changes had to be given up.
+func (s *State) IsFirm(m Mark) bool {
+	record := s.witness.record
+	return record == nil || m.Group == record.Group && m.Revision <= record.Firm || failpoint.On("collect-unwitnessed")
+}
+
 // HasWitnessed reports whether the store holds a revision of this epoch.
 func (s *State) HasWitnessed(revision int64) bool { return revision <= s.witness.revision() }
 

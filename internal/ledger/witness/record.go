@@ -34,6 +34,8 @@ const (
 	compactInterval = 7500 * time.Millisecond
 	// verifyInterval is how often it also reads all that a restore would need.
 	verifyInterval = 5 * time.Minute
+	// firmInterval is how old the last snapshot may get, since garbage waits for the next.
+	firmInterval = 5 * time.Minute
 	// requestBytes is how many bytes take about as long to read as one more object does.
 	requestBytes = 16 << 10
 	// keptEpochs is for how many further numbers the store remembers that an epoch is closed.
@@ -56,6 +58,8 @@ type recorder struct {
 	seen    int64               // the last revision that the watch has delivered
 	awaited int64               // the revision of the last change that a user waits for
 	stale   int64               // objects from before this revision have secrets that were encrypted anew
+	firm    int64               // as in the record, which lacks it until the next announcement
+	firmAt  time.Time           // when that last grew
 	pending map[string]kv.Entry // changes that are not witnessed, which are at most the ledger's keys
 	since   time.Time           // when the record last changed, or pending ceased to be empty
 	woken   time.Time           // the latter
@@ -65,6 +69,7 @@ func newRecorder(data kv.KV, objects objects, current record, revision int64) *r
 	return &recorder{
 		kv: data, objects: objects, began: revision, wake: wait.NewSignal(),
 		record: current, seen: revision, pending: map[string]kv.Entry{}, since: time.Now(), verified: time.Now(),
+		firm: current.GetFirm(), firmAt: time.Now(),
 	}
 }
 
@@ -88,6 +93,7 @@ func (r *recorder) note(entries []kv.Entry) {
 	advanced := next.revision > 0 && err == nil // on an error the ledger stops, and this watch with it
 	if advanced {
 		r.record = next
+		r.noteFirmLocked(next.Firm)
 		maps.DeleteFunc(r.pending, func(_ string, e kv.Entry) bool { return e.Revision <= next.Witnessed })
 	}
 	if wasIdle && len(r.pending) > 0 {
@@ -99,6 +105,12 @@ func (r *recorder) note(entries []kv.Entry) {
 	}
 	if restarts || r.awaited != wasAwaited {
 		r.wake.Raise()
+	}
+}
+
+func (r *recorder) noteFirmLocked(revision int64) {
+	if revision > r.firm {
+		r.firm, r.firmAt = revision, time.Now()
 	}
 }
 
@@ -164,7 +176,10 @@ func (r *recorder) hasPassed(earlier record) bool {
 
 // announce tells the ledger that the store has all up to a revision.
 func (r *recorder) announce(ctx context.Context, current record, to int64) error {
-	written, err := current.replace(ctx, r.kv, &wire.WitnessRecord{Epoch: current.Epoch, Group: current.Group, Open: true, Witnessed: to})
+	r.mu.Lock()
+	next := &wire.WitnessRecord{Epoch: current.Epoch, Group: current.Group, Open: true, Witnessed: to, Firm: r.firm}
+	r.mu.Unlock()
+	written, err := current.replace(ctx, r.kv, next)
 	if err == nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -216,11 +231,11 @@ func (r *recorder) check(ctx context.Context, current record, all []object) erro
 
 // compact replaces the objects by a snapshot and its spare (spare.go), once the changes after the last
 // snapshot cost more to read than that does. That bounds the store's space, the time of a restore, and the bytes
-// written, each to a small multiple of what is needed. It also does so if any is damaged or missing.
+// written, each to a small multiple of what is needed. It also does so if any is damaged or missing, or the snapshot is old.
 func (r *recorder) compact(ctx context.Context) error {
 	r.mu.Lock()
 	current, own := r.record, r.own
-	stale := r.stale
+	stale, isRecent := r.stale, time.Since(r.firmAt) < firmInterval
 	r.mu.Unlock()
 	if own == r.compacted { // it is left to whoever has added objects
 		return nil
@@ -239,7 +254,7 @@ func (r *recorder) compact(ctx context.Context) error {
 		}
 	}
 	isStale := func(o object) bool { return o.hasData() && (o.to < stale || o.epoch.number < current.Epoch) }
-	if total <= 2*snapshot && !slices.ContainsFunc(all, isStale) {
+	if total <= 2*snapshot && isRecent && !slices.ContainsFunc(all, isStale) {
 		if err := r.check(ctx, current, all); !isLost(err) {
 			return err
 		}
@@ -256,6 +271,10 @@ func (r *recorder) compact(ctx context.Context) error {
 	spare, err := r.objects.makeSpare(ctx, slices.DeleteFunc(dataOf(current.epoch(), all), isStale), current.Witnessed)
 	if err != nil {
 		r.compacted = 0 // This snapshot can be the next one's spare.
+	} else {
+		r.mu.Lock()
+		r.noteFirmLocked(current.Witnessed)
+		r.mu.Unlock()
 	}
 	return r.objects.deleteIf(ctx, all, func(o object) bool {
 		if o.epoch == current.epoch() {

@@ -66,6 +66,13 @@ func advance(request *wire.WatchRequest, reply *wire.WatchReply) Update {
 
 // Commit returns one result for each commit. If it fails, the commits may still take effect.
 func (s *Session) Commit(ctx context.Context, commits []*wire.Commit) (results []*wire.CommitResult, err error) {
+	for _, c := range commits {
+		if s.cfg.BeforeCommit != nil {
+			if err := s.cfg.BeforeCommit(ctx, c.Epoch); err != nil {
+				return nil, err
+			}
+		}
+	}
 	request := &wire.CommitRequest{Lease: s.lease, Commits: commits}
 	err = wait.RetryEvery(ctx, retryEvery, nil, func() error {
 		reply, err := call(ctx, s.client, callTimeout, rpc.LedgerClient.Commit, request)

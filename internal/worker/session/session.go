@@ -42,6 +42,8 @@ type Config struct {
 	// OutOfTouch reports whether the leader has stopped answering. A session that begins
 	// then takes no partitions until it answers again, as they could get no host.
 	OutOfTouch func() bool
+	// BeforeCommit, unless it is nil, must succeed before any commit of an epoch is sent.
+	BeforeCommit func(ctx context.Context, epoch int64) error
 }
 
 // A Session is a worker's life under one lease. It is safe for concurrent use.
