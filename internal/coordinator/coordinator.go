@@ -108,7 +108,9 @@ func New(parts Parts) *Coordinator {
 	}
 	retired := catalog.NewCache(parts.Upkeep.CacheBytes)
 	cipher := ledger.Cipher{Secret: parts.Secret, OldSecret: parts.OldSecret}
-	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Cipher: cipher, Coordinators: c.quietAskers(), Log: parts.Log})
+	c.ledger = ledger.New(ledger.Config{
+		MaxRunning: parts.MaxRunning, StoreCapacity: parts.StoreCapacity, Retirements: retired, Cipher: cipher, OperatorToken: parts.OperatorToken, Coordinators: c.quietAskers(), Log: parts.Log,
+	})
 	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == parts.Address })
 	parts.Fixity.Cluster = c.identity
 	c.leader = leader.New(leader.Config{
@@ -177,7 +179,6 @@ func (c *Coordinator) checkStore(ctx context.Context) error {
 // followCapacity tells the ledger how much the store can hold. A folder's disk may be used for other things
 // too, so it is asked again and again. Records that are not sealed yet will need their room a second time.
 func (c *Coordinator) followCapacity(ctx context.Context) error {
-	c.ledger.SetStoreCapacity(c.parts.StoreCapacity)
 	if c.parts.StoreCapacity > 0 {
 		return nil
 	}

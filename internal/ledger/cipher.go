@@ -22,7 +22,16 @@ var errLocked = errors.New("the cluster's secret has changed, so this waits unti
 // Its key comes from the cluster's secret, which neither the store nor a worker has.
 type Cipher struct {
 	Secret    string
-	OldSecret string // the one before, or empty; it only decrypts
+	OldSecret string // those before, one to a line, or empty; they only decrypt
+}
+
+// secrets returns the present one first.
+func (c Cipher) secrets() []string {
+	all := []string{c.Secret, c.OldSecret} // That may be a single one with a line break.
+	if strings.Contains(c.OldSecret, "\n") {
+		all = append(all, strings.Split(c.OldSecret, "\n")...)
+	}
+	return all
 }
 
 func aead(secret string) cipher.AEAD {
@@ -48,7 +57,7 @@ func (c Cipher) Decrypt(kept string) (string, error) {
 	if !strings.HasPrefix(kept, encryptedPrefix) {
 		return kept, nil
 	}
-	for _, secret := range []string{c.Secret, c.OldSecret} {
+	for _, secret := range c.secrets() {
 		if text, ok := decryptWith(secret, kept); ok {
 			return text, nil
 		}

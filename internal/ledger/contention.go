@@ -4,6 +4,7 @@ package ledger
 // stands only if all that it read is unchanged, and a tenant can change its crawls without pause.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,15 +20,21 @@ const triesTogether, triesAlone = 2, 4
 
 var errContended = fmt.Errorf("%w: what the decision rests on keeps changing", ErrUnavailable)
 
+func (l *Ledger) env() rules.Env {
+	return rules.Env{
+		Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: cmp.Or(l.givenCapacity, l.capacity.Load()), CapacityIsGiven: l.givenCapacity > 0,
+	}
+}
+
 // try is update, but fails with errContended after so many conflicts.
 func (l *Ledger) try(ctx context.Context, lane *kv.Lane, tries int, decide func(*rules.Tx) error) error {
 	err := l.mirror.Update(ctx, lane, func(s *rules.State, conflicts int) (kv.Txn, error) {
 		if conflicts == tries {
 			return kv.Txn{}, errContended
 		}
-		return s.Decide(rules.Env{
-			Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: l.capacity.Load(), Contended: conflicts >= triesTogether && tries == triesAlone,
-		}, func(t *rules.Tx) error { return decideFor(ctx, t, func() error { return decide(t) }) })
+		env := l.env()
+		env.Contended = conflicts >= triesTogether && tries == triesAlone
+		return s.Decide(env, func(t *rules.Tx) error { return decideFor(ctx, t, func() error { return decide(t) }) })
 	})
 	if errors.Is(err, kv.ErrTooLarge) {
 		l.log.Error("a change is given up", "error", err)

@@ -75,6 +75,10 @@ type Config struct {
 	MaxRunning  int
 	Retirements rules.RetirementListener // may be nil
 	Cipher      Cipher
+	// OperatorToken is the operator's own, unless that is the cipher's secret.
+	OperatorToken string
+	// StoreCapacity is the room that the store has for all archives, in bytes, if the operator has said so.
+	StoreCapacity int64
 	// Coordinators has one entry for each, this one included. Without any, every lease lasts for timing.LeaseTTL.
 	Coordinators []AskQuiet
 	Log          *slog.Logger
@@ -93,11 +97,12 @@ type Ledger struct {
 	coordinators []AskQuiet
 	beats        beats
 
-	applicants chan *applicant
-	random     *rand.Rand
-	loads      atomic.Pointer[map[string]float64]
-	capacity   atomic.Int64
-	witness    atomic.Pointer[witness] // nil in tests that have none
+	applicants    chan *applicant
+	random        *rand.Rand
+	loads         atomic.Pointer[map[string]float64]
+	capacity      atomic.Int64 // an estimate
+	givenCapacity int64
+	witness       atomic.Pointer[witness] // nil in tests that have none
 
 	expired, rejected, refused atomic.Int64
 }
@@ -118,16 +123,17 @@ func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 // New returns a Ledger that is unavailable until it is Run.
 func New(config Config) *Ledger {
 	l := &Ledger{
-		log:          config.Log,
-		cipher:       config.Cipher,
-		mirror:       kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements}), config.Log),
-		renewals:     kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
-		commits:      kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),
-		control:      kv.NewLane(8, 0, kv.CallTimeout),
-		applicants:   make(chan *applicant, kv.Backlog),
-		random:       rand.New(sharedSource{}),
-		coordinators: config.Coordinators,
-		beats:        beats{forgot: time.Now(), last: map[string]time.Time{}},
+		log:           config.Log,
+		cipher:        config.Cipher,
+		givenCapacity: config.StoreCapacity,
+		mirror:        kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements, Operator: operatorDigest(config)}), config.Log),
+		renewals:      kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
+		commits:       kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),
+		control:       kv.NewLane(8, 0, kv.CallTimeout),
+		applicants:    make(chan *applicant, kv.Backlog),
+		random:        rand.New(sharedSource{}),
+		coordinators:  config.Coordinators,
+		beats:         beats{forgot: time.Now(), last: map[string]time.Time{}},
 	}
 	l.SetLoads(nil)
 	return l
@@ -205,7 +211,7 @@ func (l *Ledger) awaitShown(ctx context.Context, shown func(*rules.State) bool) 
 // from 0 for an idle worker to 1 for one that is full. It keeps the map.
 func (l *Ledger) SetLoads(loads map[string]float64) { l.loads.Store(&loads) }
 
-// SetStoreCapacity gives the room that the store has for all archives, in bytes.
+// SetStoreCapacity gives an estimate of the room that the store has for all archives, in bytes.
 func (l *Ledger) SetStoreCapacity(bytes int64) { l.capacity.Store(bytes) }
 
 // SealedBytes is all that tenants are charged for, except the records that are yet to be sealed.

@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
@@ -14,7 +15,11 @@ func (l *Ledger) Cipher() Cipher { return l.cipher }
 // Reencrypt puts all the ledger's secrets under a cipher's present key, and waits until the store has
 // witnessed that. It returns how many it cannot decrypt, which it leaves as they are.
 func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error) {
-	for changed := false; ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
+	before := view(term.ledger, (*rules.State).ReadKeys)
+	if err := term.ledger.renewKeyring(ctx, c); err != nil {
+		return 0, err
+	}
+	for changed := len(before) > 0 && !slices.Equal(before, view(term.ledger, (*rules.State).ReadKeys)); ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
 		all, err := read(ctx, term.ledger, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets(), nil })
 		if err != nil {
 			return 0, err

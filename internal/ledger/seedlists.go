@@ -18,6 +18,22 @@ func (l *Ledger) BeginSeedList(ctx context.Context, tenant string, until time.Ti
 	return id, l.update(ctx, l.control, func(t *rules.Tx) error { return t.BeginSeedList(id, tenant, until) })
 }
 
+// CheckSeedList fails if a list that is being stored has grown beyond its tenant's room, as far as this coordinator knows.
+func (l *Ledger) CheckSeedList(id, tenant string, size int64) error {
+	return view(l, func(s *rules.State) error {
+		_, err := s.Decide(l.env(), func(t *rules.Tx) error { return t.CheckSeedList(id, tenant, size) })
+		return err
+	})
+}
+
+// SeedListOfKey returns the list that was made with an idempotency key, or nil if there is none that crawls can name.
+func (l *Ledger) SeedListOfKey(tenant, key string) (id string, _ *wire.SeedListRecord) {
+	return view2(l, func(s *rules.State) (string, *wire.SeedListRecord) {
+		id := s.MadeBy(requestDigest("list/"+tenant, key))
+		return id, s.SeedLists(tenant)[id]
+	})
+}
+
 // CompleteSeedList lets crawls name a list whose objects are all stored.
 func (l *Ledger) CompleteSeedList(ctx context.Context, id string, record *wire.SeedListRecord) error {
 	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.CompleteSeedList(id, record) })

@@ -61,6 +61,11 @@ func (l *Ledger) Tokens(ctx context.Context, tenant string) ([]*wire.TokenRecord
 // CreateToken gives a named token its id and its secret, of which only a hash is kept. It fails with ErrNoToken if its maker
 // is no longer valid. A key that the same maker has used before yields the token that it made then, and never makes that anew.
 func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord, key string) (made *wire.TokenRecord, secret string, err error) {
+	if token.Tenant == rules.OperatorTenant { // or it would end with those of a secret that has just been replaced
+		if err := l.renewKeyring(WithoutCall(ctx), l.cipher); err != nil {
+			return nil, "", err
+		}
+	}
 	secretOf := func(id string) string { return l.keyedToken("named token\x00"+id, key) }
 	token.Id = newID()
 	secret = secretOf(token.Id)

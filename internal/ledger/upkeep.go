@@ -112,3 +112,11 @@ func (l *Ledger) Deletions() map[string]*wire.Deletion { return view(l, (*rules.
 func (term *Term) ForgetDeletions(ctx context.Context, ids []string) error {
 	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, (*rules.Tx).ForgetDeletions)
 }
+
+// BeginRecount is rules.State.BeginRecount.
+func (l *Ledger) BeginRecount() *rules.Recount { return view(l, (*rules.State).BeginRecount) }
+
+// EndRecount is rules.Tx.EndRecount.
+func (term *Term) EndRecount(ctx context.Context, r *rules.Recount, sums map[string]int64) error {
+	return term.update(ctx, func(t *rules.Tx) { t.EndRecount(r, sums) })
+}

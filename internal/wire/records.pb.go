@@ -956,6 +956,59 @@ func (x *WitnessRecord) GetFirm() int64 {
 	return 0
 }
 
+// Keyring is what follows from the cluster's secret, and must be noticed or kept when that changes.
+type Keyring struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      []byte                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`                 // a digest of the operator's own token, on which their named ones rest
+	ReadKeys      []string               `protobuf:"bytes,2,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"` // encrypted; they sign read tokens
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keyring) Reset() {
+	*x = Keyring{}
+	mi := &file_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keyring) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keyring) ProtoMessage() {}
+
+func (x *Keyring) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
+func (*Keyring) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Keyring) GetOperator() []byte {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *Keyring) GetReadKeys() []string {
+	if x != nil {
+		return x.ReadKeys
+	}
+	return nil
+}
+
 // LedgerChanges is an object under ledger/ in the store. Its CRC-32C follows it.
 type LedgerChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -969,7 +1022,7 @@ type LedgerChanges struct {
 
 func (x *LedgerChanges) Reset() {
 	*x = LedgerChanges{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1034,7 @@ func (x *LedgerChanges) String() string {
 func (*LedgerChanges) ProtoMessage() {}
 
 func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1047,7 @@ func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChanges.ProtoReflect.Descriptor instead.
 func (*LedgerChanges) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerChanges) GetName() string {
@@ -1036,7 +1089,7 @@ type LedgerChange struct {
 
 func (x *LedgerChange) Reset() {
 	*x = LedgerChange{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1101,7 @@ func (x *LedgerChange) String() string {
 func (*LedgerChange) ProtoMessage() {}
 
 func (x *LedgerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1114,7 @@ func (x *LedgerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChange.ProtoReflect.Descriptor instead.
 func (*LedgerChange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerChange) GetKey() string {
@@ -1097,7 +1150,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1162,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1175,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Generations) GetCurrent() int64 {
@@ -1151,7 +1204,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1216,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1229,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{14}
+	return file_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostRecord) GetDelayMs() int64 {
@@ -1217,7 +1270,7 @@ type HostNote struct {
 
 func (x *HostNote) Reset() {
 	*x = HostNote{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1282,7 @@ func (x *HostNote) String() string {
 func (*HostNote) ProtoMessage() {}
 
 func (x *HostNote) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1295,7 @@ func (x *HostNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNote.ProtoReflect.Descriptor instead.
 func (*HostNote) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostNote) GetCrawlDelay() int64 {
@@ -1303,7 +1356,7 @@ type HostWidth struct {
 
 func (x *HostWidth) Reset() {
 	*x = HostWidth{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1368,7 @@ func (x *HostWidth) String() string {
 func (*HostWidth) ProtoMessage() {}
 
 func (x *HostWidth) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1381,7 @@ func (x *HostWidth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
 func (*HostWidth) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostWidth) GetConnections() int32 {
@@ -1393,7 +1446,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1458,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1471,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1454,13 +1507,14 @@ type Retirement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Newest        string                 `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`      // the largest id of any crawl whose record has moved to the store
 	Reviewed      bool                   `protobuf:"varint,3,opt,name=reviewed,proto3" json:"reviewed,omitempty"` // every retired retry has its RetiredRetry, which older releases did not write
+	Counted       bool                   `protobuf:"varint,5,opt,name=counted,proto3" json:"counted,omitempty"`   // every retired crawl is charged to its tenant, which format 2 did not do
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1526,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1539,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1502,6 +1556,13 @@ func (x *Retirement) GetReviewed() bool {
 	return false
 }
 
+func (x *Retirement) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
+}
+
 // RetiredRetry stays in the ledger for a retry whose record has moved to the store.
 type RetiredRetry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1513,7 +1574,7 @@ type RetiredRetry struct {
 
 func (x *RetiredRetry) Reset() {
 	*x = RetiredRetry{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1586,7 @@ func (x *RetiredRetry) String() string {
 func (*RetiredRetry) ProtoMessage() {}
 
 func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1599,7 @@ func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
 func (*RetiredRetry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetiredRetry) GetTenant() string {
@@ -1574,7 +1635,7 @@ type KeptCrawl struct {
 
 func (x *KeptCrawl) Reset() {
 	*x = KeptCrawl{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1647,7 @@ func (x *KeptCrawl) String() string {
 func (*KeptCrawl) ProtoMessage() {}
 
 func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1660,7 @@ func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
 func (*KeptCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeptCrawl) GetTenant() string {
@@ -1682,7 +1743,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1755,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1768,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1729,7 +1790,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1802,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1815,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -1791,7 +1852,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1864,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1877,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -1866,7 +1927,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1939,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1952,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -1972,6 +2033,8 @@ type ScheduleRuns struct {
 	Crawl     string                 `protobuf:"bytes,3,opt,name=crawl,proto3" json:"crawl,omitempty"`                           // the latest that was made
 	Base      string                 `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`                             // against which the next is deduplicated
 	BaseSaved int64                  `protobuf:"varint,8,opt,name=base_saved,json=baseSaved,proto3" json:"base_saved,omitempty"` // by that. It shrinks with each run that has saved too little to replace it
+	Name      string                 `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`                            // the id that the run which is due will have
+	NamedIn   int64                  `protobuf:"varint,21,opt,name=named_in,json=namedIn,proto3" json:"named_in,omitempty"`      // the epoch in which that was chosen
 	// The latest run that was due:
 	LastDue       int64  `protobuf:"varint,5,opt,name=last_due,json=lastDue,proto3" json:"last_due,omitempty"`
 	Outcome       string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -1982,7 +2045,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2057,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2070,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -2045,6 +2108,20 @@ func (x *ScheduleRuns) GetBaseSaved() int64 {
 	return 0
 }
 
+func (x *ScheduleRuns) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ScheduleRuns) GetNamedIn() int64 {
+	if x != nil {
+		return x.NamedIn
+	}
+	return 0
+}
+
 func (x *ScheduleRuns) GetLastDue() int64 {
 	if x != nil {
 		return x.LastDue
@@ -2076,7 +2153,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2165,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2178,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -2124,7 +2201,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2213,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2226,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Webhook) GetId() string {
@@ -2198,7 +2275,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2287,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2300,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2257,7 +2334,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2346,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2359,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2353,7 +2430,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2442,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2455,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EventBatch) GetTenant() string {
@@ -2411,7 +2488,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2500,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2513,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -2549,7 +2626,10 @@ const file_records_proto_rawDesc = "" +
 	" \x01(\x03R\x03bid\x12!\n" +
 	"\funrenewed_ms\x18\v \x01(\x03R\vunrenewedMs\x12\x12\n" +
 	"\x04firm\x18\f \x01(\x03R\x04firmJ\x04\b\x06\x10\n" +
-	"\"\x92\x01\n" +
+	"\"B\n" +
+	"\aKeyring\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\fR\boperator\x12\x1b\n" +
+	"\tread_keys\x18\x02 \x03(\tR\breadKeys\"\x92\x01\n" +
 	"\rLedgerChanges\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\x05R\x06format\x121\n" +
@@ -2593,11 +2673,12 @@ const file_records_proto_rawDesc = "" +
 	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\aR\x06tenant\x12\x18\n" +
 	"\afetched\x18\x03 \x01(\bR\afetched\x12\x1b\n" +
-	"\tseen_unix\x18\x04 \x01(\x03R\bseenUnix\"L\n" +
+	"\tseen_unix\x18\x04 \x01(\x03R\bseenUnix\"f\n" +
 	"\n" +
 	"Retirement\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x1a\n" +
-	"\breviewed\x18\x03 \x01(\bR\breviewedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
+	"\breviewed\x18\x03 \x01(\bR\breviewed\x12\x18\n" +
+	"\acounted\x18\x05 \x01(\bR\acountedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02of\x18\x02 \x03(\tR\x02of\"\x90\x02\n" +
@@ -2636,14 +2717,16 @@ const file_records_proto_rawDesc = "" +
 	"\x06paused\x18\x14 \x01(\bR\x06paused\x12\x1b\n" +
 	"\tkeep_days\x18\x15 \x01(\x01R\bkeepDays\x12\x1d\n" +
 	"\n" +
-	"created_by\x18< \x01(\tR\tcreatedBy\"\xcc\x01\n" +
+	"created_by\x18< \x01(\tR\tcreatedBy\"\xfb\x01\n" +
 	"\fScheduleRuns\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\x03R\x05retry\x12\x14\n" +
 	"\x05crawl\x18\x03 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\tR\x04base\x12\x1d\n" +
 	"\n" +
-	"base_saved\x18\b \x01(\x03R\tbaseSaved\x12\x19\n" +
+	"base_saved\x18\b \x01(\x03R\tbaseSaved\x12\x12\n" +
+	"\x04name\x18\x14 \x01(\tR\x04name\x12\x19\n" +
+	"\bnamed_in\x18\x15 \x01(\x03R\anamedIn\x12\x19\n" +
 	"\blast_due\x18\x05 \x01(\x03R\alastDue\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\":\n" +
@@ -2687,7 +2770,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2700,56 +2783,57 @@ var file_records_proto_goTypes = []any{
 	(*LeaseRecord)(nil),    // 8: fairshare.LeaseRecord
 	(*LeaderRecord)(nil),   // 9: fairshare.LeaderRecord
 	(*WitnessRecord)(nil),  // 10: fairshare.WitnessRecord
-	(*LedgerChanges)(nil),  // 11: fairshare.LedgerChanges
-	(*LedgerChange)(nil),   // 12: fairshare.LedgerChange
-	(*Generations)(nil),    // 13: fairshare.Generations
-	(*HostRecord)(nil),     // 14: fairshare.HostRecord
-	(*HostNote)(nil),       // 15: fairshare.HostNote
-	(*HostWidth)(nil),      // 16: fairshare.HostWidth
-	(*Embedder)(nil),       // 17: fairshare.Embedder
-	(*Retirement)(nil),     // 18: fairshare.Retirement
-	(*RetiredRetry)(nil),   // 19: fairshare.RetiredRetry
-	(*KeptCrawl)(nil),      // 20: fairshare.KeptCrawl
-	(*RetiredBytes)(nil),   // 21: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 22: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 23: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 24: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 25: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 26: fairshare.Webhooks
-	(*Webhook)(nil),        // 27: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 28: fairshare.WebhookStatus
-	(*Event)(nil),          // 29: fairshare.Event
-	(*EventBatch)(nil),     // 30: fairshare.EventBatch
-	(*Events)(nil),         // 31: fairshare.Events
-	nil,                    // 32: fairshare.HostNote.RefusalsEntry
-	nil,                    // 33: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 34: fairshare.SeedListRef
-	(*Lease)(nil),          // 35: fairshare.Lease
-	(*RobotsRules)(nil),    // 36: fairshare.RobotsRules
-	(*Member)(nil),         // 37: fairshare.Member
-	(*Head)(nil),           // 38: fairshare.Head
-	(*SealedFile)(nil),     // 39: fairshare.SealedFile
-	(*Ref)(nil),            // 40: fairshare.Ref
+	(*Keyring)(nil),        // 11: fairshare.Keyring
+	(*LedgerChanges)(nil),  // 12: fairshare.LedgerChanges
+	(*LedgerChange)(nil),   // 13: fairshare.LedgerChange
+	(*Generations)(nil),    // 14: fairshare.Generations
+	(*HostRecord)(nil),     // 15: fairshare.HostRecord
+	(*HostNote)(nil),       // 16: fairshare.HostNote
+	(*HostWidth)(nil),      // 17: fairshare.HostWidth
+	(*Embedder)(nil),       // 18: fairshare.Embedder
+	(*Retirement)(nil),     // 19: fairshare.Retirement
+	(*RetiredRetry)(nil),   // 20: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 21: fairshare.KeptCrawl
+	(*RetiredBytes)(nil),   // 22: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 23: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 24: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 25: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 26: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 27: fairshare.Webhooks
+	(*Webhook)(nil),        // 28: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 29: fairshare.WebhookStatus
+	(*Event)(nil),          // 30: fairshare.Event
+	(*EventBatch)(nil),     // 31: fairshare.EventBatch
+	(*Events)(nil),         // 32: fairshare.Events
+	nil,                    // 33: fairshare.HostNote.RefusalsEntry
+	nil,                    // 34: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 35: fairshare.SeedListRef
+	(*Lease)(nil),          // 36: fairshare.Lease
+	(*RobotsRules)(nil),    // 37: fairshare.RobotsRules
+	(*Member)(nil),         // 38: fairshare.Member
+	(*Head)(nil),           // 39: fairshare.Head
+	(*SealedFile)(nil),     // 40: fairshare.SealedFile
+	(*Ref)(nil),            // 41: fairshare.Ref
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	34, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	35, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	7,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	35, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	12, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	32, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	33, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	36, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	37, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	36, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	13, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	17, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	33, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	34, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	18, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	37, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	38, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
 	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	38, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	39, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	27, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	40, // 15: fairshare.EventBatch.ref:type_name -> fairshare.Ref
-	40, // 16: fairshare.EventBatch.twin:type_name -> fairshare.Ref
-	29, // 17: fairshare.Events.events:type_name -> fairshare.Event
+	39, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	40, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	28, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	41, // 15: fairshare.EventBatch.ref:type_name -> fairshare.Ref
+	41, // 16: fairshare.EventBatch.twin:type_name -> fairshare.Ref
+	30, // 17: fairshare.Events.events:type_name -> fairshare.Event
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -2772,7 +2856,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

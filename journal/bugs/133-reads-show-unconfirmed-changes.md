@@ -1,12 +1,18 @@
 # 133. Reads show changes that are not confirmed, and may then be lost
 
-Status: open
-Still wrong: While the store is away, reads show changes and scheduled runs that are not yet safe. If the coordinators then lose their disks, those changes are undone and those runs are made again.
+Status: partly mended
+Still wrong: While the store is away, reads show users' changes that were answered as not yet safe. If the coordinators then lose their disks, those changes are undone.
 
 **Found by** a recorded load with old and empty disks during outages of the store, after 101 was mended.
 
-**Showed as** names, limits and hosts that went back to an earlier value, a cancelled crawl whose counts changed, states without an event, and scheduled runs that were made twice. Both seeds that were run showed some of these.
+**Showed as** names, limits and hosts that went back to an earlier value, a cancelled crawl whose counts changed, states without an event, and scheduled runs that were made twice.
 
-**Cause.** By reading: a change is in force and shown at once, so that it works in an outage. Its answer now says that it is not safe, but a read does not. A schedule's run is such a change too.
+**Cause.** A change is in force and shown at once, so that it works in an outage. A schedule's run was such a change too, and came back under a new id.
 
-**Fix.** Not attempted. Reads would have to wait for the store, or mark what it lacks.
+**Fix.** A run's id is now chosen in a transaction of its own, and the run is made only once the store has that. So none is begun in an outage, and one that a restore undoes comes back as the same crawl, under a higher fencing token. An id that follows from the due time would need no extra step, but ids must sort by the time at which crawls are made, and a run can be days late.
+
+The rest cannot be mended. In an outage a read has three choices. It can show the change, which may be lost. It can hide it, and then calls a crawl running that has been stopped, or denies one that is fetching, although the brief wants a new crawl to start or have a visible position. Or it can fail, which breaks the same promise. The fourth way, to put no change in force without the store, would let no crawl start or stop in an outage, although there is capacity. Progress counts are not affected, since they only ever show what the store has.
+
+**Cost.** A run starts about 0.2 s later, takes one more write, and waits through an outage of the store.
+
+**Test.** `TestARunThatARestoreUndoesComesBackAsTheSameCrawl` in `internal/ledger/witness`. `TestNoReadShowsAChangeThatARestoreUndoes` there is expected to fail. `TestAScheduleWaitsUntilItsLastRunIsShownAsFinished` wanted another schedule's run during the outage, and now wants it only afterwards.

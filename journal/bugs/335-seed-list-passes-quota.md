@@ -1,14 +1,15 @@
 # 335. A seed list can take its tenant far beyond `max_bytes`
 
-Status: open
-Still wrong: A seed list can take its tenant far beyond `max_bytes`.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** follows. A tenant with `max_bytes` of 1 MB stores a seed list of 38 MB (151 MB in another try), and gets 201. Imports are stopped.
+**Showed as** a list of 38 MB that got 201 from a tenant with a `max_bytes` of 1 MB.
 
-**Cause.** `ledger/rules/seedlists.go` checks only in `BeginSeedList`, when the list has 0 bytes; by reading, the fixed 2 GiB has the same hole.
+**Cause.** The quota, and the fixed 2 GiB, were checked only while the list had no bytes.
 
-**Fix.** None has been tried yet.
+**Fix.** Both are checked before each part is stored, and in the transaction that completes the list, which conflicts with the tenant's other lists. A repeat that finds no room, since its first try has taken it, still gets the first one's answer.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** None.
+
+**Test.** `TestASeedListMustFitIntoItsTenantsRoomAndItsRepeatNeedNot` in `internal/coordinator/server`, and `TestSeedListsThatAreCompletedTogetherShareTheirTenantsRoom` in `internal/ledger/rules`.

@@ -89,9 +89,7 @@ func loadIdentity(cfg *Config) error {
 		cfg.Log.Warn("the cluster has a new secret, so download links must be made again")
 		last.OldTokens = append([]string{before}, last.OldTokens...)
 	}
-	if len(last.OldTokens) > 0 {
-		cfg.oldSecret = last.OldTokens[0]
-	}
+	cfg.oldSecret = strings.Join(last.OldTokens, "\n")
 	err := writeJSON(path, identity{cfg.Token, cfg.Coordinators, cfg.secret, last.OldTokens})
 	if err != nil || cfg.secret == "" {
 		return err

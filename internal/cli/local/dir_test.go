@@ -15,7 +15,7 @@ import (
 func TestASecretThatIsReplacedIsKeptForCoordinatorsAlone(t *testing.T) {
 	dir := t.TempDir()
 	for _, run := range []struct{ token, given, want string }{
-		{"the first of the secrets", "", ""}, {"the second of the secrets", "", "the first of the secrets"}, {"the second of the secrets", "", "the first of the secrets"}, {"", "", "the first of the secrets"}, {"", "other", "other"}, {"the third of the secrets", "", "the second of the secrets"},
+		{"the first of the secrets", "", ""}, {"the second of the secrets", "", "the first of the secrets"}, {"the second of the secrets", "", "the first of the secrets"}, {"", "", "the first of the secrets"}, {"", "other", "other\nthe first of the secrets"}, {"the third of the secrets", "", "the second of the secrets\nthe first of the secrets"},
 	} {
 		t.Setenv("FAIRSHARE_OLD_TOKEN", run.given)
 		c := &Cluster{cfg: Config{Dir: dir, Token: run.token, Workers: 1, Racks: 1, RendererFlags: []string{}, Log: slog.New(slog.DiscardHandler)}}

@@ -39,7 +39,7 @@ func (c *Cluster) plan(host, publicHost string) {
 		c.api = append(c.api, "http://"+join[i])
 	}
 
-	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token, "FAIRSHARE_OLD_TOKEN="+cmp.Or(os.Getenv("FAIRSHARE_OLD_TOKEN"), c.cfg.oldSecret))
+	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token, "FAIRSHARE_OLD_TOKEN="+strings.Trim(os.Getenv("FAIRSHARE_OLD_TOKEN")+"\n"+c.cfg.oldSecret, "\n"))
 	ownGroup := inForeground()
 	for i := range c.cfg.Coordinators {
 		port := strconv.Itoa(c.publicPorts.First + i)

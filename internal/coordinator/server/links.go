@@ -12,6 +12,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -33,7 +34,15 @@ func (s *Server) signLink(ctx context.Context, by Caller, tenant, path string, e
 			return "", err
 		}
 	}
-	return s.signature(by.token, path, expiry), nil
+	return signature(s.keysFor(by.token, path)[0], by.token, path, expiry), nil
+}
+
+// keysFor returns those that may sign a path. A read token ends only with its maker, unless that is the secret itself.
+func (s *Server) keysFor(token *wire.TokenRecord, path string) []string {
+	if strings.HasPrefix(path, readTokenPath) && len(token.Sha256) > 0 {
+		return s.cfg.Ledger.ReadKeys()
+	}
+	return []string{s.cfg.Secret}
 }
 
 func (s *Server) validToken(ctx context.Context, tenant, id string) (*wire.TokenRecord, error) {
@@ -43,9 +52,9 @@ func (s *Server) validToken(ctx context.Context, tenant, id string) (*wire.Token
 }
 
 // signature is TENANT.EXPIRY.MAC, followed by the id of a named token.
-func (s *Server) signature(token *wire.TokenRecord, path string, expiry time.Time) string {
+func signature(key string, token *wire.TokenRecord, path string, expiry time.Time) string {
 	claim := base64.RawURLEncoding.EncodeToString([]byte(token.Tenant)) + "." + strconv.FormatInt(expiry.Unix(), 10)
-	mac := s.mac("download link", claim, hex.EncodeToString(token.Sha256), path)
+	mac := macOf(key, "download link", claim, hex.EncodeToString(token.Sha256), path)
 	return strings.TrimSuffix(claim+"."+base64.RawURLEncoding.EncodeToString(mac)+"."+token.Id, ".")
 }
 
@@ -58,20 +67,23 @@ func claimOf(signature string) (tenant, tokenID string, expiry time.Time) {
 }
 
 // mac proves that a coordinator has put these parts together. The first names their purpose.
-func (s *Server) mac(parts ...string) []byte {
-	mac := hmac.New(sha256.New, []byte(s.cfg.Secret))
+func (s *Server) mac(parts ...string) []byte { return macOf(s.cfg.Secret, parts...) }
+
+func macOf(key string, parts ...string) []byte {
+	mac := hmac.New(sha256.New, []byte(key))
 	mac.Write([]byte(strings.Join(parts, "\x00")))
 	return mac.Sum(nil)
 }
 
 // checkSignature accepts a link that had not expired when its call arrived, for as long as its token is valid.
-func (s *Server) checkSignature(ctx context.Context, signature, path string, arrived time.Time) (Caller, error) {
-	tenant, id, expiry := claimOf(signature)
+func (s *Server) checkSignature(ctx context.Context, given, path string, arrived time.Time) (Caller, error) {
+	tenant, id, expiry := claimOf(given)
 	token, err := s.validToken(ctx, tenant, id)
 	if err != nil && !errors.Is(err, ledger.ErrNoToken) {
 		return Caller{}, err
 	}
-	if err != nil || !hmac.Equal([]byte(signature), []byte(s.signature(token, path, expiry))) || !arrived.Before(expiry) {
+	signs := func(key string) bool { return hmac.Equal([]byte(given), []byte(signature(key, token, path, expiry))) }
+	if err != nil || !slices.ContainsFunc(s.keysFor(token, path), signs) || !arrived.Before(expiry) {
 		return Caller{}, errBadLink
 	}
 	return Caller{Tenant: tenant, Role: api.Reader, token: token, byLink: true}, nil

@@ -17,6 +17,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -26,6 +27,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -117,6 +119,12 @@ func (s *Server) createSeedList(ctx context.Context, caller Caller, in *createSe
 	defer in.drain()
 	digest := sha256.New()
 	list, err := s.CreateSeedList(ctx, caller, io.TeeReader(&in.Upload, digest))
+	if errors.Is(err, ledger.ErrRefused) && caller.Key != "" { // The first try may have taken the room.
+		_, _ = io.Copy(digest, &in.Upload) // A text that breaks off has another digest.
+		if id, record := s.cfg.Ledger.SeedListOfKey(caller.Tenant, caller.Key+string(digest.Sum(nil))); record != nil {
+			return replyWith(describeSeedList(id, record), nil)
+		}
+	}
 	if err != nil || caller.Key == "" {
 		return replyWith(list, err)
 	}
@@ -143,7 +151,8 @@ func (s *Server) storeSeeds(ctx context.Context, tenant string, text io.Reader, 
 	if err != nil {
 		return api.SeedList{}, err
 	}
-	stored, err := seedlist.Write(ctx, s.cfg.Store, id, text, callTimeout, s.cfg.Poller)
+	room := &boundedStore{Store: s.cfg.Store, check: func(bytes int64) error { return s.cfg.Ledger.CheckSeedList(id, tenant, bytes) }}
+	stored, err := seedlist.Write(ctx, room, id, text, callTimeout, s.cfg.Poller)
 	record := &wire.SeedListRecord{
 		Tenant: tenant, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First,
 	}
@@ -157,6 +166,20 @@ func (s *Server) storeSeeds(ctx context.Context, tenant string, text io.Reader, 
 	list := describeSeedList(id, record)
 	list.Notes = stored.Notes
 	return list, nil
+}
+
+// A boundedStore refuses an object unless there is room for it, and for all that came before.
+type boundedStore struct {
+	store.Store
+	check func(bytes int64) error
+	bytes atomic.Int64
+}
+
+func (b *boundedStore) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if err := b.check(b.bytes.Add(size)); err != nil {
+		return err
+	}
+	return b.Store.Put(ctx, name, data, size)
 }
 
 // blameText makes a problem of what is wrong with a text that gave so many seeds, and then err.
@@ -275,12 +298,14 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 	text = io.TeeReader(io.MultiReader(strings.NewReader(list), text), content)
 	ended := crawl.State(c.Record.State).Ended()
 	var notes []string
+	var refusal error // The first try may have taken the room.
 	if list == "" && !ended {
 		stored, err := s.storeSeeds(ctx, c.Record.Tenant, text, uploadTimeout)
-		if err != nil {
+		if refusal = err; err == nil {
+			defer s.closeSeedList(ctx, stored.ID)
+		} else if !errors.Is(err, ledger.ErrRefused) {
 			return api.Crawl{}, err
 		}
-		defer s.closeSeedList(ctx, stored.ID)
 		list, notes = stored.ID, stored.Notes
 	}
 	if _, err := io.Copy(io.Discard, text); err != nil {
@@ -292,6 +317,8 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 	switch {
 	case c.HasChangeKey(caller.Key):
 		return s.describe(c), nil
+	case refusal != nil:
+		return api.Crawl{}, refusal
 	case ended:
 		return api.Crawl{}, fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
 	}

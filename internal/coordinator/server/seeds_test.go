@@ -3,6 +3,7 @@ package server_test
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -101,4 +102,23 @@ func TestSeedsAreAddedOnceAndOnlyBeforeTheEnd(t *testing.T) {
 	}
 	addAll()
 	u.want(409, "POST "+path+"/seeds", bodies[2])
+}
+
+func TestASeedListMustFitIntoItsTenantsRoomAndItsRepeatNeedNot(t *testing.T) {
+	_, operator := start(t)
+	tenant := operator.as(operator.want(201, "POST /v1/tenants", `{"name": "small", "max_bytes": 100000}`).json["token"])
+	text := func(lines int) (text string) {
+		for range lines {
+			text += "http://site.test/" + rand.Text() + rand.Text() + rand.Text() + rand.Text() + "\n"
+		}
+		return text
+	}
+	tenant.want(429, "POST /v1/seed-lists", text(5000), "Content-Type", "text/plain")
+	operator.want(200, "GET /v1/tenants/small", "").has(t, `{"bytes": 0}`)
+	fits := text(1000)
+	first := tenant.want(201, "POST /v1/seed-lists", fits, "Content-Type", "text/plain", "Idempotency-Key", "key")
+	if again := tenant.want(201, "POST /v1/seed-lists", fits, "Content-Type", "text/plain", "Idempotency-Key", "key"); again.json["id"] != first.json["id"] {
+		t.Errorf("the repeat has made %s", again.raw)
+	}
+	tenant.want(429, "POST /v1/seed-lists", fits, "Content-Type", "text/plain", "Idempotency-Key", "another")
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -217,4 +218,35 @@ func TestAnOlderReleasesCrawlWhoseRecordIsMissingIsNamedUntilItIsRestoredOrDelet
 			w.Errorf("in the end it has %v, and the store %v", got, w.oldObjects())
 		}
 	})
+}
+
+func TestCrawlsThatAnOlderReleaseDidNotChargeAreChargedOnce(t *testing.T) {
+	for _, format := range []int{2, 7} {
+		simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+			must(w.ledger.CreateTenant(w.ctx, "library", nil))
+			run := func() string {
+				h := w.submit("library", "")
+				h.commit(0, wire.Ending_FINISH)
+				time.Sleep(time.Minute)
+				return h.id
+			}
+			first, _, _ := run(), run(), run()
+			if w.asOlderRelease(format, nil); format == 2 {
+				_, _, err := w.client.Apply(w.ctx, []kv.Txn{{Then: []kv.Write{{Key: "retired-bytes/library", Delete: true}}}})
+				check(err)
+			}
+			check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, first))))
+			for range 2 {
+				w.elect()
+				run()
+				var want int64
+				for _, id := range w.listAll(ledger.Query{Limit: 100}) {
+					want += rules.ChargedBytes(must(w.catalog.Crawl(w.ctx, id)).Head)
+				}
+				if got := must(w.ledger.Tenant(w.ctx, "library")).Bytes; got != want || want == 0 {
+					t.Errorf("after format %d the tenant is charged %d bytes for %d", format, got, want)
+				}
+			}
+		})
+	}
 }

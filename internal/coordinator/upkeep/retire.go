@@ -103,7 +103,7 @@ func (r *retirer) changeCatalog(ctx context.Context) error {
 			errs = append(errs, err)
 		}
 	}
-	return errors.Join(append(errs, r.retire(ctx), r.cfg.Term.DropFiles(ctx), r.removeLateFiles(ctx))...)
+	return errors.Join(append(errs, r.editor.Recount(ctx), r.retire(ctx), r.cfg.Term.DropFiles(ctx), r.removeLateFiles(ctx))...)
 }
 
 // retire moves the records of ended crawls to the store. A record is in the catalog before

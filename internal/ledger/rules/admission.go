@@ -60,6 +60,7 @@ type Submission struct {
 
 	schedule string // of which it is a run, if any
 	due      int64
+	token    int64 // that its holders' must exceed
 }
 
 // Submit admits a new crawl or queues it, or fails with ErrRefused or a *BoundError. A tenant

@@ -148,6 +148,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.setRetiredRetry(c.name, as[wire.RetiredRetry](c))
 	case keyKept:
 		s.setKept(c.name, as[wire.KeptCrawl](c))
+	case keyKeyring:
+		s.keyring = as[wire.Keyring](c)
 	case keyRetired:
 		s.retired = as[wire.Retirement](c)
 	case keyRetiredBytes:

@@ -67,6 +67,7 @@ const (
 	keyLeader      = "leader/"      // wire.LeaderRecord
 	keyGenerations = "generations/" // wire.Generations
 	keyCatalog     = "catalog/"     // wire.Catalog
+	keyKeyring     = "keyring/"     // wire.Keyring
 	keyRetired     = "retired/"     // wire.Retirement
 
 	WitnessKey = "witness/" // wire.WitnessRecord; package witness writes it
@@ -80,6 +81,7 @@ const (
 	keyDependents    = "resting/"    // + tenant: by each batch in which one of its new crawls has a base, or is a retry
 	keyTokensChanged = "tokens/"     // + tenant: by each change of its tokens
 	keyRenderers     = "renderers/"  // it exists once the cluster has had a renderer
+	keyListsChanged  = "lists/"      // + tenant: by each seed list that is completed
 
 	ReencryptedKey = kv.WipeKey // after secrets were encrypted anew
 )
@@ -90,7 +92,7 @@ func kindOf(key string) string { return key[:strings.IndexByte(key, '/')+1] }
 // something only to the raft group that wrote them.
 func Durable(key string) bool {
 	switch kindOf(key) {
-	case keyRenewal, keyPulse, keyLeader, keyInventory, keyAdmissions, keyDependents, keyTokensChanged, WitnessKey:
+	case keyRenewal, keyPulse, keyLeader, keyInventory, keyAdmissions, keyDependents, keyTokensChanged, keyListsChanged, WitnessKey:
 		return false
 	}
 	return true
@@ -196,6 +198,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.KeptCrawl)
 	case keyCatalog:
 		return new(wire.Catalog)
+	case keyKeyring:
+		return new(wire.Keyring)
 	case keyRetired:
 		return new(wire.Retirement)
 	case keyRetiredBytes:

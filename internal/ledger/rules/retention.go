@@ -101,7 +101,7 @@ func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.Re
 // records. Nothing but deletion can have changed them since.
 func (t *Tx) Retire(ids []string) {
 	t.depend(keyRetired)
-	t.put(keyRetired, &wire.Retirement{Newest: max(t.retired.GetNewest(), slices.Max(ids)), Reviewed: !t.NeedsReview()})
+	t.put(keyRetired, &wire.Retirement{Newest: max(t.retired.GetNewest(), slices.Max(ids)), Reviewed: !t.NeedsReview(), Counted: t.retired == nil || t.retired.Counted})
 	bytes, left := map[string]int64{}, map[string]bool{}
 	for _, id := range ids {
 		c := t.crawl(id)

@@ -80,7 +80,7 @@ func (t *Tx) NoteRetry(id, tenant string, of []string) {
 func (t *Tx) NoteReviewed() {
 	if t.depend(keyRetired); t.NeedsReview() {
 		t.NoteReencrypted() // Those crawls have been in the ledger too, with their headers in the clear.
-		t.put(keyRetired, &wire.Retirement{Newest: t.retired.Newest, Reviewed: true})
+		t.put(keyRetired, &wire.Retirement{Newest: t.retired.Newest, Reviewed: true, Counted: t.retired.Counted})
 	}
 }
 

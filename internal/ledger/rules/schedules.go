@@ -1,7 +1,6 @@
 package rules
 
-// This file has schedules. One transaction both makes a run's crawl and moves its schedule on to the next
-// run. So no change of leader, and no restore of the ledger, can keep one of the two without the other.
+// This file has schedules, and runs.go makes their runs.
 
 import (
 	"encoding/json"
@@ -12,19 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // maxScheduleBytes holds about 20,000 small schedules. It also bounds what a tenant's runs write in a minute.
 const maxScheduleBytes = 32 << 20
-
-// What can become of a run.
-const (
-	runMade    = "made"
-	runSkipped = "skipped"
-	runRefused = "refused"
-)
 
 // ErrNoSchedule is the ErrNotFound of schedules.
 var ErrNoSchedule = fmt.Errorf("schedule %w", ErrNotFound)
@@ -217,6 +208,7 @@ func (t *Tx) EditSchedule(id, request string, edit ScheduleEdit) error {
 	if old.Record.Paused || record.Cron != old.Record.Cron || record.Timezone != old.Record.Timezone {
 		runs.Due, runs.Retry = first.UnixNano(), 0
 	}
+	runs.Name = "" // It may be older than the new crawl's collection.
 	t.put(keySchedule+id, record)
 	t.put(keyRuns+id, runs)
 	t.noteRequest(request, record.Tenant, CrawlIDPrefix(t.env.Now))
@@ -227,61 +219,6 @@ func (t *Tx) EditSchedule(id, request string, edit ScheduleEdit) error {
 func (t *Tx) DeleteSchedule(id string) {
 	t.delete(keySchedule + id)
 	t.delete(keyRuns + id)
-}
-
-// DueSchedules returns those of which one admission should make runs. Tenants take turns, so
-// that one with many delays no other. Each run of a tenant with limits must be let through by allow.
-func (s *State) DueSchedules(now time.Time, allow func(tenant string) bool) (due []Schedule) {
-	later, bytes := timeKey(now.UnixNano(), ""), 0
-	for turn, more := 0, true; more; turn++ {
-		more = false
-		for tenant, queue := range s.schedules.queue { // in a new order each time
-			if turn >= len(queue) || queue[turn] >= later || len(due) >= AdmissionBatch || bytes >= kv.BatchBytes {
-				continue
-			}
-			if schedule := s.schedules.byID[idInKey(queue[turn])]; !s.StopIsShown(schedule.Runs.Crawl) {
-				more = true // Run would leave it due.
-			} else if s.tenants[tenant] == nil || allow(tenant) {
-				due, bytes, more = append(due, schedule), bytes+len(schedule.Record.Spec), true
-			}
-		}
-	}
-	return due
-}
-
-// Run deals with the run of a schedule that was due, unless that has been done. Its crawl gets
-// the given id. A run stays due if it is refused, or while the last has stopped but is still
-// shown as running. Any other is followed by one at next.
-func (a *Admission) Run(due Schedule, id string, next time.Time) {
-	s := a.schedule(due.ID)
-	if s.Runs == nil || s.Record.Paused || s.Next() != due.Next() || !a.StopIsShown(s.Runs.Crawl) {
-		return
-	}
-	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, BaseSaved: s.Runs.BaseSaved, LastDue: s.Runs.Due, Outcome: runSkipped}
-	if last := a.crawls[runs.Crawl]; last != nil && !last.state().Ended() { // Its end writes the key of the runs.
-		runs.Detail = "the last run was still " + string(last.state())
-	} else if isRevoked(a.tenant(s.Record.Tenant)) {
-		runs.Detail = "the tenant's token was revoked"
-	} else if err := a.submitRun(s, id); err != nil {
-		runs.Outcome, runs.Detail = runRefused, err.Error()
-		runs.Due, runs.Retry = s.Runs.Due, a.env.Now.Add(time.Minute).Truncate(time.Minute).UnixNano()
-	} else {
-		runs.Outcome, runs.Crawl = runMade, id
-	}
-	a.put(keyRuns+s.ID, runs)
-}
-
-// submitRun makes the crawl within the tenant's present bounds.
-func (a *Admission) submitRun(s Schedule, id string) error {
-	spec, err := s.Spec()
-	if err != nil {
-		return err
-	}
-	tenant := s.Record.Tenant
-	_, err = a.Submit(Submission{
-		ID: id, Tenant: tenant, CreatedBy: s.Record.CreatedBy, Spec: withinBounds(spec, a.account(tenant).limits), SeedList: s.Record.SeedList, schedule: s.ID, due: s.Runs.Due,
-	})
-	return err
 }
 
 // noteRunEnded makes a run that went well the base of the next. By then it may have left the ledger. One that has

@@ -20,7 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// What one tenant may have of lists, closed ones included. Uploads in flight may pass that by a little.
+// What one tenant may have of lists, closed ones included.
 const (
 	maxSeedLists     = 1000
 	maxSeedListBytes = 2 << 30
@@ -68,18 +68,23 @@ func (t *Tx) BeginSeedList(id, tenant string, expires time.Time) error {
 	if t.seedList(id) != nil {
 		return nil // an earlier try has landed
 	}
+	t.put(keySeedList+id, &wire.SeedListRecord{Tenant: tenant, Expires: expires.UnixNano()})
+	return t.CheckSeedList(id, tenant, 0)
+}
+
+// CheckSeedList fails with ErrRefused unless a tenant has room for a list of so many bytes, beside its others.
+func (t *Tx) CheckSeedList(id, tenant string, size int64) error {
 	var lists, bytes int64
-	for _, list := range t.seedLists {
-		if list.Tenant == tenant {
+	for other, list := range t.seedLists {
+		if list.Tenant == tenant && other != id {
 			lists, bytes = lists+1, bytes+list.Bytes
 		}
 	}
-	if t.tenant(tenant) != nil && (lists >= maxSeedLists || bytes >= maxSeedListBytes) {
+	if t.tenant(tenant) != nil && (t.seedLists[id] == nil && lists >= maxSeedLists || bytes+size >= maxSeedListBytes) {
 		return fmt.Errorf("%w: the tenant has %d seed lists of %d bytes, and may have %d of %d; delete some, or wait until its crawls have read them",
 			ErrRefused, lists, bytes, maxSeedLists, maxSeedListBytes)
 	}
-	t.put(keySeedList+id, &wire.SeedListRecord{Tenant: tenant, Expires: expires.UnixNano()})
-	return t.checkQuota(tenant)
+	return t.checkRoom(tenant, size)
 }
 
 // CompleteSeedList replaces a list's record once all its objects are stored.
@@ -87,8 +92,13 @@ func (t *Tx) CompleteSeedList(id string, record *wire.SeedListRecord) error {
 	if t.seedList(id).GetExpires() == 0 {
 		return fmt.Errorf("%w: the seed list was given up while it was being stored; send it again", ErrRefused)
 	}
+	if t.seedLists[id].Bytes > 0 {
+		return nil // an earlier try has landed
+	}
+	t.depend(keyListsChanged + record.Tenant) // or lists that are completed together would each find room
+	t.touch(keyListsChanged + record.Tenant)
 	t.put(keySeedList+id, record)
-	return nil
+	return t.CheckSeedList(id, record.Tenant, record.Bytes)
 }
 
 // FirstSeedList closes a list if the same request has made another. It returns the first, which may be closed or gone.

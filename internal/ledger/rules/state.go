@@ -61,6 +61,7 @@ type State struct {
 	collections collectionState
 	webhooks    webhookState
 	tokens      tokenState
+	keyring     *wire.Keyring
 	retries     retryState
 	fixity      fixityState
 
@@ -98,6 +99,7 @@ type Config struct {
 	MaxRunning  int
 	MaxBytes    int64              // of the ledger; zero: defaultMaxBytes
 	Retirements RetirementListener // may be nil
+	Operator    []byte             // a digest of the operator's own token, as this coordinator has it
 }
 
 // A stamp is a key's last revision, how often it has been written, and its size with its value.

@@ -5,6 +5,8 @@ package rules
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -52,6 +54,46 @@ func (t *Tx) addRetiredBytes(tenant string, bytes int64) {
 	}
 }
 
+// A Recount is the start of a count of what tenants' retired crawls take.
+type Recount struct {
+	Catalog *wire.Catalog
+	// Except has the crawls that count otherwise than the catalog says, and for how much.
+	Except map[string]int64
+	before map[string]*wire.RetiredBytes
+}
+
+// BeginRecount returns nil unless a count is due, and the catalog has all crawls that can be read.
+func (s *State) BeginRecount() *Recount {
+	if s.retired == nil || s.retired.Counted || s.catalog.root.GetOld() == wire.OldRecords_OLD_MOVING {
+		return nil
+	}
+	r := &Recount{s.catalog.root, map[string]int64{}, maps.Clone(s.retiredBytes)}
+	for id, kept := range s.catalog.kept {
+		r.Except[id] = kept.Bytes
+	}
+	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(s.deleted)), maps.Keys(s.crawls)) {
+		r.Except[id] = 0
+	}
+	return r
+}
+
+// EndRecount charges tenants what they have been spared. The count stays due if one of those has deleted a crawl meanwhile.
+func (t *Tx) EndRecount(r *Recount, sums map[string]int64) {
+	done := true
+	for tenant, sum := range sums {
+		if lacking := sum - r.before[tenant].GetBytes(); lacking <= 0 {
+			continue
+		} else if t.retiredBytes[tenant] != r.before[tenant] || len(t.txn.Then) >= KeysPerTxn {
+			done = false
+		} else {
+			t.addRetiredBytes(tenant, lacking)
+		}
+	}
+	if t.depend(keyRetired); done {
+		t.put(keyRetired, &wire.Retirement{Newest: t.retired.Newest, Reviewed: t.retired.Reviewed, Counted: true})
+	}
+}
+
 // SealedBytes is all that tenants are charged for, except the records that are yet to be sealed.
 func (s *State) SealedBytes() int64 { return s.allStored - s.unsealed }
 
@@ -63,22 +105,42 @@ func unsealedBytes(head *wire.Head) int64 {
 }
 
 // checkQuota returns an ErrRefused that says why, if a tenant may store no more.
-func (t *Tx) checkQuota(tenant string) error {
-	record, stored, capacity := t.tenants[tenant], t.stored[tenant], t.env.StoreCapacity
+func (t *Tx) checkQuota(tenant string) error { return t.checkRoom(tenant, 0) }
+
+// checkRoom is checkQuota as it would be with some more bytes.
+func (t *Tx) checkRoom(tenant string, more int64) error {
+	record, stored := t.tenants[tenant], t.stored[tenant]+more
+	takes := func() string {
+		if more > 0 {
+			return fmt.Sprintf("with this upload the tenant would have at least %d bytes", stored)
+		}
+		return fmt.Sprintf("the tenant's crawls take %d bytes", stored)
+	}
 	if record == nil {
 		return nil
 	}
 	if limits := record.Limits; limits != nil && limits.MaxBytes != nil && stored >= *limits.MaxBytes {
-		return fmt.Errorf("%w: the tenant's crawls take %d bytes, and its max_bytes is %d; delete some crawls",
-			ErrRefused, stored, *limits.MaxBytes)
+		return fmt.Errorf("%w: %s, and its max_bytes is %d; delete some crawls", ErrRefused, takes(), *limits.MaxBytes)
 	}
-	// A folder's capacity is an estimate, and drops far below what it holds whenever its disk fills for a moment.
-	part := max(capacity, t.allStored) / int64(len(t.tenants))
-	if capacity > 0 && float64(t.allStored) > nearlyFull*float64(capacity) && stored > part {
-		return fmt.Errorf("%w: the store is nearly full, and the tenant's crawls take %d bytes, where an equal part is %d; delete some crawls",
-			ErrRefused, stored, part)
+	if part := t.roomToDivide(t.allStored+more) / int64(len(t.tenants)); stored > part {
+		return fmt.Errorf("%w: the store is nearly full, and %s, where its part is %d; delete some crawls", ErrRefused, takes(), part)
 	}
 	return nil
+}
+
+// roomToDivide returns that of which each tenant may have an equal part, while the store holds so many bytes.
+func (t *Tx) roomToDivide(held int64) int64 {
+	capacity := t.env.StoreCapacity
+	switch most := int64(nearlyFull * float64(capacity)); {
+	case capacity == 0 || held <= most:
+		return math.MaxInt64
+	case !t.env.CapacityIsGiven: // It drops far below what a folder holds whenever its disk fills for a moment.
+		return max(capacity, held)
+	case held <= capacity:
+		return most
+	default: // Those that have taken the room must not stop the smallest tenants too.
+		return capacity - most
+	}
 }
 
 // PauseOverQuota pauses some of the running and queued crawls of tenants that may store no more.

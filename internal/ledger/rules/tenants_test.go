@@ -97,6 +97,57 @@ func TestANearlyFullStorePausesOnlyTenantsWithMoreThanAnEqualPart(t *testing.T) 
 	b.wantState(small, crawl.Running, "")
 }
 
+func TestTenantsTogetherStoreLittleMoreThanACapacityThatIsGiven(t *testing.T) {
+	const capacity, step = 100_000, 500
+	for n := 1; n <= 6; n++ {
+		limits := map[string]*wire.TenantLimits{}
+		for i := range n {
+			limits[fmt.Sprint("tenant", i)] = &wire.TenantLimits{}
+		}
+		b := newBookOfTenants(t, 1000, limits)
+		b.env.StoreCapacity, b.env.CapacityIsGiven = capacity, true
+		var all int64
+		for tenant := range limits { // One after another takes all that it can.
+			first := b.submit(tenant)
+			for own := int64(0); all < 3*capacity; all, own = all+step, own+step {
+				b.store(b.submit(tenant), step)
+				if b.do((*rules.Tx).PauseOverQuota); b.crawl(first).Record.Reason == crawl.ReasonQuota {
+					if all += step; own+step <= capacity/10/int64(n) {
+						t.Errorf("one of %d tenants is paused at %d bytes", n, own+step)
+					}
+					break
+				}
+			}
+		}
+		if all <= 0.9*capacity || all > 1.1*capacity {
+			t.Errorf("%d tenants have stored %d bytes", n, all)
+		}
+	}
+}
+
+func TestSeedListsThatAreCompletedTogetherShareTheirTenantsRoom(t *testing.T) {
+	for size, limits := range map[int64]*wire.TenantLimits{600: {MaxBytes: new(int64(1000))}, 3 << 29: {}} {
+		b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"library": limits})
+		var err error
+		complete := func(id string) func(*rules.Tx) {
+			b.do(func(t *rules.Tx) { b.check(t.BeginSeedList(id, "library", b.env.Now.Add(time.Hour))) })
+			return func(t *rules.Tx) {
+				err = t.CompleteSeedList(id, &wire.SeedListRecord{Tenant: "library", Expires: 1, Seeds: 1, Bytes: size})
+			}
+		}
+		first, second := complete("first"), complete("second")
+		late := b.plan(second)
+		b.do(first)
+		b.do(first)
+		if b.check(err); b.write(late) {
+			t.Errorf("two lists of %d bytes are stored", size)
+		}
+		if b.plan(second); !errors.Is(err, rules.ErrRefused) {
+			t.Errorf("a second list of %d bytes gets %v", size, err)
+		}
+	}
+}
+
 func TestATenantThatFillsTheClusterGivesWayToOthers(t *testing.T) {
 	const places = rules.SafeRunning + 2
 	b := newBookOfTenants(t, places, map[string]*wire.TenantLimits{"hog": {}, "other": {}})

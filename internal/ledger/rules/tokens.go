@@ -49,8 +49,8 @@ func isValid(token *wire.TokenRecord, now time.Time) bool {
 	return token != nil && (token.ExpiresUnixMs == 0 || now.UnixMilli() < token.ExpiresUnixMs)
 }
 
-func validToken(token *wire.TokenRecord, now time.Time) (*wire.TokenRecord, error) {
-	if !isValid(token, now) {
+func (s *State) validToken(token *wire.TokenRecord, now time.Time) (*wire.TokenRecord, error) {
+	if !isValid(token, now) || s.hasLostItsRoot(token) {
 		return nil, ErrNoToken
 	}
 	return token, nil
@@ -58,7 +58,7 @@ func validToken(token *wire.TokenRecord, now time.Time) (*wire.TokenRecord, erro
 
 // Authenticate returns the token that has this hash, unless it has expired.
 func (s *State) Authenticate(hash []byte, now time.Time) (*wire.TokenRecord, error) {
-	return validToken(s.tokens.byHash[string(hash)], now)
+	return s.validToken(s.tokens.byHash[string(hash)], now)
 }
 
 // Token returns one of a tenant's named tokens, unless it has expired. Without an id it returns the tenant's own.
@@ -66,7 +66,7 @@ func (s *State) Token(tenant, id string, now time.Time) (*wire.TokenRecord, erro
 	if id == "" {
 		return s.ownToken(tenant), nil
 	}
-	return validToken(s.namedToken(tenant, id), now)
+	return s.validToken(s.namedToken(tenant, id), now)
 }
 
 func (s *State) namedToken(tenant, id string) *wire.TokenRecord {

@@ -29,6 +29,8 @@ type Env struct {
 	Loads map[string]float64
 	// StoreCapacity is the room that the store has for all archives, in bytes. Zero means that it is not known.
 	StoreCapacity int64
+	// CapacityIsGiven tells the operator's figure from an estimate.
+	CapacityIsGiven bool
 	// Contended says that the decision has met conflicts, and should take no more than one thing.
 	Contended bool
 }

@@ -217,13 +217,13 @@ func TestAScheduleWaitsUntilItsLastRunIsShownAsFinished(t *testing.T) {
 		s.save(h, wire.Ending_FINISH)
 		time.Sleep(80 * time.Second)
 		s.mustBeRunning(h)
-		if lastRun() != h.id || otherRun() == "" {
+		if lastRun() != h.id || otherRun() != "" { // No run is made before the store has its id.
 			t.Errorf("after %s came %s, and another schedule made %q", h.id, lastRun(), otherRun())
 		}
 		s.mendStore()
 		time.Sleep(5 * time.Second)
-		if lastRun() == h.id {
-			t.Error("the run that was due is not made")
+		if lastRun() == h.id || otherRun() == "" {
+			t.Error("a run that was due is not made")
 		}
 	})
 }

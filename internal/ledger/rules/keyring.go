@@ -1,0 +1,37 @@
+package rules
+
+// This file has what must end with the cluster's secret, and what must outlast it.
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// OperatorTenant has no record, so its own token is only in the coordinators' settings.
+const OperatorTenant = "operator"
+
+// hasLostItsRoot reports whether a named token is the operator's, whose own has been replaced since it was made.
+func (s *State) hasLostItsRoot(token *wire.TokenRecord) bool {
+	return token.GetTenant() == OperatorTenant && s.keyring != nil && !bytes.Equal(s.keyring.Operator, s.config.Operator)
+}
+
+// ReadKeys returns those that sign read tokens, as the ledger keeps them.
+func (s *State) ReadKeys() []string { return s.keyring.GetReadKeys() }
+
+// RenewKeyring deletes the tokens that have ended with the operator's own, and replaces the keys that sign read tokens.
+func (t *Tx) RenewKeyring(renew func(readKeys []string) []string) {
+	t.depend(keyKeyring)
+	next := &wire.Keyring{Operator: t.config.Operator, ReadKeys: renew(slices.Clone(t.ReadKeys()))}
+	if t.keyring != nil && bytes.Equal(t.keyring.Operator, next.Operator) && slices.Equal(t.keyring.ReadKeys, next.ReadKeys) {
+		return
+	}
+	t.changeTokens(OperatorTenant)
+	for _, id := range t.tokens.ids[OperatorTenant] {
+		if t.hasLostItsRoot(t.tokens.byID[id]) {
+			t.delete(keyToken + id)
+		}
+	}
+	t.put(keyKeyring, next)
+}
