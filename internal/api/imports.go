@@ -19,6 +19,7 @@ type ImportRequest struct {
 type ImportProgress struct {
 	Total     int64  `json:"total" doc:"Zero until the upload has ended, or the list has been read."`
 	Done      int64  `json:"done"`
+	Known     int64  `json:"known,omitzero" doc:"The files of its list that it has passed over, since an earlier import has them. Those that the list's checksums gave away are in no other count."`
 	Bytes     int64  `json:"bytes" doc:"Of all files, as far as that is known."`
 	DoneBytes int64  `json:"done_bytes"`
 	Problem   string `json:"problem,omitzero" doc:"With the WASAPI server, if it is paused for that."`
@@ -35,7 +36,7 @@ type ImportPage struct {
 type ImportFile struct {
 	Number   int64  `json:"number"`
 	Name     string `json:"name"`
-	State    string `json:"state" enum:"waiting,indexing,done,broken,missing" doc:"A broken file is kept, and a missing one could not be fetched."`
+	State    string `json:"state" enum:"waiting,indexing,done,broken,missing,known" doc:"A broken file is kept, a missing one could not be fetched, and an earlier import has a known one."`
 	Bytes    int64  `json:"bytes"`
 	SHA256   string `json:"sha256,omitzero" doc:"In hexadecimal, once it is stored and can be downloaded."`
 	Captures int64  `json:"captures"`

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -22,7 +21,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // parallelUploads is half of what a coordinator takes from one tenant.
@@ -41,7 +39,8 @@ func importCommand() *cobra.Command {
 		Long: `Import WARC and WACZ files into a collection. They are kept byte for byte.
 
 Each file is an import of its own. If the command is repeated within a day, it passes over the files that have arrived.
-A URL is that of a WASAPI list, whose files the workers fetch. FAIRSHARE_WASAPI_USER may hold its USER:PASSWORD.`,
+A URL is that of a WASAPI list, whose files the workers fetch, apart from those that the collection has from earlier lists.
+FAIRSHARE_WASAPI_USER may hold its USER:PASSWORD.`,
 		Example: "  fairshare import *.warc.gz --collection state-news\n  fairshare import 'https://example.org/wasapi/v1/webdata?collection=7' --collection state-news",
 		RunE:    func(cmd *cobra.Command, args []string) error { return job.run(cmd.Context(), args) },
 	}
@@ -82,7 +81,9 @@ func (j *importJob) run(ctx context.Context, sources []string) error {
 		if meter.clear(); err != nil {
 			return err
 		}
-		made[i] = last
+		if made[i] = last; last.Files.Known > 0 {
+			fmt.Fprintf(os.Stderr, "%s passed over %s of earlier imports. Keep those imports.\n", last.ID, plural(last.Files.Known, "file"))
+		}
 		if printWarnings(os.Stderr, last.Warnings); last.State != crawl.Finished {
 			outcome = cmp.Or[error](outcome, &failure{fmt.Errorf("the import %s is %s", last.ID, stateOf(last)), exitIncomplete, printable(last.LimitedBy)})
 		} else if len(last.Warnings) > 0 {
@@ -142,9 +143,7 @@ func openArchive(path string) (*os.File, os.FileInfo, error) {
 }
 
 func (j *importJob) upload(ctx context.Context, c *client.Client, file *os.File, info os.FileInfo, progress func(done int64)) (api.Crawl, error) {
-	path, _ := filepath.Abs(file.Name())
 	digest, content := sha256.New(), io.NewSectionReader(file, 0, info.Size())
-	fmt.Fprintln(digest, path)
 	for done := int64(0); done < info.Size(); done += 16 << 20 {
 		if _, err := io.CopyN(digest, content, min(16<<20, info.Size()-done)); err != nil || ctx.Err() != nil {
 			return api.Crawl{}, cmp.Or(err, ctx.Err())
@@ -165,19 +164,7 @@ func (j *importJob) submitList(ctx context.Context, c *client.Client, url string
 	if user := os.Getenv("FAIRSHARE_WASAPI_USER"); user != "" {
 		r.Headers = crawl.Headers{"Authorization": "Basic " + base64.StdEncoding.EncodeToString([]byte(user))}
 	}
-	earlier, err := c.ListImports(ctx, r.Collection)
-	if err != nil {
-		return nil, err
-	}
-	list, _ := weburl.Normalize(url) // The cluster says what is wrong with it.
-	if user := strings.TrimSuffix(weburl.Userinfo(list), "@"); user != "" {
-		list = strings.Replace(list, user+"@", "", 1)
-	}
 	for r.WASAPI, r.Part = url, 1; r.Part <= r.Parts; r.Part++ {
-		if i := slices.IndexFunc(earlier.Imports, func(e api.Crawl) bool { return isUnderWay(e, list, r) }); i >= 0 {
-			made = append(made, earlier.Imports[i])
-			continue
-		}
 		one, err := c.ImportList(ctx, r)
 		if err != nil {
 			return made, err
@@ -185,12 +172,6 @@ func (j *importJob) submitList(ctx context.Context, c *client.Client, url string
 		made = append(made, one)
 	}
 	return made, nil
-}
-
-// isUnderWay reports whether an import is at work on a part of a list. One that could not read the list, as with a wrong password, is not.
-func isUnderWay(c api.Crawl, list string, r api.ImportRequest) bool {
-	return slices.Equal(c.Seeds, []string{list}) && max(c.Import.Part, 1) == r.Part && max(c.Import.Parts, 1) == r.Parts &&
-		c.State != crawl.Finished && c.State != crawl.Cancelled && (c.State != crawl.Paused || c.Files.Total > 0)
 }
 
 func importDownloadCommand() *cobra.Command {

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
@@ -41,5 +45,36 @@ func TestAFileWhoseImportWasDeletedIsImportedOnlyOnceMore(t *testing.T) {
 	}
 	if made[0].ID != made[1].ID {
 		t.Errorf("the command made %s, and its repeat %s", made[0].ID, made[1].ID)
+	}
+}
+
+func TestAnUploadIsKnownByItsContent(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Crawl{ID: r.Header.Get("Idempotency-Key")})
+	}))
+	defer server.Close()
+	c, err := client.New(client.Config{URLs: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	keyOf := func(dir, content string) string {
+		path, then := filepath.Join(dir, "a.warc"), time.Unix(1e9, 0)
+		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, then, then)); err != nil {
+			t.Fatal(err)
+		}
+		file, info, err := openArchive(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		made, err := new(importJob).upload(t.Context(), c, file, info, func(int64) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return made.ID
+	}
+	dir := t.TempDir()
+	if damaged, mended, copied := keyOf(dir, "WARX"), keyOf(dir, "WARC"), keyOf(t.TempDir(), "WARC"); damaged == mended || mended != copied {
+		t.Errorf("the keys are %s, once it is mended %s, and of its copy %s", damaged, mended, copied)
 	}
 }

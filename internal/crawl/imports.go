@@ -8,9 +8,10 @@ import (
 
 // Import says where the files of a crawl come from that imports archives, in place of fetching pages. Its only seed names the file or the list.
 type Import struct {
-	From  string `json:"from" enum:"upload,wasapi"`
-	Part  int    `json:"part,omitzero" doc:"From 1, if several imports share a list."`
-	Parts int    `json:"parts,omitzero"`
+	From  string   `json:"from" enum:"upload,wasapi"`
+	Part  int      `json:"part,omitzero" doc:"From 1, if several imports share a list."`
+	Parts int      `json:"parts,omitzero"`
+	After []string `json:"after,omitempty" doc:"The collection's earlier imports of lists, whose files this one passes over."`
 }
 
 // The values of Import.From.
@@ -32,4 +33,9 @@ func (s *Spec) IsSignedIn() bool {
 func (i Import) Takes(filename string) bool {
 	digest := sha256.Sum256([]byte(filename))
 	return i.Parts <= 1 || int(binary.BigEndian.Uint16(digest[:]))%i.Parts == i.Part-1
+}
+
+// Overlaps reports whether two imports of one list may take the same file.
+func (i Import) Overlaps(other Import) bool {
+	return i.Parts != other.Parts || i.Part == other.Part
 }

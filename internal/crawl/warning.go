@@ -132,7 +132,7 @@ func (c WarningCode) Advice() string {
 	case WarnFileBroken:
 		return "These files are kept as they came, but not all of each could be indexed. The import's list of files says where each is broken. If you have a sound copy, import that."
 	case WarnFileMissing:
-		return "These files could not be fetched, or differ from what their list says, so they are not kept. The import's list of files says why. Import them again, by themselves."
+		return "These files could not be fetched, or differ from what their list says, so they are not kept. The import's list of files says why. Import the list again, which fetches only what is missing."
 	case WarnDamaged:
 		return "Some of its objects in the store are damaged or missing. Ask the operator to restore them. " +
 			"Until then a download that needs them fails, but one with skip_damaged has all the other pages."

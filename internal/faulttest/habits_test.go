@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/sha1"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
@@ -60,6 +63,51 @@ func TestAnImportedPageReplaysWhateverTheHabitsOfTheProgramThatSavedIt(t *testin
 		}
 		if pages, others := found("harbour"), found("receipt"); !strings.Contains(pages, "/hints") || !strings.Contains(pages, "/unchunked") || strings.Contains(others, "old.test") {
 			n.Errorf("the pages are %s and %s", pages, others)
+		}
+	})
+}
+
+func foreignRecord(kind, url, fields, block string) string {
+	return fmt.Sprintf("WARC/1.1\r\nWARC-Type: %s\r\nWARC-Target-URI: %s\r\n%sWARC-Date: 1999-01-01T00:00:00Z\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", kind, url, fields, len(block), block)
+}
+
+// imported uploads a file, and waits until the collection has it.
+func (n *newsroom) imported(name, file string) (c api.Crawl) {
+	n.Helper()
+	n.call("POST /v1/imports?collection=news&name="+name, file, &c)
+	n.awaitImport(&c, crawl.Finished)
+	return c
+}
+
+func (n *newsroom) unpacked(request string) string {
+	n.Helper()
+	return string(must(io.ReadAll(must(gzip.NewReader(n.ask(&n.api, request, "").Body)))))
+}
+
+func TestAnImportsWARCHasWhatFollowsItsLastCapture(t *testing.T) {
+	t.Parallel()
+	response := foreignRecord("response", "http://old.test/", "WARC-Record-ID: 1\r\n", "HTTP/1.1 200 OK\r\n\r\nresults")
+	log := foreignRecord("resource", "metadata://wget.log", "WARC-Record-ID: 3\r\n", "Done.")
+	file := response + foreignRecord("request", "http://old.test/", "WARC-Record-ID: 2\r\nWARC-Concurrent-To: 1\r\n", "POST / HTTP/1.1\r\n\r\nq") + log
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		c := n.imported("a.warc", file)
+		for range 2 {
+			if warc := n.unpacked("GET /v1/crawls/" + c.ID + "/warc"); !strings.HasSuffix(warc, file) {
+				n.Errorf("the WARC is %q", warc)
+			}
+			var line struct {
+				Offset, Length int `json:",string"`
+			}
+			_, fields, _ := strings.Cut(n.ask(&n.api, "GET /v1/crawls/"+c.ID+"/cdxj", "").Body.String(), "19990101000000")
+			check(json.Unmarshal([]byte(fields), &line))
+			record := n.ask(&n.api, "GET /v1/crawls/"+c.ID+"/warc", "").Body.Bytes()[line.Offset:][:line.Length]
+			if got := must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(record))))); string(got) != response {
+				n.Errorf("the index names %q", got)
+			}
+			n.await("all is sealed", func() bool { time.Sleep(10 * second); return n.storedBytes("data/") == 0 })
+		}
+		if meta := n.imported("a-meta.warc", log); len(meta.Warnings) > 0 {
+			n.Errorf("a file with only a log has the warnings %+v", meta.Warnings)
 		}
 	})
 }

@@ -709,6 +709,7 @@ type Import struct {
 	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`                                   // with its WASAPI server, for which it was paused
 	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`                                     // of its captures, in Unix nanoseconds
 	Last          int64                  `protobuf:"varint,11,opt,name=last,proto3" json:"last,omitempty"`
+	Known         int64                  `protobuf:"varint,12,opt,name=known,proto3" json:"known,omitempty"` // files of its WASAPI list that earlier imports have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +821,13 @@ func (x *Import) GetLast() int64 {
 	return 0
 }
 
+func (x *Import) GetKnown() int64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
 // ImportList is a page of files, or says where the pages lie.
 type ImportList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -879,12 +887,14 @@ type ImportFile struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	Locations     []string               `protobuf:"bytes,4,rep,name=locations,proto3" json:"locations,omitempty"`                                                                           // until it is stored
-	Checksums     map[string]string      `protobuf:"bytes,5,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // likewise
+	Checksums     map[string]string      `protobuf:"bytes,5,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as its WASAPI list has them
 	Pieces        *Ref                   `protobuf:"bytes,6,opt,name=pieces,proto3" json:"pieces,omitempty"`                                                                                 // a LogEntry with a span for each of its objects, once it is stored
 	Sha256        []byte                 `protobuf:"bytes,7,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Captures      int64                  `protobuf:"varint,8,opt,name=captures,proto3" json:"captures,omitempty"`
 	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"` // the first
 	Cursor        *ImportCursor          `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Known         bool                   `protobuf:"varint,11,opt,name=known,proto3" json:"known,omitempty"`                       // it was fetched, and an earlier import has the same bytes
+	DoneUnix      int64                  `protobuf:"varint,12,opt,name=done_unix,json=doneUnix,proto3" json:"done_unix,omitempty"` // zero before format 9
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +997,20 @@ func (x *ImportFile) GetCursor() *ImportCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ImportFile) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
+func (x *ImportFile) GetDoneUnix() int64 {
+	if x != nil {
+		return x.DoneUnix
+	}
+	return 0
 }
 
 // ImportCursor is where the indexing of a file goes on.
@@ -3534,7 +3558,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a<\n" +
 	"\x0eShallowerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc6\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdc\x02\n" +
 	"\x06Import\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -3548,11 +3572,12 @@ const file_head_proto_rawDesc = "" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x12\x14\n" +
 	"\x05first\x18\n" +
 	" \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\v \x01(\x03R\x04last\"_\n" +
+	"\x04last\x18\v \x01(\x03R\x04last\x12\x14\n" +
+	"\x05known\x18\f \x01(\x03R\x05known\"_\n" +
 	"\n" +
 	"ImportList\x12$\n" +
 	"\x05pages\x18\x01 \x03(\v2\x0e.fairshare.RefR\x05pages\x12+\n" +
-	"\x05files\x18\x02 \x03(\v2\x15.fairshare.ImportFileR\x05files\"\x93\x03\n" +
+	"\x05files\x18\x02 \x03(\v2\x15.fairshare.ImportFileR\x05files\"\xc6\x03\n" +
 	"\n" +
 	"ImportFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x12\n" +
@@ -3565,7 +3590,9 @@ const file_head_proto_rawDesc = "" +
 	"\bcaptures\x18\b \x01(\x03R\bcaptures\x12\x18\n" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x12/\n" +
 	"\x06cursor\x18\n" +
-	" \x01(\v2\x17.fairshare.ImportCursorR\x06cursor\x1a<\n" +
+	" \x01(\v2\x17.fairshare.ImportCursorR\x06cursor\x12\x14\n" +
+	"\x05known\x18\v \x01(\bR\x05known\x12\x1b\n" +
+	"\tdone_unix\x18\f \x01(\x03R\bdoneUnix\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +

@@ -170,7 +170,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		CheckDenial: w.health.Web.CheckDenial, Observe: w.health.Web.Observe, RetryAfter: coordinators.RetryAfter, DiskFailed: w.health.DiskFailed,
 	})
 	w.imports = importer.New(importer.Config{
-		Store: w.backgroundStore, Dialer: parts.Fetcher.Dialer(), CPU: w.resources.CPU, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log,
+		Store: w.backgroundStore, Archives: coordinators.Archive, Dialer: parts.Fetcher.Dialer(), CPU: w.resources.CPU, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log,
 		UserAgent: func(crawl string) string { return pipeline.UserAgent(cfg.Contact, crawl) },
 	})
 	rpc.RegisterLenderServer(parts.Server, w.lender)

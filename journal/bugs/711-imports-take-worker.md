@@ -1,16 +1,16 @@
 # 711. Imports take a worker's memory and lanes
 
-Status: open
-Still wrong: One tenant's imports can take a worker's memory, and keep others' imports waiting.
+Status: mended
 
-**Found by** an independent check.
+**Found by** an independent check of the isolation between tenants.
 
-**Showed as** one tenant's imports can take a worker's memory, and keep others' imports waiting.
+**Showed as** 565 MiB in a worker of 256, from eight lists with pages of 15 MB, and an import of one record that waited over 90 s behind two small files.
 
-**Cause.** `source.page` has no charge or turn, and the search for titles counts towards no turn.
+**Cause.** Pages of lists were decoded whole, at once and outside the tenant's turns. A lane was given up only by bytes, which the search for titles did not count.
 
-**Fix.** None has been tried. Read one large page at a time for each tenant, and count searched bytes in `indexer.pace`.
+**Fix.** A page's files are decoded one by one in the tenant's turns. A worker reads only one list at a time for a tenant that has a page of over 1 MiB or over 150,000 entries, and keeps places only for a part's own files.
+A lane is also given up after a second if another import waits.
 
-**Cost.** None.
+**Cost.** The first large page of each reading is asked for twice.
 
-**Test.** None yet.
+**Test.** `TestATenantsLargeListsAreReadOneAtATime` and `TestSmallPagesThatAreSlowToSearchLetOthersHaveTheirLane` in `internal/worker/importer`.

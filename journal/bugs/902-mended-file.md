@@ -4,6 +4,12 @@ Status: mended
 
 **Found by** an independent check of the clients.
 
-**Fix.** An upload's key is made from its content, which costs one more reading.
+**Showed as** exit code 0, and the old import, for a file that had been restored from a backup with the same size and time.
 
-**Test.** There is no Go test yet.
+**Cause.** The command made an upload's key from the file's path, size and time.
+
+**Fix.** The key is made from the content alone, so a copy in another folder is also imported only once.
+
+**Cost.** Each file is read once more.
+
+**Test.** `TestAnUploadIsKnownByItsContent` in `internal/cli`.

@@ -42,6 +42,9 @@ type Entry struct {
 	Offset int64 `json:"offset" doc:"Of its record in the WARC."`
 	Length int64 `json:"length"`
 
+	// Trailing is the length of the records, such as its request, that follow an imported file's last capture.
+	Trailing int64 `json:"-"`
+
 	Seed  int64 `json:"-"` // the number of the seed that led here
 	Token int64 `json:"-"` // of the lease that it was committed under
 	// OddMIME is the CDXJ's mime, quoted, if that is not simply MIME.
@@ -64,12 +67,12 @@ type Entry struct {
 	RefersTo string `json:"-"`
 }
 
-// usualTexts is how many texts every entry stores. Few entries have the later ones, and the others need not grow.
-const usualTexts = 10
+// Every entry stores so many numbers and texts. Few entries have the later ones, and the others need not grow.
+const usualNumbers, usualTexts = 7, 10
 
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([7]*int64, [20]*string) {
-	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
+func (e *Entry) fields() ([8]*int64, [20]*string) {
+	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token, &e.Trailing},
 		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset, &e.Routes,
 			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery, &e.Kind, &e.RefersTo}
 }
@@ -133,8 +136,8 @@ func (e *Entry) NeedsRetry() bool {
 	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Worth() == Refused)
 }
 
-// End is where the entry's record ends.
-func (e *Entry) End() int64 { return e.Offset + e.Length }
+// End is where the entry's record ends, with any that trail it.
+func (e *Entry) End() int64 { return e.Offset + e.Length + e.Trailing }
 
 // FailureStatus returns the nearest of Heritrix's codes.
 func FailureStatus(why crawl.Skip) int64 {
@@ -154,7 +157,11 @@ func (e *Entry) Append(data []byte) []byte {
 	for len(stored) > usualTexts && *stored[len(stored)-1] == "" {
 		stored = stored[:len(stored)-1]
 	}
-	return appendFields(binary.AppendVarint(data, e.Time.UnixMilli()), numbers[:], stored)
+	counts := numbers[:]
+	if e.Trailing == 0 {
+		counts = counts[:usualNumbers]
+	}
+	return appendFields(binary.AppendVarint(data, e.Time.UnixMilli()), counts, stored)
 }
 
 // Decode is the inverse of Append. The entry's strings share the memory of data.

@@ -36,13 +36,24 @@ const (
 	maxWordBytes       = 200
 )
 
-// What can be wrong with a record. After ErrUnusable the next one can be read.
+// What can be wrong with a record.
 var (
 	ErrNoRecord = errors.New("no WARC record begins there")
 	ErrCutShort = errors.New("a record is cut short")
 	ErrLength   = errors.New("a record does not have the length that it states")
-	ErrUnusable = errors.New("a capture lacks a valid URL, date or HTTP status")
+
+	errInvalid  = unusable{errors.New("a capture lacks a valid URL, date or HTTP status")}
+	errSegments = unusable{warc.ErrSegment}
+	errMisfit   = unusable{ErrLength}
 )
+
+type unusable struct{ error }
+
+// IsUnusable reports whether an error is only about one record, so that the next can be read.
+func IsUnusable(err error) bool {
+	_, is := err.(unusable)
+	return is
+}
 
 // IsImported reports whether another program made the capture.
 func (e *Entry) IsImported() bool { return e.Hops == HopImported }
@@ -78,17 +89,12 @@ type Foreign struct {
 	Title func(url string, response []byte) string
 
 	header, start []byte
-	last          foreignRecord
-}
-
-// A foreignRecord is what it takes to pair any request but a GET with its response, which may come before it or after.
-type foreignRecord struct {
-	id, concurrent   string
-	capture, request *Entry
+	unpaired      []exchangePart
+	read          int // records
 }
 
 // Read reads a record, and writes the same to echo. It returns nil if that is no capture of an http or https
-// URL, and io.EOF if there is none. An entry has no place yet, and the next call may add a method to it.
+// URL, and io.EOF if there is none. An entry has no place yet, and later calls may add a method to it.
 func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 	header, err := f.readHeader(text)
 	if err != nil {
@@ -101,39 +107,43 @@ func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 	if _, err := echo.Write(f.header); err != nil {
 		return nil, err
 	}
-	rest := &io.LimitedReader{R: io.TeeReader(text, echo), N: length}
+	block := &blockReader{text: text, left: length}
+	rest, looked := io.TeeReader(block, echo), int64(startBytes)
+	if strings.EqualFold(header.get("WARC-Type"), warc.TypeRequest) {
+		looked += post.MaxKeyedBytes
+	}
 	start := bytes.NewBuffer(f.start[:0])
 	if strings.EqualFold(header.get("WARC-Type"), warc.TypeResource) {
 		start.WriteString(warc.ResourceHead(header.get("Content-Type")))
 	}
-	_, err = start.ReadFrom(io.LimitReader(rest, startBytes))
+	_, err = start.ReadFrom(io.LimitReader(rest, looked))
 	if f.start = start.Bytes(); err != nil {
 		return nil, err
 	}
 	f.start = slices.Delete(f.start, 0, warc.InterimBytes(f.start))
 	head, body := cutHead(f.start)
-	record, unusable := f.describe(header, head, body)
+	record, flaw := f.describe(header, head, body)
 	e, digest := record.capture, sha1.New()
 	var payload io.Writer = io.Discard
 	if e != nil && e.Kind != KindRevisit {
-		if e.Bytes = int64(len(body)) + rest.N; e.Digest == "" {
+		if e.Bytes = int64(len(body)) + block.left; e.Digest == "" {
 			payload = digest
 			digest.Write(body)
 		}
 	}
-	if _, err := io.Copy(payload, rest); err != nil || rest.N > 0 {
+	if _, err := io.Copy(payload, rest); err != nil || block.left > 0 {
 		return nil, cmp.Or(err, ErrCutShort)
 	} else if payload != io.Discard {
 		e.Digest = warc.Digest(digest.Sum(nil)).String()
 	}
-	if skipped, err := skipNewlines(text); err != io.EOF && (err != nil || skipped == 0) {
+	if skipped, err := skipNewlines(text); err != io.EOF && (err != nil || skipped == 0 && !BeginsRecord(text)) {
 		return nil, cmp.Or(err, ErrLength)
 	}
 	if _, err := io.WriteString(echo, "\r\n\r\n"); err != nil {
 		return nil, err
 	}
 	f.pair(record)
-	return e, unusable
+	return e, flaw
 }
 
 func skipNewlines(text *bufio.Reader) (n int, _ error) {
@@ -174,7 +184,7 @@ func (f *Foreign) readHeader(text *bufio.Reader) (fieldMap, error) {
 
 func fieldsOf(head string) fieldMap {
 	fields := fieldMap{}
-	for line := range strings.Lines(head) {
+	for line := range strings.Lines(warc.Unfold(head)) {
 		fields.add(strings.TrimSuffix(line, "\n"))
 	}
 	return fields
@@ -197,12 +207,14 @@ func targetOf(field string) (string, error) {
 	if !strings.HasPrefix(field, "<") {
 		url = field
 	}
-	if scheme, _, _ := strings.Cut(url, ":"); !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https") {
+	if scheme, _, ok := strings.Cut(url, ":"); !ok {
+		return "", errInvalid
+	} else if !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https") {
 		return "", nil
 	}
 	url, err := weburl.Normalize(url)
 	if err != nil || len(url) > maxForeignURLBytes {
-		return "", ErrUnusable
+		return "", errInvalid
 	}
 	return strings.Clone(url), nil
 }
@@ -223,8 +235,8 @@ func dateOf(field string) (_ time.Time, ok bool) {
 	return time.Time{}, false
 }
 
-func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRecord, error) {
-	record := foreignRecord{id: header.get("WARC-Record-ID"), concurrent: header.get("WARC-Concurrent-To")}
+func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangePart, error) {
+	record := exchangePart{id: word(header.get("WARC-Record-ID")), concurrent: concurrentTo(string(f.header))}
 	kind := strings.ToLower(header.get("WARC-Type"))
 	if kind == warc.TypeRequest {
 		record.request = requestOf(head, body)
@@ -238,7 +250,7 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRe
 	}
 	e := &Entry{URL: url, Hops: HopImported, Digest: word(header.get("WARC-Payload-Digest")), Truncated: word(header.get("WARC-Truncated"))}
 	if header.get("WARC-Segment-Number") != "" {
-		e.Truncated = "length"
+		return record, errSegments
 	}
 	_, status := warc.StatusLine(head)
 	if contentType, ok := fieldsOf(head)["content-type"]; ok {
@@ -249,7 +261,7 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRe
 	}
 	var dated bool
 	if e.Time, dated = dateOf(header.get("WARC-Date")); !dated || e.Status == 0 {
-		return record, ErrUnusable
+		return record, errInvalid
 	}
 	if f.Title != nil && e.IsPage() && len(body) > 0 {
 		e.Title = f.Title(url, f.start)
@@ -258,24 +270,10 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (foreignRe
 	return record, nil
 }
 
-// requestOf returns nil for a GET. The answer to any other request, such as a browser's OPTIONS, must not pass for the page.
-func requestOf(head string, body []byte) *Entry {
-	var e Entry
-	method, _, _ := strings.Cut(head, " ")
-	switch method {
-	case http.MethodPost, http.MethodPut, http.MethodPatch:
-		e.SetPost(fieldsOf(head).get("Content-Type"), string(body[:min(len(body), post.MaxBodyBytes)]))
-	case http.MethodHead, http.MethodOptions, http.MethodDelete:
-	default:
-		return nil
-	}
-	e.Method = strings.Clone(method)
-	return &e
-}
-
 func (e *Entry) setRevisit(header fieldMap) {
 	e.Kind, e.Truncated = KindRevisit, ""
-	if e.Status == http.StatusNotModified && e.HasNoPayload() { // The digest is its own, and not its original's.
+	notModified := e.Status == http.StatusNotModified || strings.Contains(header.get("WARC-Profile"), "server-not-modified")
+	if notModified && e.HasNoPayload() { // The digest is its own, and not its original's.
 		e.Digest = ""
 	}
 	if e.Status == 0 || e.Status == http.StatusNotModified {
@@ -286,15 +284,5 @@ func (e *Entry) setRevisit(header fieldMap) {
 	}
 	if url, _ := targetOf(header.get("WARC-Refers-To-Target-URI")); url != "" && url != e.URL {
 		e.RefersTo += "/" + url
-	}
-}
-
-func (f *Foreign) pair(next foreignRecord) {
-	last := f.last
-	f.last = next
-	capture, request := cmp.Or(last.capture, next.capture), cmp.Or(last.request, next.request)
-	if capture != nil && request != nil && (last.concurrent == next.id || next.concurrent == last.id) {
-		capture.Method, capture.BodyDigest, capture.Query, capture.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
-		f.last = foreignRecord{}
 	}
 }

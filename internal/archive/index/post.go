@@ -14,7 +14,7 @@ import (
 func (e *Entry) SetPost(contentType, body string) {
 	digest := sha256.Sum256([]byte(body))
 	e.Method, e.BodyDigest, e.Query = http.MethodPost, hex.EncodeToString(digest[:]), Printable(post.Query(contentType, body), "")
-	if viewers := Printable(post.ViewerQuery(contentType, body), ""); viewers != e.Query {
+	if viewers := Printable(post.ViewerQuery(contentType, body), ""); viewers != e.Query && len(body) <= post.MaxBodyBytes {
 		e.OddQuery = "&" + viewers
 	}
 }

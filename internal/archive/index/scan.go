@@ -30,7 +30,7 @@ func ScanImported(records io.Reader) ([]byte, error) {
 	var foreign Foreign
 	return scan(records, func(s *scanner) (*Entry, error) {
 		e, err := foreign.Read(s.text, io.Discard)
-		if err == ErrUnusable {
+		if IsUnusable(err) {
 			err = nil
 		}
 		return e, err
@@ -41,17 +41,17 @@ func scan(records io.Reader, record func(*scanner) (*Entry, error)) (entries []b
 	s := &scanner{source: counter{r: records}}
 	s.plain.r = &s.member
 	s.input, s.text = bufio.NewReader(&s.source), bufio.NewReader(&s.plain)
-	var end int64   // of the last entry's record
-	var last *Entry // which a later record may yet change
-	flush := func() {
-		if last != nil {
-			entries = last.Append(entries)
-		}
-	}
+	var end int64       // of the last entry's record
+	var recent []*Entry // which a later record may yet change
 	for {
 		start := s.offset()
 		if err = s.member.Reset(s.input); err == io.EOF {
-			flush()
+			if len(recent) > 0 {
+				recent[len(recent)-1].Trailing = start - end
+			}
+			for _, e := range recent {
+				entries = e.Append(entries)
+			}
 			return entries, nil
 		}
 		var e *Entry
@@ -63,9 +63,11 @@ func scan(records io.Reader, record func(*scanner) (*Entry, error)) (entries []b
 			return nil, fmt.Errorf("record at %d: %w", start, err)
 		}
 		if e != nil {
-			flush()
+			if len(recent) > PairedWithin {
+				entries, recent = recent[0].Append(entries), recent[1:]
+			}
 			e.Offset, e.Length = start-end, s.offset()-start
-			last, end = e, s.offset()
+			recent, end = append(recent, e), s.offset()
 		}
 	}
 }

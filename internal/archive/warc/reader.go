@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -18,25 +19,53 @@ func Block(record io.Reader) (io.Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read record: %w", err)
 	}
-	fields := map[string]string{}
-	for text := bufio.NewReader(member); ; {
+	text := bufio.NewReader(member)
+	fields, err := ReadFields(text)
+	if err != nil {
+		return nil, fmt.Errorf("read record's header: %w", err)
+	} else if fields["warc-segment-number"] != "" {
+		return nil, ErrSegment
+	}
+	length, err := strconv.ParseInt(fields["content-length"], 10, 64)
+	if strings.EqualFold(fields["warc-type"], TypeResource) {
+		return io.MultiReader(strings.NewReader(ResourceHead(fields["content-type"])), io.LimitReader(text, length)), err
+	}
+	start, _ := text.Peek(int(min(max(length, 0), maxInterimBytes))) // The next read meets the error again.
+	skipped, _ := text.Discard(InterimBytes(start))
+	return io.LimitReader(text, length-int64(skipped)), err
+}
+
+// ErrSegment is for a record that has only a part of its block. The rest may lie in any other file.
+var ErrSegment = errors.New("a capture is split into segments, which are not joined")
+
+// ReadFields reads a header of WARC or HTTP. It returns the first value of each name, which is in lower case.
+func ReadFields(text *bufio.Reader) (map[string]string, error) {
+	var header strings.Builder
+	for {
 		line, err := text.ReadString('\n')
 		if err != nil {
-			return nil, fmt.Errorf("read record's header: %w", err)
-		}
-		name, value, _ := strings.Cut(line, ":")
-		if name = strings.ToLower(strings.TrimRight(name, " \t")); strings.Trim(line, "\r\n") != "" {
-			fields[name] = cmp.Or(fields[name], strings.TrimSpace(value))
-		} else if len(fields) > 0 {
-			length, err := strconv.ParseInt(fields["content-length"], 10, 64)
-			if strings.EqualFold(fields["warc-type"], TypeResource) {
-				return io.MultiReader(strings.NewReader(ResourceHead(fields["content-type"])), io.LimitReader(text, length)), err
-			}
-			start, _ := text.Peek(int(min(max(length, 0), maxInterimBytes))) // The next read meets the error again.
-			skipped, _ := text.Discard(InterimBytes(start))
-			return io.LimitReader(text, length-int64(skipped)), err
+			return nil, err
+		} else if strings.Trim(line, "\r\n") != "" {
+			header.WriteString(line)
+		} else if header.Len() > 0 {
+			break
 		}
 	}
+	fields := map[string]string{}
+	for line := range strings.Lines(Unfold(header.String())) {
+		name, value, _ := strings.Cut(line, ":")
+		name = strings.ToLower(strings.TrimRight(name, " \t"))
+		fields[name] = cmp.Or(fields[name], strings.TrimSpace(value))
+	}
+	return fields, nil
+}
+
+// Unfold puts each field of a header on one line.
+func Unfold(header string) string {
+	if !strings.Contains(header, "\n ") && !strings.Contains(header, "\n\t") {
+		return header
+	}
+	return strings.NewReplacer("\r\n ", " ", "\r\n\t", " ", "\n ", " ", "\n\t", " ").Replace(header)
 }
 
 // ResourceHead makes a response of the block of a resource record.

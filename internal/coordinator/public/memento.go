@@ -15,14 +15,13 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl/post"
 )
 
 const (
 	timeMapType = "application/link-format"
 	// sameVisit is how much further off a capture of the very URL may be, and still be preferred to one of a variant.
 	sameVisit = 24 * time.Hour
-	// maxBodyBytes is more than any crawl sends.
-	maxBodyBytes = 256 << 10
 )
 
 // inLink escapes what would end a URL in a Link header.
@@ -189,8 +188,8 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 		at = cdx.StartOf(l.stamp)
 	}
 	if r.Method == http.MethodPost {
-		body, err := r.reply.receive(r.Body, maxBodyBytes)
-		if err != nil || len(body) > maxBodyBytes {
+		body, err := r.reply.receive(r.Body, post.MaxKeyedBytes)
+		if err != nil || len(body) > post.MaxKeyedBytes {
 			return errNotArchived
 		}
 		r.account.owed.Add(int64(len(body)) * 20 * int64(byteCost))

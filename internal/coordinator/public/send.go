@@ -88,14 +88,14 @@ func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
 	} else {
 		response, err = warc.Block(own)
 	}
-	if err != nil {
+	if errors.Is(err, warc.ErrSegment) { // An earlier release has indexed it.
+		return fetch.Saved{}, errNotArchived
+	} else if err != nil {
 		return fetch.Saved{}, err
+	} else if c.IsImported() {
+		return fetch.OpenSaved(response, &fetch.Foreign{Bytes: c.Bytes, Cut: c.Truncated != ""})
 	}
-	saved, err := fetch.OpenSaved(response)
-	if c.IsImported() && saved.Decoded && saved.Status != http.StatusPartialContent { // Some programs decode a body, and keep its head.
-		saved.Header.Del("Content-Encoding")
-	}
-	return saved, err
+	return fetch.OpenSaved(response, nil)
 }
 
 // fragmentOf returns that of a Location, with its mark.

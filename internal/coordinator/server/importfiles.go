@@ -63,6 +63,8 @@ func (s *Server) listImportFiles(ctx context.Context, caller Caller, in *importF
 			shown.State = "waiting"
 		case slices.Contains(state.Open, f):
 			shown.State = "indexing"
+		case f.Known:
+			shown.State = "known"
 		case f.Pieces == nil:
 			shown.State = "missing"
 		case f.Problem != "":

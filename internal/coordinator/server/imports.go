@@ -134,6 +134,11 @@ func (s *Server) importList(ctx context.Context, caller Caller, in *createImport
 	if err := hidePassword(&spec); err != nil {
 		return api.Crawl{}, err
 	}
+	if s.cfg.Ledger.CrawlOfKey(caller.Tenant, in.key(caller)) == "" {
+		if same, err := s.followEarlier(ctx, caller, &spec); err != nil || same.ID != "" {
+			return same, err
+		}
+	}
 	return s.CreateCrawl(ctx, caller, spec, in.key(caller))
 }
 
@@ -261,5 +266,5 @@ func importProgress(state *wire.Import) *api.ImportProgress {
 	if state == nil {
 		return nil
 	}
-	return &api.ImportProgress{Total: state.Files, Done: state.Taken - int64(len(state.Open)), Bytes: state.Bytes, DoneBytes: state.DoneBytes, Problem: state.Problem}
+	return &api.ImportProgress{Total: state.Files, Done: state.Taken - int64(len(state.Open)), Known: state.Known, Bytes: state.Bytes, DoneBytes: state.DoneBytes, Problem: state.Problem}
 }

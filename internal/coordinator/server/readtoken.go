@@ -56,7 +56,7 @@ func (s *Server) readersNames(id string) export.Namer {
 	}
 }
 
-func rangeOf(e *index.Entry) string { return fmt.Sprintf("bytes=%d-%d", e.Offset, e.End()-1) }
+func rangeOf(e *index.Entry) string { return fmt.Sprintf("bytes=%d-%d", e.Offset, e.Offset+e.Length-1) }
 
 // filename names the records in all other lookups. Of a crawl that has been deleted, a name likewise opens only its own record.
 func (s *Server) filename(id string, e *index.Entry) string {

@@ -29,6 +29,7 @@ const (
 type field struct {
 	name, value string
 	within      string // the outermost key above it, if it lies in a second object
+	isNumber    bool
 }
 
 func mediaType(contentType string) string {
@@ -91,7 +92,7 @@ func jsonFields(text string) (fields []field, ok bool) {
 	}
 	var walk func(name, within string)
 	walk = func(name, within string) {
-		value := "null"
+		value, isNumber := "null", false
 		switch token := next().(type) {
 		case json.Delim:
 			for d.More() {
@@ -108,12 +109,12 @@ func jsonFields(text string) (fields []field, ok bool) {
 		case bool:
 			value = strconv.FormatBool(token)
 		case json.Number:
-			value = token.String()
+			value, isNumber = token.String(), true
 			if n, _ := token.Float64(); n == math.Trunc(n) && math.Abs(n) < 1<<53 {
 				value = strconv.FormatInt(int64(n), 10)
 			}
 		}
-		fields = append(fields, field{name, value, within})
+		fields = append(fields, field{name, value, within, isNumber})
 	}
 	walk("", "")
 	return fields, true

@@ -5,6 +5,7 @@ package post
 
 import (
 	"encoding/base64"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -15,10 +16,41 @@ import (
 // maxQueryLength is where pywb cuts a query, in characters.
 const maxQueryLength = 4096
 
+// MaxKeyedBytes of a body that another program has saved, or that a reader sends, make its query.
+const MaxKeyedBytes = 256 << 10
+
+// typeForPywb goes by the start of a type, as pywb does.
+func typeForPywb(contentType string) string {
+	for _, kind := range []string{typeForm, typeJSON, typeText} {
+		if strings.HasPrefix(contentType, kind) {
+			return kind
+		}
+	}
+	if strings.HasPrefix(contentType, "multipart/") {
+		return typeMultipart
+	}
+	return mediaType(contentType)
+}
+
+// asInPython writes a number of JSON as Python does, but a whole one without a point.
+func asInPython(number string) string {
+	n, err := strconv.ParseFloat(number, 64)
+	switch {
+	case err != nil, !strings.ContainsAny(number, ".eE"):
+		return number
+	case n == math.Trunc(n):
+		return strconv.FormatFloat(n, 'f', 0, 64)
+	case math.Abs(n) < 1e-4:
+		return strconv.FormatFloat(n, 'e', -1, 64)
+	}
+	return strconv.FormatFloat(n, 'f', -1, 64)
+}
+
 // Query returns a body as pywb puts it into a key.
 func Query(contentType, body string) string {
-	query := encode(contentType, body, url.QueryEscape, func(f field) bool { return f.name == "" })
-	if mediaType(contentType) == typeForm && utf8.ValidString(body) {
+	kind := typeForPywb(contentType)
+	query := encode(kind, contentType, body, url.QueryEscape, asInPython, func(f field) bool { return f.name == "" })
+	if kind == typeForm && utf8.ValidString(body) {
 		query = unescape(body)
 	}
 	length := 0
@@ -34,14 +66,14 @@ func Query(contentType, body string) string {
 func ViewerQuery(contentType, body string) string {
 	asBrowsers := strings.NewReplacer("~", "%7E", "%2A", "*")
 	escape := func(text string) string { return asBrowsers.Replace(url.QueryEscape(text)) }
-	return encode(contentType, body, escape, func(f field) bool { return f.value == "" })
+	return encode(mediaType(contentType), contentType, body, escape, strings.Clone, func(f field) bool { return f.value == "" })
 }
 
 // encode leaves out the fields of JSON that ignored accepts.
-func encode(contentType, body string, escape func(string) string, ignored func(field) bool) string {
+func encode(kind, contentType, body string, escape, number func(string) string, ignored func(field) bool) string {
 	var fields []field
 	var ok bool
-	switch kind := mediaType(contentType); {
+	switch {
 	case kind == typeForm && utf8.ValidString(body), body == "":
 		return body
 	case kind == typeMultipart:
@@ -55,6 +87,9 @@ func encode(contentType, body string, escape func(string) string, ignored func(f
 	}
 	var query strings.Builder
 	for i := 0; i < len(fields) && query.Len() < 3*MaxBodyBytes; i++ { // A long key above a long list would be repeated without bound.
+		if fields[i].isNumber {
+			fields[i].value = number(fields[i].value)
+		}
 		query.WriteString("&" + escape(fields[i].name) + "=" + escape(fields[i].value))
 	}
 	return strings.TrimPrefix(query.String(), "&")

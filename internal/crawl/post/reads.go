@@ -159,7 +159,7 @@ func withJSON(fields []field) []field {
 		if strings.HasPrefix(f.value, "{") {
 			inner, _ := jsonFields(f.value)
 			for _, member := range inner {
-				fields = append(fields, field{member.name, member.value, f.name})
+				fields = append(fields, field{name: member.name, value: member.value, within: f.name})
 			}
 		}
 	}

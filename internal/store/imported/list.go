@@ -75,3 +75,18 @@ func (l *List) Save(ctx context.Context, name string) (*wire.Ref, error) {
 	l.Written += 2 * ref.GetLength()
 	return ref, err
 }
+
+// EachStored calls see with each of an import's files that is stored, and whether its indexing has ended.
+func EachStored(ctx context.Context, s store.Store, state *wire.Import, see func(file *wire.ImportFile, done bool)) error {
+	list, err := ReadList(ctx, s, state)
+	for n := int64(0); err == nil && n*PageFiles < state.GetTaken(); n++ {
+		var files []*wire.ImportFile
+		files, err = list.Page(ctx, n)
+		for _, file := range files {
+			if file.Pieces != nil {
+				see(file, !slices.Contains(state.Open, file))
+			}
+		}
+	}
+	return err
+}

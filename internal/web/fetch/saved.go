@@ -7,9 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
-	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -25,10 +23,13 @@ func ParseSaved(wire []byte, limit int) (status int, header http.Header, content
 		return 0, nil, nil
 	}
 	body := wire[len(x.head):]
-	if x.framing, _ = x.chooseFraming(); x.framing.chunked && !beginsChunk(body) {
+	if x.framing, _ = x.chooseFraming(); x.framing.chunked && !isChunked(body, int64(len(body)), true) {
 		x.framing = exactly(untilClose)
 	}
 	content, _ = x.Content(limit)
+	if len(content) < min(len(body), limit) && !x.framing.chunked && isDecoded(body[:min(len(body), tellingBytes)], x.codings()) {
+		content = body[:min(len(body), limit)]
+	}
 	return x.Status, x.fields(), bytes.Clone(content) // The buffer may be far larger.
 }
 
@@ -37,12 +38,18 @@ type Saved struct {
 	Status  int
 	Header  http.Header // the well-formed fields, with any transfer coding but chunked as a Content-Encoding
 	Chunked bool
-	Decoded bool      // the payload plainly lacks the Content-Encoding that the header names
 	Payload io.Reader // without chunk framing
 }
 
-// OpenSaved is ParseSaved for a response of any size, whose codings are to stay.
-func OpenSaved(wire io.Reader) (Saved, error) {
+// A Foreign is what the index says of the body of a response that another program has saved.
+type Foreign struct {
+	Bytes int64
+	Cut   bool
+}
+
+// OpenSaved is ParseSaved for a response of any size, whose codings are to stay. Foreign is nil for one that
+// was saved as it came. Other programs may have undone a coding, and kept the field that names it, which is then left out.
+func OpenSaved(wire io.Reader, foreign *Foreign) (Saved, error) {
 	var head []byte
 	rest := bufio.NewReader(wire)
 	for searched := 0; headSize(head, max(searched-2, 0)) == 0; {
@@ -58,17 +65,30 @@ func OpenSaved(wire io.Reader) (Saved, error) {
 		return Saved{}, ErrNoResponse
 	}
 	framing, _ := x.chooseFraming()
-	start, err := rest.Peek(tellingBytes)
-	if err != nil && err != io.EOF {
-		return Saved{}, err
+	codings := x.codings()
+	if foreign != nil && (framing.chunked || len(codings) > 0) {
+		rest = bufio.NewReaderSize(rest, int(min(foreign.Bytes, tellingBytes)))
+		start, err := rest.Peek(min(rest.Size(), tellingBytes))
+		if err != nil && err != io.EOF {
+			return Saved{}, err
+		}
+		if framing.chunked = framing.chunked && isChunked(start, foreign.Bytes, foreign.Cut); framing.chunked {
+			start, _ = io.ReadAll(&dechunker{framing: framing, wire: bytes.NewReader(start)}) // It is in memory.
+		}
+		if x.Status != http.StatusPartialContent && isDecoded(start, codings) {
+			codings = nil
+		}
+	} else if first := framing; framing.chunked { // A site may only say that it sends chunks.
+		start, _ := rest.Peek(provingBytes) // The next read meets the error again.
+		first.next(start)
+		framing.chunked = first.state != broken
 	}
-	framing.chunked = framing.chunked && beginsChunk(start)
-	saved := Saved{x.Status, x.fields(), framing.chunked, !framing.chunked && isDecoded(start, x.codings()), rest}
+	saved := Saved{x.Status, x.fields(), framing.chunked, rest}
 	if framing.chunked {
 		saved.Payload = &dechunker{framing: framing, wire: rest}
 	}
-	if saved.Header.Del("Content-Encoding"); len(x.codings()) > 0 {
-		saved.Header.Set("Content-Encoding", strings.Join(x.codings(), ", "))
+	if saved.Header.Del("Content-Encoding"); len(codings) > 0 {
+		saved.Header.Set("Content-Encoding", strings.Join(codings, ", "))
 	}
 	return saved, nil
 }
@@ -88,24 +108,4 @@ func (x *Exchange) fields() http.Header {
 		}
 	}
 	return header
-}
-
-// tellingBytes at the start of a body show how it was saved.
-const tellingBytes = 32
-
-// isDecoded goes by gzip's magic number. Brotli has none, but does not begin like a text.
-func isDecoded(start []byte, codings []string) bool {
-	if slices.Equal(codings, []string{"gzip"}) {
-		return len(start) >= len(gzipMagic) && !bytes.HasPrefix(start, []byte(gzipMagic))
-	}
-	return len(start) == tellingBytes && !bytes.ContainsFunc(start, func(r rune) bool { return r > '~' || r < ' ' && !unicode.IsSpace(r) })
-}
-
-// beginsChunk is false where a program has saved a body without its chunks, and kept the field that announces them.
-func beginsChunk(body []byte) bool {
-	start := body[:min(len(body), tellingBytes)]
-	after := bytes.TrimLeft(start, "0123456789abcdefABCDEF")
-	digits := len(start) - len(after)
-	after = bytes.TrimLeft(after, " \t")
-	return len(start) == 0 || digits > 0 && len(after) > 0 && bytes.ContainsAny(after[:1], ";\r\n")
 }

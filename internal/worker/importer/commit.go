@@ -133,6 +133,7 @@ func (j *job) listName() string {
 
 // closeFile enters a file that is done in the list, and warns if it had a problem.
 func (j *job) closeFile(ctx context.Context, p *wire.Position, file *wire.ImportFile, code crawl.WarningCode) error {
+	file.DoneUnix = time.Now().Unix()
 	list, err := imported.ReadList(ctx, j.Store, p.Import)
 	if err == nil {
 		err = list.Set(ctx, j.listName(), file)

@@ -27,9 +27,13 @@ func (j *job) fetchAll(ctx context.Context, index func(*wire.ImportFile) error) 
 	} else if spec.Encrypted != "" {
 		return pause{errors.New("its password is encrypted with an earlier secret of the cluster"), crawl.ReasonSecret}
 	}
-	s := newSource(&spec, j.Dialer, j.UserAgent(j.Crawl))
+	s := newSource(&spec, j.Dialer, j.UserAgent(j.Crawl), j.CPU.Seat(&j.tenant.queue), j.tenant.large)
+	earlier, err := j.readHoldings(ctx, spec.Import.After)
+	if err != nil {
+		return err
+	}
 	if j.state().Files == 0 {
-		if err := j.storeList(ctx, s, spec.Import); err != nil {
+		if err := j.storeList(ctx, s, earlier); err != nil {
 			return err
 		}
 	}
@@ -43,7 +47,7 @@ func (j *job) fetchAll(ctx context.Context, index func(*wire.ImportFile) error) 
 			return err
 		}
 		for _, file := range files[state.Taken%imported.PageFiles:] {
-			if err = j.take(ctx, s, file); err == nil && file.Pieces != nil {
+			if err = j.take(ctx, s, file, earlier); err == nil && file.Pieces != nil {
 				err = index(file)
 			}
 			if err != nil {
@@ -54,8 +58,9 @@ func (j *job) fetchAll(ctx context.Context, index func(*wire.ImportFile) error) 
 	return nil
 }
 
-// storeList reads the whole list once, so that a file keeps its number although the server's pages shift.
-func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) error {
+// storeList reads the whole list once, so that a file keeps its number although the server's pages shift. It leaves out those that earlier imports have.
+func (j *job) storeList(ctx context.Context, s *source, earlier holdings) error {
+	defer s.shrink()
 	list, _ := imported.ReadList(ctx, j.Store, nil) // It has nothing to read.
 	var page []*wire.ImportFile
 	var bytes int64
@@ -63,7 +68,7 @@ func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) e
 		defer func() { page = nil }()
 		return list.SetPage(ctx, j.listName(), page[0].Number/imported.PageFiles, page)
 	}
-	var files int64
+	var files, known int64
 	for file, err := range s.files(ctx) {
 		if err == nil && len(page) == imported.PageFiles {
 			err = flush()
@@ -71,16 +76,15 @@ func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) e
 		if err != nil {
 			return err
 		}
-		if settings.Takes(file.Name) {
-			if file.Number = files; files == imported.MaxFiles {
-				return blameSource("the list has more than %d files; import it in parts", imported.MaxFiles)
-			}
+		if file.Number = files; files+known == imported.MaxFiles {
+			return blameSource("the list has more than %d files; import it in parts", imported.MaxFiles)
+		} else if earlier.of(file).whole {
+			known++
+		} else {
 			files, page, bytes = files+1, append(page, file), bytes+file.Size
 		}
 	}
-	if files == 0 && settings.Parts > 1 {
-		return nil
-	} else if files == 0 {
+	if files+known == 0 && s.settings.Parts <= 1 {
 		return blameSource("the list has no files")
 	} else if len(page) > 0 {
 		if err := flush(); err != nil {
@@ -88,25 +92,37 @@ func (j *job) storeList(ctx context.Context, s *source, settings crawl.Import) e
 		}
 	}
 	return j.commit(ctx, change{edit: func(p *wire.Position) error {
-		p.Import.Files, p.Import.Bytes = files, bytes
+		p.Import.Files, p.Import.Bytes, p.Import.Known = files, bytes, known
+		if files == 0 {
+			return nil
+		}
 		return j.saveList(ctx, p, list)
 	}})
 }
 
-// take stores the next file, or warns that it cannot be had.
-func (j *job) take(ctx context.Context, s *source, file *wire.ImportFile) error {
+// take stores the next file, or warns that it cannot be had. Only its content may show that an earlier import has it.
+func (j *job) take(ctx context.Context, s *source, file *wire.ImportFile, earlier holdings) error {
 	listedBytes := file.Size
 	problem, err := s.obtain(ctx, file, func(body io.Reader) error { return j.store(ctx, file, body) })
 	if problem != nil {
 		file.Problem = wire.ErrorText(problem)
+	} else if held := earlier.of(file); held.whole {
+		file.Pieces, file.Size, file.Known = nil, listedBytes, true
+	} else {
+		file.Cursor, file.Captures = held.cursor, held.captures
+	}
+	if err == nil && file.Pieces == nil {
 		_, err = j.clearAttempts(ctx, file)
 	}
 	if err != nil {
 		return err
 	}
-	file.Locations, file.Checksums = nil, nil
+	file.Locations = nil
 	return j.commit(ctx, change{edit: func(p *wire.Position) error {
 		state := p.Import
+		if file.Known {
+			state.Known++
+		}
 		if state.Taken, state.ArrivingBytes = state.Taken+1, 0; file.Pieces == nil {
 			return j.closeFile(ctx, p, file, crawl.WarnFileMissing)
 		}

@@ -67,7 +67,18 @@ func zipped(method uint16, warcs ...[]byte) []byte {
 	return all.Bytes()
 }
 
-const packings = 7
+// nested returns a WACZ of WACZs.
+func nested(method uint16, waczs ...[]byte) []byte {
+	var all bytes.Buffer
+	w := zip.NewWriter(&all)
+	for i, wacz := range waczs {
+		must(w.CreateHeader(&zip.FileHeader{Name: fmt.Sprint(i, ".wacz"), Method: method})).Write(wacz)
+	}
+	w.Close()
+	return all.Bytes()
+}
+
+const packings = 9
 
 func packed(how int, records [][]byte) []byte {
 	plain, half := slices.Concat(records...), len(records)/2
@@ -80,6 +91,12 @@ func packed(how int, records [][]byte) []byte {
 		func() []byte { return zipped(zip.Store, gzipped(records[:half]...), slices.Concat(records[half:]...)) },
 		func() []byte {
 			return zipped(zip.Deflate, gzipped(records[:half]...), slices.Concat(records[half:]...))
+		},
+		func() []byte {
+			return nested(zip.Store, zipped(zip.Store, gzipped(records[:half]...)), zipped(zip.Deflate, gzipped(records[half:]...)))
+		},
+		func() []byte {
+			return nested(zip.Deflate, zipped(zip.Store, gzipped(records[:half]...)), zipped(zip.Deflate, gzipped(records[half:]...)))
 		},
 	}[how]()
 }
@@ -144,6 +161,12 @@ func TestABrokenFileKeepsWhatIsSoundAndSaysWhereItBroke(t *testing.T) {
 		{slices.Concat(one, flipped(two, 0), three), "1", second + "gzip: invalid header"},
 		{slices.Concat(one, gzipped(bytes.Replace(page(2), []byte("hello"), []byte("hello there"), 1)), three), "13", second + "a record does not have the length"},
 		{slices.Concat(one, gzipped(record("response", "http://a.test/2", "", "no HTTP")), three), "13", second + "a capture lacks"},
+		{slices.Concat(page(1), bytes.Replace(page(2), []byte("hello"), []byte("hello!"), 1), page(3)), "13", "a record does not have the length"},
+		{slices.Concat(page(1), bytes.Replace(page(2), []byte("\r\n\r\nhello"), nil, 1), page(3)), "13", "a record does not have the length"},
+		{gzipped(page(1), record("response", "http://a.test/2", "WARC-Segment-Number: 1\r\n", "HTTP/1.1 200 OK\r\n\r\nhel"), page(3)), "13", "segments"},
+		{gzipped(page(1), record("response", "", "", "HTTP/1.1 200 OK\r\n\r\n"), page(3)), "13", "a capture lacks"},
+		{nested(zip.Store, []byte("no ZIP"), zipped(zip.Store, two)), "2", "of 0.wacz"},
+		{nested(zip.Store, nested(zip.Store, zipped(zip.Store, one)), zipped(zip.Store, two)), "2", "too deep"},
 		{[]byte("Dear reader"), "", "at byte 0: no WARC record"},
 		{zipped(zip.Store, one[:40], two), "2", "of archive/0.warc.gz"},
 		{zipped(zip.Store, one)[:150], "", "no whole WACZ"},
@@ -168,6 +191,29 @@ func TestAPostIsPairedWithItsResponseInEitherOrder(t *testing.T) {
 		response("WARC-Record-ID: 3\r\n"), post("WARC-Record-ID: 4\r\nWARC-Concurrent-To: 3\r\n", "q=2")), cursor{})
 	if want := []string{"http://a.test/", "http://a.test/?__wb_method=POST&q=1", "http://a.test/?__wb_method=POST&q=2"}; !slices.Equal(urlsOf(entries), want) || entries[0].IsRevisit() {
 		t.Errorf("got %v, of which the first is %+v", urlsOf(entries), entries[0])
+	}
+}
+
+func TestAPostIsPairedHoweverTheStandardLetsItsRecordsLie(t *testing.T) {
+	large := `{"n":1,"text":"` + strings.Repeat("x", 100_000) + `"}`
+	post := func(fields, body string) []byte {
+		return record("request", "http://a.test/", "WARC-Record-ID: <q>\r\n"+fields, "POST / HTTP/1.1\r\nContent-Type: application/json\r\n\r\n"+body)
+	}
+	response := record("response", "http://a.test/", "WARC-Record-ID: <r>\r\n", "HTTP/1.1 200 OK\r\n\r\n")
+	other := record("response", "http://a.test/other", "WARC-Record-ID: <o>\r\n", "HTTP/1.1 200 OK\r\n\r\n")
+	note, request := record("metadata", "http://a.test/", "WARC-Record-ID: <m>\r\nWARC-Concurrent-To: <r>\r\n", ""), post("WARC-Concurrent-To: <r>\r\n", `{"n":1}`)
+	for name, records := range map[string][][]byte{
+		"apart":       {response, note, request},
+		"interleaved": {response, other, request},
+		"twice":       {response, post("WARC-Concurrent-To: <m>\r\nWARC-Concurrent-To: <r>\r\n", `{"n":1}`)},
+		"folded":      {bytes.Replace(response, []byte("URI: "), []byte("URI:\r\n "), 1), post("WARC-Concurrent-To:\r\n\t<r>\r\n", `{"n":1}`)},
+		"large":       {response, post("WARC-Concurrent-To: <r>\r\n", large)},
+	} {
+		entries, _, problems := readFile(t, gzipped(records...), cursor{})
+		again := index.Decode(string(must(index.ScanImported(bytes.NewReader(gzipped(records...))))))
+		if len(entries) == 0 || !strings.HasPrefix(entries[0].Query, "n=1") || again.Query != entries[0].Query || problems != nil {
+			t.Errorf("%s: got %.80q with %q, and %.80q from a scan", name, urlsOf(entries), problems, again.Query)
+		}
 	}
 }
 

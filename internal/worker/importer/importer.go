@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -41,6 +42,7 @@ const (
 // Config is what a worker has for its imports.
 type Config struct {
 	Store       store.Store
+	Archives    func(crawl string) archive.Source
 	Dialer      *fetch.Dialer
 	UserAgent   func(crawl string) string
 	CPU         *bulkhead.Scheduler
@@ -52,6 +54,7 @@ type Config struct {
 type Importer struct {
 	Config
 	lanes   *semaphore.Weighted // taken in turn, for one step each
+	waiting atomic.Int64        // for one of those
 	tenants sync.Map            // of *tenant, by name
 }
 
@@ -59,6 +62,7 @@ type Importer struct {
 type tenant struct {
 	queue bulkhead.Queue
 	files *semaphore.Weighted
+	large *semaphore.Weighted // for the list that is being read
 }
 
 // New returns an Importer that holds nothing.
@@ -89,7 +93,7 @@ type pause struct {
 // Hold works on an import until it ends or wanted does, and then lets go of it for as long as the lease lasts.
 func (i *Importer) Hold(lease, wanted context.Context, shipper *ship.Shipper, a *wire.Assignment) {
 	name := a.Owner.GetTenant()
-	t, _ := i.tenants.LoadOrStore(name, &tenant{queue: bulkhead.Queue{Tenant: name}, files: semaphore.NewWeighted(openFiles)})
+	t, _ := i.tenants.LoadOrStore(name, &tenant{queue: bulkhead.Queue{Tenant: name}, files: semaphore.NewWeighted(openFiles), large: semaphore.NewWeighted(1)})
 	j := &job{Importer: i, Assignment: a, tenant: t.(*tenant), shipper: shipper, committing: semaphore.NewWeighted(1)}
 	j.head.Store(a.Head)
 	last := j.newCommit(wire.Ending_RELEASE, "")

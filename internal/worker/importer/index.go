@@ -4,13 +4,11 @@ package importer
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,8 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/imported"
 	"github.com/harborlight/fairshare/internal/store/pack"
-	"github.com/harborlight/fairshare/internal/web/fetch"
-	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/ship"
@@ -29,8 +26,9 @@ import (
 // A step is committed once it has so many bytes of records, about so many of entries, or so many stretches.
 const stepBytes, stepEntryBytes, stepStretches = 64 << 20, 1 << 20, 256
 
-// turnBytes may be read, unpacked and written in one turn at a lane. A step alone is no bound, since a file need have no captures.
-const turnBytes = 4 * stepBytes
+// An indexer gives up its lane after turnBytes have been read, unpacked and written, or after turnTime if another waits.
+// A step alone is no bound, since a file need have no captures, and a small record can take long.
+const turnBytes, turnTime = 4 * stepBytes, time.Second
 
 // A step is records that end with a capture, as a run of an archive's spans must.
 type step struct {
@@ -57,14 +55,18 @@ type indexer struct {
 	fail     context.CancelCauseFunc // for the store's errors, which must not pass for the file's
 	seat     *bulkhead.Seat
 	inLane   bool
-	worked   int // bytes, since it took the lane
+	entered  time.Time // the lane
+	worked   int       // bytes since then
+	foreign  *index.Foreign
+	titles   pagetext.Titles
 	file     *wire.ImportFile
 	original *imported.File
 	copies   *imported.Writer
 	buffer   *bufio.Writer // before copies
 
-	step step
-	tail step // the records since the last capture
+	step    step
+	tail    step // the records since the last capture
+	overdue int  // captures that the step has taken since it was full
 }
 
 func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
@@ -87,34 +89,32 @@ func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
 
 	at := file.Cursor
 	r := reader{
-		file: io.NewSectionReader(x, 0, file.Size), copies: x.buffer, foreign: index.Foreign{Title: titleFinder()},
+		file: io.NewSectionReader(x, 0, file.Size), copies: x.buffer, foreign: index.Foreign{Title: x.titleOf},
 		found: x.found, broken: x.broken, pace: x.pace, at: cursor{at.GetPart(), at.GetOffset(), at.GetRecords(), at.GetUnpacked()},
 	}
+	x.foreign = &r.foreign
 	if err := r.read(); err != nil || ctx.Err() != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	if x.file.Cursor = nil; x.file.Captures == 0 {
-		x.file.Problem = cmp.Or(x.file.Problem, "it has no capture of an http or https URL")
+	if n := len(x.step.entries); n > 0 {
+		x.step.entries[n-1].Trailing = x.tail.bytes
+		x.step.add(x.tail.stretches...)
+	} else if x.tail.bytes == 0 && x.file.Captures == 0 { // A file with other records, such as only logs, is sound.
+		x.file.Problem = cmp.Or(x.file.Problem, "it has no WARC record")
 	}
+	x.file.Cursor = nil
 	return x.commitStep(true)
 }
 
-func titleFinder() func(url string, response []byte) string {
-	const searchedBytes = 256 << 10
-	var finder links.Finder
-	return func(url string, response []byte) string {
-		_, header, content := fetch.ParseSaved(response, searchedBytes)
-		if end := bytes.Index(content, []byte("</title>")); end >= 0 { // A charset may be named a little later.
-			content = content[:min(len(content), end+1<<10)]
-			content = content[:bytes.LastIndexByte(content, '>')+1]
-		}
-		return strings.Clone(finder.Find(links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: content}, func([]byte, crawl.Hop) {}).Title)
-	}
+// titleOf ends the turn if that is due, since a page of a few bytes can unpack to many.
+func (x *indexer) titleOf(url string, response []byte) string {
+	_ = x.pace(0) // The next read meets the error again.
+	return x.titles.Of(url, response)
 }
 
 // pace counts work, and waits for a lane and a turn, unless the indexer has them.
 func (x *indexer) pace(bytes int) error {
-	if x.worked += bytes; x.worked > turnBytes {
+	if x.worked += bytes; x.worked > turnBytes || x.inLane && time.Since(x.entered) > turnTime && x.waiting.Load() > 0 {
 		x.seat.Leave()
 		if err := x.copies.Flush(); err != nil {
 			x.fail(err)
@@ -122,7 +122,10 @@ func (x *indexer) pace(bytes int) error {
 		x.rest()
 	}
 	if !x.inLane {
+		x.waiting.Add(1)
 		x.inLane = x.lanes.Acquire(x.ctx, 1) == nil
+		x.waiting.Add(-1)
+		x.entered = time.Now()
 	}
 	x.seat.Take()
 	x.seat.Yield()
@@ -167,7 +170,7 @@ func (x *indexer) broken(problem string) error {
 	return context.Cause(x.ctx)
 }
 
-// found ends a step only at the capture after its last, since a request in between may change that one's entry.
+// found ends a step only at the capture after its last, and if it can where no later request will change one of its entries.
 func (x *indexer) found(record stretch, e *index.Entry, next cursor) error {
 	if e == nil {
 		if len(x.tail.stretches) > stepStretches { // They stay in the file.
@@ -177,9 +180,11 @@ func (x *indexer) found(record stretch, e *index.Entry, next cursor) error {
 		return nil
 	}
 	if s := &x.step; s.bytes >= stepBytes || s.entryBytes >= stepEntryBytes || len(s.stretches) >= stepStretches {
-		if err := x.commitStep(false); err != nil {
-			x.fail(err)
-			return err
+		if x.overdue++; x.foreign.IsSettled() || x.overdue > index.PairedWithin {
+			if err := x.commitStep(false); err != nil {
+				x.fail(err)
+				return err
+			}
 		}
 	}
 	e.Offset, e.Length, e.Token = x.tail.bytes, record.to-record.from, x.Head.Token
@@ -219,7 +224,7 @@ func (x *indexer) commitStep(last bool) error {
 		end.Continued, end.LooseEntries = false, e.Append(end.LooseEntries)
 	}
 	captures, file := int64(len(x.step.entries)), proto.CloneOf(x.file)
-	x.step = step{}
+	x.step, x.overdue = step{}, 0
 	x.rest()
 	return x.commit(x.ctx, change{spans: spans, edit: func(p *wire.Position) error {
 		p.Saved, p.Discovered, p.Import.StoredBytes = p.Saved+captures, p.Discovered+captures, p.Import.StoredBytes+copied

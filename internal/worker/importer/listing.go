@@ -3,6 +3,7 @@ package importer
 // This file reads a WASAPI list whose pages may shift, and whose locations may expire.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -23,7 +24,7 @@ import (
 const maxReadings, maxProbes = 4, 8
 
 // An identity tells a listed file from the others.
-type identity [sha256.Size]byte
+type identity [16]byte
 
 func identityOf(file *wire.ImportFile) identity {
 	text := fmt.Appendln(nil, file.Name, file.Checksums)
@@ -34,33 +35,16 @@ func identityOf(file *wire.ImportFile) identity {
 			text = fmt.Appendln(text, path)
 		}
 	}
-	return sha256.Sum256(text)
-}
-
-// entries yields each file of the page at url, and whether it is derived from others, as an index is.
-func (p page) entries(url string) iter.Seq2[*wire.ImportFile, bool] {
-	return func(yield func(*wire.ImportFile, bool) bool) {
-		for _, listed := range p.Files {
-			file := &wire.ImportFile{Name: wire.ErrorText(errors.New(listed.Filename)), Size: min(max(listed.Size, 0), imported.MaxFileBytes+1)}
-			file.Checksums = checksumsOf(string(listed.Checksums) + string(listed.Checksum))
-			for _, location := range listed.Locations {
-				if location, err := weburl.Resolve(url, location); err == nil && len(location) <= 2*crawl.MaxURLBytes && len(file.Locations) < maxLocations {
-					file.Locations = append(file.Locations, location)
-				}
-			}
-			if !yield(file, slices.Contains([]string{"cdx", "cdxj", "wat", "wet", "wane", "lga"}, strings.ToLower(listed.Filetype))) {
-				return
-			}
-		}
-	}
+	sum := sha256.Sum256(text)
+	return identity(sum[:])
 }
 
 // walk reads the list's pages for as long as visit returns true.
 func (s *source) walk(ctx context.Context, visit func(url string, p page) bool) error {
 	seen := map[[sha256.Size]byte]bool{}
-	for url := s.list; ; {
+	for url, urlBytes := s.list, 0; ; urlBytes += len(url) {
 		key := sha256.Sum256([]byte(url))
-		if seen[key] || len(seen) == imported.MaxFiles || len(s.pages) > 2*crawl.MaxListImports*imported.MaxFiles {
+		if seen[key] || len(seen) == imported.MaxFiles || urlBytes > maxPageBytes {
 			return blameSource("the list's pages do not end")
 		}
 		seen[key] = true
@@ -68,45 +52,66 @@ func (s *source) walk(ctx context.Context, visit func(url string, p page) bool) 
 		if err != nil || !visit(url, p) || p.Next == "" {
 			return err
 		}
-		if url, err = weburl.Resolve(url, p.Next); err != nil {
+		if url, err = weburl.Resolve(url, p.Next); err != nil || len(url) > maxListedURLBytes {
 			return blameSource("the list's next page has no valid URL")
 		}
 	}
 }
 
-// files yields each file once, apart from derived ones. If the list's count shows that its pages have shifted, it reads them again.
+// files yields each of this import's files once. If the list's count shows that its pages have shifted, it reads them again.
 func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
 	return func(yield func(*wire.ImportFile, error) bool) {
 		s.pages = map[identity]string{}
+		others := map[identity]struct{}{}
+		distinct := func() int { return len(s.pages) + len(others) }
 		for range maxReadings {
 			var count, entries int
-			wanted, changed, known := true, false, len(s.pages)
+			var failure error
+			wanted, changed, known := true, false, distinct()
 			err := s.walk(ctx, func(url string, p page) bool {
 				if n, err := strconv.Atoi(strings.Trim(string(p.Count), `"`)); err == nil {
 					count, changed = n, changed || count > 0 && n != count
 				}
-				for file, derived := range p.entries(url) {
+				for file, own := range s.entries(url, p) {
 					id := identityOf(file)
-					isNew := s.pages[id] == ""
-					s.pages[id], entries = url, entries+1
-					wanted = wanted && (derived || !isNew || yield(file, nil))
+					if entries++; own {
+						isNew := s.pages[id] == ""
+						s.pages[id], wanted = url, !isNew || yield(file, nil)
+					} else {
+						others[id] = struct{}{}
+					}
+					if failure = s.makeRoom(ctx, distinct()); failure != nil || !wanted {
+						return false
+					}
 				}
-				return wanted
+				return true
 			})
-			if err != nil {
+			if err = cmp.Or(err, failure); err != nil && wanted {
 				yield(nil, err)
 			}
-			settled := len(s.pages) == known && entries >= count // A list may name a file twice.
-			if err != nil || !wanted || settled || !changed && len(s.pages) >= count {
+			settled := distinct() == known && entries >= count // A list may name a file twice.
+			if err != nil || !wanted || settled || !changed && distinct() >= count {
 				return
 			}
 		}
-		yield(nil, blameSource("the list keeps changing, or its count is more than the %d files that it gives", len(s.pages)))
+		yield(nil, blameSource("the list keeps changing, or its count is more than the %d files that it gives", distinct()))
 	}
+}
+
+// makeRoom is called as a list's entries grow to some number.
+func (s *source) makeRoom(ctx context.Context, entries int) error {
+	switch {
+	case len(s.pages) > 2*imported.MaxFiles, entries > 2*crawl.MaxListImports*imported.MaxFiles:
+		return blameSource("the list has too many files; import it in parts, or filter it")
+	case entries > usualEntries:
+		return s.grow(ctx)
+	}
+	return ctx.Err()
 }
 
 // refresh reads the page that lists a file again, and all pages if the file is not where it was.
 func (s *source) refresh(ctx context.Context, id identity) error {
+	defer s.shrink()
 	reread := func() error {
 		url, listed := s.pages[id]
 		if !listed {
@@ -114,8 +119,11 @@ func (s *source) refresh(ctx context.Context, id identity) error {
 		}
 		p, err := s.page(ctx, url)
 		s.fresh = map[identity][]string{}
-		for file := range p.entries(url) {
-			s.fresh[identityOf(file)] = file.Locations
+		room := usualPageBytes
+		for file, own := range s.entries(url, p) {
+			if listed := identityOf(file); own && (listed == id || len(s.fresh) > 0 && room > 0) { // Files are taken in order.
+				s.fresh[listed], room = file.Locations, room-100-len(strings.Join(file.Locations, ""))
+			}
 		}
 		return err
 	}
@@ -164,9 +172,10 @@ func (s *source) obtain(ctx context.Context, file *wire.ImportFile, use func(io.
 
 // servesOthers reports whether an origin answers for some other file of the list.
 func (s *source) servesOthers(ctx context.Context, origin string, but identity) (serves bool) {
+	defer s.shrink()
 	probes := 0
 	err := s.walk(ctx, func(url string, p page) bool {
-		for file := range p.entries(url) {
+		for file := range s.entries(url, p) {
 			i := slices.IndexFunc(file.Locations, func(location string) bool { return weburl.Origin(location) == origin })
 			if i >= 0 && identityOf(file) != but && !serves && probes < maxProbes {
 				probes, serves = probes+1, s.getWithin(ctx, 1, file.Locations[i], func(io.Reader) error { return nil }) == nil

@@ -3,15 +3,11 @@ package importer
 // This file finds the records in a file. It never looks for where one might begin, since a page could forge that.
 
 import (
-	"archive/zip"
 	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"path"
-	"slices"
-	"strings"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -21,9 +17,7 @@ import (
 const (
 	// A file may unpack to so many times its size, and freeBytes more.
 	maxRatio, freeBytes = 100, 64 << 20
-	// maxDirectoryBytes bounds that of a WACZ, which is read into memory.
-	maxDirectoryBytes = 2 << 20
-	bufferBytes       = 256 << 10
+	bufferBytes         = 256 << 10
 )
 
 var errBomb = fmt.Errorf("the file unpacks to more than %d times its size", maxRatio)
@@ -62,7 +56,7 @@ func (r *reader) read() error {
 	if _, err := r.file.ReadAt(magic[:], 0); err != nil || string(magic[:]) != "PK" {
 		return r.report(r.readStored(r.file))
 	}
-	parts, err := warcsIn(r.file)
+	parts, err := r.listParts()
 	if err != nil {
 		return r.broken("it is no whole WACZ: " + err.Error())
 	}
@@ -98,45 +92,6 @@ func (r *reader) spend(bytes int) error {
 	return r.pace(bytes)
 }
 
-// warcsIn goes by a WACZ's files, and not by its index, which may be wrong about them.
-func warcsIn(file *io.SectionReader) ([]*zip.File, error) {
-	bounded := &boundedReader{file, maxDirectoryBytes}
-	archive, err := zip.NewReader(bounded, file.Size())
-	if archive == nil {
-		return nil, err
-	}
-	bounded.left = 2*file.Size() + maxDirectoryBytes // Its files may overlap.
-	parts := slices.DeleteFunc(archive.File, func(f *zip.File) bool {
-		name := strings.TrimSuffix(strings.ToLower(f.Name), ".gz")
-		isLitter := slices.Contains([]string{".ds_store", "thumbs.db", "desktop.ini"}, path.Base(name)) || strings.HasPrefix(path.Base(name), "._")
-		return !strings.HasSuffix(name, ".warc") && !strings.HasPrefix(name, "archive/") || f.UncompressedSize64 == 0 || isLitter
-	})
-	if len(parts) == 0 {
-		return nil, errors.New("it holds no WARC file")
-	}
-	return parts, nil
-}
-
-func (r *reader) readPart(part *zip.File) error {
-	r.within = part.Name
-	if err := r.spend(int(min(part.CompressedSize64, uint64(r.file.Size())))); err != nil {
-		return err
-	}
-	if part.Method == zip.Store {
-		offset, err := part.DataOffset()
-		if err != nil || part.CompressedSize64 > uint64(r.file.Size()) {
-			return cmp.Or(err, zip.ErrFormat)
-		}
-		return r.readStored(io.NewSectionReader(r.file, offset, int64(part.CompressedSize64)))
-	}
-	content, err := part.Open()
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	return r.copyRecords(&counter{Reader: content, count: r.spend}, false)
-}
-
 // readStored reads a WARC that lies in the file as it is.
 func (r *reader) readStored(warc *io.SectionReader) error {
 	_, base, _ := warc.Outer()
@@ -154,7 +109,7 @@ func (r *reader) readStored(warc *io.SectionReader) error {
 		text.Reset(&counter{Reader: &r.member, count: r.spend})
 		start := r.at
 		e, err := r.foreign.Read(text, io.Discard)
-		if (err == nil || err == index.ErrUnusable) && index.BeginsRecord(text) || err == index.ErrCutShort && start.offset == 0 {
+		if (err == nil || index.IsUnusable(err)) && index.BeginsRecord(text) || err == index.ErrCutShort && start.offset == 0 {
 			r.at = start // It was not compressed record by record.
 			return r.copyRecords(rest(), true)
 		}
@@ -189,13 +144,14 @@ func (r *reader) copyRecords(warc io.Reader, seekable bool) error {
 	}
 	text := bufio.NewReader(unpacked)
 	for r.at.records = 0; r.at.records < start.records; r.at.records++ {
-		if _, err := r.foreign.Read(text, io.Discard); err != nil && err != index.ErrUnusable {
+		if _, err := r.foreign.Read(text, io.Discard); err != nil && !index.IsUnusable(err) {
 			return err
 		}
 	}
 	for {
 		copied, e, err := r.copyRecord(text)
-		if err == index.ErrUnusable {
+		unusable := index.IsUnusable(err)
+		if unusable {
 			err = r.report(err)
 		}
 		if err != nil {
@@ -205,7 +161,9 @@ func (r *reader) copyRecords(warc io.Reader, seekable bool) error {
 			r.at.offset, r.at.records = start.offset+unpacked.n-int64(text.Buffered()), 0
 			start.unpacked = r.at.unpacked
 		}
-		if err := r.found(copied, e, cursor{r.at.part, r.at.offset, r.at.records, start.unpacked}); err != nil {
+		if unusable {
+			continue
+		} else if err := r.found(copied, e, cursor{r.at.part, r.at.offset, r.at.records, start.unpacked}); err != nil {
 			return err
 		}
 	}
@@ -221,7 +179,7 @@ func (r *reader) copyRecord(text *bufio.Reader) (stretch, *index.Entry, error) {
 		return r.copies.Write(p)
 	}))
 	e, err := r.foreign.Read(text, r.packer)
-	if err == nil || err == index.ErrUnusable {
+	if err == nil || index.IsUnusable(err) {
 		err = cmp.Or(r.packer.Close(), err)
 	}
 	return stretch{true, from, r.copied}, e, err
@@ -260,16 +218,4 @@ func (c *counter) Read(p []byte) (n int, _ error) {
 		c.err = cmp.Or(c.count(n), c.err)
 	}
 	return n, c.err
-}
-
-type boundedReader struct {
-	io.ReaderAt
-	left int64
-}
-
-func (b *boundedReader) ReadAt(p []byte, offset int64) (int, error) {
-	if b.left -= int64(len(p)); b.left < 0 {
-		return 0, errors.New("it holds too many files")
-	}
-	return b.ReaderAt.ReadAt(p, offset)
 }

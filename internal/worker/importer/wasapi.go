@@ -3,14 +3,12 @@ package importer
 // This file is a client of WASAPI's data transfer API.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
@@ -21,17 +19,19 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 )
 
 const (
-	maxPageBytes, maxPageFiles = 16 << 20, 20_000
-	maxLocations               = 3
+	maxLocations = 3
 	// A request is tried again after pauses that double: for a minute if the server is in trouble, and less often if it sends a wrong file.
 	troubleTries, wrongTries = 7, 3
 	firstPause, longestPause = time.Second, 10 * time.Minute
@@ -63,12 +63,18 @@ type source struct {
 	transport       http.RoundTripper
 	notBefore       time.Time
 
-	pages map[identity]string   // the URL of the page on which each file was last seen
+	settings crawl.Import
+	seat     *bulkhead.Seat
+	large    *semaphore.Weighted // its tenant's: see grow
+	isLarge  bool
+
+	pages map[identity]string   // the URL of the page on which each of this part's files was last seen
 	fresh map[identity][]string // the locations on the page that was last read again
 }
 
-func newSource(spec *crawl.Spec, dialer *fetch.Dialer, userAgent string) *source {
+func newSource(spec *crawl.Spec, dialer *fetch.Dialer, userAgent string, seat *bulkhead.Seat, large *semaphore.Weighted) *source {
 	return &source{
+		settings: spec.Import, seat: seat, large: large,
 		list: spec.Seeds[0], userAgent: userAgent, headers: spec.Headers.At(weburl.Host(spec.Seeds[0])), delay: spec.Politeness.Delay(),
 		transport: strict.Transport(&http.Transport{
 			Proxy: dialer.Proxy, DialContext: dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,
@@ -140,38 +146,6 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 		err = sourceError{fmt.Errorf("it broke off after %d bytes: %w", body.n, body.err), troubleTries}
 	}
 	return 0, err
-}
-
-// A page has only the fields that we need, since servers differ in the types of the others.
-type page struct {
-	Next  string
-	Count json.RawMessage
-	Files []struct {
-		Filename  string
-		Filetype  string
-		Size      int64
-		Checksums json.RawMessage
-		Checksum  json.RawMessage
-		Locations []string
-	}
-}
-
-func (s *source) page(ctx context.Context, url string) (p page, _ error) {
-	err := s.get(ctx, url, func(body io.Reader) error {
-		text, err := io.ReadAll(io.LimitReader(body, maxPageBytes))
-		if err != nil {
-			return err
-		} else if len(text) == maxPageBytes || bytes.Count(text, []byte(",")) > 16*maxPageFiles {
-			return blameSource("a page is too long; ask for a smaller page_size")
-		} else if json.Unmarshal(text, &p) != nil || p.Files == nil {
-			return blameSource("the answer is not WASAPI's")
-		}
-		return nil
-	})
-	if failure, ok := errors.AsType[sourceError](err); ok {
-		err = blameSource("the list cannot be read: %w", failure.error)
-	}
-	return p, err
 }
 
 // checksumsOf takes {"md5": "HEX"}, as Archive-It writes them, and also "md5:HEX; sha1:HEX" or a list of such.

@@ -1,0 +1,67 @@
+package server
+
+// This file lets a WASAPI list be imported again, without doubling what has arrived.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// maxEarlierImports bounds a new import's settings, and what its holder must read.
+const maxEarlierImports = 4000
+
+// followEarlier names in a spec the imports whose files it is to pass over. If one is at work on the same files, it returns that instead.
+func (s *Server) followEarlier(ctx context.Context, caller Caller, spec *crawl.Spec) (same api.Crawl, _ error) {
+	if err := s.checkPublishing(ctx, caller, caller.Tenant, spec.Collection); err != nil {
+		return same, err
+	}
+	earlier, err := s.listImportsIn(ctx, caller, spec.Collection)
+	if err != nil {
+		return same, err
+	}
+	for _, c := range earlier {
+		isDamaged := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == crawl.WarnDamaged })
+		switch {
+		case c.State.Ended():
+			if c.Files.DoneBytes+c.Progress.Saved > 0 && !isDamaged {
+				spec.Import.After = append(spec.Import.After, c.ID)
+			}
+		case !slices.Equal(c.Seeds, spec.Seeds) || !c.Import.Overlaps(spec.Import):
+		case c.State == crawl.Paused && c.Files.Total == 0: // It could not read the list, as with a wrong password, and must not be resumed after this one.
+			if _, err := s.cfg.Ledger.Cancel(ledger.WithoutCall(ctx), c.ID); errors.Is(err, ledger.ErrUnavailable) {
+				return same, err
+			}
+		case max(c.Import.Parts, 1) == max(spec.Import.Parts, 1):
+			return c, nil
+		default:
+			return same, fmt.Errorf("%w: the import %s has not ended, and divides the same list into other parts; let it end, or cancel it", ledger.ErrConflict, c.ID)
+		}
+	}
+	if len(spec.Import.After) > maxEarlierImports {
+		return same, fmt.Errorf("%w: the collection has more than %d imports of lists; use another", ledger.ErrRefused, maxEarlierImports)
+	}
+	return same, nil
+}
+
+// listImportsIn returns a collection's imports of lists.
+func (s *Server) listImportsIn(ctx context.Context, caller Caller, collection string) (found []api.Crawl, _ error) {
+	for query := (api.CrawlQuery{Collection: collection, Tenant: caller.Tenant, Limit: 1000}); ; {
+		page, err := s.search(ctx, caller, query, catalog.Filter{Imports: true})
+		for _, c := range page.Crawls {
+			if c.Import.After = nil; c.Import.From == crawl.FromWASAPI {
+				found = append(found, c)
+			}
+		}
+		if err != nil || page.Next == nil {
+			return found, err
+		}
+		query.Cursor = *page.Next
+	}
+}
