@@ -85,3 +85,30 @@ func FuzzActionsAndFolders(f *testing.F) {
 		}
 	})
 }
+
+func TestAVoteIsARecordIfItsLabelIsATitleOrItsNumber(t *testing.T) {
+	page := Entry{URL: "http://a.test/", Path: "L"}
+	scope := todaysScope(t, page.URL, nil)
+	admits := func(scope *Scope, ref, label string) bool {
+		url := []byte(page.URL + ref)
+		_, skip := scope.Admit(page, Link{URL: url, Hop: HopLink, Details: DetailsByLabel(url, func() []byte { return []byte(label) })})
+		return skip == ""
+	}
+	for _, ref := range []string{"roll_call.cfm?session=3&vote=00012", "vote/12", "vote/12/", "Vote.aspx?id=12"} {
+		for label, isRecord := range map[string]bool{
+			"On the motion to adjourn": true, "Budget Act": true, "12": true, "Vote 12": true, "Vote on the budget": true,
+			"": false, "Vote": false, "Vote for this": false, "Pizza": false, "▲": false, "+12": false, "7 votes": false,
+		} {
+			if admits(scope, ref, label) != isRecord || admits(scope.SignedIn(), ref, label) {
+				t.Errorf("%s, labelled %q", ref, label)
+			}
+		}
+	}
+	for _, ref := range []string{"x?do=vote&n=1", "post/5/vote", "?vote=3&delete=4", "notes?delete=4"} {
+		if admits(scope, ref, "A fine idea") {
+			t.Errorf("%s is followed", ref)
+		}
+	}
+	wantLinks(t, scope, page, "/api/remove-item/ /api/removeItem", "")
+	wantLinks(t, scope, page, "/remove-item/4 /cart/remove-item /removeitem.php?id=4", SkipAction)
+}

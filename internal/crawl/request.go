@@ -45,6 +45,8 @@ const (
 	NoSignOn      Detail = 40 // it is no sign-on service, since it answered its user with something else than a redirect
 	Counted       Detail = 41 // the site seems to count what the visitor from the seed has read, so it is asked as by a new one
 	NoSwitch      Detail = 54 // it is named like a switch of the language, but has not answered like one
+	WayOut        Detail = 55 // see waysout.go
+	NoAction      Detail = 56 // its URL is named like an action, but its label is that of a record
 	Trial         Detail = 23 // by which protocol it is to be made, since the other seems to be refused
 	EndedAt       Detail = 24 // the sizes of earlier bodies that may have been cut short
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them

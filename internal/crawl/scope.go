@@ -165,6 +165,7 @@ func (s *Scope) MatchingWith(m Matcher) *Scope {
 }
 
 // Admit returns why a link of the page from is not to be followed. If it is, Admit returns "", and the link as it is to be passed on.
+// One that it refuses is unchecked if it lies beyond max_depth, and the crawl's lists may cover it.
 func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
 	url, hop := link.URL, link.Hop
 	switch {
@@ -173,23 +174,28 @@ func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
 	case s.matcher.Match(s.exclude, url):
 		return link, SkipExcluded
 	case s.reaches(from, url, hop):
-		return link, s.checkWay(from, url, hop)
-	case s.mayBeListed(from, url, hop):
-		link.Unchecked = true
-		return link, ""
-	case s.TakesAsEmbed(hop):
+		return link, s.checkWay(from, link)
+	}
+	if s.mayBeListed(from, url, hop) {
+		switch s.checkWay(from, link) {
+		case "":
+			link.Unchecked = true
+			return link, ""
+		case SkipDepth:
+			link.Unchecked = true
+			return link, SkipScope
+		}
+	}
+	if s.TakesAsEmbed(hop) {
 		link.Hop = HopEmbed
-		return link, s.checkWay(from, url, HopEmbed)
+		return link, s.checkWay(from, link)
 	}
 	return link, SkipScope
 }
 
-// mayBeListed reports whether a link would be followed if a seed in the crawl's lists covered it.
+// mayBeListed reports whether a seed in the crawl's lists may cover a link.
 func (s *Scope) mayBeListed(from Entry, url []byte, hop Hop) bool {
-	if !s.listed || from.embeds(hop) {
-		return false
-	}
-	return len(weburl.HostBytes(url)) <= maxHostBytes && s.checkWay(from, url, hop) == ""
+	return s.listed && !from.embeds(hop) && len(weburl.HostBytes(url)) <= maxHostBytes
 }
 
 // TakesAsEmbed reports whether a URL that is out of scope is fetched as an embed if this hop leads
@@ -197,7 +203,8 @@ func (s *Scope) mayBeListed(from Entry, url []byte, hop Hop) bool {
 func (s *Scope) TakesAsEmbed(hop Hop) bool { return hop == HopRedirect && s.rules.Embeds }
 
 // checkWay applies max_depth, and the rules for traps and actions.
-func (s *Scope) checkWay(from Entry, url []byte, hop Hop) Skip {
+func (s *Scope) checkWay(from Entry, link Link) Skip {
+	url, hop := link.URL, link.Hop
 	switch {
 	case hop == HopLink && s.rules.MaxDepth != nil && int64(from.Depth) >= int64(*s.rules.MaxDepth):
 		return SkipDepth
@@ -205,7 +212,7 @@ func (s *Scope) checkWay(from Entry, url []byte, hop Hop) Skip {
 		return SkipHops
 	case hop == HopLink && s.rules.SkipTraps && isKnownTrap(url):
 		return SkipKnownTrap
-	case s.isAction(from, url, hop):
+	case s.isAction(from, link):
 		return SkipAction
 	}
 	if skip := checkPath(url); skip != "" && (s.rules.SkipTraps || s.rules.IsEarlier()) && !endsItsWay(from, url, hop) {

@@ -104,7 +104,9 @@ func TestLongAndRepeatingPathsCostNoEmbedAndNothingWithoutSkipTraps(t *testing.T
 		{"L", "a/b/a/b/a/b/", HopLink, "a/b/a/b/a/b/a", SkipRepeats},
 		{"L", "a/a/a/", HopRedirect, "a/a/a/a", SkipRepeats},
 		{"L", "", HopLink, "uploads/1/1/1/1/minutes.pdf", ""},
-		{"L", "1/1/1/1/a.pdf", HopLink, "1/1/1/1/1/a.pdf", SkipRepeats},
+		{"L", "x/x/x/x/a.pdf", HopLink, "x/x/x/x/x/a.pdf", SkipRepeats},
+		{"L", "1/1/1/1/", HopLink, "1/1/1/1/1/", ""},
+		{"L", "1/1/1/1/1/", HopLink, "1/1/1/1/1/1/", SkipRepeats},
 		{"LRREE", "a/a/a/style.css", HopEmbed, "a/a/a/a/hall.png", ""},
 		{"LEEEE", "a/a/a/", HopEmbed, "a/a/a/a/", SkipRepeats},
 	} {

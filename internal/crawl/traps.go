@@ -14,6 +14,7 @@ const (
 	MaxURLBytes        = 2048
 	maxSegments        = 20
 	maxSegmentRepeats  = 3
+	maxNumberRepeats   = 5 // A first series has a first volume, and that a first issue and a first page.
 	maxHopsWithoutLink = 20
 )
 
@@ -50,7 +51,7 @@ func checkPath(url []byte) Skip {
 				times++
 			}
 		}
-		if times > maxSegmentRepeats {
+		if isNumber := len(segments[i]) > 0 && len(bytes.Trim(segments[i], "0123456789")) == 0; times > maxNumberRepeats || times > maxSegmentRepeats && !isNumber {
 			return SkipRepeats
 		}
 	}

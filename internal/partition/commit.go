@@ -109,6 +109,9 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	if n := c.frontier.OutOfScope; n > 0 {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
+	for _, seed := range c.frontier.DeadEnds {
+		p.warn(crawl.WarnSeedLeadsNowhere, 1, seed)
+	}
 	c.redirects = p.redirects.commit(c.keep == 0)
 	c.hosts, c.cookies = p.history.take(c.keep == 0), append(p.cookies.Take(c.keep == 0), p.innerCookies.Take(c.keep == 0)...)
 	c.renders, c.sweep = p.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.takeSweep(c.frontier)

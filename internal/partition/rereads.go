@@ -145,9 +145,9 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 	p.noteUnfollowed(e, result)
 	if why&frontier.NowASeed != 0 {
 		p.warnOfStatus(e, int(result.Status), hasTarget(result))
-		if !hasTarget(result) {
-			p.trySitemap(e)
-		}
+	}
+	if e.IsSeed() && !hasTarget(result) {
+		p.trySitemap(e)
 	}
 	if why&frontier.NowAPage != 0 {
 		p.renders.Offer(e, result, p.seedRoutes.Of(e))

@@ -65,7 +65,7 @@ func search(terms *Terms, from crawl.Entry, edges []edge) *wire.Result {
 		link, skip := terms.Scope.At(from).Admit(from, crawl.Link{URL: []byte(e.to), Hop: e.hop})
 		if skip == "" {
 			links.AddLink(link)
-		} else if result.Skips[string(skip)]++; skip == crawl.SkipDepth {
+		} else if result.Skips[string(skip)]++; skip == crawl.SkipDepth || link.Unchecked {
 			tooDeep.AddLink(link)
 		}
 	}
@@ -400,4 +400,40 @@ func TestAnAddedSeedIsFetchedAlthoughItHasFailedOrWasExcludedBefore(t *testing.T
 			t.Errorf("it has saved %v: %v", b.archived(), got)
 		}
 	})
+}
+
+func TestAMaxDepthThatIsSetLaterCountsEachURLByItsShortestWay(t *testing.T) {
+	overSeeds(t, func(t *testing.T, _ uint64, random *rand.Rand) {
+		g := newTangle(random)
+		b := g.bench(t, func(s *crawl.Spec) { s.Scope.MaxDepth = nil })
+		g.crawlInAnyOrder(b, random, func() { b.change(func(s *crawl.Spec) { s.Scope.MaxDepth = new(4) }) })
+		archived := b.archived()
+		for url := range g.within(g.seeds, 4) {
+			if archived[url] != 1 {
+				t.Errorf("%s is saved %d times", url, archived[url])
+			}
+		}
+	})
+}
+
+func TestADepthThatIsRaisedFromZeroTriesTheSitemapsOfSavedSeeds(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) {
+		s.Seeds, s.Scope.MaxDepth, s.Scope.TrySitemap = []string{"http://h0.test/0", "http://h1.test/late"}, new(0), true
+		s.Politeness.Robots = crawl.RobotsIgnore
+	})
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Url == "http://h1.test/late" && *b.spec.Scope.MaxDepth == 0 {
+			return &wire.Result{Outcome: wire.Outcome_UNSENT}
+		}
+		return &wire.Result{Status: 200}
+	}
+	for b.head.Position.GetSaved() == 0 {
+		b.advance(100 * time.Millisecond)
+		b.visit()
+		b.commit()
+	}
+	b.change(func(s *crawl.Spec) { s.Scope.MaxDepth = new(5) })
+	if b.runToEnd(); b.archived()["http://h0.test/sitemap.xml"] != 1 {
+		t.Errorf("it saved %v", b.archived())
+	}
 }

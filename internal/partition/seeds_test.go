@@ -2,6 +2,8 @@ package partition
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -109,4 +111,37 @@ func TestTheRouteOfASeedThatIsAddedIsRendered(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each of three listed seeds links to two other sites: none, one or both of which are listed too.
+func TestListedSeedsWarnOfLeadingNowhereAndOfTheirDepth(t *testing.T) {
+	links := map[string][]string{
+		"http://a.test/": {"http://new.test/", "http://out.test/"}, "http://b.test/": {"http://out.test/", "http://a.test/story"},
+		"http://c.test/": {"http://a.test/story", "http://b.test/story"},
+	}
+	for maxDepth, want := range []string{"[depth_limit_reached 2 seed_leads_nowhere 1]", "[seed_leads_nowhere 1]"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots, s.Scope.MaxDepth = crawl.RobotsIgnore, &maxDepth })
+			b.addSeeds(slices.Sorted(maps.Keys(links))...)
+			b.change(func(*crawl.Spec) {})
+			b.site = func(task *wire.Task) *wire.Result {
+				result := b.inScope(task, crawl.HopLink, links[task.Url]...)
+				result.Links, result.TooDeep = crawl.Links(result.Links).AsOnlyWaysOut(task.Url), crawl.Links(result.TooDeep).AsOnlyWaysOut(task.Url)
+				return result
+			}
+			for step := 0; b.ending == nil && step < 1000; step++ {
+				time.Sleep(time.Second)
+				b.advance(time.Second)
+				b.visit()
+				b.commit()
+			}
+			var got []string
+			for _, warning := range b.head.Position.Warnings {
+				got = append(got, fmt.Sprint(warning.Code, " ", warning.Count))
+			}
+			if slices.Sort(got); fmt.Sprint(got) != want {
+				t.Errorf("at max_depth %d it warns %v", maxDepth, b.head.Position.Warnings)
+			}
+		})
+	}
 }

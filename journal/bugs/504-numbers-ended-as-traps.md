@@ -1,7 +1,6 @@
 # 504. Numbered folders and tables of figures are ended as traps
 
-Status: open
-Still wrong: Numbered folders and tables of figures can be left out as traps, with a warning.
+Status: mended
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,6 +8,9 @@ Still wrong: Numbered folders and tables of figures can be left out as traps, wi
 
 **Cause.** The first page of a shape is always barren, and counts against its kind of link. New figures are ignored if the link has changed only words.
 
-**Fix.** Three tries failed. Each graded a page with a new number as numbered if it lies in its parent's folder: at any depth, only within two steps of a fresh page, and also only if the step is all digits or has none. Each took loops of relative links and filters in folders beyond their tests' bounds, with up to 8,216 URLs still queued. Whether those would have ended was not measured.
+**Fix.** A link that only adds a number to a folder's URL is followed for four levels, and a number may come five times in a path. A new shape with numbers is charged once, however many links have it. A page within four steps of a fresh one is no longer barren if it has the words of an earlier page with other figures, and at most three new links (`novelty/tables.go`). Numbers that the seed shows too are taken for counters.
+Three earlier tries graded each page with a new number in its parent's folder as numbered, and took loops of relative links and filters in folders beyond their bounds. Without the demand for the same words, filtered lists passed for tables, and 4,000 URLs were still queued at the bound.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** Of the 200 made-up sites, one takes over 15% more requests: the loop of numbered relative links, with 104 instead of 85.
+
+**Test.** `TestNumberedFoldersAreAllSaved` and `TestTablesOfFiguresAreAllSaved` in `internal/web/novelty`.

@@ -1,7 +1,6 @@
 # 505. A title is taken for a bot filter, and votes for actions
 
-Status: open
-Still wrong: A page titled like a bot filter's loses its links, and records at addresses like `?vote=12` are taken for actions. Both warn.
+Status: mended
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,6 +8,9 @@ Still wrong: A page titled like a bot filter's loses its links, and records at a
 
 **Cause.** `MayBeChallenge` takes a phrase and any script for a test. `vote` beside an id is always an action.
 
-**Fix.** None has been tried yet.
+**Fix.** A page loses its links only if it has a filter's own signs, a captcha, a demand for proof, or a refresh. One that merely speaks of people and robots keeps them, and warns only if it has a form or leads nowhere. The index still doubts it, so that pruning keeps an earlier capture.
+`vote` before an id is a noun if the link's label is a title or has that id, unless the crawl is signed in.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** A poll whose answers are plain links of several words gets a stranger's votes. Links that only scripts add have no label, and are judged by their URLs as before.
+
+**Test.** `TestAPageThatIsOnlyNamedLikeATestKeepsItsLinks` in `internal/web/capture`, and `TestAVoteIsARecordIfItsLabelIsATitleOrItsNumber` in `internal/crawl`.

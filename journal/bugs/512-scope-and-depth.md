@@ -1,7 +1,6 @@
 # 512. A sitemap widens a prefix, and a later depth drops pages
 
-Status: partly mended
-Still wrong: If `max_depth` is set on a running crawl that had none, pages within it can be left out, with a warning.
+Status: mended
 
 **Found by** independent checks of the core and of the known issues.
 
@@ -9,6 +8,8 @@ Still wrong: If `max_depth` is set on a running crawl that had none, pages withi
 
 **Cause.** `Scope.At` took every linked page for one that a seed covers, which the guessed `/sitemap.xml` is not. Without a `max_depth` the frontier keeps no shortest ways.
 
-**Fix.** The guessed sitemap covers nothing. Nothing has been tried yet for the depth.
+**Fix.** The guessed sitemap covers nothing. When a crawl gets its first `max_depth`, its saved pages are read again, which brings the shorter ways back.
 
-**Test.** `TestAGuessedSitemapDoesNotWidenAListedPrefix` in `internal/crawl`.
+**Cost.** That reads the archive once, and renders the pages with scripts again.
+
+**Test.** `TestAGuessedSitemapDoesNotWidenAListedPrefix` in `internal/crawl`, and `TestAMaxDepthThatIsSetLaterCountsEachURLByItsShortestWay` in `internal/partition`.

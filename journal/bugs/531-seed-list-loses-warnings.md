@@ -1,7 +1,6 @@
 # 531. A seed list loses warnings
 
-Status: open
-Still wrong: With a seed list, warnings of moved sites and of `max_depth` are missing or wrong.
+Status: mended
 
 **Found by** an independent check of the core.
 
@@ -9,6 +8,8 @@ Still wrong: With a seed list, warnings of moved sites and of `max_depth` are mi
 
 **Cause.** `Scope.Admit` leaves links unchecked, and `leadsNowhere` takes those for followed.
 
-**Fix.** None has been tried yet.
+**Fix.** A seed whose only links are unchecked has them marked, and the sieve warns once it has refused them all (`crawl/waysout.go`). A link beyond `max_depth` that a list may cover goes to the sieve too, which counts it as left out if one does. In `skips` it is still counted as out of scope.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** A listed crawl sieves the links to other sites of its pages at `max_depth`.
+
+**Test.** `TestListedSeedsWarnOfLeadingNowhereAndOfTheirDepth` in `internal/partition`.

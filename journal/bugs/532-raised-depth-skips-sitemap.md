@@ -1,7 +1,6 @@
 # 532. A raised depth skips the sitemap
 
-Status: open
-Still wrong: If `max_depth` is raised from 0, `try_sitemap` is not done for saved seeds.
+Status: mended
 
 **Found by** an independent check of the core.
 
@@ -9,6 +8,8 @@ Still wrong: If `max_depth` is raised from 0, `try_sitemap` is not done for save
 
 **Cause.** `applyReading` tries the sitemap only for a page that has become a seed.
 
-**Fix.** None has been tried yet.
+**Fix.** Each second reading of a seed tries its sitemap.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** None.
+
+**Test.** `TestADepthThatIsRaisedFromZeroTriesTheSitemapsOfSavedSeeds` in `internal/partition`.

@@ -7,6 +7,7 @@ package urlwords
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -78,6 +79,13 @@ type ActionRule struct {
 	// SignedIn says that the crawl has its user's credentials. Signing out then costs every further page,
 	// so a doubtful link is left out. Otherwise it costs nothing, and such a link is followed.
 	SignedIn bool
+	// Records says that the link's label is a record's, so that a word such as "vote" before an id is a noun.
+	Records bool
+}
+
+// changes reports whether a name before an id changes that record.
+func (r ActionRule) changes(name sense) bool {
+	return name.has(changes) && !(r.Records && name.has(noun))
 }
 
 // Matches reports whether a normalised URL is that of an action.
@@ -105,7 +113,7 @@ func (r ActionRule) matchesParameter(path, name, value []byte) bool {
 	case key.has(signsOut | fillsBasket):
 		return true
 	case key.has(changes):
-		return isID(value)
+		return isID(value) && r.changes(key)
 	case key.has(adds):
 		return senseOf(last).has(basket)
 	case key.has(commands):
@@ -163,7 +171,7 @@ func (r ActionRule) matchesSegment(folders, segment []byte, hasID bool) bool {
 	case word.has(leaves):
 		return r.SignedIn && (isProgram || parent.has(account))
 	}
-	return word.has(fillsBasket) || word.has(changes) && hasID
+	return word.has(fillsBasket) || r.changes(word) && hasID
 }
 
 // hasArticles reports whether what lies in these folders is named by its subject.
@@ -196,4 +204,29 @@ func LabelSignsOut(url, label []byte) bool {
 	_, _, path := weburl.Split(url)
 	folders, _ := cutLast(path)
 	return !hasArticles(folders)
+}
+
+// MayNameVote is a quick test for the URLs whose labels LabelNamesRecord needs to see.
+func MayNameVote(url []byte) bool {
+	return bytes.Contains(url, []byte("ote")) || bytes.Contains(url, []byte("OTE"))
+}
+
+// LabelNamesRecord reports whether a link's label is a title, or has the number in its URL. That
+// of an action is a sign, one word such as a poll's answer, a count, or a command.
+func LabelNamesRecord(url, label []byte) bool {
+	words := bytes.Fields(label[:min(len(label), 256)])
+	if len(words) == 0 || label[0] == '+' || label[0] == '-' {
+		return false
+	}
+	isNoDigit := func(c rune) bool { return c < '0' || c > '9' }
+	numbers := bytes.FieldsFunc(url[bytes.LastIndexByte(bytes.TrimSuffix(url, []byte("/")), '/'):], isNoDigit)
+	for number := range bytes.FieldsFuncSeq(label[:min(len(label), 256)], isNoDigit) {
+		if slices.ContainsFunc(numbers, func(n []byte) bool { return bytes.Equal(bytes.TrimLeft(n, "0"), bytes.TrimLeft(number, "0")) }) {
+			return true
+		}
+	}
+	if len(words) > 2 && bytes.EqualFold(words[1], []byte("on")) {
+		return true
+	}
+	return len(words) > 1 && !senseOf(words[0]).has(changes) && !(len(words) == 2 && isDigit(label[0]))
 }

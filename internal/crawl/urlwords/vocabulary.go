@@ -12,6 +12,7 @@ const (
 	leaves            // it signs out at some sites, and is an ordinary word at more
 	fillsBasket       // or empties one
 	changes           // a record
+	noun              // it may also name one
 	adds              // it changes something only beside a basket
 	basket
 	commands // a parameter whose value says what to do
@@ -63,13 +64,15 @@ var vocabulary = func() map[string]sense {
 	add(fillsBasket, "ajouter ajout", "- au", "panier")
 	add(fillsBasket, "agregar anadir añadir", "- al ala", "carrito carro cesta")
 	add(fillsBasket, `aggiungialcarrello adicionaraocarrinho inwinkelwagen toevoegenaanwinkelwagen dodajdokoszyka dokoszyka
-		dokosiku pridatdokosiku laggivarukorg sepeteekle removeitem`)
+		dokosiku pridatdokosiku laggivarukorg sepeteekle`)
 	add(basket, baskets+" warenkorb panier carrito cesta carrello carrinho winkelwagen koszyk kosik varukorg sepet korzina")
 	add(adds, "add additem addproduct buy change update clear empty hinzufuegen hinzufügen ajouter agregar anadir añadir aggiungi adicionar toevoegen dodaj")
 	add(changes, "delete remove del", "- item post comment user account file entry message topic")
 	add(changes, `destroy trash vote upvote downvote like unlike dislike follow unfollow subscribe unsubscribe unwatch markread markasread approve
 		loeschen löschen entfernen abbestellen abstimmen supprimer effacer desabonner désabonner voter eliminar borrar votar
 		elimina cancella rimuovi excluir apagar remover verwijder verwijderen radera slet slett poista usun usuń smazat удалить`)
+
+	add(noun, "vote voter")
 
 	add(commands, "action act a do op cmd command task mode func function fuseaction method event aktion accion acao azione actie akcja")
 	add(selects, "page p view route r q controller module start offset")

@@ -40,24 +40,26 @@ type delta struct {
 	readSeeds      bool     // from the lists
 	leftOutside    bool
 	widened        bool
-	outOfScope     int64 // unchecked links that no seed covered
+	outOfScope     int64    // unchecked links that no seed covered
+	deadEnds       []string // seeds that have no other links
 }
 
 func (f *Frontier) dirty() bool {
 	d := &f.delta
 	return d.needCheckpoint && (f.spilled || f.young.end() > 0) ||
 		f.young.end() > d.firstURL || len(d.done)+len(d.hosts)+d.droppedBlocks > 0 ||
-		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.outOfScope > 0
+		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.outOfScope > 0 || len(d.deadEnds) > 0
 }
 
 // A PendingCommit holds exactly the Seed, Add and Done calls that were made before it.
 type PendingCommit struct {
-	Checkpoint  bool  // it replaces all earlier commits; may be true even if none was asked for
-	Discovered  int64 // URLs ever admitted
-	SeedsRead   int64 // the number of the next seed to read from the lists
-	OutOfScope  int64 // unchecked links that no seed covered, since the last commit
-	LeftOutside bool  // there have been such links, if only among those of AddAgain or those taken as embeds
-	Widened     bool  // since then, a seed has added to the scope that the frontier keeps
+	Checkpoint  bool     // it replaces all earlier commits; may be true even if none was asked for
+	Discovered  int64    // URLs ever admitted
+	SeedsRead   int64    // the number of the next seed to read from the lists
+	OutOfScope  int64    // unchecked links that no seed covered, since the last commit
+	DeadEnds    []string // the seeds that have no other links
+	LeftOutside bool     // there have been such links, if only among those of AddAgain or those taken as embeds
+	Widened     bool     // since then, a seed has added to the scope that the frontier keeps
 	Stored
 
 	f   *Frontier
@@ -106,7 +108,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	f.commits++
 	c := &PendingCommit{
 		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope,
-		LeftOutside: f.delta.leftOutside, Widened: f.delta.widened,
+		DeadEnds: f.delta.deadEnds, LeftOutside: f.delta.leftOutside, Widened: f.delta.widened,
 		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, postponed: f.window.postponed, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position},
 	}
 	if !errors.Is(f.err, ErrDamaged) {

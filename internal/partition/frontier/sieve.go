@@ -23,8 +23,9 @@ type sieve struct {
 	hasher    *hasher
 	ended     time.Time     // of the last batch
 	cost      time.Duration // of checking it
-	lapsTurn  bool          // candidates and batches take turns
-	seenBytes int64         // that the pool counts for it
+	deadEnds  crawl.DeadEnds
+	lapsTurn  bool  // candidates and batches take turns
+	seenBytes int64 // that the pool counts for it
 }
 
 func (f *Frontier) newSieve() *sieve {
@@ -273,8 +274,11 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		var refused int64
 		var all verdict
 		var targets []Target
+		var deadEnds []string
 		err := s.visit(j, b, func(l link) {
-			all |= found.verdicts[position]
+			if l.kind != tooDeep {
+				all |= found.verdicts[position]
+			}
 			isNew := false
 			switch v := found.verdicts[position]; {
 			case v&outOfReach != 0:
@@ -283,8 +287,11 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 			case l.kind == toReadAgain:
 				admissions = append(admissions, readings(*l.from, found.ranks[position], found.mindDepth)...)
 			case !s.fitToScope(&l, v):
-				if l.kind != foundAgain {
+				if l.kind != foundAgain && l.kind != tooDeep { // Those have been counted.
 					refused++
+				}
+				if seed := s.deadEnds.Refused(l.Link); seed != "" {
+					deadEnds = append(deadEnds, seed)
 				}
 			default:
 				if a, adds := s.hasher.decide(l, v); adds {
@@ -304,6 +311,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 				s.targets = append(s.targets, targets...)
 			}
 			s.delta.outOfScope += refused
+			s.delta.deadEnds = append(s.delta.deadEnds, deadEnds...)
 			s.delta.leftOutside = s.delta.leftOutside || all&outOfScope != 0
 			if fromBacklog {
 				s.dropBlock()

@@ -99,12 +99,16 @@ func (q *Queue) LeftByScripts() bool { return q.sweep.LeftByScripts }
 // SeedAdded says that the scope has one more seed. If pages await a render, those may yet report links that the old scope left out.
 func (q *Queue) SeedAdded(rendering bool) { q.widen(q.sweep.LeftOutside || rendering) }
 
-// SetRules takes the scope's rules as they are now, and reports whether they have widened. See SeedAdded for rendering.
+// SetRules takes the scope's rules as they are now, and reports whether saved pages may now lead further. See SeedAdded for rendering.
 func (q *Queue) SetRules(rules crawl.ScopeRules, rendering bool) (wider bool) {
 	s, depth, exclusions := &q.sweep, depthLimit(rules), digests(rules.Exclude)
 	if depth > s.MaxDepth {
 		wider = true
 		q.widen(s.ReachedDepth || rendering)
+	}
+	if s.MaxDepth == noDepthLimit && rules.MindsDepth() { // So far each URL has only its first way, and any page may have a shorter one.
+		wider, s.LeftByScripts = true, true
+		q.widen(true)
 	}
 	if slices.ContainsFunc(s.Exclusions, func(old uint64) bool { return !slices.Contains(exclusions, old) }) {
 		wider = true

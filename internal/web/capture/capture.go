@@ -67,10 +67,11 @@ func (f *Found) Skip(why crawl.Skip, links int64) {
 }
 
 // refuse counts a link of the page from that is not followed.
-func (f *Found) refuse(from crawl.Entry, url []byte, why crawl.Skip) {
+func (f *Found) refuse(from crawl.Entry, link crawl.Link, why crawl.Skip) {
+	url := link.URL
 	f.Skip(why, 1)
-	if why == crawl.SkipDepth && len(f.TooDeep.Links()) < crawl.MaxTooDeepBytes {
-		f.TooDeep.Add(url, crawl.HopLink)
+	if (why == crawl.SkipDepth || link.Unchecked) && len(f.TooDeep.Links()) < crawl.MaxTooDeepBytes {
+		f.TooDeep.AddLink(crawl.Link{URL: url, Hop: crawl.HopLink, Unchecked: link.Unchecked})
 	}
 	if why != crawl.SkipScope || len(f.Outside) == crawl.MaxOutsideHosts {
 		return
@@ -202,7 +203,7 @@ func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool
 			break
 		}
 		if link, skip := scope.Admit(from, link); skip != "" {
-			found.refuse(from, link.URL, skip)
+			found.refuse(from, link, skip)
 		} else {
 			kept.AddLink(link)
 		}

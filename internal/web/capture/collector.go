@@ -49,7 +49,9 @@ func (c *collector) begin(from crawl.Entry, scope *crawl.Scope, pageBytes int, p
 	}
 }
 
-func (c *collector) add(url []byte, hop crawl.Hop) {
+func (c *collector) add(url []byte, hop crawl.Hop) { c.addWith(url, hop, "") }
+
+func (c *collector) addWith(url []byte, hop crawl.Hop, details crawl.Details) {
 	c.count++
 	if c.count%linksPerPause == 0 && !c.stopped {
 		c.stopped = !c.proceed()
@@ -65,7 +67,7 @@ func (c *collector) add(url []byte, hop crawl.Hop) {
 	if *slot == hash {
 		return
 	}
-	link := crawl.Link{URL: url, Hop: hop}
+	link := crawl.Link{URL: url, Hop: hop, Details: details}
 	var skip crawl.Skip
 	if len(url) > crawl.MaxURLBytes {
 		skip = crawl.SkipLength
@@ -73,14 +75,14 @@ func (c *collector) add(url []byte, hop crawl.Hop) {
 		link, skip = c.scope.Admit(c.from, link)
 	}
 	if skip == "" && len(c.builder.Links())+len(url) > c.maxBytes-8 {
-		skip = crawl.SkipPageLinks
+		skip, link.Unchecked = crawl.SkipPageLinks, false
 	}
 	if skip == "" {
 		*slot = hash
 		c.builder.AddLink(link)
 		return
 	}
-	c.found.refuse(c.from, url, skip)
+	c.found.refuse(c.from, link, skip)
 }
 
 func (c *collector) end() Found {

@@ -26,10 +26,13 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 		if doc.Reader != nil {
 			s.sketcher.Link(url, hop)
 		}
-		if hop == crawl.HopLink && scope.SignsOut(url, label) {
-			s.found.Skip(crawl.SkipAction, 1)
-		} else {
+		switch {
+		case hop != crawl.HopLink:
 			s.add(url, hop)
+		case scope.SignsOut(url, label):
+			s.found.Skip(crawl.SkipAction, 1)
+		default:
+			s.addWith(url, hop, crawl.DetailsByLabel(url, label))
 		}
 	})
 }
@@ -60,9 +63,20 @@ func (s *searcher) sketch(x *fetch.Exchange, doc links.Document, from crawl.Entr
 			found.Sketch = s.sketcher.OfExport(doc.URL, content)
 		}
 	}
+	if found.Sketch == nil && !isHTML && !from.IsEmbed() && x.Size() <= novelty.MaxPrintoutBytes && novelty.FoundOnBarrenPage(from) {
+		if content, ok := x.SmallContent(); ok && len(content) <= novelty.MaxPrintoutBytes {
+			found.Sketch = novelty.OfPrintout(doc.URL, content)
+		}
+	}
 	found.needsSketch = found.Sketch == nil
-	if found.Sketch.IsChallenge() { // Its links and its scripts are the way past the filter.
+	if !found.Sketch.IsChallenge() {
+		return
+	}
+	sign := outline.SignOfFilter()
+	if sign == novelty.Plain { // Its links and its scripts are the way past the filter.
 		found.Links = found.Links.Without(func(link crawl.Link) bool { return link.Hop != crawl.HopEmbed })
+	}
+	if sign >= novelty.Likely {
 		found.NeedsBrowser, found.Scripts, found.Names = false, 0, nil
 		found.Warnings = append(found.Warnings, crawl.WarnBotFilter)
 	}

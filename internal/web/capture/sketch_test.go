@@ -158,3 +158,17 @@ func measureCrawl(b *testing.B, seed, address string) {
 	b.ReportMetric(float64(spent[0].Microseconds())/float64(pages), "µs/page")
 	b.ReportMetric(100*(spent[1].Seconds()/spent[0].Seconds()-1), "%more")
 }
+
+func TestAPageThatIsOnlyNamedLikeATestKeepsItsLinks(t *testing.T) {
+	scope := scopeWith(t, pageURL, crawl.WWWTogether, true)
+	for body, warns := range map[string]bool{
+		`<title>Are you human?</title><a href=/en/>English</a><a href=/fr/>Français</a><script src=/a.js></script>`: false,
+		`<p>I am not a robot, I said.<a href=/poems>More</a><iframe src=/reading></iframe>`:                         false,
+		`<h1>Are you human?</h1><form><input name=q></form><a href=/rooms>Enter</a>`:                                true,
+	} {
+		found := foundIn(t, scope, respond(200, body, isHTML))
+		if links := found.Links.Without(func(link crawl.Link) bool { return link.Hop != crawl.HopLink }); len(links) == 0 || (len(found.Warnings) > 0) != warns {
+			t.Errorf("%q: %+v", body, found)
+		}
+	}
+}

@@ -138,6 +138,8 @@ func read(e crawl.Entry, a answer, scope *crawl.Scope, got map[string]int) Page 
 		target, _ := weburl.Resolve(e.URL, a.location)
 		page.Status = 302
 		add([]byte(target), crawl.HopRedirect)
+	case a.bytes != "" && !e.IsEmbed() && FoundOnBarrenPage(e):
+		page.Sketch = OfPrintout(e.URL, []byte(a.bytes))
 	case a.bytes != "":
 		page.Sketch = OfFile(a.bytes)
 	case a.title == "":

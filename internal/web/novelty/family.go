@@ -3,7 +3,9 @@ package novelty
 // This file keeps the accounts of families, and decides which links they lose.
 
 import (
+	"bytes"
 	"iter"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -31,6 +33,8 @@ var (
 
 const (
 	narrowLinks = 3
+	// Folders that are named by numbers, as volumes and their issues are, lose no link for so many levels.
+	maxNumberedLevels = 4
 	// These bound the counts, so that a few finds undo them.
 	maxEvidence, maxSpent = 20, 1000
 	// A find pays back findLinks. One that lay behind more than nearRun barren pages
@@ -209,7 +213,8 @@ func (t *Tracker) admit(p *page, url []byte) bool {
 	if t.scores.get(p.key(bareHostsKey, 0)) == maxBareHosts && !t.marks.has(p.key(hostKey, hostOf(string(url)))) {
 		return t.charge(p, newShapes, maxEvidence)
 	}
-	known := t.knowsShape(p.key(shapeKey, t.shaper.shapeOf(url)))
+	shape := t.shaper.shapeOf(url)
+	known := t.knowsShape(p.key(shapeKey, shape))
 	if known && p.own.grade == numbered {
 		return true
 	}
@@ -225,12 +230,27 @@ func (t *Tracker) admit(p *page, url []byte) bool {
 		return t.charge(p, newShapes, maxEvidence)
 	case p.own.basis != byNothing && (known || len(link.words) <= len(p.at.words) && link.depth <= p.at.depth):
 		return t.charge(p, calendarViews, evidence) || link.isStepFrom(&p.at) && t.charge(p, calendarSteps, evidence)
-	case known:
+	case !p.isErrorPage() && isNumberedPart(url, p.Entry.URL) && p.own.length <= maxNumberedLevels:
+		return true
+	case known, len(link.numbers) > 0 && t.marks.has(p.key(linkedShapeKey, shape)): // A shape is new only once, however many links have it.
 		return t.charge(p, knownShapes, evidence)
-	case p.isNarrow:
-		return t.charge(p, fewNewShapes, evidence)
 	}
-	return t.charge(p, newShapes, evidence)
+	r := newShapes
+	if p.isNarrow {
+		r = fewNewShapes
+	}
+	admitted := t.charge(p, r, evidence)
+	if admitted && link.parameters == 0 && len(link.numbers) > 0 {
+		t.marks.keep(p.key(linkedShapeKey, shape))
+	}
+	return admitted
+}
+
+// isNumberedPart reports whether a link only adds a number to the URL of a folder.
+func isNumberedPart(link []byte, folder string) bool {
+	name, ok := bytes.CutPrefix(link, []byte(folder))
+	name = bytes.TrimSuffix(name, []byte("/"))
+	return ok && strings.HasSuffix(folder, "/") && len(name) > 0 && len(bytes.Trim(name, "0123456789")) == 0
 }
 
 func (t *Tracker) charge(p *page, r rule, evidence int) bool {

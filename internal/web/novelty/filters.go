@@ -5,6 +5,7 @@ package novelty
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -31,35 +32,61 @@ var (
 	}
 	// refusals are in the pages of filters that offer no test.
 	refusals = []string{"<title>request rejected<", "<title>request blocked<", "<title>pardon our interruption", "your support id is"}
-	demands  = []string{
-		`"g-recaptcha"`, `"h-captcha"`, `"cf-turnstile"`, "the captcha", "you are human", "you are a human", "you're human", "are you human",
-		"not a robot", "not a bot", "are you a robot", "checking your browser", "verifying your browser", "unusual traffic",
-		"ein mensch sind", "kein roboter", "pas un robot", "êtes humain", "êtes un humain", "eres humano", "soy un robot", "eres un robot",
-		"sei un robot", "é humano", "um robô", "geen robot", "jesteś robotem", "не робот", "人間であること", "人机验证",
+	tests    = []string{
+		`"g-recaptcha"`, `"h-captcha"`, `"cf-turnstile"`, "the captcha", "checking your browser", "verifying your browser", "unusual traffic", "人机验证",
 	}
+	// humanity is what a test asks about, and what a book or an exhibition may be named after.
+	humanity = []string{
+		"you are human", "you are a human", "you're human", "are you human", "not a robot", "not a bot", "are you a robot",
+		"ein mensch sind", "kein roboter", "pas un robot", "êtes humain", "êtes un humain", "eres humano", "soy un robot", "eres un robot",
+		"sei un robot", "é humano", "um robô", "geen robot", "jesteś robotem", "не робот", "人間であること",
+	}
+	demandsProof = regexp.MustCompile(`(verif|vérif|confirm|conferm|prove |make sure|making sure|bestätig|bevestig|potwierd|подтверд)[^<]{0,60}(` + strings.Join(humanity, "|") + `)`).Match
+	refreshes    = regexp.MustCompile(`http-equiv=.?refresh`).Match
 	// Without one of these a page can only speak of a test, unless it is a bare notice that leads nowhere.
 	meansOfTesting = []string{"<script", "<form", "<iframe", "refresh"}
 	// A form for a message or for signing in may have a captcha too.
 	otherPurposes = []string{"<textarea", "password", "e-mail", "email"}
 )
 
-// MayBeChallenge reports whether a page is a filter's, provided that it has little text.
-func (page Outline) MayBeChallenge() bool {
+// A Sign says how surely a page with little text is a filter's.
+type Sign int
+
+// The signs, from the weakest.
+const (
+	NoSign   Sign = iota
+	Doubtful      // it speaks of people and robots, as a title may, and has links to go on by
+	Likely        // it speaks of them, and has a form or leads nowhere
+	Plain
+)
+
+// MayBeChallenge reports whether a page may be a filter's, provided that it has little text.
+func (page Outline) MayBeChallenge() bool { return page.SignOfFilter() != NoSign }
+
+// SignOfFilter judges a page that has little text.
+func (page Outline) SignOfFilter() Sign {
 	if !hasFewLinks(page.Links) {
-		return false
+		return NoSign
 	}
 	if page.Header != nil && (page.Header("Cf-Mitigated") == "challenge" || page.Header("X-Amzn-Waf-Action") != "") {
-		return true
+		return Plain
 	}
 	body := bytes.ToLower(page.Body[:min(len(page.Body), signBytes)])
-	hasAny := func(signs []string) bool {
+	hasAny := func(signs ...string) bool {
 		return slices.ContainsFunc(signs, func(sign string) bool { return bytes.Contains(body, []byte(sign)) })
 	}
-	if hasAny(refusals) {
-		return true
+	leadsNowhere := hasAtMost(0, page.Links)
+	switch mayTest := hasAny(meansOfTesting...) || leadsNowhere && len(body) <= shortAnswerBytes; {
+	case hasAny(refusals...), mayTest && hasAny(productSigns...):
+		return Plain
+	case !mayTest, !hasAny(tests...) && !hasAny(humanity...), hasAny(otherPurposes...):
+		return NoSign
+	case hasAny(tests...), refreshes(body), demandsProof(body):
+		return Plain
+	case leadsNowhere, hasAny("<form"):
+		return Likely
 	}
-	mayTest := hasAny(meansOfTesting) || hasAtMost(0, page.Links) && len(body) <= shortAnswerBytes
-	return mayTest && (hasAny(productSigns) || hasAny(demands) && !hasAny(otherPurposes))
+	return Doubtful
 }
 
 func hasFewLinks(links crawl.Links) bool { return hasAtMost(fewLinks, links) }

@@ -30,6 +30,9 @@ func (t *Tracker) grade(p *page) {
 		t.marks.keep(shape)
 		t.countFigures(p)
 	}
+	if p.Entry.IsSeed() {
+		t.noteCounters(p)
+	}
 	newWords, rearranged := t.addText(p)
 	newPictures, newHost := t.addPictures(p), t.addHost(p, newWords)
 	items, dry := t.continueChain(p, newWords)
@@ -49,7 +52,7 @@ func (t *Tracker) grade(p *page) {
 	if items == 0 {
 		p.own.length = p.parent.length + 1
 	}
-	if isNumbered && knownShape && !p.isErrorPage() && p.own.length <= maxNumberedRun {
+	if !p.isErrorPage() && (isNumbered && knownShape && p.own.length <= maxNumberedRun || !dry && t.isNewTable(p)) {
 		p.own.grade = numbered
 	}
 }

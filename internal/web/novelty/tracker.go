@@ -65,6 +65,9 @@ const (
 	hostKey
 	bareHostsKey
 	cutKey
+	counterKey
+	tableKey
+	linkedShapeKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.

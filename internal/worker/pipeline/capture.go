@@ -206,9 +206,6 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 		p.opts.Log.Warn("a response could not be kept", "url", task.Url, "error", err)
 		return &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNRECORDED}
 	}
-	if leadsNowhere(&r.terms.Spec, from.Entry, found) {
-		found.Warnings = append(found.Warnings, crawl.WarnSeedLeadsNowhere)
-	}
 	if r.heldBack {
 		found.Warnings = append(found.Warnings, crawl.WarnSessionNotSent)
 	}
@@ -219,20 +216,8 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 		result.Needs = archive.Needs{archive.NeedOfOriginal(found.Entry.Payload(""))}
 	}
 	addFound(result, found)
+	warnIfItLeadsNowhere(&r.terms.Spec, from.Entry, result)
 	return result
-}
-
-// leadsNowhere reports whether a page is a seed that links only to other sites, as a notice of a move does.
-func leadsNowhere(spec *crawl.Spec, page crawl.Entry, found capture.Found) bool {
-	if !page.IsSeed() || len(found.Outside) == 0 || spec.IsRetry() || spec.Scope.Kind == crawl.ScopePage {
-		return false
-	}
-	for link := range found.Links.Each() {
-		if link.Hop != crawl.HopEmbed {
-			return false
-		}
-	}
-	return len(found.Skips) == 1 // Otherwise it has links in scope, which something else has left out.
 }
 
 func addFound(result *wire.Result, found capture.Found) {
