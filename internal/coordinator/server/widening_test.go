@@ -99,3 +99,39 @@ func TestAnAddedSeedIsFetchedAlthoughItWasNotFoundBefore(t *testing.T) {
 		t.Errorf("it ended at %+v", c.Progress)
 	}
 }
+
+func TestAddedSeedsBringBackTheLinksOfLargeAndMistypedLists(t *testing.T) {
+	noise := make([]byte, 600<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	release := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.Host + r.URL.Path {
+		case "slow.test/": // It keeps the crawl from finishing.
+			select {
+			case <-release:
+			case <-r.Context().Done():
+			}
+		case "a.test/map":
+			w.Header().Set("Content-Type", "application/octet-stream")
+			fmt.Fprintf(w, `<?xml version="1.0"?><urlset xmlns="http://www.sitemaps.org/schemas/sitemap/0.9"><url><loc>http://b.test/1</loc></url><!-- %x --></urlset>`, noise)
+		case "a.test/feed":
+			w.Header().Set("Content-Type", "text/plain")
+			fmt.Fprint(w, `{"version": "https://jsonfeed.org/version/1.1", "items": [{"id": "2", "url": "http://b.test/2"}]}`)
+		}
+	}))
+	t.Cleanup(server.Close)
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	c, err := cluster.Operator.CreateCrawl(t.Context(), localtest.Hasty("http://a.test/map", "http://a.test/feed", "http://slow.test/"))
+	for err == nil && c.Progress.Saved < 2 {
+		c, err = cluster.Operator.Crawl(t.Context(), c.ID)
+	}
+	if err == nil {
+		_, err = cluster.Operator.AddSeeds(t.Context(), c.ID, []byte("http://b.test/"))
+	}
+	if close(release); err != nil {
+		t.Fatal(err)
+	}
+	if c = cluster.Await(t, c.ID); c.Progress.Saved != 6 {
+		t.Errorf("it ended at %+v", c.Progress)
+	}
+}

@@ -40,9 +40,17 @@ func SaysOnlyFile(contentType string) bool {
 	return mentions([]byte(contentType), "gzip octet-stream download")
 }
 
+// MayBeMistyped reports whether Sniff can find a better type.
+func MayBeMistyped(contentType string) bool {
+	return SaysOnlyFile(contentType) || slices.Contains([]string{"", "text/plain", "application/json", "text/xml", "application/xml"}, essence(contentType))
+}
+
 // Sniff returns a better type for a response whose own says only that it is a file, if that is a list, a PDF
 // or a film's manifest. Programs also send the last as any text or XML.
 func Sniff(contentType string, start func(size int64) []byte) string {
+	if !MayBeMistyped(contentType) {
+		return contentType
+	}
 	isFile := SaysOnlyFile(contentType)
 	if (isFile || slices.Contains([]string{"", "text/plain", "application/json"}, essence(contentType))) && isJSONFeed(start(startBytes)) {
 		return "application/feed+json"

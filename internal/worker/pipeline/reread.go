@@ -28,7 +28,7 @@ const (
 	// parallelRereads hide the store's latency. A crawl that is short of memory reads one page at a time.
 	parallelRereads = 8
 
-	// A record of up to wholeRecordBytes is read in one piece. A larger one is read only if its type says that it has links.
+	// A record of up to wholeRecordBytes is read in one piece.
 	wholeRecordBytes = 256 << 10
 )
 
@@ -103,12 +103,7 @@ func (r *rereader) list(ctx context.Context) error {
 }
 
 func mayHaveLinks(e *index.Entry) bool {
-	return e.Failure == "" && (e.Status/100 == 3 || links.Searchable(e.URL, e.MIME) || mayBeMistyped(e))
-}
-
-// mayBeMistyped reports whether a response is small, and of a type that says only that it is a file.
-func mayBeMistyped(e *index.Entry) bool {
-	return e.Length <= wholeRecordBytes && links.SaysOnlyFile(e.MIME)
+	return e.Failure == "" && (e.Status/100 == 3 || links.Searchable(e.URL, e.MIME) || links.MayBeMistyped(e.MIME))
 }
 
 func (r *rereader) readPage(ctx context.Context, page int) error {
