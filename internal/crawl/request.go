@@ -42,7 +42,7 @@ const (
 	PutOff        Detail = 20 // how often the request has left the frontier unsaved, to come back later. Each time it has another key
 	Spared        Detail = 21 // an embed whose URL was first queued as a link, and dropped. It has another key
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
-	NoSignOn      Detail = 40 // it is no sign-on service, since it answered its user with something else than a redirect
+	NoSignOn      Detail = 40 // it answered its user with what may be an account, and so is neither a sign-on service nor a file
 	Counted       Detail = 41 // the site seems to count what the visitor from the seed has read, so it is asked as by a new one
 	NoSwitch      Detail = 54 // it is named like a switch of the language, but has not answered like one
 	WayOut        Detail = 55 // see waysout.go

@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** Each signed-in host needs a seed. The crawl warns `session_not_sent`.
 
-**Test.** Only the script that showed it; it has no Go test yet.
+**Test.** `TestAHostGetsItsOwnCookieOnlyOnTheWaysThatItsUserMeant` in `internal/web/signin`.

@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** An API with cookies of its own must grant CORS, as in a browser.
 
-**Test.** Only the script that showed it; it has no Go test yet.
+**Test.** `TestOnlySeedsHostsShareALeaveOrAreSparedAPreflight` in `internal/web/signin`.

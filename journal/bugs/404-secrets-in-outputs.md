@@ -1,7 +1,7 @@
 # 404. Secrets reach the WARC, the index, the log and other sites
 
 Status: partly mended
-Still wrong: A value that reads as a setting, a path, or a plain word within JSON still reaches pages' scripts, unless its name shows it to be a secret.
+Still wrong: A value that reads as a setting, a path, an id or a plain word still reaches pages' scripts, unless its name shows it to be a secret.
 
 **Found by** an independent check of capture.
 

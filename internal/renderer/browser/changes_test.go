@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
 func TestNoFormIsSubmittedHoweverAPageGoesAboutIt(t *testing.T) {
@@ -39,4 +40,18 @@ func TestARequestThatChangesASiteIsWithheldAlthoughNothingShowsThat(t *testing.T
 		breach = fmt.Errorf("the crawl is to ask for %s", got.Missed[0].URL)
 	}
 	knownbug.Shows(t, "407", breach)
+}
+
+func TestACallWhosePreflightIsRefusedIsReported(t *testing.T) {
+	t.Parallel()
+	session := &crawl.Session{Cookies: []crawl.SessionCookie{{Name: "sid", Value: "0123456789", Domain: "api.test", Path: "/"}}}
+	b := start(t, Config{})
+	for _, seeds := range [][]string{{home}, {home, "https://api.test/"}} {
+		trust := crawl.NewTrust(crawl.ScopeRules{}, seeds)
+		page := Page{URL: home, Captured: captured, Posts: crawl.PostsReads, AtSeeds: trust.HasSeedAt, Session: signin.New(&crawl.Spec{Session: session}, trust)}
+		got, err := b.Render(t.Context(), page, scripted(`fetch('https://api.test/list', {headers: {'X-App': 'web'}}).then(r => r.json()).then(j => add(j.html))`))
+		if err != nil || len(got.Missed) != len(seeds)-1 || len(got.Missed)+len(got.Uncaptured) != 1 {
+			t.Errorf("with seeds %q it missed %v, and reports %q: %v", seeds, got.Missed, got.Uncaptured, err)
+		}
+	}
 }

@@ -173,6 +173,9 @@ func (r *requests) answer(ctx context.Context, tools *devTools, q request, answe
 	if q.isCall() && (answer.status == 0 || answer.status >= http.StatusBadRequest) || !q.isLeaf() && answer.toCome {
 		r.locked(func() { r.lacks = true })
 	}
+	if q.Request.Method == http.MethodOptions && answer.status != 0 && q.header().Get("Origin") != "" && !r.page.grantsLeave(q, answer) {
+		r.cannotCapture(q.header().Get("Access-Control-Request-Method"), q.Request.URL)
+	}
 	// This fails, too, if the page has lost interest.
 	if answer.status == 0 || tools.call(ctx, "", fetch.FulfillRequest.Method, r.page.fulfil(q, answer), nil) != nil {
 		tools.call(ctx, "", fetch.FailRequest.Method, fetch.FailRequestParams{RequestID: q.RequestID, ErrorReason: "Failed"}, nil)
@@ -339,6 +342,18 @@ func (r *requests) decode(saved io.Reader) (answer response, err error) {
 	return answer, err
 }
 
+// grantsLeave reports whether we let another origin read an answer. The crawl may have named no origin when it asked, or another,
+// so the site may have left out the permission that a visitor gets.
+func (p Page) grantsLeave(q request, answer response) bool {
+	url, _ := weburl.Normalize(q.Request.URL) // It has an answer, so it is one.
+	origin := q.header().Get("Origin")
+	showsNothing := q.Request.Method == http.MethodOptions || q.ResourceType == "Script" || q.ResourceType == "Font"
+	return origin != "" && (!p.Session.Shields(url, origin) || showsNothing && p.Session.MayAsk(url, origin) || p.Session.SharesLeave(url, answer.leave(), origin))
+}
+
+// leave is the origin that the site lets read a response.
+func (a response) leave() string { return a.header.Get("Access-Control-Allow-Origin") }
+
 func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	header := http.Header{}
 	maps.Copy(header, answer.header)
@@ -353,11 +368,7 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	if (q.ResourceType == "Script" || q.ResourceType == "Stylesheet") && answer.status == http.StatusOK && header["Set-Cookie"] == nil {
 		header.Set("Cache-Control", "max-age=999999999")
 	}
-	url, _ := weburl.Normalize(q.Request.URL) // It has an answer, so it is one.
-	// The crawl may have named no origin when it asked, or another, so the site may have left out the permission that a visitor gets.
-	asked := q.header()
-	showsNothing := q.Request.Method == http.MethodOptions || q.ResourceType == "Script" || q.ResourceType == "Font"
-	if origin := asked.Get("Origin"); origin != "" && (!p.Session.Shields(url, origin) || showsNothing && p.Session.MayAsk(url, origin)) {
+	if asked := q.header(); p.grantsLeave(q, answer) {
 		header.Set("Access-Control-Allow-Origin", asked.Get("Origin"))
 		header.Set("Access-Control-Allow-Credentials", "true")
 		header.Set("Access-Control-Max-Age", "7200")

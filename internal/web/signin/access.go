@@ -23,22 +23,26 @@ const (
 	nothing   access = iota
 	crossSite        // those with SameSite=None
 	shared           // those that a seed's host gets too
-	signOn           // all but those with SameSite=Strict. The answer is kept only if it is a redirect
+	signOn           // all but another site's with SameSite=Strict. The answer is kept only if it is a redirect
+	asFile           // all. The answer is kept only if it is no page, since the request may be a frame's
 	full
 )
 
 func (s *Session) accessOf(e crawl.Entry, isPage bool) access {
 	isRedirected := e.Details.Get(crawl.Chain) != "" || strings.HasSuffix(e.Path, string(crawl.HopRedirect))
 	isSecure := strings.HasPrefix(e.URL, "https:")
+	mayTry := isSecure && e.Details.Get(crawl.NoSignOn) == ""
 	switch {
 	case !isSecure && !s.trust.IsNearHome(e.URL), Switches(e):
 		return nothing
-	case !isPage && !isRedirected && isAskedByAnotherSite(e):
+	case !isPage && !isRedirected && isAskedByAnotherSite(e) && !s.isCallBetweenSeeds(e):
 		return crossSite
 	case s.trust.IsHome(e.URL), !isPage && s.servesHome(e):
 		return full
-	case isRedirected && isSecure && e.Details.Get(crawl.NoSignOn) == "" && s.siteOf(e.URL).hasOwnCookies(e.URL) && (s.maySignOn(e.URL) || sameSite(e.URL, e.Via) && s.maySignOn(e.Via)):
+	case isRedirected && mayTry && s.siteOf(e.URL).hasCookiesToSignOn(e.URL, isPage) && s.isSigningOn(e):
 		return signOn
+	case !isPage && mayTry && s.isEmbeddedAtHome(e) && s.siteOf(e.URL).hasOwnCookies(e.URL):
+		return asFile
 	case s.trust.IsBelowHome(e.URL), !isPage && s.trust.IsNearHome(e.URL):
 		return shared
 	case isPage:
@@ -75,11 +79,38 @@ func (s *Session) servesHome(e crawl.Entry) bool {
 	if origin := e.Details.Header("Origin"); strings.HasPrefix(origin, "http") {
 		return s.trust.IsBelowHome(origin+"/") && sameSite(e.URL, origin+"/")
 	}
-	return e.Via != "" && s.trust.IsBelowHome(e.Via) && sameSite(e.URL, e.Via) && crawl.IsNamedLikeAFile(e.URL) && strings.HasPrefix(e.URL, "https:")
+	return s.isEmbeddedAtHome(e) && crawl.IsNamedLikeAFile(e.URL) && strings.HasPrefix(e.URL, "https:")
+}
+
+// isEmbeddedAtHome also takes what a file of the site leads to, such as a playlist.
+func (s *Session) isEmbeddedAtHome(e crawl.Entry) bool {
+	if e.Via == "" || e.Details.Header("Origin") != "" || !sameSite(e.URL, e.Via) {
+		return false
+	}
+	return s.trust.IsBelowHome(e.Via) || s.trust.IsNearHome(e.Via) && crawl.IsNamedLikeAFile(e.Via) && weburl.Host(e.Via) == weburl.Host(e.URL)
+}
+
+// isCallBetweenSeeds reports whether a script at one seed's host asks another's, as it may if its API lies at another site.
+func (s *Session) isCallBetweenSeeds(e crawl.Entry) bool {
+	origin := e.Details.Header("Origin")
+	return s.isHomeOrigin(origin) && s.trust.IsHome(e.URL)
+}
+
+func (s *Session) isHomeOrigin(origin string) bool {
+	return strings.HasPrefix(origin, "http") && s.trust.IsHome(origin+"/")
+}
+
+// isSigningOn reports whether a redirect's target seems to be a step of a sign-on. A service may have several, which pass on their query.
+func (s *Session) isSigningOn(e crawl.Entry) bool {
+	if s.maySignOn(e.URL) {
+		return true
+	}
+	return sameSite(e.URL, e.Via) && (s.maySignOn(e.Via) || signOnState.MatchString(e.Via) && signOnState.FindString(e.URL) == signOnState.FindString(e.Via))
 }
 
 var (
 	signOnWords = regexp.MustCompile(`(?i)\b(sso|idp|cas|o?auth(2|ori[sz]e|enticate)?|openid|saml(2|request)?|client_id|(log|sign)-?[io]n)\b`)
+	signOnState = regexp.MustCompile(`(?i)\b(state|RelayState|execution|session_code|login_challenge)=[^&]+`)
 	namedOrigin = regexp.MustCompile(`https?://[\w.-]+`)
 )
 
@@ -100,7 +131,7 @@ func (s *Session) Shields(url, origin string) bool {
 		return false
 	}
 	site := s.siteOf(url)
-	if s.MayAsk(url, origin) {
+	if s.asksOwnSite(url, origin) {
 		isForItAlone := func(c *wire.Cookie) bool {
 			return cookies.GoesTo(c, weburl.Host(url)) && !cookies.GoesTo(c, weburl.Host(origin+"/"))
 		}
@@ -109,7 +140,17 @@ func (s *Session) Shields(url, origin string) bool {
 	return len(site.cookies) > 0 || s.trust.HasSeedUnder(crawl.RegisteredDomain(weburl.Host(url)))
 }
 
-// MayAsk reports whether a script is at home and asks its own site, which spares it the preflight that a crawl cannot make.
+// MayAsk reports whether a script is at home and asks its own site or a seed's host, which spares it the preflight that a crawl cannot make.
 func (s *Session) MayAsk(url, origin string) bool {
-	return s != nil && strings.HasPrefix(origin, "http") && s.trust.IsBelowHome(origin+"/") && sameSite(url, origin+"/")
+	return s != nil && (s.asksOwnSite(url, origin) || s.isHomeOrigin(origin) && s.trust.IsHome(url))
+}
+
+// SharesLeave reports whether a site's leave for one origin to read a URL holds for another. The crawl asks for each URL once, as the first.
+func (s *Session) SharesLeave(url, granted, origin string) bool {
+	granted, err := weburl.Normalize(granted)
+	return s != nil && err == nil && weburl.Origin(granted) != weburl.Origin(url) && s.trust.IsHome(granted) && s.isHomeOrigin(origin) && sameSite(granted, origin+"/")
+}
+
+func (s *Session) asksOwnSite(url, origin string) bool {
+	return strings.HasPrefix(origin, "http") && s.trust.IsBelowHome(origin+"/") && sameSite(url, origin+"/")
 }

@@ -94,7 +94,7 @@ func (s *Session) needOf(c crawl.SessionCookie) access {
 		return crossSite
 	case wide && s.trust.HasSeedUnder(domain):
 		return shared
-	case c.SameSite == "Strict":
+	case c.SameSite == "Strict" && !s.trust.HasSeedUnder(crawl.RegisteredDomain(domain)):
 		return full
 	}
 	return signOn
@@ -126,4 +126,10 @@ func (s *Session) siteOf(url string) *site {
 func (s *site) hasOwnCookies(url string) bool {
 	host := weburl.Host(url)
 	return slices.ContainsFunc(s.cookies, func(c *wire.Cookie) bool { return s.needs[c] > shared && cookies.GoesTo(c, host) })
+}
+
+// hasCookiesToSignOn also counts those that any embed gets, if the request is for a page. Most services' have SameSite=None.
+func (s *site) hasCookiesToSignOn(url string, isPage bool) bool {
+	host := weburl.Host(url)
+	return s.hasOwnCookies(url) || isPage && slices.ContainsFunc(s.cookies, func(c *wire.Cookie) bool { return s.needs[c] == crossSite && cookies.GoesTo(c, host) })
 }

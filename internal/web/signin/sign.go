@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,8 +22,11 @@ type Signed struct {
 	HeldBack bool // The session has more for that host than the request got.
 }
 
-// OnlyToPass reports whether the answer may be kept only if it is a redirect. Any other may show an account that the user never asked for.
-func (s Signed) OnlyToPass() bool { return s.access == signOn }
+// IsPrivate reports whether an answer must not be kept, since it may show an account that the user never asked for.
+func (s Signed) IsPrivate(isRedirect bool, contentType string) bool {
+	mayBePage := contentType == "" || strings.Contains(strings.ToLower(contentType), "html")
+	return !isRedirect && (s.access == signOn || s.access == asFile && mayBePage)
+}
 
 // Sign completes the request for an entry. The cookies in set, which Keep has returned, replace their namesakes in the session.
 func (s *Session) Sign(now time.Time, r *fetch.Request, e crawl.Entry, set cookies.List) Signed {
@@ -91,7 +95,7 @@ func addScriptsCookies(r *fetch.Request, crawls cookies.Pairs) {
 }
 
 // Keep returns the cookies that a response has set, in the form in which they may be stored. Those that were given to a stranger
-// are marked so, and never replace the user's. The others are secrets too. A neighbour cannot replace what it shares with a seed's host.
+// are marked so, and never replace the user's. The others are secrets too. A neighbour can only renew what it shares with a seed's host.
 func (s *Session) Keep(r fetch.Request, signed Signed, set cookies.List) (kept cookies.List) {
 	site := s.siteOf(r.URL)
 	for _, c := range set {
@@ -99,11 +103,17 @@ func (s *Session) Keep(r fetch.Request, signed Signed, set cookies.List) (kept c
 		c.Anonymous = !r.Secret && len(r.Headers) == 0 && !(signed.access == full && s.trust.IsHome(r.URL))
 		isOfHome := func(given *wire.Cookie) bool { return given.Name == c.Name && s.trust.HasSeedUnder(given.Domain) }
 		mayReplace := signed.access == signOn || signed.access == full && (s.trust.IsHome(r.URL) || r.Script.IsScripted()) || signed.access == shared && r.AsPage
+		mayReplace = mayReplace || signed.access >= asFile && slices.ContainsFunc(site.cookies, func(given *wire.Cookie) bool { return renews(c, given) })
 		if c.Anonymous || mayReplace || !s.trust.HasSeedUnder(c.Domain) || !slices.ContainsFunc(site.cookies, isOfHome) {
 			kept = append(kept, c)
 		}
 	}
 	return s.seal.Close(kept)
+}
+
+// renews reports whether a cookie seems to be another id of the same kind. Any host of a site may hand that out, with whatever it is asked for.
+func renews(c, given *wire.Cookie) bool {
+	return cookies.AreNamesakes(c, given) && len(c.Value) == len(given.Value)
 }
 
 // Renewed returns those of a response's kept cookies that are credentials. All later requests

@@ -98,7 +98,7 @@ func TestPagesGetStandInsWhichOnlyTheirOwnSiteGetsRevealed(t *testing.T) {
 func TestAPageGetsNoSecretThatLooksHarmlessAndKeepsWhatItGoesBy(t *testing.T) {
 	for _, c := range []struct{ name, value, hidden string }{
 		{"a", "8374920193847561", "83749"}, {"a", "kqzvhwnbxtrmplsd", "kqzvh"}, {"a", "4938172", "4938172"},
-		{"token", "xyz", "xyz"}, {"a", "correct horse battery", "horse"}, {"a", "correct%20horse", "horse"},
+		{"a", "kqzvhwnb", "kqzvh"}, {"a", "u=1&pin=7042", "7042"}, {"token", "xyz", "xyz"}, {"a", "correct horse battery", "horse"}, {"a", "correct%20horse", "horse"},
 		{"a", `{"pw": "hunter"}`, "hunter"}, {"a", `{"user": {"pin": 7042}}`, "7042"}, {"a", `{"passphrase": "open sesame"}`, "sesame"},
 		{"a", "en", ""}, {"theme", "solar", ""}, {"a", "Europe/Berlin", ""}, {"a", "Mon Jan 01 2024", ""}, {"a", `{"view": "compact", "plan": "gold"}`, ""},
 	} {

@@ -28,9 +28,13 @@ type destination struct {
 func (s *Session) makeStandIns() *standIns {
 	made := &standIns{words: map[string]string{}, reveal: map[destination]*replacer{}, stored: map[string]string{}}
 	secrets, credentials, revealed := map[string]string{}, map[string]string{}, map[destination]map[string]string{}
-	note := func(to []destination, name, value string) {
+	public := s.publicWords()
+	note := func(to []destination, name, value string, isCookie bool) {
 		into := func(hidden map[string]string) func(string) {
 			return func(secret string) {
+				if public[secret] && !namesSecret(name[max(0, len(name)-16):]) {
+					return
+				}
 				for _, written := range spellings(secret) {
 					hidden[written] = s.standIn(written)
 					for _, d := range to {
@@ -43,13 +47,13 @@ func (s *Session) makeStandIns() *standIns {
 			}
 		}
 		findSecrets(name, value, into(secrets))
-		findWords(name, value, into(made.words))
+		findWords(name, value, isCookie, into(made.words))
 		findCredentials(name, value, into(credentials))
 	}
 	for _, c := range s.given.Cookies {
 		domain, wide := strings.CutPrefix(c.Domain, ".")
 		isPlain := !c.Secure && (s.trust.IsHome("http://"+domain+"/") || wide && s.trust.IsNearHome("http://"+domain+"/"))
-		if note(destinations(domain, isPlain), c.Name, c.Value); c.HTTPOnly && secrets[c.Value] != "" {
+		if note(destinations(domain, isPlain), c.Name, c.Value, true); c.HTTPOnly && secrets[c.Value] != "" {
 			credentials["="+c.Value] = "=" + secrets[c.Value] // Elsewhere in a URL it may be the name of the page that was last read.
 		}
 	}
@@ -58,7 +62,7 @@ func (s *Session) makeStandIns() *standIns {
 			made.stored[o.Origin] = outline(o.LocalStorage)
 		}
 		for _, item := range o.LocalStorage {
-			note(destinations(weburl.Host(o.Origin+"/"), strings.HasPrefix(o.Origin, "http:")), item.Name, item.Value)
+			note(destinations(weburl.Host(o.Origin+"/"), strings.HasPrefix(o.Origin, "http:")), item.Name, item.Value, false)
 		}
 	}
 	var seeds []destination
@@ -68,10 +72,10 @@ func (s *Session) makeStandIns() *standIns {
 	for name, value := range s.headers {
 		if name, _, _ = strings.Cut(name, "@"); strings.EqualFold(name, "Cookie") {
 			for _, c := range cookies.ParsePairs(value) {
-				findCredentials(c.Name, c.Value, func(secret string) { note(seeds, "token", secret) })
+				findCredentials(c.Name, c.Value, func(secret string) { note(seeds, "token", secret, true) })
 			}
 		} else {
-			findCredentials(name, value, func(secret string) { note(seeds, "token", secret) })
+			findCredentials(name, value, func(secret string) { note(seeds, "token", secret, true) })
 		}
 	}
 	made.hide, made.credentials = newReplacer(secrets), newReplacer(credentials)
@@ -79,6 +83,28 @@ func (s *Session) makeStandIns() *standIns {
 		made.reveal[d] = newReplacer(secrets)
 	}
 	return made
+}
+
+// publicWords are those in the names of the session's hosts and items. Any script there sees them, and may put them together anew.
+func (s *Session) publicWords() map[string]bool {
+	public := map[string]bool{}
+	add := func(name string) {
+		for _, w := range anyWord.FindAllString(name, -1) {
+			public[w] = true
+		}
+	}
+	for host := range s.trust.Hosts() {
+		add(host)
+	}
+	for _, c := range s.given.Cookies {
+		add(c.Domain)
+	}
+	for _, o := range s.given.Origins {
+		for _, item := range o.LocalStorage {
+			add(item.Name)
+		}
+	}
+	return public
 }
 
 func destinations(host string, isPlain bool) []destination {

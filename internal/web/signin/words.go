@@ -114,25 +114,44 @@ const minWordBytes = 4
 var (
 	anyWord = regexp.MustCompile(`%[0-9A-Fa-f]{2}|\\u[0-9A-Fa-f]{4}|\\.|[\w-]+`)
 	// namesCode takes the names of short secrets, which people choose or type.
-	namesCode = regexp.MustCompile(`(?i)((^|[^a-z])(pw|pin|otp|pass|login|user)|pwd|passwd|pass(phrase|code)|(access|secret|login|auth).?code|user.?(name|id))$`).MatchString
+	namesCode = regexp.MustCompile(`(?i)((^|[^a-z])(pw|pin|otp|pass)|pwd|passwd|pass(phrase|code)|(access|secret|login|auth).?code)$`).MatchString
 	// isPhrase is true of words with spaces between them, and false of what scripts parse: paths, zones and dates.
-	isPhrase = regexp.MustCompile(`^[\pL\pN_.'-]+( [\pL_.'-]+)+$`).MatchString
+	isPhrase      = regexp.MustCompile(`^[\pL\pN_.'-]+( [\pL_.'-]+)+$`).MatchString
+	namesID       = regexp.MustCompile(`^(id|uid|(?i:(user|account|member|org|team).?id))$`).MatchString
+	namedField    = regexp.MustCompile(`([\w-]{1,32})[=:]([\w-]{4,})`)
+	isUnspeakable = regexp.MustCompile(`(?i)[b-df-hj-np-tv-xz]{5}`).MatchString
 	// isTerm is true of what programs use for their states and kinds within JSON.
 	isTerm = regexp.MustCompile(`^(\d{1,5}|[A-Za-z][a-z]{0,12}([A-Z_-][a-z]{2,12})*|[A-Z]{2,13}(_[A-Z]{2,13})*)$`).MatchString
 )
 
-// findWords finds what may be a secret although it does not look like one. That is every word of a value,
-// unless the value is known to be something else: a flag, a time, a setting, a path or a term within JSON.
-func findWords(name, value string, found func(string)) {
+// findWords finds what may be a secret although it does not look like one. That is every word of a value, unless the value is
+// known to be something else: a flag, a time, a setting or a path. Scripts go by the short parts of a value, by ids, and by
+// the plain words that they have stored, so those are secrets only by their names.
+func findWords(name, value string, isCookie bool, found func(string)) {
 	walk(name, value, false, func(name, value string, isMember bool) {
 		name = name[max(0, len(name)-16):]
 		named, isPhrase := namesSecret(name) || namesCode(name), isPhrase(unescaped(value))
 		if isFlagOrTime(value) || isSetting(name+"="+value) || strings.Contains(value, "eyJ") || !named && !isPhrase && strings.ContainsAny(unescaped(value), " /") {
 			return
 		}
+		isSecret := func(w string) bool {
+			switch {
+			case named:
+				return len(w) >= minWordBytes || w == value
+			case isNumber(w) && namesID(name) && isMember:
+				return false
+			case isMember || w != value && !isPhrase:
+				return len(w) >= minSecretBytes && !isTerm(w)
+			}
+			return len(w) >= minWordBytes && !isAnswer(w) && (isCookie || isPhrase || !isTerm(w) || isNumber(w) || isUnspeakable(w))
+		}
 		for _, w := range anyWord.FindAllString(value, -1) {
-			isLong := len(w) >= minWordBytes || named && w == value
-			if isLong && w[0] != '\\' && !isFlagOrTime(w) && !isDate(w) && (named || !isTerm(w) || !isMember && (w == value || isPhrase) && !isAnswer(w)) {
+			if w[0] != '\\' && w[0] != '%' && !isFlagOrTime(w) && !isDate(w) && isSecret(w) {
+				found(w)
+			}
+		}
+		for _, field := range namedField.FindAllStringSubmatch(unescaped(value), -1) {
+			if key, w := field[1], field[2]; (namesSecret(key) || namesCode(key)) && !isFlagOrTime(w) {
 				found(w)
 			}
 		}
@@ -144,14 +163,22 @@ var isAnswer = regexp.MustCompile(`^(?i:accept(ed)?|agreed?|allow(ed)?|granted|d
 	`none|undefined|default|auto|system|dark|light|list|grid|mobile|desktop|active|member|subscriber|premium)$`).MatchString
 
 // findCredentials finds the secrets that are long and have telling names, so that they are the user's wherever a site repeats them.
+// A short word is one only if it is the longest of its value. Another may be the user's name, which is in many a URL.
 func findCredentials(name, value string, found func(string)) {
 	walk(name, value, false, func(name, value string, _ bool) {
-		if name = name[max(0, len(name)-64):]; (namesSecret(name) || signsIn.MatchString(name)) && !strings.HasPrefix(unescaped(value), "/") && !strings.Contains(unescaped(value), "://") {
-			findSecrets(name, value, func(secret string) {
-				if isRandom(secret) || len(secret) >= 2*minSecretBytes {
-					found(secret)
-				}
-			})
+		name = name[max(0, len(name)-64):]
+		if !namesSecret(name) && !signsIn.MatchString(name) || strings.HasPrefix(unescaped(value), "/") || strings.Contains(unescaped(value), "://") {
+			return
+		}
+		var secrets []string
+		longest := 0
+		findSecrets(name, value, func(secret string) { secrets, longest = append(secrets, secret), max(longest, len(secret)) })
+		for _, secret := range secrets {
+			if len(secret) >= 2*minSecretBytes || isRandom(secret) && len(secret) == longest && !namesUser(name) {
+				found(secret)
+			}
 		}
 	})
 }
+
+var namesUser = regexp.MustCompile(`(?i)(user|name|e?mail)$`).MatchString

@@ -41,7 +41,7 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 	r.cookies = cookies.Parse(r.Began, r.URL, r.Headers("Set-Cookie"))
 	if s := v.terms.Session; s.SignsIn() {
 		target := capture.RedirectTarget(r.Exchange)
-		if r.isPrivate = signed.OnlyToPass() && target == ""; r.isPrivate {
+		if r.isPrivate = signed.IsPrivate(target != "", r.Header("Content-Type")); r.isPrivate {
 			return
 		}
 		if r.isNoSwitch = !r.task.Robots && signin.IsNoSwitch(partition.EntryOf(r.task), target); r.isNoSwitch {
