@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,7 @@ type Earlier struct {
 	reads     *rate.Limiter // its tenant's, for the bytes of unsealed entries
 	sound     sync.Map      // by crawl: whether it had no DamageMark when that was first asked
 	confirmed sync.Once     // has the first damaged original read again
+	signedIn  atomic.Bool   // as in its manifest
 
 	mu       sync.Mutex
 	retryAt  time.Time // zero while lookups work
@@ -112,8 +114,12 @@ func acceptAny(context.Context, index.Entry) (bool, error) { return true, nil }
 func isSaved(e index.Entry) bool { return !e.NeedsRetry() }
 
 // FindSound is like Find, for a base with this id. It passes over an entry whose payload lies in a crawl that is known to be damaged.
-func (e *Earlier) FindSound(ctx context.Context, base, url string) (_ index.Entry, found bool, _ error) {
+// It finds nothing unless the base was signed in just if the crawl that asks is.
+func (e *Earlier) FindSound(ctx context.Context, base, url string, signedIn bool) (_ index.Entry, found bool, _ error) {
 	return e.find(ctx, url, func(ctx context.Context, entry index.Entry) (bool, error) {
+		if e.signedIn.Load() != signedIn {
+			return false, nil
+		}
 		crawl := entry.Payload(base).Crawl
 		if sound, ok := e.sound.Load(crawl); ok {
 			return sound.(bool), nil
@@ -223,6 +229,7 @@ func (e *Earlier) refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	e.signedIn.Store(m.SignedIn)
 	var tail []*wire.Span
 	tailBytes := 0
 	if m.Head.GetPosition().GetArchiveBytes() > m.Head.GetSealedBytes() {

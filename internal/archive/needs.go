@@ -76,7 +76,7 @@ func (n Needs) With(more ...*wire.Need) Needs {
 		var originals Runs
 		originals.AddAll(n[i].GetOriginals())
 		originals.AddAll(need.Originals)
-		n[i] = &wire.Need{Crawl: need.Crawl, Embeds: EmbedsOf(n[i], need), Originals: originals.encode(max(2, originalRuns/len(n)))}
+		n[i] = &wire.Need{Crawl: need.Crawl, Embeds: EmbedsOf(n[i], need), Originals: originals.encode(max(2, originalRuns/len(n))), Mends: n[i].GetMends() || need.Mends}
 	}
 	return n
 }

@@ -89,13 +89,14 @@ func linksTo(ctx context.Context, c *client.Client, saved api.Crawl) (links []st
 		if crawl.IsBareName(seed) {
 			seed = "https://" + seed
 		}
-		capture, err := c.Capture(ctx, saved.ID, seed)
+		document, route := crawl.SplitRoute(seed)
+		capture, err := c.Capture(ctx, saved.ID, document)
 		if err != nil {
 			return links, err
 		} else if capture.URL == "" || capture.Status >= "400" {
 			outcome = &failure{fmt.Errorf("%s was not served, and has no link", seed), exitIncomplete, "The warnings above say why."}
 		} else {
-			links = append(links, *collection.PublicURL+"/"+capture.Timestamp+"/"+api.InLink(capture.URL))
+			links = append(links, *collection.PublicURL+"/"+capture.Timestamp+"/"+api.InLink(capture.URL)+route)
 		}
 	}
 	return links, outcome

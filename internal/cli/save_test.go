@@ -35,6 +35,9 @@ func TestSavePrintsALinkOrSaysWhyItCannot(t *testing.T) {
 		t.Fatalf("it printed %q", link)
 	}
 	answers(link, 200)
+	if routed, _ := sh.run(0, "save", localtest.Seed("a.test", 9)+"#/story/1", "--collection", "open"); !strings.HasSuffix(routed, "/9/1#/story/1\n") {
+		t.Errorf("for a page with a route it printed %q", routed)
+	}
 	answers(strings.Replace(link, "/9/1\n", "/9/2", 1), 404)
 	sh.run(0, "block", "create", "a.test", "--match", "host", "--reason", "by order")
 	answers(link, 451)

@@ -162,10 +162,12 @@ func TestAnImportHasEveryCaptureOnceThroughCrashesAndABrokenFileCostsNoOther(t *
 		}
 
 		n.call("DELETE /v1/imports/"+list.ID, "", nil)
-		n.await("its files are gone", func() bool { return n.storedBytes("warc/"+list.ID+"/") == 0 })
-		n.await("a revisit without an original is not found", func() bool {
-			return n.ask(&n.public, "GET /library/news/1999id_/"+oldURL("gzip", 0), "").Code == http.StatusNotFound
+		n.await("the revisits have their originals again", func() bool {
+			return n.ask(&n.public, "GET /library/news/1999id_/"+oldURL("gzip", 0), "").Code == http.StatusOK
 		})
+		n.wantOld("gzip", 1998, 0)
+		n.call("DELETE /v1/imports/"+revisits.ID, "", nil)
+		n.await("its files are gone", func() bool { return n.storedBytes("warc/"+list.ID+"/") == 0 })
 	})
 }
 

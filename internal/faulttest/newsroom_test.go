@@ -23,6 +23,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/renderer"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
@@ -53,6 +55,7 @@ type outlet struct {
 	articles, edition int
 	broken            map[string]int       // statuses, by path
 	special           map[string][2]string // types and bodies, by path
+	movedTo           string               // the origin to which every page redirects
 	closed            bool                 // every page is a notice of maintenance
 	asked             map[string]int       // by path
 }
@@ -147,7 +150,8 @@ type newsroom struct {
 	fixity  fixity.Options
 	started int
 	kills   map[string]func()
-	dead    sync.Map // processes
+	dead    sync.Map    // processes
+	full    atomic.Bool // the store has room only for the ledger
 
 	api, public http.Handler
 	token       string
@@ -194,7 +198,12 @@ func (n *newsroom) restart(node string) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	id, address, join := fmt.Sprint(node, "#", n.started), node+nodePort, []string{"c0" + apiPort}
 	server, network, log := n.net.Listen(address), n.net.From(id), n.log.With("node", id)
-	objects := n.store.View(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: ctx.Err()} })
+	objects := n.store.View(func(call storetest.Call) storetest.Fault {
+		if n.full.Load() && call.Op == storetest.Put && !strings.HasPrefix(call.Name, "ledger/") {
+			return storetest.Fault{Err: store.ErrFull}
+		}
+		return storetest.Fault{Err: ctx.Err()}
+	})
 	n.kills[node] = func() { n.dead.Store(id, true); cancel(); server.Stop() }
 	switch node[0] {
 	case 'c':
@@ -237,10 +246,14 @@ func (n *newsroom) serve(conn net.Conn) {
 		o, path := n.outlets[asked.Host], asked.URL.Path
 		contentType, body := o.page(path)
 		status := cmp.Or(o.broken[path], map[string]int{"/feed": http.StatusMovedPermanently}[path], http.StatusOK)
+		location := path + "/"
+		if o.movedTo != "" {
+			status, location = http.StatusMovedPermanently, o.movedTo+path
+		}
 		if status != http.StatusOK {
 			body = ""
 		}
-		head := fmt.Sprintf("HTTP/1.1 %d X\r\nContent-Type: %s\r\nLocation: %s/\r\nContent-Length: %d\r\n\r\n", status, contentType, path, len(body))
+		head := fmt.Sprintf("HTTP/1.1 %d X\r\nContent-Type: %s\r\nLocation: %s\r\nContent-Length: %d\r\n\r\n", status, contentType, location, len(body))
 		if asked.Method == http.MethodHead {
 			body = ""
 		} else {

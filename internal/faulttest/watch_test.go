@@ -117,14 +117,7 @@ func TestArticlesThatALimitOrACancelCutShortAreCompleted(t *testing.T) {
 
 func TestPagesRenderFromScriptsThatTheCollectionHas(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		n.restart("r0")
-		n.await("the renderer has joined", func() bool {
-			defer func(token string) { n.token = token }(n.token)
-			var cluster api.Cluster
-			n.token = "operator"
-			n.call("GET /v1/cluster", "", &cluster)
-			return len(cluster.Renderers) > 0
-		})
+		n.startRenderer()
 		const rendered = onlyNew + `, "render": "all"`
 		o := n.open(outlet{listed: 2, images: 1, articles: 2, scripted: true})
 		first := n.crawl(o, rendered)
@@ -143,6 +136,17 @@ func TestPagesRenderFromScriptsThatTheCollectionHas(t *testing.T) {
 		n.call("DELETE /v1/crawls/"+first.ID, "", nil)
 		n.awaitThinned(first)
 		n.wantWhole(o, 3, 4)
+	})
+}
+
+func (n *newsroom) startRenderer() {
+	n.restart("r0")
+	n.await("the renderer has joined", func() bool {
+		defer func(token string) { n.token = token }(n.token)
+		var cluster api.Cluster
+		n.token = "operator"
+		n.call("GET /v1/cluster", "", &cluster)
+		return len(cluster.Renderers) > 0
 	})
 }
 

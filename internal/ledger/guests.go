@@ -43,9 +43,9 @@ func (l *Ledger) IsReliable(collection, id, original string) bool {
 }
 
 // SettleGuest is rules.Tx.SettleGuest. Any coordinator may call it.
-func (l *Ledger) SettleGuest(ctx context.Context, c Crawl, read *wire.Guest, embeds map[string][]int64) error {
+func (l *Ledger) SettleGuest(ctx context.Context, c Crawl, read *wire.Guest, embeds map[string][]int64, repaid []string) error {
 	return l.update(ctx, l.control, func(t *rules.Tx) error {
-		t.SettleGuest(c, read, embeds)
+		t.SettleGuest(c, read, embeds, repaid)
 		return nil
 	})
 }
@@ -59,4 +59,52 @@ func (l *Ledger) DoubtOverlisted(ctx context.Context) error {
 		t.DoubtOverlisted()
 		return nil
 	})
+}
+
+// WasSignedIn is rules.State.WasSignedIn.
+func (l *Ledger) WasSignedIn(id string) bool {
+	return view(l, func(s *rules.State) bool { return s.WasSignedIn(id) })
+}
+
+// IsIn is rules.State.IsIn.
+func (l *Ledger) IsIn(id, collection string) bool {
+	return view(l, func(s *rules.State) bool { return s.IsIn(id, collection) })
+}
+
+// Around is rules.State.Around.
+func (l *Ledger) Around(c Crawl) []string {
+	return view(l, func(s *rules.State) []string { return s.Around(c) })
+}
+
+// Lent is rules.State.Lent. Nobody may change what it returns.
+func (l *Ledger) Lent(id string) map[string]*wire.Need {
+	return view(l, func(s *rules.State) map[string]*wire.Need { return s.Lent(id) })
+}
+
+// Unmatched is rules.State.Unmatched.
+func (l *Ledger) Unmatched() map[string]*wire.Guest { return view(l, (*rules.State).Unmatched) }
+
+// DueMatch is rules.State.DueMatch.
+func (l *Ledger) DueMatch(id string) *wire.Guest {
+	return view(l, func(s *rules.State) *wire.Guest { return s.DueMatch(id) })
+}
+
+// Menders is rules.State.Menders.
+func (l *Ledger) Menders(id string) []string {
+	return view(l, func(s *rules.State) []string { return s.Menders(id) })
+}
+
+// NoteMatched records all the loans that were found for a crawl with a record. Any coordinator may call it.
+func (l *Ledger) NoteMatched(ctx context.Context, id string, read *wire.Guest, loans rules.Loans) error {
+	for lender, some := range loans {
+		if err := l.update(ctx, l.control, func(t *rules.Tx) error { t.NoteLoans(lender, read.Tenant, some); return nil }); err != nil {
+			return err
+		}
+	}
+	return l.update(ctx, l.control, func(t *rules.Tx) error { t.NoteMatched(id, read); return nil })
+}
+
+// RestartReaders is rules.Tx.RestartReaders.
+func (term *Term) RestartReaders(ctx context.Context) error {
+	return term.update(ctx, (*rules.Tx).RestartReaders)
 }

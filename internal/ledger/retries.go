@@ -26,9 +26,9 @@ func (l *Ledger) Kept(patience time.Duration, passOver func(id, tenant string) b
 	return view(l, func(s *rules.State) Kept { return s.Kept(time.Now(), patience, passOver) })
 }
 
-// Unexamined counts a tenant's kept crawls that are in doubt.
-func (l *Ledger) Unexamined(tenant string) int {
-	return view(l, func(s *rules.State) int { return s.Unexamined(tenant) })
+// Unexamined is rules.State.Unexamined.
+func (l *Ledger) Unexamined(tenant string, since time.Time) int {
+	return view(l, func(s *rules.State) int { return s.Unexamined(tenant, since) })
 }
 
 // Examined records what has been found of some kept crawls.

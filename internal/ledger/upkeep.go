@@ -65,7 +65,7 @@ func (l *Ledger) Retirable(ctx context.Context, r rules.Retention, limit int) ([
 
 // Retire forgets crawls that Retirable returned, once the catalog has their records.
 func (term *Term) Retire(ctx context.Context, ids []string) error {
-	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, (*rules.Tx).Retire)
+	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, func(t *rules.Tx, some []string) { t.Retire(some, ids...) })
 }
 
 // HasRetired reports whether any crawl has.

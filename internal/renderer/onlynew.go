@@ -34,7 +34,7 @@ type borrowed struct {
 
 func (a *crawlArchive) openCollection(ctx context.Context, spec *crawl.Spec, page crawl.Entry) error {
 	m, err := a.locate(ctx)
-	known := collection.NewKnown(a.index, a.coordinators.Collection(a.job.Tenant, spec.Collection), a.coordinators.Archive, a.job.Crawl, spec)
+	known := collection.NewKnown(a.index, a.coordinators.Collection(a.job.Crawl, a.job.Tenant, spec.Collection), a.coordinators.Archive, a.job.Crawl, spec)
 	a.collection = &borrowed{page: page, committed: m.Head.GetPosition().GetNeeds()}
 	a.collection.known.Store(known)
 	return err

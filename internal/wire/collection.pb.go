@@ -142,6 +142,7 @@ type Member struct {
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`       // it has been deleted, or is a guest, but the collection keeps some of its captures
 	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has deleted it, so those are not only embeds
 	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of a guest, as in Need: those that the collection has
+	Originals     bool                   `protobuf:"varint,22,opt,name=originals,proto3" json:"originals,omitempty"`  // it is a guest of which nothing is listed, and only imported revisits find their originals
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +247,13 @@ func (x *Member) GetEmbeds() []int64 {
 	return nil
 }
 
+func (x *Member) GetOriginals() bool {
+	if x != nil {
+		return x.Originals
+	}
+	return false
+}
+
 // Guest is a crawl whose embeds are needed in collections that it is not in, or may be.
 type Guest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -255,6 +263,9 @@ type Guest struct {
 	Moved           bool                   `protobuf:"varint,4,opt,name=moved,proto3" json:"moved,omitempty"`                                                                              // so may those of the crawls to which it has left embeds
 	Left            int64                  `protobuf:"varint,5,opt,name=left,proto3" json:"left,omitempty"`                                                                                // when it last left a collection that may need it
 	LeftCollections []string               `protobuf:"bytes,6,rep,name=left_collections,json=leftCollections,proto3" json:"left_collections,omitempty"`                                    // all those whose running crawls may not have noticed yet
+	Loans           map[string]*Need       `protobuf:"bytes,7,rep,name=loans,proto3" json:"loans,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // by crawl: what that needs of it, although its head does not say so. Without embeds, any original
+	Unmatched       []string               `protobuf:"bytes,8,rep,name=unmatched,proto3" json:"unmatched,omitempty"`                                                                       // the collections that it has left, until its loans there are known
+	Matched         bool                   `protobuf:"varint,9,opt,name=matched,proto3" json:"matched,omitempty"`                                                                          // they are, apart from those of running crawls
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -329,6 +340,27 @@ func (x *Guest) GetLeftCollections() []string {
 		return x.LeftCollections
 	}
 	return nil
+}
+
+func (x *Guest) GetLoans() map[string]*Need {
+	if x != nil {
+		return x.Loans
+	}
+	return nil
+}
+
+func (x *Guest) GetUnmatched() []string {
+	if x != nil {
+		return x.Unmatched
+	}
+	return nil
+}
+
+func (x *Guest) GetMatched() bool {
+	if x != nil {
+		return x.Matched
+	}
+	return false
 }
 
 // Membership stands in the ledger for as long as a collection's tables lack a crawl, or are wrong about it.
@@ -481,6 +513,7 @@ type CollectionTable struct {
 	Struck        []byte                 `protobuf:"bytes,7,opt,name=struck,proto3" json:"struck,omitempty"`                      // a bit for each member whose rows no longer count
 	StruckAt      int64                  `protobuf:"varint,8,opt,name=struck_at,json=struckAt,proto3" json:"struck_at,omitempty"` // when the first was set
 	Totals        *MemberTotals          `protobuf:"bytes,9,opt,name=totals,proto3" json:"totals,omitempty"`                      // of the others
+	ByTime        bool                   `protobuf:"varint,20,opt,name=by_time,json=byTime,proto3" json:"by_time,omitempty"`      // its pages are in the order of their own times. Format 8 went by the ends of their crawls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +611,13 @@ func (x *CollectionTable) GetTotals() *MemberTotals {
 	return nil
 }
 
+func (x *CollectionTable) GetByTime() bool {
+	if x != nil {
+		return x.ByTime
+	}
+	return false
+}
+
 // CollectionManifest says where a collection's captures are found.
 type CollectionManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -636,6 +676,7 @@ type CollectionRequest struct {
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Damaged       string                 `protobuf:"bytes,3,opt,name=damaged,proto3" json:"damaged,omitempty"` // a table that the caller has found damaged
+	Crawl         string                 `protobuf:"bytes,4,opt,name=crawl,proto3" json:"crawl,omitempty"`     // that asks, and must be in it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +728,13 @@ func (x *CollectionRequest) GetName() string {
 func (x *CollectionRequest) GetDamaged() string {
 	if x != nil {
 		return x.Damaged
+	}
+	return ""
+}
+
+func (x *CollectionRequest) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
 	}
 	return ""
 }
@@ -767,7 +815,7 @@ const file_collection_proto_rawDesc = "" +
 	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12#\n" +
 	"\rreindex_below\x18\b \x01(\tR\freindexBelow\x12/\n" +
-	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\"\xf6\x01\n" +
+	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\"\x94\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -778,17 +826,25 @@ const file_collection_proto_rawDesc = "" +
 	"\x06secret\x18\a \x01(\bR\x06secret\x12\x18\n" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x12\x16\n" +
 	"\x06pruned\x18\x14 \x01(\bR\x06pruned\x12\x16\n" +
-	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\"\x96\x02\n" +
+	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\x12\x1c\n" +
+	"\toriginals\x18\x16 \x01(\bR\toriginals\"\xcc\x03\n" +
 	"\x05Guest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.fairshare.Guest.MembersEntryR\amembers\x12\x18\n" +
 	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x12\n" +
 	"\x04left\x18\x05 \x01(\x03R\x04left\x12)\n" +
-	"\x10left_collections\x18\x06 \x03(\tR\x0fleftCollections\x1aM\n" +
+	"\x10left_collections\x18\x06 \x03(\tR\x0fleftCollections\x121\n" +
+	"\x05loans\x18\a \x03(\v2\x1b.fairshare.Guest.LoansEntryR\x05loans\x12\x1c\n" +
+	"\tunmatched\x18\b \x03(\tR\tunmatched\x12\x18\n" +
+	"\amatched\x18\t \x01(\bR\amatched\x1aM\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fairshare.MemberR\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fairshare.MemberR\x05value:\x028\x01\x1aI\n" +
+	"\n" +
+	"LoansEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fairshare.NeedR\x05value:\x028\x01\"v\n" +
 	"\n" +
 	"Membership\x12#\n" +
 	"\x03now\x18\x01 \x01(\v2\x11.fairshare.MemberR\x03now\x12+\n" +
@@ -799,7 +855,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x03R\x04last\"\x8f\x02\n" +
+	"\x04last\x18\x05 \x01(\x03R\x04last\"\xa8\x02\n" +
 	"\x0fCollectionTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04root\x18\x02 \x01(\v2\x0e.fairshare.RefR\x04root\x12\x18\n" +
@@ -809,14 +865,16 @@ const file_collection_proto_rawDesc = "" +
 	"\ahighest\x18\x06 \x01(\tR\ahighest\x12\x16\n" +
 	"\x06struck\x18\a \x01(\fR\x06struck\x12\x1b\n" +
 	"\tstruck_at\x18\b \x01(\x03R\bstruckAt\x12/\n" +
-	"\x06totals\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06totals\"\x81\x01\n" +
+	"\x06totals\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06totals\x12\x17\n" +
+	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\x81\x01\n" +
 	"\x12CollectionManifest\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.fairshare.CollectionTableR\x06tables\x127\n" +
-	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\"Y\n" +
+	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\"o\n" +
 	"\x11CollectionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\adamaged\x18\x03 \x01(\tR\adamaged\"W\n" +
+	"\adamaged\x18\x03 \x01(\tR\adamaged\x12\x14\n" +
+	"\x05crawl\x18\x04 \x01(\tR\x05crawl\"W\n" +
 	"\x05Label\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x1e\n" +
@@ -836,7 +894,7 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_collection_proto_goTypes = []any{
 	(*CollectionRecord)(nil),   // 0: fairshare.CollectionRecord
 	(*Member)(nil),             // 1: fairshare.Member
@@ -848,23 +906,27 @@ var file_collection_proto_goTypes = []any{
 	(*CollectionRequest)(nil),  // 7: fairshare.CollectionRequest
 	(*Label)(nil),              // 8: fairshare.Label
 	nil,                        // 9: fairshare.Guest.MembersEntry
-	(*Ref)(nil),                // 10: fairshare.Ref
+	nil,                        // 10: fairshare.Guest.LoansEntry
+	(*Ref)(nil),                // 11: fairshare.Ref
+	(*Need)(nil),               // 12: fairshare.Need
 }
 var file_collection_proto_depIdxs = []int32{
 	4,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
 	9,  // 1: fairshare.Guest.members:type_name -> fairshare.Guest.MembersEntry
-	1,  // 2: fairshare.Membership.now:type_name -> fairshare.Member
-	1,  // 3: fairshare.Membership.indexed:type_name -> fairshare.Member
-	10, // 4: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	4,  // 5: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	5,  // 6: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	3,  // 7: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	1,  // 8: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 2: fairshare.Guest.loans:type_name -> fairshare.Guest.LoansEntry
+	1,  // 3: fairshare.Membership.now:type_name -> fairshare.Member
+	1,  // 4: fairshare.Membership.indexed:type_name -> fairshare.Member
+	11, // 5: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	4,  // 6: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	5,  // 7: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	3,  // 8: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	1,  // 9: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
+	12, // 10: fairshare.Guest.LoansEntry.value:type_name -> fairshare.Need
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -879,7 +941,7 @@ func file_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

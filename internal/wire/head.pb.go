@@ -158,6 +158,7 @@ type Head struct {
 	Standby         string                 `protobuf:"bytes,22,opt,name=standby,proto3" json:"standby,omitempty"`                                         // the id of a lease to which the holder copies the log, if any
 	Copies          []string               `protobuf:"bytes,23,rep,name=copies,proto3" json:"copies,omitempty"`                                           // the addresses of the holder and the standby at its last commit, if it had one
 	Slow            bool                   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                                              // its requests can outlast a short lease, if their worker freezes
+	HeldSince       int64                  `protobuf:"varint,27,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`                   // in Unix seconds: no later than when its holder began from the head
 	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -276,6 +277,13 @@ func (x *Head) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *Head) GetHeldSince() int64 {
+	if x != nil {
+		return x.HeldSince
+	}
+	return 0
 }
 
 func (x *Head) GetWitnessed() *Head {
@@ -1088,6 +1096,7 @@ type Need struct {
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Embeds        []int64                `protobuf:"varint,2,rep,packed,name=embeds,proto3" json:"embeds,omitempty"`       // that it has not fetched, since its collection has them there
 	Originals     []int64                `protobuf:"varint,3,rep,packed,name=originals,proto3" json:"originals,omitempty"` // of revisits
+	Mends         bool                   `protobuf:"varint,4,opt,name=mends,proto3" json:"mends,omitempty"`                // it has taken up what that crawl left undone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1150,13 @@ func (x *Need) GetOriginals() []int64 {
 		return x.Originals
 	}
 	return nil
+}
+
+func (x *Need) GetMends() bool {
+	if x != nil {
+		return x.Mends
+	}
+	return false
 }
 
 // LastRequest says that a crawl has made no request since, and that no holder will for its delay.
@@ -3276,6 +3292,8 @@ type Manifest struct {
 	Info          []byte                 `protobuf:"bytes,3,opt,name=info,proto3" json:"info,omitempty"`
 	Head          *Head                  `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	Files         []*SealedFile          `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	SignedIn      bool                   `protobuf:"varint,6,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`
+	WarnsDamaged  bool                   `protobuf:"varint,7,opt,name=warns_damaged,json=warnsDamaged,proto3" json:"warns_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3343,6 +3361,20 @@ func (x *Manifest) GetFiles() []*SealedFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *Manifest) GetSignedIn() bool {
+	if x != nil {
+		return x.SignedIn
+	}
+	return false
+}
+
+func (x *Manifest) GetWarnsDamaged() bool {
+	if x != nil {
+		return x.WarnsDamaged
+	}
+	return false
 }
 
 // Owner is the tenant to which a crawl's use of shared things is charged.
@@ -3486,7 +3518,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xb8\x03\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xd7\x03\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -3500,7 +3532,9 @@ const file_head_proto_rawDesc = "" +
 	"\x04gaps\x18\x15 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12\x18\n" +
 	"\astandby\x18\x16 \x01(\tR\astandby\x12\x16\n" +
 	"\x06copies\x18\x17 \x03(\tR\x06copies\x12\x12\n" +
-	"\x04slow\x18\x19 \x01(\bR\x04slow\x12-\n" +
+	"\x04slow\x18\x19 \x01(\bR\x04slow\x12\x1d\n" +
+	"\n" +
+	"held_since\x18\x1b \x01(\x03R\theldSince\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"K\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x16\n" +
@@ -3600,11 +3634,12 @@ const file_head_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\x03R\x04part\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x03R\arecords\x12\x1a\n" +
-	"\bunpacked\x18\x04 \x01(\x03R\bunpacked\"R\n" +
+	"\bunpacked\x18\x04 \x01(\x03R\bunpacked\"h\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06embeds\x18\x02 \x03(\x03R\x06embeds\x12\x1c\n" +
-	"\toriginals\x18\x03 \x03(\x03R\toriginals\"P\n" +
+	"\toriginals\x18\x03 \x03(\x03R\toriginals\x12\x14\n" +
+	"\x05mends\x18\x04 \x01(\bR\x05mends\"P\n" +
 	"\vLastRequest\x12\"\n" +
 	"\rended_unix_ms\x18\x01 \x01(\x03R\vendedUnixMs\x12\x1d\n" +
 	"\n" +
@@ -3803,13 +3838,15 @@ const file_head_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x15.fairshare.SealedFileR\x05parts\"7\n" +
 	"\aDigests\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
-	"\x05crc32\x18\x02 \x01(\aR\x05crc32\"\xa0\x01\n" +
+	"\x05crc32\x18\x02 \x01(\aR\x05crc32\"\xe2\x01\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x03R\acreated\x12\x12\n" +
 	"\x04info\x18\x03 \x01(\fR\x04info\x12#\n" +
 	"\x04head\x18\x04 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
-	"\x05files\x18\x05 \x03(\v2\x15.fairshare.SealedFileR\x05files\"B\n" +
+	"\x05files\x18\x05 \x03(\v2\x15.fairshare.SealedFileR\x05files\x12\x1b\n" +
+	"\tsigned_in\x18\x06 \x01(\bR\bsignedIn\x12#\n" +
+	"\rwarns_damaged\x18\a \x01(\bR\fwarnsDamaged\"B\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x05R\vtotalWeight\"\xab\x01\n" +

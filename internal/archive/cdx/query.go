@@ -72,8 +72,9 @@ type Query struct {
 	limit    int // of one Selection
 
 	// These are for an answer in several parts: see walks.go.
-	wanted int    // lines, in this part and the later ones
-	resume string // the key at which this part begins, unless it is the first
+	wanted int     // lines, in this part and the later ones
+	resume string  // the key at which this part begins, unless it is the first
+	after  Capture // the last one of that key which earlier parts have had, if any
 }
 
 // Query checks what the tags cannot. It fails with a *ParamError.

@@ -46,7 +46,7 @@ func (s *Selection) Add(c Capture) (more bool) {
 // Keep takes captures in any order.
 func (s *Selection) Keep(c Capture) {
 	q := s.Query
-	if !q.admits(c.Line) {
+	if q.after.Line != "" && q.compare(c, q.after) <= 0 || !q.admits(c.Line) {
 		return
 	}
 	if c.Original != "" && !q.admits(c.Original) {
@@ -69,7 +69,7 @@ func (s *Selection) trim() {
 }
 
 func (q Query) compare(a, b Capture) int {
-	order := cmp.Or(strings.Compare(a.key(), b.key()), a.Time.Compare(b.Time), cmp.Compare(a.Offset, b.Offset))
+	order := cmp.Or(strings.Compare(a.key(), b.key()), a.Time.Compare(b.Time), cmp.Compare(a.Offset, b.Offset), strings.Compare(a.Line, b.Line))
 	switch {
 	case !q.closest.IsZero():
 		return cmp.Or(cmp.Compare(q.distance(a), q.distance(b)), order)

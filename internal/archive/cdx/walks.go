@@ -62,6 +62,10 @@ func (s *Selection) Begin(w Walk) (enough func(key string) bool) {
 func (s *Selection) Rest() (_ Query, more bool) {
 	rest := s.Query
 	rest.wanted, rest.resume = rest.wanted-s.admitted, strings.Clone(s.stoppedAt)
+	if s.trim(); len(s.kept) < s.admitted { // One second has more captures than a part has room for.
+		last := s.kept[len(s.kept)-1]
+		rest.wanted, rest.resume, rest.after = s.Query.wanted-len(s.kept), index.ByURL+last.key()+" "+last.Time.Format(index.TimeLayout), last
+	}
 	return rest, rest.closest.IsZero() && rest.wanted > 0 && rest.resume != ""
 }
 

@@ -39,6 +39,8 @@ type shelf struct {
 	tables      []*wire.CollectionTable
 	memberships map[string]*wire.Membership
 	captures    []Capture
+	clock       time.Time // unless it is zero, the time of the last capture
+	stopped     bool      // the clock
 }
 
 func newShelf(t testing.TB, seed uint64) *shelf {
@@ -46,6 +48,12 @@ func newShelf(t testing.TB, seed uint64) *shelf {
 }
 
 func (s *shelf) someTime() time.Time {
+	if !s.clock.IsZero() {
+		if !s.stopped {
+			s.clock = s.clock.Add(time.Millisecond)
+		}
+		return s.clock
+	}
 	return time.Date(2026, 12, 31, 23, 59, 0, 0, time.UTC).Add(time.Duration(s.IntN(120_000)) * time.Millisecond)
 }
 
@@ -228,13 +236,17 @@ func TestASearchFindsEveryPageWithItsWordsOnSomePartOfTheAnswer(t *testing.T) {
 					want[c.URL] = true
 				}
 			}
+			before := time.Date(3000, 1, 1, 0, 0, 0, 0, time.UTC)
 			for q := (PageQuery{Words: words, Limit: 20}); ; {
 				found, next, err := r.Pages(s.ctx, q, open)
 				if err != nil || len(found) > q.Limit || !slices.IsSortedFunc(found, func(a, b Capture) int { return b.Time.Compare(a.Time) }) {
 					t.Fatalf("%+v: %v, %v", q, found, err)
 				}
 				for _, c := range found {
-					got[c.URL] = c.Title == title
+					if c.Time.After(before) {
+						t.Fatalf("a page of %v follows one of %v", c.Time, before)
+					}
+					got[c.URL], before = c.Title == title, c.Time
 				}
 				if q.Cursor = next; next == "" {
 					break
@@ -245,6 +257,44 @@ func TestASearchFindsEveryPageWithItsWordsOnSomePartOfTheAnswer(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestThePagesOfACrawlThatIsTooLargeToSortComeOnceEachAndNewestFirst(t *testing.T) {
+	s, n := newShelf(t, 1), 0
+	s.clock = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+	s.add(2, sortedURLs+100, func() string { n++; return fmt.Sprint("http://news.test/", n) })
+	s.add(1, 100, func() string { n++; return fmt.Sprint("http://news.test/", n) })
+	var want, got []string
+	for _, c := range slices.Backward(s.captures) {
+		if c.Status == 200 {
+			want = append(want, c.URL)
+		}
+	}
+	for q, r := (PageQuery{Limit: 5000}), s.reader(); ; {
+		found, next, err := r.Pages(s.ctx, q, nil)
+		for _, c := range must(found, err) {
+			got = append(got, c.URL)
+		}
+		if q.Cursor = next; next == "" {
+			break
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("it lists %d pages of %d, or in another order", len(got), len(want))
+	}
+}
+
+func TestALookupGivesAllCapturesOfOneSecondHoweverLongTheirLines(t *testing.T) {
+	s := newShelf(t, 1)
+	s.clock, s.stopped = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), true
+	url := "http://news.test/?sid=" + strings.Repeat("a", 4000)
+	s.add(1, 1500, func() string { return url })
+	for _, order := range []string{"", "reverse"} {
+		lines := slices.Sorted(strings.Lines(string(s.lookUp(s.reader(), must(cdx.Params{URL: url, Sort: order}.Query()), nil))))
+		if all := len(lines); all != len(s.captures) || len(slices.Compact(lines)) != all {
+			t.Errorf("sort=%s gives %d lines for %d captures", order, all, len(s.captures))
+		}
+	}
 }
 
 func TestOneCaptureOfAFrontPageCostsNoMoreThanOneOfAnArticle(t *testing.T) {

@@ -109,8 +109,12 @@ func (k *Known) Has(ctx context.Context, from crawl.Entry, name string, embed bo
 }
 
 func (k *Known) find(ctx context.Context, name string, since time.Time, embed bool, needs archive.Needs) (found Capture, _ error) {
+	doubts := 0
 	serves := func(c *Capture) (bool, error) { // Someone who is signed in is shown other pages, and the public may not see theirs.
-		if !c.isGood() || c.IsImported() || c.Time.Before(since) || c.IsEmbed() != embed || c.Secret != k.spec.IsSignedIn() || embed && c.Deleted && !needs.Names(c.Crawl) {
+		if c.Worth() == index.Doubtful {
+			doubts++
+		}
+		if !c.isGood(doubts) || c.IsImported() || c.Time.Before(since) || c.IsEmbed() != embed || c.Secret != k.spec.IsSignedIn() || embed && c.Deleted && !needs.Names(c.Crawl) {
 			return false, nil
 		}
 		return k.isSound(ctx, c)
@@ -146,7 +150,7 @@ func (k *Known) isSound(ctx context.Context, c *Capture) (bool, error) {
 		damaged, asked := cache.Get(key).(bool)
 		if !asked {
 			var err error
-			if damaged, err = k.reader.index.IsMarkedDamaged(ctx, id); err != nil {
+			if damaged, err = k.isDamaged(ctx, id); err != nil {
 				return false, err
 			}
 			cache.Put(key, damaged, 128)
@@ -158,6 +162,17 @@ func (k *Known) isSound(ctx context.Context, c *Capture) (bool, error) {
 	return true, nil
 }
 
+// isDamaged asks the ledger, which hears of every check, and the store, where a reader leaves its mark even if the ledger is away.
+func (k *Known) isDamaged(ctx context.Context, id string) (bool, error) {
+	m, err := k.reader.archives(id)(ctx)
+	if code := status.Code(err); code == codes.NotFound || code == codes.DataLoss {
+		return true, nil
+	} else if err != nil || m.WarnsDamaged {
+		return m.WarnsDamaged, err
+	}
+	return k.reader.index.IsMarkedDamaged(ctx, id)
+}
+
 // isContent reports whether an embed of this type may be a seed's own list of what is new: a frame, or data for a script.
 func isContent(mime string) bool {
 	kind, format, _ := strings.Cut(strings.ToLower(mime), "/")
@@ -166,8 +181,10 @@ func isContent(mime string) bool {
 }
 
 // isGood reports whether a finished crawl has the whole response, and that is a success or a redirect that will not change.
-func (c *Capture) isGood() bool {
-	return c.Finished && !c.IsRobots() && (c.Worth() == index.Whole || c.Worth() == index.Moved)
+// A notice counts once its URL has brought so many that it is most likely the page itself, as one for signing in may be.
+func (c *Capture) isGood(notices int) bool {
+	worth := c.Worth()
+	return c.Finished && !c.IsRobots() && (worth == index.Whole || worth == index.Moved || worth == index.Doubtful && c.Truncated == "" && notices > eagerRuns)
 }
 
 // Original returns the capture that a response is most likely a repeat of: the latest of its size, or else of its status.
@@ -188,7 +205,7 @@ func (k *Known) Original(ctx context.Context, name string, status int, size int6
 func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, err error) {
 	var n uint
 	err = k.back(ctx, seed, time.Time{}, func(c *Capture) bool {
-		if c.Hops == "" && c.Status < http.StatusBadRequest && !c.Deleted && c.Secret == k.spec.IsSignedIn() {
+		if (crawl.Entry{Path: c.Hops}).IsSeed() && c.Status < http.StatusBadRequest && !c.Deleted && c.Secret == k.spec.IsSignedIn() {
 			if n++; n <= eagerRuns || bits.OnesCount(n) == 1 {
 				runs = append(runs, *c)
 			}

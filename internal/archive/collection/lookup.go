@@ -110,7 +110,11 @@ func (r *Reader) first(ctx context.Context, parts []indexPart, s span, better fu
 // Nearest returns the capture that a filter keeps whose second is nearest to a time, of any URL that a replay tool takes for the same as a
 // normalised one. Among equals it prefers that very URL, and then the earlier. So a link to a capture keeps its meaning when others are added.
 func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
-	s, exact := spanOf(url), index.Printable(url, "")
+	return r.nearest(ctx, index.ByURL, url, at, filter)
+}
+
+func (r *Reader) nearest(ctx context.Context, kind, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
+	s, exact := spanOf(url).in(kind), index.Printable(url, "")
 	rank := func(c *Capture) int64 {
 		seconds := c.Time.Unix() - at.Unix()
 		if c.URL == exact {

@@ -40,10 +40,11 @@ func (g Merger) Merge(ctx context.Context, name string, m Merge) (*wire.Collecti
 	if err != nil {
 		return nil, err
 	}
-	table := &wire.CollectionTable{Name: name, Totals: new(wire.MemberTotals)}
+	table := &wire.CollectionTable{Name: name, Totals: new(wire.MemberTotals), ByTime: true}
 	var parts []indexPart
 	var sources []index.Rows
 	for _, t := range m.Tables {
+		table.ByTime = table.ByTime && t.ByTime
 		p := &renumbering{tablePart: tablePart{CollectionTable: t, reader: g.Index.Tables()}, numbers: make([]int32, t.Members)}
 		parts, sources = append(parts, p), append(sources, p.enter(ctx, table))
 	}
@@ -54,7 +55,7 @@ func (g Merger) Merge(ctx context.Context, name string, m Merge) (*wire.Collecti
 			yield([]index.Row{enter(table, c.Member)}, nil)
 		})
 	}
-	for _, kind := range []string{pages, index.ByURL} { // By then every member has its number.
+	for _, kind := range []string{pages, originals, index.ByURL} { // By then every member has its number.
 		sources = append(sources, func(yield func([]index.Row, error) bool) { merged(ctx, parts, allOf(kind))(yield) })
 	}
 	table.Root, err = index.NewWriter(ctx, g.Store, name, g.Compute).Write(sources...)

@@ -26,7 +26,7 @@ type PageQuery struct {
 }
 
 // Pages returns a part of the pages that match and that a filter keeps, and the cursor of the next part, if there may be one. The
-// crawls that ended last come first. Within a part each URL comes once, with its newest capture there, and the newest comes first.
+// newest come first. Within a part each URL comes once, with its newest capture there.
 func (r *Reader) Pages(ctx context.Context, q PageQuery, filter Filter) (found []Capture, next string, _ error) {
 	cursor, err := base64.RawURLEncoding.DecodeString(q.Cursor)
 	if err != nil {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -20,6 +20,9 @@ type span struct {
 }
 
 func allOf(kind string) span { return span{from: kind, until: lastOf(kind)} }
+
+// in returns the same span of another kind.
+func (s span) in(kind string) span { return span{kind + s.from[1:], kind + s.until[1:], s.backward} }
 
 // after returns what is left of a span once a key has been read.
 func (s span) after(key string) span {
@@ -104,6 +107,7 @@ func blaming(rows index.Rows, blame func(damage error) error) index.Rows {
 type crawlPart struct {
 	*wire.Member
 	view   *archive.View
+	cache  *lru.Cache
 	number int // in the table that it is going into
 }
 
@@ -134,43 +138,31 @@ func (o *opener) open(ctx context.Context, m *wire.Member) (crawlPart, error) {
 	if err != nil {
 		err = &UnreadCrawl{m.Crawl, err}
 	}
-	return crawlPart{Member: m, view: view}, err
+	return crawlPart{Member: m, view: view, cache: o.index.Cache()}, err
 }
 
 func (c crawlPart) rows(ctx context.Context, s span) index.Rows {
 	blame := func(damage error) error { return &UnreadCrawl{c.Crawl, damage} }
-	if s.from[:1] == pages {
+	switch kind := s.from[:1]; {
+	case c.Originals != (kind == originals):
+		return index.From(nil, kind)
+	case kind == pages:
 		return blaming(c.pages(ctx, s.from), blame)
 	}
 	return blaming(c.byURL(ctx, s), blame)
 }
 
 func (c crawlPart) byURL(ctx context.Context, s span) index.Rows {
+	kind, s := s.from[:1], s.in(index.ByURL)
 	rows, stamp := c.view.Rows, stamp(c.Member, c.number)
 	start := s.from
 	if s.backward {
 		rows, start = c.view.RowsBefore, s.until
 	}
 	return s.clip(rows(ctx, start), func(row index.Row) (index.Row, bool) {
-		return index.Row{Key: row.Key, Value: stamp + row.Value}, holds(c.Member, new(index.Decode(row.Value)))
-	})
-}
-
-// pages are the crawl's entries by offset, the last first. So a crawl of any size can be searched before it is merged.
-func (c crawlPart) pages(ctx context.Context, from string) index.Rows {
-	prefix, stamp, own := index.NumberKey(pages, ^c.Ended)+c.Crawl, stamp(c.Member, c.number), allOf(index.ByOffset)
-	if rest, ok := strings.CutPrefix(from, prefix); ok && len(rest) == 8 && rest >= "\x80" {
-		own.until = index.NumberKey(index.ByOffset, ^index.Number(pages+rest)+1)
-	} else if from > prefix {
-		return index.From(nil, pages)
-	}
-	return own.clip(c.view.RowsBefore(ctx, own.until), func(row index.Row) (index.Row, bool) {
-		e := index.Decode(row.Value)
-		key := index.NumberKey(prefix, ^e.End())
-		if key < from || !e.IsPage() || !holds(c.Member, &e) {
-			return row, false
+		if c.Originals {
+			return index.Row{Key: kind + row.Key[1:], Value: stamp + row.Value}, true
 		}
-		e.Digest, e.Via, e.Detail, e.DurationMS, e.Seed, e.Token = "", "", "", 0, 0, 0
-		return index.Row{Key: key, Value: string(e.Append([]byte(stamp)))}, true
+		return index.Row{Key: row.Key, Value: stamp + row.Value}, holds(c.Member, new(index.Decode(row.Value)))
 	})
 }

@@ -7,6 +7,7 @@ import (
 )
 
 // OriginalOf returns the capture that has the payload of an imported revisit, among those that a filter keeps.
+// It may be one of an import that has left, which no other lookup finds.
 func (r *Reader) OriginalOf(ctx context.Context, revisit *Capture, filter Filter) (_ Capture, found bool, _ error) {
 	url, at, dated := revisit.Referent()
 	wanted := index.UsualDigest(revisit.Digest)
@@ -23,8 +24,12 @@ func (r *Reader) OriginalOf(ctx context.Context, revisit *Capture, filter Filter
 		}
 		return revisit.Digest == "" && c.URL == url && c.Status == revisit.Status && !c.Time.After(at) // The server said that it was not modified.
 	}
-	return r.Nearest(ctx, url, at, func(c *Capture) (bool, error) {
+	fits := func(c *Capture) (bool, error) {
 		keep, err := filter.keeps(c)
 		return keep && isOriginal(c), err
-	})
+	}
+	if listed, found, err := r.Nearest(ctx, url, at, fits); found || err != nil {
+		return listed, found, err
+	}
+	return r.nearest(ctx, originals, url, at, fits)
 }

@@ -20,7 +20,9 @@ import (
 // The kinds of row in a table, in order. After them comes index.ByURL.
 const (
 	members = "A" // + its number in the table. The value is a wire.Member
-	pages   = "B" // + the crawl's end, inverted, its id, and the record's end, inverted
+	pages   = "B" // + its time, inverted, its crawl's id, and the record's end, inverted
+	// originals are like index.ByURL, for the imports that have left. Only revisits look there.
+	originals = "C"
 )
 
 // lastOf sorts after every key of a kind.

@@ -88,6 +88,7 @@ const (
 	KindList      = "list"      // a feed or a sitemap, by its text
 	KindAlias     = "alias"     // a redirect of our own, from another name of a saved page
 	KindChallenge = "challenge" // a bot filter's test
+	KindNotice    = "notice"    // a success whose title says that the page is missing, closed or only for members
 )
 
 // IsRobots reports whether the URL was fetched as a robots.txt, and so is in no count.

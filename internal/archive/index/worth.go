@@ -19,6 +19,7 @@ const (
 	Missing                 // any other error
 	Diverted                // a redirect that may change, as to a page for signing in
 	Moved                   // a redirect that will not
+	Doubtful                // a success that looks like a notice in place of what was asked for
 	Cut                     // a success without all of its body
 	Whole
 )
@@ -36,6 +37,8 @@ func (e *Entry) Worth() Worth {
 		return Diverted
 	case e.Status/100 != 2:
 		return Missing
+	case e.Kind == KindNotice, e.IsEmbed() && e.IsHTML() && crawl.IsNamedLikeAFile(e.URL):
+		return Doubtful
 	case e.Truncated != "":
 		return Cut
 	}

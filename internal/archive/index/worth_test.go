@@ -4,7 +4,7 @@ import "testing"
 
 func TestACaptureStandsOnlyForOneThatIsNoBetter(t *testing.T) {
 	rising := []Entry{
-		{Status: 302, Kind: KindAlias}, {Status: 200, Kind: KindChallenge}, {Status: 404}, {Status: 302}, {Status: 301},
+		{Status: 302, Kind: KindAlias}, {Status: 200, Kind: KindChallenge}, {Status: 404}, {Status: 302}, {Status: 301}, {Status: 200, Kind: KindNotice},
 		{Status: 200, Truncated: "length", Bytes: 1}, {Status: 200, Truncated: "length", Bytes: 2}, {Status: 200},
 	}
 	for i, later := range rising {

@@ -43,7 +43,10 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 // Delete forgets a crawl that has ended.
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 	defer c.settleAround(doomed)
-	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error { return c.delete(ctx, doomed, c.Ledger.Delete) })
+	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error {
+		doomed.LendsNothing = doomed.Spec.IsImport() && c.lendsNothing(ctx, doomed)
+		return c.delete(ctx, doomed, c.Ledger.Delete)
+	})
 }
 
 // Prune is Delete for a run that is older than its schedule keeps them.
@@ -117,10 +120,11 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 	if kept.InLedger[id] { // Whatever follows it would be in the ledger too, and use it.
 		return x.remains, nil
 	}
-	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() {
+	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() && len(c.Ledger.Lent(id)) == 0 {
 		return x.remains, err
 	}
-	idle, counting, err := c.surroundings(ctx, kept, id)
+	parents := map[string]string{}
+	idle, counting, err := c.surroundings(ctx, kept, id, parents)
 	for _, id := range idle {
 		x.remains[id] = nil
 	}
@@ -133,9 +137,20 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 			})
 		}
 	}
-	for i := len(idle) - 1; err == nil && i >= 0; i-- { // Each may need those before it.
-		if !c.Ledger.IsDeleted(idle[i]) {
-			err = x.keepForCollection(ctx, idle[i], len(counting) > 0 || i < len(idle)-1)
+	// A crawl is followed if one after it in its chain may still have revisits. One that only keeps originals has none.
+	followed, hasChildren := map[string]bool{}, map[string]bool{}
+	for _, id := range counting {
+		followed[parents[id]] = true
+	}
+	for _, parent := range parents {
+		hasChildren[parent] = true
+	}
+	for _, id := range slices.Backward(idle) { // Each may need those before it.
+		if err == nil && !c.Ledger.IsDeleted(id) {
+			err = x.keepForCollection(ctx, id, followed[id], hasChildren[id])
+		}
+		if followed[id] || x.remains[id] != nil && x.remains[id].Listed != nil {
+			followed[parents[id]] = true
 		}
 	}
 	return x.remains, err
@@ -143,7 +158,9 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 
 // Manifest returns that of a crawl's archive.
 func Manifest(c ledger.Crawl) archive.Manifest {
-	return archive.Manifest{Crawl: c.ID, Created: time.Unix(0, c.Record.GetCreated()).UTC(), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files}
+	return archive.Manifest{
+		Crawl: c.ID, Created: time.Unix(0, c.Record.GetCreated()).UTC(), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files, SignedIn: c.Spec.IsSignedIn(),
+	}
 }
 
 // A Thinning is a kept crawl as it was read, and the files that can replace its own.
@@ -168,7 +185,7 @@ func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 			} else if err = errors.Join(err, c.load(ctx, id)); err != nil {
 				return err
 			}
-			if !t.settled || !slices.EqualFunc(t.needs, c.after[id].GetNeeds(), func(a, b *wire.Need) bool { return proto.Equal(a, b) }) {
+			if !t.settled || !sameNeeds(t.needs, c.after[id].GetNeeds()) {
 				c.doubtNeeded(c.after[id])
 			}
 			now.Files, now.Head = t.Files, proto.CloneOf(now.Head)
@@ -215,7 +232,8 @@ func (c *change) dropOthers(ctx context.Context, thinned ledger.Crawl) error {
 }
 
 // surroundings returns the deleted crawls that hang together with one in a chain, and the crawls that follow them and count.
-func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) (idle, counting []string, _ error) {
+// It notes the parent of each but the first.
+func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string, parents map[string]string) (idle, counting []string, _ error) {
 	x, top := c.indexOf(kept.Catalog), ""
 	for above := id; kept.Idle[above] != nil; {
 		entries, err := x.entries(ctx, above)
@@ -239,6 +257,9 @@ func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string) 
 		children, err := x.idsUnder(ctx, childrenPrefix(ids[0]))
 		if err = errors.Join(err, c.checkNoOldChild(ctx, ids[0])); err != nil {
 			return nil, nil, err
+		}
+		for _, child := range children {
+			parents[child] = ids[0]
 		}
 		idle, ids = append(idle, ids[0]), append(ids, children...)
 	}

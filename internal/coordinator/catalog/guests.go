@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -19,11 +20,31 @@ const settlePatience = time.Second
 
 // SettleGuest lists exactly those embeds of a crawl that each collection needs, unless its record has changed since it was read.
 func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) error {
-	found, embeds, err := c.neededEmbeds(ctx, id)
+	found, err := c.Needed(ctx, "", id)
+	if isOutOfReach(err) {
+		return c.Ledger.SettleGuest(ctx, ledger.Crawl{ID: id}, read, nil, nil)
+	} else if err != nil {
+		return err
+	}
+	needs := c.Ledger.Needers(id) // first, since crawls move from there
+	if !c.Ledger.HasCrawl(id) {   // None retires before a crawl that it needs.
+		if err := c.addRetiredNeeds(ctx, found, needs); err != nil {
+			return err
+		}
+	}
+	repaid, err := c.addLoans(ctx, read, needs)
 	if err != nil {
 		return err
 	}
-	return c.Ledger.SettleGuest(ctx, found, read, embeds)
+	embeds := map[string][]int64{}
+	for collection, some := range needs {
+		embeds[collection] = archive.EmbedsOf(some...)
+	}
+	return c.Ledger.SettleGuest(ctx, found, read, embeds, repaid)
+}
+
+func isOutOfReach(err error) bool {
+	return errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, errRecordDamaged)
 }
 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.
@@ -31,37 +52,41 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 func (c Catalog) settleAround(all ...ledger.Crawl) {
 	ctx, cancel := context.WithTimeout(context.Background(), settlePatience)
 	defer cancel()
-	var ids []string
-	for _, left := range all {
-		ids = append(ids, left.ID)
-		for _, need := range left.Head.GetPosition().GetNeeds() {
-			ids = append(ids, need.Crawl)
+	settle := func() {
+		for _, left := range all {
+			for _, id := range c.Ledger.Around(left) {
+				if read := c.Ledger.DueGuest(id); read != nil && c.SettleGuest(ctx, id, read) != nil {
+					return
+				}
+			}
 		}
 	}
-	for _, id := range ids {
-		if read := c.Ledger.DueGuest(id); read != nil && c.SettleGuest(ctx, id, read) != nil {
-			return
+	settle()
+	lends := false
+	for _, left := range all {
+		if read := c.Ledger.DueMatch(left.ID); read != nil {
+			found, _ := c.Match(ctx, left.ID, read, archive.NewIndex(c.Store, matchedIndexBytes))
+			lends = lends || found
 		}
+	}
+	if lends {
+		settle()
 	}
 }
 
-// neededEmbeds returns a crawl, and those of its embeds that each collection's pages need. One that is gone has only its id.
-func (c Catalog) neededEmbeds(ctx context.Context, id string) (ledger.Crawl, map[string][]int64, error) {
-	found, err := c.Needed(ctx, "", id)
-	if errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, errRecordDamaged) {
-		return ledger.Crawl{ID: id}, nil, nil
-	} else if err != nil {
-		return found, nil, err
+// addLoans adds what a guest has lent to the needs of the borrowers' collections. It returns the borrowers that have none any more.
+func (c Catalog) addLoans(ctx context.Context, g *wire.Guest, byCollection map[string][]*wire.Need) (repaid []string, _ error) {
+	for id, loan := range g.Loans {
+		switch borrower, err := c.Needed(kv.Synced(ctx), "", id); {
+		case errors.Is(err, ledger.ErrNoCrawl), c.Ledger.IsUnlisted(id):
+			repaid = append(repaid, id)
+		case err == nil:
+			byCollection[borrower.Record.Collection] = append(byCollection[borrower.Record.Collection], loan)
+		case !errors.Is(err, errRecordDamaged):
+			return nil, err
+		}
 	}
-	needs := c.Ledger.Needers(id) // first, since crawls move from there
-	if !c.Ledger.HasCrawl(id) {   // None retires before a crawl that it needs.
-		err = c.addRetiredNeeds(ctx, found, needs)
-	}
-	embeds := map[string][]int64{}
-	for collection, some := range needs {
-		embeds[collection] = archive.EmbedsOf(some...)
-	}
-	return found, embeds, err
+	return repaid, nil
 }
 
 func (c Catalog) addRetiredNeeds(ctx context.Context, needed ledger.Crawl, byCollection map[string][]*wire.Need) error {

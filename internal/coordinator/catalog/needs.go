@@ -7,6 +7,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -56,16 +57,21 @@ func (x *exam) keep(record archiveindex.Place) {
 }
 
 // keepForCollection adds what a crawl keeps for other reasons than its chain. Its followers there may name any original that it names.
-func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) error {
+func (x *exam) keepForCollection(ctx context.Context, id string, followed, hasChildren bool) error {
 	var embeds archive.Runs
 	catalog := x.indexOf(x.kept.Catalog)
 	needers, err := catalog.needers(ctx, id)
 	if err != nil {
 		return err
 	}
-	for _, need := range needers {
-		x.of(id).Records.AddAll(need.Originals)
-		embeds.AddAll(need.Embeds)
+	for needer, need := range needers {
+		if needer != id && !x.Ledger.IsDeleted(needer) { // The catalog of a full store cannot forget one.
+			x.of(id).Records.AddAll(need.Originals)
+			embeds.AddAll(need.Embeds)
+		}
+	}
+	for _, loan := range x.Ledger.Lent(id) {
+		embeds.AddAll(loan.Embeds)
 	}
 	entries, err := catalog.entries(ctx, id)
 	if err != nil {
@@ -95,12 +101,16 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) 
 	if x.kept.Collections[id] != nil { // Otherwise only those list them of which it is a guest.
 		r.listed = l.count
 	}
-	r.needs, r.settled = l.needs, (l.hasPages || l.hasOwn) && !followed && entry.GetParent() == ""
-	r.Changed = member != nil && (!x.kept.Idle[id].Thinned || r.listed != member.Urls) || len(l.needs) < len(entry.GetNeeds())
+	r.needs, r.settled = l.needs, (l.hasPages || l.hasOwn) && !hasChildren && entry.GetParent() == ""
+	r.Changed = member != nil && (!x.kept.Idle[id].Thinned || r.listed != member.Urls) || !sameNeeds(l.needs, entry.GetNeeds())
 	if l.count > 0 {
 		r.Listed = l.has
 	}
 	return nil
+}
+
+func sameNeeds(a, b []*wire.Need) bool {
+	return slices.EqualFunc(a, b, func(a, b *wire.Need) bool { return proto.Equal(a, b) })
 }
 
 func (x *exam) keepsPages(id string) bool {
@@ -137,7 +147,7 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 	var own archive.Runs
 	if member := x.kept.Idle[id].Member; err == nil && x.keepsPages(id) {
 		home := x.kept.Collections[id]
-		captures, reliable := x.captures(home), func(c *collection.Capture) (bool, error) {
+		captures, reliable := x.captures(x.indexes, home), func(c *collection.Capture) (bool, error) {
 			return x.Ledger.IsReliable(home.Id, c.Crawl, c.Payload(c.Crawl).Crawl), nil
 		}
 		err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
@@ -173,14 +183,16 @@ func mayHaveEmbeds(e *archiveindex.Entry) bool {
 	return e.IsPage() || !e.IsEmbed() && e.Status/100 == 2
 }
 
-func (x *exam) captures(c *wire.CollectionRecord) *collection.Reader {
+func (c Catalog) captures(indexes *archive.Index, of *wire.CollectionRecord) *collection.Reader {
 	locate := func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
-		return x.Ledger.LocateCollection(ctx, c, damaged)
+		return c.Ledger.LocateCollection(ctx, of, damaged)
 	}
-	return collection.NewReader(x.indexes, locate, func(id string) archive.Source {
-		return func(ctx context.Context) (archive.Manifest, error) {
-			found, err := x.Needed(ctx, "", id)
-			return Manifest(found), err
-		}
-	}, time.Second)
+	return collection.NewReader(indexes, locate, c.archiveOf, time.Second)
+}
+
+func (c Catalog) archiveOf(id string) archive.Source {
+	return func(ctx context.Context) (archive.Manifest, error) {
+		found, err := c.Needed(ctx, "", id)
+		return Manifest(found), err
+	}
 }

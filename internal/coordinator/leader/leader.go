@@ -80,12 +80,14 @@ func (s *Service) lead(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	leases, _ := s.cfg.Ledger.Leases()
 	ownStore := &storeWatch{checkStore: s.cfg.CheckStore}
+	shares := newShares(cmp.Or(s.cfg.WarmRate, DefaultWarmRate))
 	l := &leader{
 		ledger: s.cfg.Ledger, term: term, log: log,
 		renderers: renderers{byName: map[string]renderer{}},
-		shares:    newShares(cmp.Or(s.cfg.WarmRate, DefaultWarmRate)), gate: newGatekeeper(s.cfg.Ledger, term, leases, s.cfg.MaxWidth),
+		shares:    shares, gate: newGatekeeper(s.cfg.Ledger, term, leases, s.cfg.MaxWidth),
 		upkeep: upkeep.New(upkeep.Config{
 			Policy: s.cfg.Upkeep, Ledger: s.cfg.Ledger, Term: term, Store: s.background, CheckStore: ownStore.check, Collect: s.delegateCollecting, Log: log,
+			StoreIsFull: shares.storeIsFull,
 		}),
 	}
 	known := map[string]*wire.LeaseRecord{}

@@ -83,6 +83,17 @@ func (s *shares) plan() error {
 	return nil
 }
 
+func (s *shares) storeIsFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.workers {
+		if w.usage.GetStoreFull() {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *shares) standings() *rpc.StandingsReply {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -16,11 +16,12 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/post"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const (
 	timeMapType = "application/link-format"
-	// sameVisit is how much further off a capture of the very URL may be, and still be preferred to one of a variant.
+	// sameVisit is how far apart the captures of one visit to a site may lie.
 	sameVisit = 24 * time.Hour
 )
 
@@ -95,34 +96,50 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 // upper case, but one may redirect to another or be another page. So they only stand in where the URL itself is missing.
 func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time, filter collection.Filter) (*collection.Capture, error) {
 	url, name := wanted.ReplayURL(), wanted.Name()
-	nearest, found, err := r.captures.Nearest(ctx, url, at, filter)
-	if err != nil {
-		return nil, err
-	} else if !found {
-		return nil, errNotArchived
-	}
-	if mended, found, err := r.captures.Mended(ctx, &nearest, filter); err != nil || found && mended.Name() == name {
-		return &mended, err
-	}
-	isNear := func(c *collection.Capture) bool {
-		return secondsApart(c.Time, at) <= secondsApart(nearest.Time, at)+int64(sameVisit.Seconds())
-	}
-	for _, fits := range []func(*collection.Capture) bool{
-		func(c *collection.Capture) bool { return c.Name() == name },
-		func(c *collection.Capture) bool { return c.Status/100 != 3 },
-	} {
-		if fits(&nearest) {
-			break
-		}
+	// Each search that finds nothing has seen all the variants, and so knows how good the best of them is.
+	for worst := 0; worst <= unlike; {
+		next := unlike + 1
 		c, found, err := r.captures.Nearest(ctx, url, at, func(c *collection.Capture) (bool, error) {
 			keep, err := filter(c)
-			return keep && (fits(c) || !isNear(c)), err // One that is too far ends the search.
+			if d := difference(c, name); keep && d > worst {
+				keep, next = false, min(next, d)
+			}
+			return keep, err
 		})
-		if err != nil || found && isNear(&c) {
-			return &c, err
+		if worst = next; err != nil {
+			return nil, err
+		} else if !found {
+			continue
 		}
+		if mended, found, err := r.captures.Mended(ctx, &c, filter); err != nil || found {
+			return &mended, err
+		}
+		return &c, nil
 	}
-	return &nearest, nil
+	return nil, errNotArchived
+}
+
+// unlike is the greatest difference.
+const unlike = 4
+
+// difference says how ill a capture fits a request's name. A variant's redirect may lead back to that, and its error may be its own.
+func difference(c *collection.Capture, name string) (d int) {
+	own := c.Name()
+	if own == name {
+		return 0
+	}
+	if pathAndQuery(own) != pathAndQuery(name) {
+		d += 2
+	}
+	if c.Status/100 != 2 {
+		d++
+	}
+	return 1 + d
+}
+
+func pathAndQuery(name string) string {
+	path, query, _ := strings.Cut(weburl.RequestURI(name), "?")
+	return strings.TrimSuffix(path, "/") + "?" + query
 }
 
 // secondsApart works for times whose distance no time.Duration can hold.

@@ -83,6 +83,7 @@ type library struct {
 	*client.Client
 	t       *testing.T
 	cluster *localtest.Cluster
+	token   string
 }
 
 func open(t *testing.T) library {
@@ -93,7 +94,8 @@ func open(t *testing.T) library {
 }
 
 func (l library) neighbour(name string) library {
-	l.Client = must(client.New(client.Config{URLs: []string{l.cluster.URL}, Token: l.cluster.Tenant(l.t, name), Patience: time.Minute}))
+	l.token = l.cluster.Tenant(l.t, name)
+	l.Client = must(client.New(client.Config{URLs: []string{l.cluster.URL}, Token: l.token, Patience: time.Minute}))
 	return l
 }
 
@@ -379,4 +381,79 @@ func TestADeletedCrawlLeavesOnlyTheEmbedsThatLaterOnesNeed(t *testing.T) {
 	must(0, errors.Join(l.DeleteCrawl(t.Context(), closed.ID), l.DeleteCrawl(t.Context(), first.ID)))
 	get(t, 404, at+article+"?1")
 	get(t, 200, at+picture).has("Memento-Datetime", httpDate(saved))
+}
+
+// imported adds records, each of a type, a URL, a day in 2020, a status with any fields, and a body.
+func (l library) imported(collection string, records ...[5]string) {
+	var file strings.Builder
+	for _, r := range records {
+		block := fmt.Sprintf("HTTP/1.1 %s\r\nContent-Type: text/html\r\nContent-Length: %d\r\n\r\n", r[3], len(r[4]))
+		if r[0] == "response" {
+			block += r[4]
+		}
+		fmt.Fprintf(&file, "WARC/1.1\r\nWARC-Type: %s\r\nWARC-Target-URI: %s\r\nWARC-Date: 2020-%sT00:00:00Z\r\nWARC-Payload-Digest: test:%x\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n",
+			r[0], r[1], r[2], r[4], len(block), block)
+	}
+	request := must(http.NewRequestWithContext(l.t.Context(), http.MethodPost, l.cluster.URL+"/v1/imports?name=a.warc&collection="+collection, nil))
+	request.Header.Set("Authorization", "Bearer "+l.token)
+	request.Header.Set("Idempotency-Key", "import")
+	var made api.Crawl
+	localtest.Eventually(l.t, "the file is taken", func() bool {
+		request.Body, request.ContentLength = io.NopCloser(strings.NewReader(file.String())), int64(file.Len())
+		response := must(http.DefaultClient.Do(request))
+		defer response.Body.Close()
+		return response.StatusCode/100 == 2 && json.NewDecoder(response.Body).Decode(&made) == nil
+	})
+	l.cluster.Await(l.t, made.ID)
+}
+
+func TestAVariantOfAURLNeverHidesItsOwnCapture(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	l.imported("news",
+		[5]string{"response", "https://a.test/story/", "01-01", "200 OK", "the article"},
+		[5]string{"response", "http://a.test/story", "06-01", "301 Moved\r\nLocation: https://a.test/story/", ""},
+		[5]string{"response", "https://a.test/watch?v=AbC", "01-01", "200 OK", "the film"},
+		[5]string{"response", "https://a.test/watch?v=abc", "06-01", "200 OK", "another film"},
+		[5]string{"response", "http://b.test/", "01-01", "301 Moved\r\nLocation: https://b.test/", ""},
+		[5]string{"response", "https://b.test/", "01-01", "200 OK", "January"},
+		[5]string{"response", "https://b.test/", "06-01", "200 OK", "June"})
+	at := p + "/202006id_/"
+	for url, want := range map[string]string{
+		"https://a.test/story/": "the article", "https://www.a.test/story": "the article", "https://a.test/watch?v=AbC": "the film", "http://a.test/watch?v=AbC": "the film",
+	} {
+		get(t, 200, at+url).says(want, 1)
+	}
+	get(t, 302, p+"/https://a.test/story/").has("Location", p+"/20200101000000/https://a.test/story/")
+	get(t, 200, get(t, 301, at+"http://a.test/story").Header.Get("Location")).says("the article", 1)
+	get(t, 200, get(t, 301, at+"http://b.test/").Header.Get("Location")).says("June", 1)
+}
+
+func TestABlockReachesOtherSpellingsImportedRevisitsAndWhatALinkShows(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	l.imported("news",
+		[5]string{"response", "http://a.test/topic?t=5&sid=0123456789abcdef0123456789abcdef", "01-01", "200 OK", "session"},
+		[5]string{"response", "http://a.test/court/ruling", "01-01", "200 OK", "tracking"},
+		[5]string{"response", "http://a.test/old", "01-01", "200 OK", "libel"},
+		[5]string{"revisit", "http://a.test/old", "06-01", "200 OK", "libel"},
+		[5]string{"response", "http://a.test/cited", "01-01", "200 OK", "cited"},
+		[5]string{"response", "http://a.test/spared", "01-01", "200 OK", "spared"})
+	for _, block := range []api.BlockRequest{
+		{URL: "http://a.test/topic?t=5"}, {URL: "http://a.test/court/?utm_source=mail", Match: "prefix"},
+		{URL: "http://a.test/old", To: new("202002")}, {URL: p + "/20200101000000/http://a.test/cited"},
+	} {
+		must(l.CreateBlock(t.Context(), block))
+	}
+	get(t, 200, p+"/cdx?url=a.test/*").says("\n", 1).says("http://a.test/spared", 1)
+	if _, err := l.CreateBlock(t.Context(), api.BlockRequest{URL: p + "/"}); client.StatusOf(err) != 422 {
+		t.Errorf("a block of the collection's own front page: %v", err)
+	}
+}
+
+func TestARedirectKeepsItsFragment(t *testing.T) {
+	l := open(t)
+	at := l.publish("news", api.AccessPublic) + "/20200101000000id_/"
+	l.imported("news", [5]string{"response", "http://a.test/go", "01-01", "302 Found\r\nLocation: /app#/story/7", ""})
+	get(t, 302, at+"http://a.test/go").has("Location", at+"http://a.test/app#/story/7")
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -58,7 +59,11 @@ func (r *request) send(c *collection.Capture, l link) error {
 		header.Set("X-Orig-Location", target+fragmentOf(location))
 		status = http.StatusOK
 	default:
-		header.Set("Location", r.home()+"/"+stampOf(c.Time)+map[view]string{asServed: "id_"}[l.view]+"/"+inLink(target)+fragmentOf(location))
+		stamp := stampOf(c.Time)
+		if l.stamp != "" && secondsApart(c.Time, cdx.StartOf(l.stamp)) > int64(sameVisit.Seconds()) { // The reader stays in the time that was asked for.
+			stamp = l.stamp
+		}
+		header.Set("Location", r.home()+"/"+stamp+map[view]string{asServed: "id_"}[l.view]+"/"+inLink(target)+fragmentOf(location))
 	}
 	if r.forViewer && !c.Secret {
 		header["X-Proxy-Set-Cookie"] = header["X-Archive-Orig-Set-Cookie"] // It gives them to the page's scripts.

@@ -123,7 +123,7 @@ func (x *indexer) step(ctx context.Context, id string) (worked, waits bool) {
 	if x.locked(func() { waits = time.Now().Before(x.failed[id].again) }); waits {
 		return false, true
 	}
-	for _, work := range []func(context.Context, rules.Index) (bool, error){x.mergeSome, x.strike, x.reenter} {
+	for _, work := range []func(context.Context, rules.Index) (bool, error){x.dropOutdated, x.mergeSome, x.strike, x.reenter} {
 		index, err := x.cfg.Ledger.Index(id)
 		if err != nil {
 			return false, false
@@ -281,6 +281,16 @@ func (x *indexer) strike(ctx context.Context, index rules.Index) (bool, error) {
 		}
 	}
 	return true, x.change(ctx, c)
+}
+
+// dropOutdated has an index made again whose tables have their pages in an earlier order.
+func (x *indexer) dropOutdated(ctx context.Context, index rules.Index) (bool, error) {
+	for _, table := range index.Tables {
+		if !table.ByTime {
+			return true, x.cfg.Ledger.Reindex(ctx, index.Collection, table.Name)
+		}
+	}
+	return false, nil
 }
 
 // reenter goes on with an index that is being made again, as fast as merging keeps up.

@@ -75,6 +75,14 @@ func (e *examiner) start(ctx context.Context) error {
 	return nil
 }
 
+// unblock keeps running crawls from holding on to the deleted ones for whose room they wait.
+func (e *examiner) unblock(ctx context.Context) error {
+	if e.cfg.StoreIsFull == nil || !e.cfg.StoreIsFull() {
+		return nil
+	}
+	return e.cfg.Term.RestartReaders(ctx)
+}
+
 // examineAll ends before the catalog that it was given can have been deleted, unless one crawl takes that long.
 func (e *examiner) examineAll(ctx context.Context, kept ledger.Kept, tenant string, ids []string) {
 	decided, began := map[string]bool{}, time.Now()

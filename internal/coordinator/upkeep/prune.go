@@ -16,7 +16,8 @@ const (
 	// prunedAtOnce is for each schedule, so that one with years of runs holds up no other.
 	prunedAtOnce = 32
 	// maxUnexamined is how many of a tenant's deleted crawls may wait to be examined before more of its runs are deleted.
-	maxUnexamined = 1000
+	// None counts for longer than examPatience.
+	maxUnexamined, examPatience = 1000, 10 * time.Minute
 )
 
 // A pruner deletes the runs that are older than their schedules' keep_days.
@@ -34,7 +35,7 @@ func (p *pruner) prune(ctx context.Context) (failure error) {
 	looked := map[pruning]time.Time{}
 	for _, s := range p.catalog.Ledger.PruningSchedules() {
 		key := pruning{s.ID, s.Keep()}
-		if looked[key] = p.looked[key]; time.Since(looked[key]) < min(key.keep/16, time.Hour) || p.catalog.Ledger.Unexamined(s.Record.Tenant) > maxUnexamined {
+		if looked[key] = p.looked[key]; time.Since(looked[key]) < min(key.keep/16, time.Hour) || p.catalog.Ledger.Unexamined(s.Record.Tenant, time.Now().Add(-examPatience)) > maxUnexamined {
 			continue
 		}
 		more, err := p.pruneSome(ctx, s)

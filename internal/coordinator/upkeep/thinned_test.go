@@ -67,7 +67,7 @@ func TestNoNewRevisitNamesADamagedOriginalOnceItsCrawlIsThinned(t *testing.T) {
 		second := w.finishRevisit(first.id, w.recordsOf(first.id)[0])
 		time.Sleep(time.Minute)
 		isOffered := func() bool {
-			_, found, err := archive.NewIndex(w.store, 1<<20).Earlier("library", w.manifests(second.id)).FindSound(w.ctx, second.id, "http://news.test/0")
+			_, found, err := archive.NewIndex(w.store, 1<<20).Earlier("library", w.manifests(second.id)).FindSound(w.ctx, second.id, "http://news.test/0", false)
 			check(err)
 			return found
 		}

@@ -90,7 +90,9 @@ type Config struct {
 	CheckStore func(context.Context) error
 	// Collect has some coordinator's Collector make a pass.
 	Collect func(context.Context) error
-	Log     *slog.Logger
+	// StoreIsFull, unless it is nil, reports whether workers find no room for their uploads.
+	StoreIsFull func() bool
+	Log         *slog.Logger
 }
 
 const (
@@ -133,6 +135,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	examiner := newExaminer(k.cfg, retirer)
 	defer examiner.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "examine deleted crawls", examineInterval, examiner.start) })
+	loops.Go(func() error { return k.repeat(ctx, "make room in a full store", retireInterval, examiner.unblock) })
 	loops.Go(func() error { return k.repeat(ctx, "look at damaged objects again", healInterval, k.forgetHealed) })
 	indexer := newIndexer(k.cfg, retirer.editor.Catalog)
 	defer indexer.running.Wait()
@@ -140,6 +143,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "delete merged tables", retireInterval, indexer.tables.collect) })
 	guests := &guestKeeper{k.cfg, retirer.editor.Catalog, map[string]time.Time{}}
 	loops.Go(func() error { return k.repeat(ctx, "list the embeds of moved crawls", guestInterval, guests.settle) })
+	matcher := newMatcher(k.cfg, retirer.editor.Catalog)
+	defer matcher.running.Wait()
+	loops.Go(func() error { return k.repeat(ctx, "find what moved crawls lend", guestInterval, matcher.start) })
 	pruner := &pruner{catalog: retirer.editor.Catalog}
 	loops.Go(func() error { return k.repeat(ctx, "delete old runs", pruneInterval, pruner.prune) })
 	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)

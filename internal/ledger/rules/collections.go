@@ -31,12 +31,13 @@ type collectionState struct {
 	labels       map[string]*wire.Label // by crawl
 	labelled     sortedSets[string]     // those crawls, by tenant
 	guests       map[string]*wire.Guest // by crawl
+	lenders      sortedSets[string]     // by the crawl that borrows
 }
 
 func newCollectionState() collectionState {
 	return collectionState{
 		map[string]*wire.CollectionRecord{}, map[string]*wire.CollectionRecord{}, sortedSets[string]{}, sortedSets[string]{},
-		map[string]*indexState{}, map[string]*wire.Label{}, sortedSets[string]{}, map[string]*wire.Guest{},
+		map[string]*indexState{}, map[string]*wire.Label{}, sortedSets[string]{}, map[string]*wire.Guest{}, sortedSets[string]{},
 	}
 }
 
@@ -93,6 +94,11 @@ func (s *State) describeCollection(record *wire.CollectionRecord) Collection {
 		}
 	}
 	return Collection{record, max(0, have.Crawls-stale.Crawls), max(0, have.Bytes-stale.Bytes), have.First, have.Last}
+}
+
+// IsIn reports whether a crawl that has not ended is in the collection with an id.
+func (s *State) IsIn(id, collection string) bool {
+	return s.crawls[id] != nil && s.crawls[id].record.GetCollection() == collection
 }
 
 // Collections returns those of a tenant, or of all, whose CollectionPath follows one.

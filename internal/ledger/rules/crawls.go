@@ -36,6 +36,8 @@ type Crawl struct {
 	Label      *wire.Label
 	Relabelled int64 // as in wire.Catalog
 
+	LendsNothing bool // Whoever deletes an import has found that no other has a revisit of it.
+
 	// The holder that users are shown. A new one appears only together with all that the
 	// last one committed, or that would seem to have been saved after it was replaced.
 	Worker string // its name; empty if it has no live lease

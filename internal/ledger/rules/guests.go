@@ -20,9 +20,11 @@ import (
 func (s *State) setGuest(id string, guest *wire.Guest) {
 	if old := s.collections.guests[id]; old != nil {
 		s.footprints[old.Tenant] -= bytesPerRequest + proto.Size(old)
+		s.indexLoans(id, old, (*sortedSet).remove)
 	}
 	if setOrDelete(s.collections.guests, id, guest); guest != nil {
 		s.footprints[guest.Tenant] += bytesPerRequest + proto.Size(guest)
+		s.indexLoans(id, guest, (*sortedSet).add)
 	}
 }
 
@@ -36,12 +38,12 @@ func (t *Tx) isGuest(id string) bool { return len(t.guest(id).GetMembers()) > 0 
 
 // editGuest changes a copy of a crawl's record, and drops one that says nothing.
 func (t *Tx) editGuest(id, tenant string, edit func(*wire.Guest)) {
-	old, g := t.guest(id), &wire.Guest{Tenant: tenant, Members: map[string]*wire.Member{}}
+	old, g := t.guest(id), &wire.Guest{Tenant: tenant, Members: map[string]*wire.Member{}, Loans: map[string]*wire.Need{}}
 	proto.Merge(g, old)
 	edit(g)
 	maps.DeleteFunc(g.Members, func(collection string, _ *wire.Member) bool { return t.collections.byID[collection] == nil })
-	matters := len(g.Members) > 0 || g.Left != 0      // A running crawl may yet come to need one that has left.
-	if g.Doubted || matters && !proto.Equal(g, old) { // A doubt is written even if there is one, since that may be about to be settled.
+	matters := len(g.Members)+len(g.Loans)+len(g.Unmatched) > 0 || g.Left != 0 // A running crawl may yet come to need one that has left.
+	if g.Doubted || matters && !proto.Equal(g, old) {                          // A doubt is written even if there is one, since that may be about to be settled.
 		t.put(keyGuest+id, g)
 	} else if !matters && old != nil {
 		t.delete(keyGuest + id)
@@ -60,10 +62,23 @@ func (t *Tx) doubtGuest(id string) bool {
 // asGuest returns a member that adds nothing to its collection's bytes or dates.
 func (s *State) asGuest(c Crawl, embeds []int64) *wire.Member {
 	m := ownMember(c)
-	return &wire.Member{Crawl: c.ID, Urls: m.Urls, Finished: m.Finished, Secret: m.Secret || s.catalog.kept[c.ID].GetSecret(), Deleted: true, Embeds: embeds}
+	return &wire.Member{Crawl: c.ID, Urls: m.Urls, Finished: m.Finished, Secret: m.Secret || s.catalog.kept[c.ID].GetSecret(), Deleted: true, Embeds: embeds, Originals: c.Spec.IsImport()}
 }
 
-func leavesEmbeds(need *wire.Need) bool { return len(need.Embeds) > 0 }
+// reliedOn returns the crawls that may be guests for the sake of one. The leader's reviews find any that are too many for a transaction.
+func (s *State) reliedOn(c Crawl) []string {
+	ids := slices.Clone(s.collections.lenders[c.ID].last(HeadsPerTxn, ""))
+	for _, need := range c.Head.GetPosition().GetNeeds() {
+		if len(need.Embeds) > 0 && need.Crawl != c.ID {
+			ids = append(ids, need.Crawl)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Around returns a crawl that has left a collection, and those whose records that may have put in doubt.
+func (s *State) Around(c Crawl) []string { return append([]string{c.ID}, s.reliedOn(c)...) }
 
 // moveTo takes an ended crawl to another collection. It writes only that crawl's keys.
 func (t *Tx) moveTo(c Crawl, to string) {
@@ -71,16 +86,20 @@ func (t *Tx) moveTo(c Crawl, to string) {
 		t.setMember(c.Record.Collection, c.ID, t.memberOf(c), nil)
 		t.setMember(to, c.ID, g.Members[to], t.memberOf(c))
 		delete(g.Members, to)
-		g.Moved = slices.ContainsFunc(c.Head.GetPosition().GetNeeds(), leavesEmbeds)
+		g.Moved = len(t.reliedOn(c)) > 0
 		g.Doubted = g.Doubted || g.Moved || t.collections.guests[c.ID] != nil
 		t.noteLeft(g, c.Record.Collection)
+		noteUnmatched(g, c.Record.Collection)
 	})
 }
 
 // noteMoving takes the next record of a crawl that has not ended, which may name another collection.
 func (t *Tx) noteMoving(c *crawlState, next *wire.CrawlRecord) {
 	if next.Collection != c.record.Collection && c.spec.OnlyNew != nil {
-		t.editGuest(c.id, next.Tenant, func(g *wire.Guest) { g.Doubted, g.Moved = true, true })
+		t.editGuest(c.id, next.Tenant, func(g *wire.Guest) {
+			g.Doubted, g.Moved = true, true
+			noteUnmatched(g, c.record.Collection)
+		})
 	}
 }
 
@@ -94,9 +113,9 @@ func (t *Tx) noteLeft(g *wire.Guest, collection string) {
 
 // doubtGuestsOf is for a crawl that no longer counts among those that need them.
 func (t *Tx) doubtGuestsOf(c Crawl) {
-	for _, need := range c.Head.GetPosition().GetNeeds() {
-		if need.Crawl != c.ID && t.collections.guests[need.Crawl] != nil {
-			t.editGuest(need.Crawl, c.Record.Tenant, func(g *wire.Guest) { g.Doubted = true })
+	for _, id := range t.reliedOn(c) {
+		if t.collections.guests[id] != nil {
+			t.editGuest(id, c.Record.Tenant, func(g *wire.Guest) { g.Doubted = true })
 		}
 	}
 }
@@ -180,9 +199,9 @@ func (s *State) Needers(id string) map[string][]*wire.Need {
 	return needs
 }
 
-// SettleGuest takes the embeds that each collection needs of a crawl. Those, and the crawl, must have been read after its record was.
-// It does nothing if that has been written since.
-func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, embeds map[string][]int64) {
+// SettleGuest takes the embeds that each collection needs of a crawl, and the crawls whose loans have ended.
+// Those, and the crawl, must have been read after its record was. It does nothing if that has been written since.
+func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, embeds map[string][]int64, repaid []string) {
 	if t.guest(c.ID) != read {
 		return
 	}
@@ -191,17 +210,20 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, embeds map[string][]int64) {
 		home = ""
 	}
 	if c.Record == nil || t.IsDeleted(c.ID) {
-		embeds = nil
+		embeds, repaid = nil, slices.Collect(maps.Keys(read.Loans))
 	}
 	t.editGuest(c.ID, read.Tenant, func(g *wire.Guest) {
 		g.Members, g.Doubted, g.Moved = map[string]*wire.Member{}, false, false
+		for _, borrower := range repaid {
+			delete(g.Loans, borrower)
+		}
 		for collection, runs := range embeds {
-			if collection != home && len(runs) > 0 {
+			if collection != home && (len(runs) > 0 || c.Spec.IsImport()) {
 				g.Members[collection] = t.asGuest(c, runs)
 			}
 		}
 		for collection, was := range read.Members {
-			if len(was.Embeds) == 0 { // Format 8 listed all while it did not know.
+			if len(was.Embeds) == 0 && !was.Originals { // Format 8 listed all while it did not know.
 				t.noteLeft(g, collection)
 			}
 			if g.Members[collection] == nil {
@@ -218,9 +240,12 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, embeds map[string][]int64) {
 			g.Left, g.LeftCollections, g.Doubted = 0, nil, true // The last reader may have ended after the needs were read.
 		}
 	})
-	for _, need := range c.Head.GetPosition().GetNeeds() {
-		if read.Moved && leavesEmbeds(need) && need.Crawl != c.ID {
-			t.editGuest(need.Crawl, read.Tenant, func(g *wire.Guest) { g.Doubted = true })
+	if len(repaid) > 0 {
+		t.editKept(c.ID, func(kept *wire.KeptCrawl) { kept.Needed = kept.Settled })
+	}
+	for _, id := range t.reliedOn(c) {
+		if read.Moved {
+			t.editGuest(id, read.Tenant, func(g *wire.Guest) { g.Doubted = true })
 		}
 	}
 }

@@ -71,6 +71,9 @@ func (s *State) indexUnapplied(id string) {
 // IsKept reports whether a crawl has been deleted, and exists only for others.
 func (s *State) IsKept(id string) bool { return s.catalog.kept[id] != nil }
 
+// WasSignedIn is for a kept crawl, whose record no longer says.
+func (s *State) WasSignedIn(id string) bool { return s.catalog.kept[id].GetSecret() }
+
 // isGone reports whether a crawl is deleted as far as users can tell.
 func (t *Tx) isGone(id string) bool {
 	t.depend(keyKept + id)
@@ -88,18 +91,18 @@ func (t *Tx) editKept(id string, edit func(*wire.KeptCrawl)) {
 }
 
 func (s *State) isInUse(id string) bool {
-	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.guests[id].GetLeft() != 0
+	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.guests[id].GetLeft() != 0 || s.isWhollyLent(id)
 }
 
 // awaitsRetirement reports whether a kept crawl cannot be examined until some have left the ledger.
 func (s *State) awaitsRetirement(id string) bool {
-	return len(s.dependents[id]) > 0 || len(s.catalog.needers[id]) > 0 || s.catalog.kept[id].GetMember().GetPruned() && s.crawls[id] != nil
+	return len(s.dependents[id]) > 0 || len(s.catalog.needers[id]) > 0 || (s.catalog.kept[id].GetMember().GetPruned() || len(s.Lent(id)) > 0) && s.crawls[id] != nil
 }
 
-// Unexamined counts a tenant's kept crawls that are in doubt.
-func (s *State) Unexamined(tenant string) (n int) {
-	for _, kept := range s.catalog.doubted {
-		if kept.Tenant == tenant {
+// Unexamined counts the crawls in doubt that were deleted since a time and have no retry, of one tenant. Those that have waited for longer may do so for good.
+func (s *State) Unexamined(tenant string, since time.Time) (n int) {
+	for id, kept := range s.catalog.doubted {
+		if kept.Tenant == tenant && kept.At > since.UnixNano() && !s.mayHaveRetries(id) {
 			n++
 		}
 	}

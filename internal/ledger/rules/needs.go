@@ -31,17 +31,56 @@ func (s *State) indexNeeds(id string, old, head *wire.Head) {
 	}
 }
 
-// waitsToRetire reports whether a crawl has a base, or needs a crawl, that stays in the ledger. See bases.go.
-func (s *State) waitsToRetire(c *crawlState, leaving map[string]bool) bool {
-	stays := func(id string) bool { return s.crawls[id] != nil && !leaving[id] }
-	return stays(c.spec.Base()) || slices.ContainsFunc(c.head.GetPosition().GetNeeds(), func(need *wire.Need) bool { return stays(need.Crawl) })
+// retiringWith returns a crawl and all in the ledger that must retire no later than it, since it has them as its base or needs them: see bases.go.
+// It leaves out those that are leaving, and returns instead one that may not leave, if there is any.
+// Crawls that have run at the same time can wait for each other.
+func (s *State) retiringWith(id string, leaving, may map[string]bool) (_ []string, stays string) {
+	group, seen := []string{id}, map[string]bool{id: true}
+	add := func(id string) {
+		if s.crawls[id] != nil && !leaving[id] && !seen[id] {
+			group, seen[id] = append(group, id), true
+		}
+	}
+	for i := 0; i < len(group); i++ {
+		if !may[group[i]] {
+			return nil, group[i]
+		}
+		c := s.crawls[group[i]]
+		add(c.spec.Base())
+		for _, need := range c.head.GetPosition().GetNeeds() {
+			add(need.Crawl)
+		}
+	}
+	return group, ""
 }
 
 // mayComeToBeNeeded reports whether a crawl is running that may have read the collection before another was deleted.
 func (s *State) mayComeToBeNeeded(kept *wire.KeptCrawl, now time.Time) bool {
-	return slices.ContainsFunc(s.catalog.readers[kept.Tenant], func(id string) bool {
-		c := s.crawls[id]
-		return (c.state() == crawl.Running || c.head.GetHolder() != "") && c.record.Created < kept.At+int64(clockSlack) &&
-			(c.record.Collection == kept.Collection || now.UnixNano() < kept.At+int64(readersGrace))
-	})
+	return slices.ContainsFunc(s.catalog.readers[kept.Tenant], func(id string) bool { return s.crawls[id].mayHaveRead(kept, now) })
+}
+
+// mayHaveRead is false if the crawl's holder has begun later, since a holder begins with only what has been committed.
+func (c *crawlState) mayHaveRead(kept *wire.KeptCrawl, now time.Time) bool {
+	began := max(c.record.Created, c.head.HeldSince*int64(time.Second))
+	return (c.state() == crawl.Running || c.head.GetHolder() != "") && began < kept.At+int64(clockSlack) &&
+		(c.record.Collection == kept.Collection || now.UnixNano() < kept.At+int64(readersGrace))
+}
+
+// RestartReaders has some of the crawls that alone keep a deleted one begin again from their heads. It is for a store that
+// is full, where they can neither commit what they may need of that, nor end, until it has made room.
+func (t *Tx) RestartReaders() {
+	restarted := map[string]bool{}
+	for id, kept := range t.catalog.doubted {
+		if t.env.Now.UnixNano() < kept.At+int64(clockSlack+time.Second) || t.mayHaveRetries(id) || t.awaitsRetirement(id) {
+			continue
+		}
+		for _, reader := range t.catalog.readers[kept.Tenant] {
+			if c := t.crawls[reader]; !restarted[reader] && !t.Full() && t.leases[c.head.Holder] != nil && c.mayHaveRead(kept, t.env.Now) {
+				head := copyHead(t.crawl(reader).head)
+				t.handOver(head, t.leases[head.Holder])
+				t.put(keyHead+reader, head)
+				restarted[reader] = true
+			}
+		}
+	}
 }

@@ -67,7 +67,7 @@ type Retention struct {
 	Crawls int
 }
 
-// Retirable returns up to limit of the ended and sealed crawls that are due, each after its base.
+// Retirable returns up to about limit of the ended and sealed crawls that are due, each with its base or after it.
 func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.RetiredCrawl) {
 	const early, maxBytes = 8, 32 << 20
 	var ended []*crawlState
@@ -80,39 +80,55 @@ func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.Re
 	isDue := func(i int, r Retention) bool {
 		return len(ended)-i > r.Crawls || ended[i].record.Finished < now.Add(-r.Age).UnixNano()
 	}
-	taken, hurried, bytes := map[string]bool{}, s.tenantsInDoubt(), 0
+	taken, may, hurried, bytes := map[string]bool{}, map[string]bool{}, s.tenantsInDoubt(), 0
 	for i, c := range ended {
 		inChain := c.spec.Base() != "" || len(c.head.Position.GetNeeds())+len(s.dependents[c.id])+len(s.catalog.needers[c.id]) > 0 || s.IsKept(c.id)
-		if s.waitsToRetire(c, taken) || !isDue(i, r) && !(inChain && hurried[c.record.Tenant]) {
+		if may[c.id] = isDue(i, r) || inChain && hurried[c.record.Tenant]; !may[c.id] {
 			continue
 		}
-		if len(due) == 0 {
+		group, stays := s.retiringWith(c.id, taken, may)
+		if _, seen := may[stays]; stays != "" && (seen || !s.hasEndedForGood(s.crawls[stays])) { // Otherwise that may yet take it along.
+			may[c.id] = false
+		}
+		if len(due) == 0 && len(group) > 0 {
 			r = Retention{r.Age - r.Age/early, r.Crawls - r.Crawls/early}
 		}
-		taken[c.id], due = true, append(due, &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.files[c.id]})
-		if bytes += len(c.record.Spec) + SeedBytes(c.seeds); len(due) == limit || bytes > maxBytes {
+		for _, id := range slices.Backward(group) {
+			c := s.crawls[id]
+			taken[id], due = true, append(due, &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.files[id]})
+			bytes += len(c.record.Spec) + SeedBytes(c.seeds)
+		}
+		if len(due) >= limit || bytes > maxBytes {
 			break
 		}
 	}
 	return due
 }
 
-// Retire forgets crawls that Retirable returned, once the catalog has their
-// records. Nothing but deletion can have changed them since.
-func (t *Tx) Retire(ids []string) {
+// Retire forgets some of the crawls that Retirable returned, once the catalog has the records of all. It takes along any
+// of the others that they wait for. Nothing but deletion can have changed them since.
+func (t *Tx) Retire(ids []string, others ...string) {
+	all := map[string]bool{}
+	for _, id := range slices.Concat(ids, others) {
+		all[id] = true
+	}
 	t.depend(keyRetired)
-	t.put(keyRetired, &wire.Retirement{Newest: max(t.retired.GetNewest(), slices.Max(ids)), Reviewed: !t.NeedsReview(), Counted: t.retired == nil || t.retired.Counted})
 	bytes, left := map[string]int64{}, map[string]bool{}
 	for _, id := range ids {
-		c := t.crawl(id)
-		if c == nil || t.waitsToRetire(c, left) {
+		if t.crawl(id) == nil || left[id] {
 			continue
 		}
-		bytes[c.record.Tenant] += ChargedBytes(c.head)
-		left[id] = true
-		t.noteRetired(c)
-		t.forget(id)
+		group, _ := t.retiringWith(id, left, all)
+		for _, id := range group {
+			c := t.crawl(id)
+			bytes[c.record.Tenant] += ChargedBytes(c.head)
+			left[id] = true
+			t.noteRetired(c)
+			t.forget(id)
+		}
 	}
+	newest := slices.Max(slices.AppendSeq(append([]string{t.retired.GetNewest()}, ids...), maps.Keys(left)))
+	t.put(keyRetired, &wire.Retirement{Newest: newest, Reviewed: !t.NeedsReview(), Counted: t.retired == nil || t.retired.Counted})
 	t.oweReplica(false, slices.Sorted(maps.Keys(left))...)
 	for tenant, n := range bytes {
 		t.addRetiredBytes(tenant, n)
@@ -212,12 +228,18 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
 	kept.Secret = current.Spec.IsSignedIn()
-	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id)
+	lends := mayLend(current)
+	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id) || lends || len(t.Lent(id)) > 0 || t.isWhollyLent(id)
 	if t.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)
 		kept.Member.Deleted, kept.Member.Pruned = true, true
 	} else if t.doubtGuestsOf(current); needed {
-		t.editGuest(id, kept.Tenant, func(g *wire.Guest) { t.noteLeft(g, kept.Collection) })
+		t.editGuest(id, kept.Tenant, func(g *wire.Guest) {
+			if t.noteLeft(g, kept.Collection); lends {
+				noteUnmatched(g, kept.Collection)
+			}
+			g.Doubted = true
+		})
 	}
 	t.setMember(kept.Collection, id, t.memberOf(current), kept.Member)
 	if needed || kept.Member != nil || t.isBase(doomed) || t.mayHaveRetries(id) {

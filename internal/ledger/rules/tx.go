@@ -166,7 +166,7 @@ func copyHead(h *wire.Head) *wire.Head {
 	head := &wire.Head{
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps, Slow: h.Slow,
-		Standby: h.Standby, Copies: h.Copies,
+		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince,
 	}
 	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
 	return head
@@ -178,7 +178,7 @@ func (t *Tx) handOver(head *wire.Head, to *leaseState) {
 		head.Holder, head.Standby = "", ""
 		return
 	}
-	head.Holder = to.Lease.Id
+	head.Holder, head.HeldSince = to.Lease.Id, t.env.Now.Unix()
 	t.fence(head)
 	if head.Standby != "" { // The store may be away, and then no commit would ask for one.
 		t.nameStandby(head, "")

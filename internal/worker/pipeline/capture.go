@@ -85,7 +85,7 @@ func (p *Pipeline) capture(r *response) {
 		if base == crawl.DedupCollection {
 			r.base, r.earlier = p.findInCollection(r)
 		} else {
-			r.base, r.earlier = base, p.findInBase(base, index.NameOf(crawl.Request{URL: r.URL, Details: crawl.Details(r.task.Details)}), r.Size())
+			r.base, r.earlier = base, p.findInBase(&r.terms.Spec, index.NameOf(crawl.Request{URL: r.URL, Details: crawl.Details(r.task.Details)}), r.Size())
 		}
 		p.queue(r, units)
 	})

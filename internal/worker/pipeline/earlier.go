@@ -34,8 +34,9 @@ func (p *Pipeline) logUnread(crawl string, err error) {
 }
 
 // findInBase returns the entry that a response of some size may be a revisit of. It is empty if there is none, or its payload cannot be read.
-func (p *Pipeline) findInBase(base, url string, size int64) index.Entry {
-	entry, _, err := p.earlierCrawl(base).FindSound(p.ctx, base, url)
+func (p *Pipeline) findInBase(spec *crawl.Spec, url string, size int64) index.Entry {
+	base := spec.Base()
+	entry, _, err := p.earlierCrawl(base).FindSound(p.ctx, base, url, spec.IsSignedIn())
 	p.logUnread(base, err)
 	return p.ifSound(base, entry, size)
 }

@@ -37,7 +37,7 @@ const (
 func (p *Pipeline) collection(spec *crawl.Spec) *collection.Known {
 	known := p.known.Load()
 	if cfg := &p.shared.cfg; !known.Serves(spec) {
-		p.known.CompareAndSwap(known, collection.NewKnown(cfg.Index, cfg.Collections(p.opts.Tenant, spec.Collection), cfg.Archives, p.opts.Crawl, spec))
+		p.known.CompareAndSwap(known, collection.NewKnown(cfg.Index, cfg.Collections(p.opts.Crawl, p.opts.Tenant, spec.Collection), cfg.Archives, p.opts.Crawl, spec))
 	}
 	return p.known.Load()
 }
@@ -62,7 +62,7 @@ func (p *Pipeline) keepOnlyNew(terms *partition.Terms, page crawl.Entry, result 
 		}
 		result.Skips[string(crawl.SkipInCollection)] = dropped
 	}
-	if page.Path == "" && result.Status < http.StatusBadRequest {
+	if page.IsSeed() && result.Status < http.StatusBadRequest { // Only at the end of its redirects is the scope what it was.
 		s.takeUpLeftovers(page)
 	}
 }
@@ -226,6 +226,7 @@ func (s *sifter) takeUpLeftovers(seed crawl.Entry) {
 	_ = reads.Wait() // None fails.
 	for i, run := range runs {
 		s.has = s.has.At(run.Time)
+		before, own := len(s.result.Leftovers), s.result.Needs
 		for _, e := range left[i] {
 			way := e.Way()
 			way.Via, way.Seed = e.Via, seed.Seed
@@ -240,6 +241,10 @@ func (s *sifter) takeUpLeftovers(seed crawl.Entry) {
 					})
 				}
 			}
+		}
+		s.result.Needs = own // What the earlier run's pages embed must not be shown wherever this one goes.
+		if mends := (&wire.Need{Crawl: strings.Clone(run.Crawl), Mends: true}); len(s.result.Leftovers) > before && s.terms.Needs.Admits(mends) {
+			s.result.Needs = archive.Needs(s.result.Needs).With(mends)
 		}
 	}
 }

@@ -40,7 +40,7 @@ type Config struct {
 	// These are for looking up URLs in earlier crawls.
 	Index       *archive.Index
 	Archives    func(crawl string) archive.Source
-	Collections func(tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error)
+	Collections func(crawl, tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error)
 
 	// CheckDenial may turn a request's error from a name that does not exist into a failure of the resolver.
 	CheckDenial func(ctx context.Context, url string, err error) error

@@ -156,10 +156,10 @@ func (c *Client) Archive(crawl string) archive.Source {
 	}
 }
 
-// Collection is a collection.Source. Each call makes only one attempt, and fails with codes.NotFound if the collection is gone.
-func (c *Client) Collection(tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
+// Collection is a collection.Source. Each call makes only one attempt, and fails with codes.NotFound if the crawl is no longer in the collection.
+func (c *Client) Collection(crawl, tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
 	return func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
-		return call(ctx, c, callTimeout, rpc.LedgerClient.LocateCollection, &wire.CollectionRequest{Tenant: tenant, Name: name, Damaged: damaged})
+		return call(ctx, c, callTimeout, rpc.LedgerClient.LocateCollection, &wire.CollectionRequest{Crawl: crawl, Tenant: tenant, Name: name, Damaged: damaged})
 	}
 }
 

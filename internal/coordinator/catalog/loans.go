@@ -1,0 +1,259 @@
+package catalog
+
+// This file finds what a crawl that has left a collection lends to others there, or borrows from them. See rules/loans.go.
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const matchedIndexBytes = 4 << 20
+
+// A match is the search for one crawl's loans.
+type match struct {
+	Catalog
+	indexes *archive.Index
+	crawl   ledger.Crawl
+	left    []string // collections
+	loans   rules.Loans
+}
+
+// Match records the loans of a crawl whose record says that they are not known, and reports whether there are any.
+func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes *archive.Index) (found bool, err error) {
+	m := &match{Catalog: c, indexes: indexes, left: read.Unmatched, loans: rules.Loans{}}
+	switch m.crawl, err = c.Needed(ctx, "", id); {
+	case err != nil:
+	case m.crawl.Spec.IsImport():
+		err = errors.Join(unlessLost(m.lendOriginals(ctx, true)), unlessLost(m.borrowOriginals(ctx)))
+	default:
+		err = m.matchEmbeds(ctx)
+	}
+	if err != nil && !isOutOfReach(err) {
+		return false, err
+	}
+	return len(m.loans) > 0, c.Ledger.NoteMatched(ctx, id, read, m.loans)
+}
+
+// lendsNothing lets most imports go at once. It counts on no other copy of an original, since that may be deleted at the same time.
+func (c Catalog) lendsNothing(ctx context.Context, doomed ledger.Crawl) bool {
+	ctx, cancel := context.WithTimeout(ctx, settlePatience/2)
+	defer cancel()
+	m := &match{c, archive.NewIndex(c.Store, matchedIndexBytes), doomed, []string{doomed.Record.Collection}, rules.Loans{}}
+	return m.lendOriginals(ctx, false) == nil && len(m.loans) == 0
+}
+
+// unlessLost passes over a crawl that can no longer be read, or the others would wait for ever.
+func unlessLost(err error) error {
+	if isOutOfReach(err) || pack.IsDamage(err) {
+		return nil
+	}
+	return err
+}
+
+// matchEmbeds looks at the runs that the crawl has mended, and at those that have mended it.
+func (m *match) matchEmbeds(ctx context.Context) (err error) {
+	id := m.crawl.ID
+	menders := m.Ledger.Menders(id) // first, since crawls move from there
+	if !m.Ledger.HasCrawl(id) {
+		err = m.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+			needers, err := x.needers(ctx, id)
+			for needer, need := range needers {
+				if need.Mends {
+					menders = append(menders, needer)
+				}
+			}
+			return err
+		})
+	}
+	for _, mender := range menders {
+		err = errors.Join(err, unlessLost(m.lendEmbeds(ctx, mender, id)))
+	}
+	for _, need := range m.crawl.Head.GetPosition().GetNeeds() {
+		if need.Mends {
+			err = errors.Join(err, unlessLost(m.lendEmbeds(ctx, id, need.Crawl)))
+		}
+	}
+	return err
+}
+
+func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
+	if m.Ledger.IsUnlisted(borrower) {
+		return nil
+	}
+	later, err := m.indexes.Latest(ctx, m.archiveOf(lender))
+	if err != nil {
+		return err
+	}
+	earlier, err := m.indexes.Latest(ctx, m.archiveOf(borrower))
+	if err != nil {
+		return err
+	}
+	embeds, err := later.Mends(ctx, earlier)
+	if len(embeds) > 0 {
+		m.loans.Add(lender, borrower, embeds)
+	}
+	return err
+}
+
+// lendOriginals looks for imports with a revisit whose original the crawl has.
+func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
+	peers, err := m.staying(ctx)
+	if err != nil {
+		return err
+	}
+	leaving, err := m.leaving(ctx)
+	own := m.capturesOf(m.crawl)
+	for _, peer := range append(peers, leaving...) {
+		if err != nil || peer.ID == m.crawl.ID || m.Ledger.IsUnlisted(peer.ID) {
+			continue
+		}
+		home := m.home(peer)
+		for revisit, unread := range m.revisits(ctx, peer.ID) {
+			var needed bool
+			if err = unread; err == nil {
+				_, needed, err = own.OriginalOf(ctx, revisit, nil)
+			}
+			if needed && unlessReplaced {
+				needed, err = lacksOriginal(ctx, home, revisit)
+			}
+			if needed {
+				m.loans.Add(m.crawl.ID, peer.ID, nil)
+			}
+			if needed || err != nil {
+				break
+			}
+		}
+		err = unlessLost(err)
+	}
+	return err
+}
+
+// borrowOriginals looks for the imports that have the originals of the crawl's revisits.
+func (m *match) borrowOriginals(ctx context.Context) error {
+	if m.Ledger.IsUnlisted(m.crawl.ID) {
+		return nil
+	}
+	leaving, err := m.leaving(ctx)
+	if err != nil {
+		return err
+	}
+	home, places := m.home(m.crawl), []*collection.Reader{m.capturesOf(append(leaving, m.crawl)...)}
+	for _, id := range m.left {
+		if index, err := m.Ledger.Index(id); err == nil {
+			places = append(places, m.captures(m.indexes, index.Collection))
+		}
+	}
+	for revisit, err := range m.revisits(ctx, m.crawl.ID) {
+		var lacks bool
+		if err == nil {
+			lacks, err = lacksOriginal(ctx, home, revisit)
+		}
+		for i := 0; err == nil && lacks && i < len(places); i++ {
+			var original collection.Capture
+			var found bool
+			original, found, err = places[i].OriginalOf(ctx, revisit, func(c *collection.Capture) (bool, error) { return c.IsImported(), nil })
+			if lacks = !found; found && original.Crawl != m.crawl.ID {
+				m.loans.Add(strings.Clone(original.Crawl), m.crawl.ID, nil)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lacksOriginal counts only on the imports that are in a collection, since only they are matched when they leave.
+func lacksOriginal(ctx context.Context, home *collection.Reader, revisit *collection.Capture) (bool, error) {
+	if home == nil {
+		return true, nil
+	}
+	_, found, err := home.OriginalOf(ctx, revisit, func(c *collection.Capture) (bool, error) { return c.IsImported() && !c.Deleted, nil })
+	return !found && err == nil, err
+}
+
+// staying returns the imports that have ended in the collections that the crawl has left.
+func (m *match) staying(ctx context.Context) (imports []ledger.Crawl, _ error) {
+	for _, id := range m.left {
+		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), id != ""; more; more = query.Before != "" {
+			page, err := m.Search(ctx, query, Filter{Collection: id, Imports: true})
+			if err != nil {
+				return nil, err
+			}
+			imports, query.Before = append(imports, page.Crawls...), page.Next
+		}
+	}
+	return slices.DeleteFunc(imports, func(c ledger.Crawl) bool { return !crawl.State(c.Record.GetState()).Ended() }), nil
+}
+
+// leaving returns the other imports that have left those collections, and have not been matched yet.
+func (m *match) leaving(ctx context.Context) (imports []ledger.Crawl, _ error) {
+	for id, g := range m.Ledger.Unmatched() {
+		if id == m.crawl.ID || !slices.ContainsFunc(g.Unmatched, func(left string) bool { return left != "" && slices.Contains(m.left, left) }) {
+			continue
+		} else if c, err := m.Needed(ctx, "", id); unlessLost(err) != nil {
+			return nil, err
+		} else if c.Spec.IsImport() {
+			imports = append(imports, c)
+		}
+	}
+	return imports, nil
+}
+
+// home returns nil for a crawl that is in no collection.
+func (m *match) home(c ledger.Crawl) *collection.Reader {
+	index, err := m.Ledger.Index(c.Record.Collection)
+	if err != nil {
+		return nil
+	}
+	return m.captures(m.indexes, index.Collection)
+}
+
+// capturesOf reads some crawls as if they were a collection.
+func (m *match) capturesOf(crawls ...ledger.Crawl) *collection.Reader {
+	manifest := new(wire.CollectionManifest)
+	for _, c := range crawls {
+		manifest.Memberships = append(manifest.Memberships, &wire.Membership{Now: &wire.Member{Crawl: c.ID}})
+	}
+	return collection.NewReader(m.indexes, func(context.Context, string) (*wire.CollectionManifest, error) { return manifest, nil }, m.archiveOf, time.Minute)
+}
+
+type noRevisits string
+
+// revisits yields those of an import. One that has none is read only once.
+func (m *match) revisits(ctx context.Context, id string) iter.Seq2[*collection.Capture, error] {
+	return func(yield func(*collection.Capture, error) bool) {
+		if m.indexes.Cache().Get(noRevisits(id)) != nil {
+			return
+		}
+		view, err := m.indexes.Latest(ctx, m.archiveOf(id))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		none := true
+		for row, err := range archiveindex.Each(view.Rows(ctx, archiveindex.ByOffset)) {
+			if e := archiveindex.Decode(row.Value); err != nil || e.Kind == archiveindex.KindRevisit {
+				if none = false; !yield(&collection.Capture{Entry: e, Crawl: id}, err) {
+					return
+				}
+			}
+		}
+		if none {
+			m.indexes.Cache().Put(noRevisits(id), true, 128)
+		}
+	}
+}
