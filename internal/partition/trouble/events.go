@@ -75,7 +75,9 @@ func (h *Host[T]) Served(now time.Time, v Visit, p *Page, answers []wire.Answer)
 	if v.Probe && (p.Failed() || h.outage.isBeyondBadPages(v.gap > 0)) {
 		h.passed += MinTries // The host was down, and now it is back.
 	}
-	h.heads.noteServedPage()
+	if v.Probe || !h.InTrouble() { // An older visit says nothing new of the trouble, and so calls for no further test.
+		h.heads.noteServedPage()
+	}
 	fromSite := slices.ContainsFunc(answers, func(a wire.Answer) bool { return a != wire.Answer_CACHED })
 	for _, t := range h.Retries {
 		if other := t.Page(); other.addControls(v.Began, len(answers), fromSite || other.cause != upstream) {

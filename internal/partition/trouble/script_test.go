@@ -189,3 +189,15 @@ func (s *script) get(p *page, answer string) (end string) {
 	s.host.Retries = append(s.host.Retries, p)
 	return ""
 }
+
+func TestVisitsThatBeganBeforeAFailureCallForNoFurtherTests(t *testing.T) {
+	s := &script{began: time.Unix(1e9, 0), now: time.Unix(1e9, 0), control: control}
+	older := s.host.Begin(s.now.Add(-time.Second), 0)
+	for _, line := range []string{"new a", "0s a 502", "50ms HEAD 200", "served", "2s a 200 saved"} {
+		if line == "served" {
+			s.host.Served(s.now, older, new(Page), []wire.Answer{wire.Answer_PAGE})
+		} else if got := s.run(line); got != line {
+			t.Fatalf("got %q, want %q", got, line)
+		}
+	}
+}
