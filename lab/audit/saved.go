@@ -84,7 +84,7 @@ func (s *story) checkArchives() {
 	s.checkNotAheadOfSite()
 	s.checkRefetches()
 	if slices.ContainsFunc(s.final.Pages, func(p record.Page) bool { return p.Truncated }) {
-		s.wantWarning("a record is cut short", "truncated")
+		s.wantWarning("a record is cut short", "truncated", "live_stream")
 		return // which of its links arrived is not known
 	}
 	if s.site.Kind == web.Ordinary && s.Plan.How != workload.Retry && !s.LacksSeeds {
