@@ -4,10 +4,10 @@ groups:
   - name: fairshare-promises
     rules:
       - alert: FairshareCrawlDamaged
-        expr: max by (job) (fairshare_crawls_paused{reason!~"max_frontier|uploading"}) > 0
+        expr: max by (job) (fairshare_crawls_paused{reason=~"damaged_state|internal_error|crashed_worker|secret_changed"}) > 0
         labels: {severity: page, promise: saved-once}
         annotations:
-          summary: A crawl is paused because its stored state is damaged, or its work crashed.
+          summary: A crawl is paused because its stored state is damaged or cannot be decrypted, or its work crashed.
       - alert: FairshareArchiveDamaged
         expr: max by (job) (fairshare_crawls_damaged) > 0
         for: 5m

@@ -32,6 +32,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'fairshare_crawls_paused{job="fairshare",reason="max_frontier"}', values: 3+0x10}
+      - {series: 'fairshare_crawls_paused{job="fairshare",reason="quota"}', values: 1+0x10}
+      - {series: 'fairshare_crawls_paused{job="fairshare",reason="source_failed"}', values: 1+0x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: FairshareCrawlDamaged}
 
