@@ -7,21 +7,22 @@ import (
 
 // Spec is a crawl request with every default filled in.
 type Spec struct {
-	Name       string     `json:"name"`
-	Seeds      []string   `json:"seeds" doc:"Those that it began with. Of a seed list, or of more than 1,000, only the first."`
-	SeedList   string     `json:"seed_list,omitzero"`
-	Weight     int        `json:"weight"`
-	Scope      ScopeRules `json:"scope"`
-	Limits     Limits     `json:"limits"`
-	Politeness Politeness `json:"politeness"`
-	Render     string     `json:"render,omitzero" doc:"Absent in crawls from before this field, which render nothing."`
-	Posts      string     `json:"posts,omitzero"`  // absent in crawls from before this field, which send none
-	Clicks     string     `json:"clicks,omitzero"` // likewise
-	Cookies    string     `json:"cookies,omitzero" doc:"Absent in crawls from before this field, which send all back."`
-	UserAgent  string     `json:"user_agent,omitzero"`
-	Headers    Headers    `json:"headers,omitempty" doc:"Their values are never shown."`
-	Session    *Session   `json:"session,omitzero" doc:"It is never shown."`
-	VerifyTLS  *bool      `json:"verify_tls,omitzero" doc:"Absent means true."`
+	Name          string     `json:"name"`
+	Seeds         []string   `json:"seeds" doc:"Those that it began with. Of a seed list, or of more than 1,000, only the first."`
+	SeedList      string     `json:"seed_list,omitzero"`
+	Weight        int        `json:"weight"`
+	Scope         ScopeRules `json:"scope"`
+	Limits        Limits     `json:"limits"`
+	Politeness    Politeness `json:"politeness"`
+	Render        string     `json:"render,omitzero" doc:"Absent in crawls from before this field, which render nothing."`
+	Posts         string     `json:"posts,omitzero"`  // absent in crawls from before this field, which send none
+	Clicks        string     `json:"clicks,omitzero"` // likewise
+	Cookies       string     `json:"cookies,omitzero" doc:"Absent in crawls from before this field, which send all back."`
+	UserAgent     string     `json:"user_agent,omitzero"`
+	Headers       Headers    `json:"headers,omitempty" doc:"Their values are never shown."`
+	Session       *Session   `json:"session,omitzero" doc:"It is never shown."`
+	SessionAlsoAt []string   `json:"session_also_at,omitempty" doc:"The origins of added seeds to which the session goes too."`
+	VerifyTLS     *bool      `json:"verify_tls,omitzero" doc:"Absent means true."`
 	// Encrypted has the values of Headers and the Session, which are redacted then. A spec is stored only in that form: see ledger.Cipher.
 	Encrypted string `json:"encrypted,omitzero" hidden:"true"`
 

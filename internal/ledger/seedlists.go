@@ -61,10 +61,10 @@ func (l *Ledger) SeedLists(ctx context.Context, tenant string) (map[string]*wire
 	return read(ctx, l, func(s *rules.State) (map[string]*wire.SeedListRecord, error) { return s.SeedLists(tenant), nil })
 }
 
-// AddSeeds adds a list to a crawl that has not ended.
-func (l *Ledger) AddSeeds(ctx context.Context, id, key, list string) (Crawl, error) {
+// AddSeeds adds a list to a crawl that has not ended, and some origins to those that get its session.
+func (l *Ledger) AddSeeds(ctx context.Context, id, key, list string, signedIn []string) (Crawl, error) {
 	key = cmp.Or(key, newID()) // so that the decision can tell if it has landed
-	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.AddSeeds(id, key, list) })
+	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.AddSeeds(id, key, list, signedIn) })
 }
 
 // DropSeedLists closes the lists that have expired, and forgets those that nothing needs. It reports whether there were any of the latter.

@@ -3,6 +3,7 @@ package partition
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -57,7 +58,15 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 		scope = scope.WithLists()
 	}
 	trust := crawl.NewTrust(spec.Scope, own)
-	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Trust: trust, Session: signin.New(&spec, trust), given: given}, nil
+	signedIn := trust
+	if len(spec.SessionAlsoAt) > 0 {
+		own = slices.Clone(own)
+		for _, origin := range spec.SessionAlsoAt {
+			own = append(own, origin+"/")
+		}
+		signedIn = crawl.NewTrust(spec.Scope, own)
+	}
+	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Trust: trust, Session: signin.New(&spec, signedIn), given: given}, nil
 }
 
 // DecodeTerms reads the terms that a holder sent.

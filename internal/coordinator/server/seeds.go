@@ -295,7 +295,9 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 		return api.Crawl{}, err
 	}
 	content := sha256.New()
-	text = io.TeeReader(io.MultiReader(strings.NewReader(list), text), content)
+	var short shortText
+	text = io.TeeReader(io.MultiReader(strings.NewReader(list), text), io.MultiWriter(content, &short))
+	named := list
 	ended := crawl.State(c.Record.State).Ended()
 	var notes []string
 	var refusal error // The first try may have taken the room.
@@ -322,7 +324,8 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 	case ended:
 		return api.Crawl{}, fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
 	}
-	c, err = s.cfg.Ledger.AddSeeds(ctx, id, caller.Key, list)
+	origins, sessionNotes := signedInOrigins(c, caller, &short, named)
+	c, err = s.cfg.Ledger.AddSeeds(ctx, id, caller.Key, list, origins)
 	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended during the upload, and has left the ledger.
 		if _, ended := s.unended(ctx, caller, id); ended != nil {
 			err = ended
@@ -330,6 +333,6 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 	}
 	s.chargeRewrite(caller, uploads, c.Record)
 	answer, err := s.answer(c, err)
-	answer.SeedNotes = notes
+	answer.SeedNotes = append(notes, sessionNotes...)
 	return answer, err
 }

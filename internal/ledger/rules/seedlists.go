@@ -10,6 +10,7 @@ package rules
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -188,7 +190,7 @@ func (t *Tx) attach(record *wire.CrawlRecord, id string, first int64) (*wire.See
 
 // AddSeeds adds a list to a crawl that has not ended. That raises the crawl's version, so a
 // holder that has just found nothing left to do cannot finish it.
-func (t *Tx) AddSeeds(id, key, list string) error {
+func (t *Tx) AddSeeds(id, key, list string, signedIn []string) error {
 	c, err := t.unended(id)
 	if c == nil {
 		return err
@@ -205,6 +207,17 @@ func (t *Tx) AddSeeds(id, key, list string) error {
 	record.Lists = c.unreadLists()
 	if _, err := t.attach(record, list, seedCount(c.record, c.seeds)); err != nil {
 		return err
+	}
+	if len(signedIn) > 0 {
+		var spec crawl.Spec
+		if err := json.Unmarshal(record.Spec, &spec); err != nil {
+			return err
+		}
+		spec.SessionAlsoAt = slices.Compact(slices.Sorted(slices.Values(append(spec.SessionAlsoAt, signedIn...))))
+		if len(spec.SessionAlsoAt) > crawl.MaxInlineSeeds {
+			return &BoundError{"seeds", fmt.Sprintf("a session may go to %d added hosts", crawl.MaxInlineSeeds)}
+		}
+		record.Spec = encodeSpec(spec)
 	}
 	t.putCrawl(id, record, c.head)
 	return t.checkFootprint(record.Tenant)

@@ -45,6 +45,7 @@ func TestAHostGetsItsOwnCookieOnlyOnTheWaysThatItsUserMeant(t *testing.T) {
 		{"https://api.test/list", "E", app, "https://app.news.test", always},
 		{"https://api.test/list", "E", app, "https://stranger.test", never},
 		{"https://api.test/list", "E", app, "null", never},
+		{"https://api.test/a.png", "E", app, "", never},
 		{"https://lax.test/list", "E", app, "https://app.news.test", never},
 		{"https://lax.test/inbox", "R", app, "", never},
 		{"https://lax.test/inbox", "RR", "https://lax.test/", "", never},

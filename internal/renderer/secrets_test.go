@@ -1,0 +1,173 @@
+package renderer_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// Each secret is named for its kind and for the host that has given it out. The hosts are in each relation to the first seed.
+func TestEachSecretGoesOnlyWhereItBelongsByAnyWayAndIsInNoOutput(t *testing.T) {
+	const home, second, sibling, below, other = "app.news.test", "second.test", "people.news.test", "img.app.news.test", "mail.test"
+	hosts := []string{home, second, sibling, below, other}
+	secret := func(kind, host string) string { return "HIDDEN9" + kind + strings.ReplaceAll(host, ".", "") + "9" }
+	ways := map[string]string{ // to the URL @, which is B in base64
+		"link":     `<a href="@">more</a>`,
+		"redirect": `<a href="/away?@">more</a>`,
+		"refresh":  `<meta http-equiv=refresh content="60; url=@">`,
+		"picture":  `<img src="@.png">`,
+		"frame":    `<iframe src="@"></iframe>`,
+		"script":   `<script>setTimeout(() => location = atob("B"), 100)</script>`,
+		"call":     `<script>fetch(atob("B") + "?" + encodeURIComponent(document.cookie + localStorage.token), {credentials: "include"}).then(r => r.text())</script>`,
+	}
+	var mu sync.Mutex
+	got := map[string]string{} // all that was sent, by host and way
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html")
+		switch parts := strings.Split(r.URL.Path, "/"); {
+		case r.URL.Path == "/" && r.Host == home:
+			for way := range ways {
+				for _, host := range hosts {
+					fmt.Fprintf(w, `<a href="/from/%s/%s/">way</a>`, way, host)
+				}
+			}
+		case parts[1] == "from":
+			url := "http://" + parts[3] + "/by/" + parts[2]
+			fmt.Fprint(w, "<!DOCTYPE html>", strings.NewReplacer(`"B"`, string(must(json.Marshal([]byte(url)))), "@", url).Replace(ways[parts[2]]))
+		case parts[1] == "away":
+			http.Redirect(w, r, r.URL.RawQuery, http.StatusFound)
+		case parts[1] == "by":
+			mu.Lock()
+			defer mu.Unlock()
+			got[r.Host+" "+strings.TrimSuffix(parts[2], ".png")] += fmt.Sprint(r.URL, r.Header)
+			w.Header().Set("Link", "</next?"+r.URL.RawQuery+">; rel=next")
+			w.Header().Set("X-Echo", r.Header.Get("X-Key"))
+			fmt.Fprint(w, `<script>if (localStorage.token) fetch("/by/`+parts[2]+`?" + localStorage.token)</script>`)
+		}
+	})
+	session := crawl.Session{Cookies: []crawl.SessionCookie{{Name: "wide", Value: secret("wide", home), Domain: "." + home, Path: "/", Expires: -1}}}
+	for _, host := range []string{home, second, sibling, other} {
+		session.Cookies = append(session.Cookies, crawl.SessionCookie{Name: "sid", Value: secret("cookie", host), Domain: host, Path: "/", Expires: -1, SameSite: "Lax"})
+		session.Origins = append(session.Origins, crawl.SessionOrigin{Origin: "http://" + host, LocalStorage: []crawl.StorageItem{{Name: "token", Value: secret("stored", host)}}})
+	}
+	request := localtest.Hasty("http://"+home+"/", "http://"+second+"/")
+	request.Session, request.Headers, request.Render = must(json.Marshal(session)), map[string]string{"X-Key": secret("header", home)}, new(crawl.RenderAll)
+	request.Scope.Include, request.Scope.SkipTraps = []string{"/by/"}, new(false)
+	done := web.Finished(t, request)
+
+	for way := range ways {
+		for _, host := range hosts {
+			// Each of may can be sent, and each of must has to be.
+			var must, may []string
+			switch isEmbed := way == "picture" || way == "frame" || way == "call"; {
+			case host == home:
+				must = []string{secret("cookie", home), secret("wide", home), secret("header", home)}
+			case host == second && (!isEmbed || way == "call"):
+				must = []string{secret("cookie", second), secret("header", home)}
+			case host == second:
+				must = []string{secret("header", home)}
+			case host == below:
+				must = []string{secret("wide", home)}
+			case host == sibling && way == "call":
+				may = []string{secret("cookie", sibling), secret("wide", home)}
+			}
+			if host == second { // Its own page's script calls it, unless that came as a picture.
+				if way != "picture" {
+					may = append(may, secret("cookie", second), secret("stored", second))
+				}
+			} else if host != other { // A seed's script may hand on what it can read, within its site.
+				may = append(may, secret("stored", home))
+				if way == "call" {
+					may = append(may, secret("cookie", home))
+				}
+			}
+			sent, wasAsked := got[host+" "+way]
+			if !wasAsked {
+				t.Errorf("%s was not asked by a %s", host, way)
+			}
+			for _, s := range must {
+				if !strings.Contains(sent, s) {
+					t.Errorf("by a %s, %s did not get %s", way, host, s)
+				}
+			}
+			for _, s := range slices.Concat(must, may) {
+				sent = strings.ReplaceAll(sent, s, "")
+			}
+			if strings.Contains(sent, "HIDDEN") {
+				t.Errorf("by a %s, %s got %s", way, host, sent)
+			}
+		}
+	}
+	outputs := map[string][]byte{"the answer": fmt.Append(nil, done, done.Session)}
+	for _, format := range []string{"warc", "cdxj", "log"} {
+		var output bytes.Buffer
+		must(web.Operator.Download(t.Context(), client.Download{Crawl: done.ID, Format: format, To: &output}))
+		outputs[format] = output.Bytes()
+	}
+	outputs["warc"] = must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(outputs["warc"])))))
+	filepath.WalkDir(web.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		outputs[path], _ = os.ReadFile(path) // It may be a folder, or gone.
+		return nil
+	})
+	for name, text := range outputs {
+		if at := bytes.Index(text, []byte("HIDDEN")); at >= 0 {
+			t.Errorf("%s has %.60s", name, text[max(0, at-20):])
+		}
+	}
+}
+
+func TestAnAddedSeedGetsTheSessionOnlyFromItsOwner(t *testing.T) {
+	added := make(chan struct{})
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Host == "a.test" {
+			select { // It keeps the crawl from finishing.
+			case <-added:
+			case <-r.Context().Done():
+			}
+		} else if r.URL.Path == "/" {
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="/%t.png">`, r.Header.Get("Cookie") != "")
+		}
+	})
+	owner := must(client.New(client.Config{URLs: []string{web.URL}, Token: web.Tenant(t, "library")}))
+	colleague := must(client.New(client.Config{URLs: []string{web.URL}, Token: must(owner.CreateToken(t.Context(), api.TokenRequest{Name: "colleague", Role: api.Admin})).Token}))
+	request := localtest.Hasty("http://a.test/")
+	request.Session = []byte(`{"cookies": [{"name": "sid", "value": "HIDDEN-1", "domain": "b.test", "path": "/"}, {"name": "sid", "value": "HIDDEN-2", "domain": "mail.test", "path": "/"}]}`)
+	c := must(owner.CreateCrawl(t.Context(), request))
+	own, others := must(owner.AddSeeds(t.Context(), c.ID, []byte("http://b.test/"))), must(colleague.AddSeeds(t.Context(), c.ID, []byte("http://mail.test/")))
+	close(added)
+	web.Await(t, c.ID)
+	if got := web.take("GET"); !slices.Contains(got, "GET b.test/true.png") || !slices.Contains(got, "GET mail.test/false.png") || len(own.SeedNotes) != 0 || len(others.SeedNotes) != 1 {
+		t.Errorf("it fetched %q, and noted %q and %q", got, own.SeedNotes, others.SeedNotes)
+	}
+}
+
+func TestAPostThatMayChangeASiteIsSentOnceAlthoughItGetsAnError(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			w.WriteHeader(http.StatusInternalServerError)
+		} else if r.URL.Path == "/" {
+			fmt.Fprint(w, `<script>fetch("/vote", {method: "POST"})</script>`)
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Posts = new(crawl.PostsAll)
+	web.Finished(t, request)
+	if got := web.take("POST"); len(got) != 1 {
+		t.Errorf("it sent %q", got)
+	}
+}
