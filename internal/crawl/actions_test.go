@@ -112,3 +112,11 @@ func TestAVoteIsARecordIfItsLabelIsATitleOrItsNumber(t *testing.T) {
 	wantLinks(t, scope, page, "/api/remove-item/ /api/removeItem", "")
 	wantLinks(t, scope, page, "/remove-item/4 /cart/remove-item /removeitem.php?id=4", SkipAction)
 }
+
+func TestACategoryWithoutATextIsNoTrap(t *testing.T) {
+	page := Entry{URL: "http://a.test/", Path: "L"}
+	scope := todaysScope(t, page.URL, nil)
+	wantLinks(t, scope, page, "/index.php?title=Category:Mills&action=edit&redlink=1 /index.php?title=Cat%C3%A9gorie%3AMoulins&action=edit&redlink=1", "")
+	wantLinks(t, scope, page, `/index.php?title=Category:Mills&action=edit /index.php?title=Category_talk:Mills&action=edit&redlink=1
+		/index.php?title=Cats&action=edit&redlink=1`, SkipKnownTrap)
+}

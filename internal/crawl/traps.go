@@ -73,6 +73,9 @@ var knownTraps = [][]string{
 	{"replytocom="}, {"mode=reply", "t="}, {"mode=quote", "p="},
 }
 
+// category matches the title of one of MediaWiki's. If that has no text, its only link is the one to edit it, which lists its members too.
+var category = regexp.MustCompile(`(^|&)title=([CK]at(e|%C3%A9)g[^:&_]*|Luokka|Flokkur|Rang|%D0%9A%D0%B0%D1%82%D0%B5%D0%B3[^:&_]*)(:|%3A)`)
+
 func isKnownTrap(url []byte) bool {
 	if bytes.IndexByte(url, '?') < 0 && bytes.IndexByte(url, 'S') < 0 { // Most links have neither a query nor "Special:".
 		return false
@@ -80,6 +83,9 @@ func isKnownTrap(url []byte) bool {
 	path, query, ok := bytes.Cut(url, []byte("?"))
 	if i := bytes.Index(path, []byte("Special:")); i > 0 && path[i-1] == '/' { // MediaWiki also takes the title from the path.
 		query, ok = slices.Concat([]byte("title="), path[i:], []byte("&"), query), true
+	}
+	if hasParameter(query, "redlink=1") && category.Match(query) {
+		return false
 	}
 	return ok && slices.ContainsFunc(knownTraps, func(trap []string) bool {
 		return !slices.ContainsFunc(trap, func(parameter string) bool { return !hasParameter(query, parameter) })

@@ -51,6 +51,7 @@ type outlet struct {
 	host                   string
 	listed, images, shared int
 	scripted               bool
+	latency                time.Duration // if it is not the usual
 
 	articles, edition int
 	broken            map[string]int       // statuses, by path
@@ -58,6 +59,7 @@ type outlet struct {
 	movedTo           string               // the origin to which every page redirects
 	closed            bool                 // every page is a notice of maintenance
 	asked             map[string]int       // by path
+	askers            map[string]bool      // the workers
 }
 
 func (o *outlet) url(path string) string { return "http://" + o.host + path }
@@ -149,6 +151,7 @@ type newsroom struct {
 	policy  upkeep.Policy
 	fixity  fixity.Options
 	started int
+	slots   int // of the workers that start from now on, if not the usual
 	kills   map[string]func()
 	dead    sync.Map    // processes
 	full    atomic.Bool // the store has room only for the ledger
@@ -213,10 +216,10 @@ func (n *newsroom) restart(node string) {
 		kv := n.kv.Client(uint64(n.started))
 		n.tasks.Go(func() { _ = c.Run(ctx, kv, func() bool { return true }) })
 	case 'w':
-		cfg := worker.Config{Name: node, Dir: n.TempDir(), Advertise: address, Join: join, Slots: 64, MemoryBytes: 512 << 20, Log: log}
+		cfg := worker.Config{Name: node, Dir: n.TempDir(), Advertise: address, Join: join, Slots: cmp.Or(n.slots, 64), MemoryBytes: 512 << 20, Log: log}
 		fetcher, err := fetch.NewClient(fetch.Config{SpoolDir: cfg.Dir, Dial: func(context.Context, string, string) (net.Conn, error) {
 			client, site := net.Pipe()
-			go n.serve(site)
+			go n.serve(node, site)
 			return client, nil
 		}})
 		check(err)
@@ -235,7 +238,7 @@ func (n *newsroom) restart(node string) {
 	}
 }
 
-func (n *newsroom) serve(conn net.Conn) {
+func (n *newsroom) serve(node string, conn net.Conn) {
 	defer conn.Close()
 	for in := bufio.NewReader(conn); ; {
 		asked, err := http.ReadRequest(in)
@@ -244,6 +247,9 @@ func (n *newsroom) serve(conn net.Conn) {
 		}
 		n.mu.Lock()
 		o, path := n.outlets[asked.Host], asked.URL.Path
+		if o.special[asked.RequestURI][0] != "" {
+			path = asked.RequestURI
+		}
 		contentType, body := o.page(path)
 		status := cmp.Or(o.broken[path], map[string]int{"/feed": http.StatusMovedPermanently}[path], http.StatusOK)
 		location := path + "/"
@@ -259,8 +265,9 @@ func (n *newsroom) serve(conn net.Conn) {
 		} else {
 			o.asked[path]++
 		}
+		o.askers[node] = true
 		n.mu.Unlock()
-		time.Sleep(10 * ms)
+		time.Sleep(cmp.Or(o.latency, 10*ms))
 		fmt.Fprint(conn, head+body)
 	}
 }
@@ -268,7 +275,7 @@ func (n *newsroom) serve(conn net.Conn) {
 func (n *newsroom) open(o outlet) *outlet {
 	n.edit(func() {
 		o.host, o.broken, o.asked = fmt.Sprintf("o%d.news.test", len(n.outlets)), map[string]int{}, map[string]int{}
-		n.outlets[o.host] = &o
+		o.askers, n.outlets[o.host] = map[string]bool{}, &o
 	})
 	return &o
 }

@@ -5,6 +5,7 @@ package partition
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -47,8 +48,16 @@ func (p *Partition) restoreCookies(stored []*wire.SiteCookies) {
 func (p *Partition) withInnerCookies(now time.Time, t *task) cookies.List {
 	// So it is with the seed's ids, for a request that must neither change what the site has noted under them, nor suffer from it.
 	hasSeeds := len(p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)) > 0
-	apart := hasSeeds && !p.terms.Session.SignsIn() && t.checkKey == 0 && (t.item.Details.Get(crawl.Counted) != "" || p.maySwitch(t))
+	apart := hasSeeds && !p.terms.Session.SignsIn() && t.checkKey == 0 && t.item.Details.Get(crawl.NeedsIDs) == "" &&
+		t.item.Details.Get(crawl.InnerCookies) != innerCookiesSent && (t.item.Details.Get(crawl.Counted) != "" || p.maySwitch(t))
 	own := p.cookiesOf(now, t, apart)
+	var withheld []string
+	if apart {
+		for _, c := range p.cookiesOf(now, t, false).Pairs(now, t.item.URL).Without(own.Pairs(now, t.item.URL)) {
+			withheld = append(withheld, c.Name)
+		}
+	}
+	t.item.Details = t.item.Details.With(crawl.Withheld, strings.Join(withheld, " "))
 	inner := p.innerCookies.For(cookies.Inner, t.host.name)
 	if len(inner) == 0 && !apart || t.lookup != nil || t.checkKey != 0 {
 		return own

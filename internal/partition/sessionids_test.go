@@ -13,7 +13,7 @@ func TestASwitchGoesWithoutTheSeedsSession(t *testing.T) {
 	const site = "http://h0.test"
 	for link, want := range map[string]string{
 		"/?lang=cy": "", "/?sprache=welsh": "", "/lang/cy": "", "/setlang.php?id=2": "", "/b?currency=EUR": "", "/?mobile=1": "",
-		"/?page=2": "f00d4711", "/languages/welsh": "f00d4711",
+		"/?page=2": "f00d4711", "/b?view=full": "f00d4711", "/b?page=all": "f00d4711", "/?view=full": "f00d4711", "/languages/welsh": "f00d4711",
 	} {
 		b := newBench(t, func(*crawl.Spec) {})
 		var got []string
@@ -23,6 +23,9 @@ func TestASwitchGoesWithoutTheSeedsSession(t *testing.T) {
 				result.Cookies = cookies.Parse(b.now, task.Url, slices.Values([]string{"id=f00d4711", "agreed=yes"}))
 				return result
 			} else if task.Url == site+link {
+				if withheld := crawl.Details(task.Details).Get(crawl.Withheld); (withheld == "id") != (want == "") {
+					t.Errorf("%s is said to go without %q", link, withheld)
+				}
 				if got = append(got, cookieOf(task, "id")+" "+cookieOf(task, "agreed")); link == "/lang/cy" {
 					return b.redirecting(task, homePage, "id=0ther4711; Path=/")
 				}

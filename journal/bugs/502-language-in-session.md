@@ -1,7 +1,7 @@
 # 502. One language link changes the whole site
 
 Status: partly mended
-Still wrong: A link that switches a site's session, or a paywall that counts by it, is still missed if its URL or its notice has none of the usual words.
+Still wrong: A link that switches a site's session, or a paywall that counts by it, is missed if its URL or its notice has none of the usual words. A link that names a language can be saved as a stranger's teaser, if only the seed's cookie opens the site.
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,8 +9,9 @@ Still wrong: A link that switches a site's session, or a paywall that counts by 
 
 **Cause.** All requests shared the id that the seed got.
 
-**Fix.** A link that may switch goes without the seed's ids, unless it is turned away. A page that speaks of a limit on free articles is asked for again without them; that part is untested.
+**Fix.** A link that may switch goes without the seed's ids, and a page that speaks of a limit on free articles is asked for again without them. The stranger's answer stands only if it is no worse (bug 541).
+Nothing in a response shows that a link has changed what a site keeps under an id, so the rest goes by words. Sending every link without the ids would lose the sites that a seed's cookie opens. Asking the switches last would still leave a user's session switched for the next run.
 
-**Cost.** One more request for each such page.
+**Cost.** One or two more requests for each such page.
 
-**Test.** `TestASwitchGoesWithoutTheSeedsSession` in `internal/partition`.
+**Test.** `TestASwitchGoesWithoutTheSeedsSession` in `internal/partition`, and `TestAStrangersAnswerStandsOnlyIfItIsNoWorse` in `internal/worker/pipeline`. `TestASwitchInUnknownWordsGoesWithoutTheSeedsSession` in `internal/web/cookies` is expected to fail.

@@ -34,8 +34,12 @@ const (
 )
 
 var (
-	namesSession   = regexp.MustCompile(`(?i)sess|sid$`).MatchString
-	isWord         = regexp.MustCompile(`^[a-z]{1,10}$`).MatchString
+	namesSession = regexp.MustCompile(`(?i)sess|sid$`).MatchString
+	isWord       = regexp.MustCompile(`^[a-z]{1,10}$`).MatchString
+	// On a link to another page, these mostly say which page that is.
+	namesView      = regexp.MustCompile(`(?i)^(view|mode|layout|style|edition|store|region|country)$`).MatchString
+	isStyle        = regexp.MustCompile(`(?i)mobile|desktop|dark|light|contrast`).MatchString
+	showsAll       = regexp.MustCompile(`(?i)^(all|full|fulltext|whole|complete|single|print)$`).MatchString
 	namesLanguage  = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + languageWords + `)(_?(id|code))?$`).MatchString
 	namesItPlainly = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + plainWords + `)(_?(id|code))?$`).MatchString
 	namesChoice    = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + choiceWords + `)(_?(id|code))?$`).MatchString
@@ -54,7 +58,11 @@ func MaySwitch(link, page string) bool {
 		return true
 	}
 	return hasParameter(link, func(name, value string) bool {
-		return namesChoice(name) || isLanguageOrCurrency(value) || pathOf(link) == pathOf(page) && isWord(value)
+		isCode := isLanguageOrCurrency(value) && (len(value) != len("EUR") || value == strings.ToUpper(value)) // "all" and "top" are currencies too.
+		if pathOf(link) == pathOf(page) {
+			return isCode || (namesChoice(name) || isWord(value)) && !showsAll(value)
+		}
+		return isCode || namesChoice(name) && (!namesView(name) || isStyle(value))
 	})
 }
 
@@ -94,14 +102,19 @@ func hasParameter(link string, is func(name, value string) bool) bool {
 	return false
 }
 
-// AreCounted reports whether a response says that its visitor has read all the articles that are free.
-func AreCounted(status int, content func() []byte) bool {
+var usedUp = regexp.MustCompile(`(reached|exceeded|hit) (your|the)[a-z ]{0,30} limit|limit (is |has been )?reached|(used|read) (up |all )+[a-z0-9 ]{0,20}free (article|stor)|\b(no|0) (more )?free (articles|stories)`)
+
+// IsUsedUp reports whether a page plainly says that its visitor has read all the articles that are free.
+func IsUsedUp(page []byte) bool { return usedUp.Match(bytes.ToLower(page)) }
+
+// MayBeCounted reports whether a response speaks of such a limit, if only in its footer.
+func MayBeCounted(status int, content func() []byte) bool {
 	if status != http.StatusOK && status != http.StatusForbidden {
 		return status == http.StatusPaymentRequired
 	}
 	page := bytes.ToLower(content())
 	return slices.ContainsFunc([]string{
-		"free article", "free stor", "article limit", "monthly limit", "reached your limit", "subscribe to continue", "subscribe to keep reading", "subscribe to read",
+		"free article", "free story", "free stories", "article limit", "monthly limit", "reached your limit", "subscribe to continue", "subscribe to keep reading", "subscribe to read",
 		"kostenlosen artikel", "freien artikel", "articles gratuits", "artículos gratuitos", "articoli gratuiti", "gratis artikelen",
 	}, func(notice string) bool { return bytes.Contains(page, []byte(notice)) })
 }

@@ -144,7 +144,7 @@ func (x *Exchange) checkForwarded() error {
 		return nil
 	}
 	server := strings.ToLower(x.Header("Server"))
-	isSigned := x.Header("X-Squid-Error") != "" || strings.HasPrefix(server, "tinyproxy") || strings.Contains(x.Header("Proxy-Status"), "error=")
+	isSigned := x.Header("X-Squid-Error") != "" || strings.HasPrefix(server, "tinyproxy") || x.proxyReportsError()
 	isForwarded := x.Header("Via") != "" || x.Header("Retry-After") != ""
 	switch status := x.Status; {
 	case status == http.StatusProxyAuthRequired, status == http.StatusBadGateway, status == http.StatusGatewayTimeout, isSigned && status >= 500:
@@ -155,4 +155,15 @@ func (x *Exchange) checkForwarded() error {
 		return fmt.Errorf("the proxy or the site answered %d, and no Via says which", status)
 	}
 	return nil
+}
+
+// proxyReportsError reads Proxy-Status, whose last member is the nearest to us (RFC 9209, 2). If our proxy adds none, that may be a CDN's.
+func (x *Exchange) proxyReportsError() bool {
+	last := func(field string) string {
+		members := strings.Join(slices.Collect(x.Headers(field)), ",")
+		return members[strings.LastIndexByte(members, ',')+1:]
+	}
+	name, parameters, _ := strings.Cut(last("Proxy-Status"), ";")
+	via := last("Via")
+	return strings.Contains(parameters, "error=") && (via == "" || strings.Contains(via, strings.Trim(name, `" `)))
 }

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
@@ -142,8 +143,10 @@ func TestAProxysOwnPageIsNeverTheSites(t *testing.T) {
 		"407 Who":                            NoAnswer,
 		"502 Bad Gateway\r\nVia: 1.1 proxy":  NoAnswer,
 		"500 No\r\nProxy-Status: p; error=x": NoAnswer,
-		"403 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_ACCESS_DENIED 0":  BadAnswer,
-		"503 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_CONNECT_FAIL 111": NoAnswer,
+		"503 No\r\nVia: 1.1 proxy\r\nProxy-Status: proxy; error=x":                 NoAnswer,
+		"403 No\r\nVia: 1.1 proxy\r\nProxy-Status: cdn; error=http_request_denied": saved,
+		"403 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_ACCESS_DENIED 0":           BadAnswer,
+		"503 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_CONNECT_FAIL 111":          NoAnswer,
 	} {
 		_, client, _ := behindProxy(t, answer, "")
 		got := saved
@@ -314,4 +317,27 @@ func TestASiteThatKeepsItsConnectionDoesNotGetTheProxysPassword(t *testing.T) {
 		}
 		x.Close()
 	}
+}
+
+func TestASitesOwnBadGatewayIsSavedBehindAProxy(t *testing.T) {
+	_, client, _ := behindProxy(t, "502 Bad Gateway\r\nServer: nginx\r\nVia: 1.1 proxy", "")
+	x, err := client.Do(t.Context(), Request{URL: "http://public.test/"})
+	if err == nil {
+		x.Close()
+	}
+	knownbug.Shows(t, "545", err)
+}
+
+func TestAProxyThatRefusesTunnelsGetsNoNameToLookUp(t *testing.T) {
+	_, client, asked := behindProxy(t, "200 OK", "")
+	if x, err := client.Do(t.Context(), Request{URL: "http://public.test/"}); err == nil {
+		x.Close()
+	}
+	var breach error
+	for range len(asked) {
+		if r := <-asked; strings.Contains(r.RequestURI, "public.test") {
+			breach = fmt.Errorf("the proxy got %s %s", r.Method, r.RequestURI)
+		}
+	}
+	knownbug.Shows(t, "409", breach)
 }

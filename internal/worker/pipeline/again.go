@@ -34,8 +34,10 @@ func askAgain(r *response) *wire.Result {
 		return again(details.With(crawl.Trial, r.NextTrial))
 	case details.Get(crawl.HeldHeaders) != "" && (r.Status/100 != 2 || r.BodySize() == 0) && r.Status != http.StatusTooManyRequests && r.Status <= http.StatusInternalServerError:
 		return again(details.With(crawl.ScriptHeaders, details.Get(crawl.HeldHeaders)).With(crawl.HeldHeaders, ""))
-	case details.Get(crawl.Counted) == "" && r.isCounted():
-		return again(details.With(crawl.Counted, "1"))
+	case r.isCounted():
+		return again(details.With(crawl.Counted, strconv.Itoa(r.worth())))
+	case r.needsIDs():
+		return again(details.With(crawl.NeedsIDs, "1"))
 	case details.Get(crawl.InnerCookies) == partition.InnerCookiesKept && r.wantsCookies():
 		result := again(details)
 		result.WantsCookies = true
@@ -56,12 +58,6 @@ func (r *response) isShorterThan(size string) bool {
 // wantsCookies is false unless the holder has further ones, or has sent them.
 func (r *response) wantsCookies() bool {
 	return crawl.Details(r.task.Details).Get(crawl.InnerCookies) != "" && cookies.AreWanted(r.Status, r.text)
-}
-
-// isCounted reports whether a page may be cut short because the seed's visitor has read others before it.
-func (r *response) isCounted() bool {
-	e := partition.EntryOf(r.task)
-	return len(r.task.Cookie) > 0 && !r.task.Robots && !e.IsSeed() && !e.IsEmbed() && cookies.AreCounted(r.Status, r.text)
 }
 
 // text returns the content of a page that is not large.

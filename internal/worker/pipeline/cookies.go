@@ -47,7 +47,7 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 		if r.isNoSwitch = !r.task.Robots && signin.IsNoSwitch(partition.EntryOf(r.task), target); r.isNoSwitch {
 			return
 		}
-		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL))
+		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL) || isTurnedAway(r.task, target))
 		r.cookies = s.Keep(request, signed, r.cookies)
 		r.signedOut = !r.task.Robots && !signin.Switches(partition.EntryOf(r.task)) && s.Ended(request, r.Exchange, r.cookies)
 		v.renewed = v.renewed.With(r.Began, s.Renewed(r.URL, r.cookies))
@@ -55,4 +55,9 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 	if v.terms.Spec.SharesCookies() {
 		v.cookies = v.cookies.With(r.Began, r.cookies)
 	}
+}
+
+// isTurnedAway reports whether a link that went signed out as a switch redirects elsewhere than back, as to a form for signing in.
+func isTurnedAway(task *wire.Task, target string) bool {
+	return signin.Switches(partition.EntryOf(task)) && !cookies.SwitchesBack(task.Url, task.Via, target)
 }

@@ -1,16 +1,22 @@
 package pipeline
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // ask makes a task's requests as a holder would, until one's outcome stands.
-func (c *testCrawl) ask(task *wire.Task) Page {
+func (c *testCrawl) ask(task *wire.Task) Page { return c.askWith(task, func(*wire.Task) {}) }
+
+func (c *testCrawl) askWith(task *wire.Task, prepare func(*wire.Task)) Page {
 	for {
+		prepare(task)
 		c.lastID += 2
 		task.Id = c.lastID
 		c.Start(c.t.Context(), &wire.Visit{Id: c.lastID - 1, Tasks: []*wire.Task{task}}, c.terms)
@@ -26,29 +32,49 @@ func (c *testCrawl) ask(task *wire.Task) Page {
 	}
 }
 
+func TestASwitchThatTurnsAStrangerAwayIsWarnedOf(t *testing.T) {
+	withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Cookie") == "" {
+			http.Redirect(w, r, "/login", http.StatusFound)
+		}
+	}, func(t *testing.T, r *rig) {
+		page := r.crawl("c", signedIn).ask(&wire.Task{Url: "http://a.test/a?lang=fr", Via: "http://a.test/a", Path: "LL"})
+		if !slices.Contains(page.Result.Warnings, string(crawl.WarnSessionNotSent)) {
+			t.Errorf("it warns %v", page.Result.Warnings)
+		}
+		var breach error
+		if page.Result.Status != http.StatusOK {
+			breach = errors.New("the members' page is not saved")
+		}
+		knownbug.Shows(t, "542", breach)
+	})
+}
+
+func signedIn(s *crawl.Spec, _ *Options) {
+	s.Session = &crawl.Session{Cookies: []crawl.SessionCookie{{Name: "sid", Value: "HIDDEN-1", Domain: "a.test", Path: "/"}}}
+}
+
 func TestOnlyASwitchOfTheLanguageGoesWithoutTheUsersSession(t *testing.T) {
 	for link, isPage := range map[string]bool{
 		"/files/lang.pdf": true, "/docs/lang": true, "/docs/language/de": true, "/select/store": true, "/?cur=2": true, "/?hl=budget": true,
 		"/?lng=12": true, "/?language=python": true, "/select/language": true, "/members/locale/fr": true,
 		"/?lang=cy": false, "/?sprache=welsh": false, "/?language_id=2": false, "/?cur=EUR": false, "/lang/cy": false, "/setlang.php?id=2": false, "/switch/mobile": false,
 	} {
-		signedIn := 0
+		sent := 0
 		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case r.Header.Get("Cookie") != "":
-				signedIn++
+				sent++
 			case r.URL.Path == "/switch/mobile":
 				http.Redirect(w, r, "/", http.StatusFound)
 			case r.URL.Path == "/members/locale/fr":
 				http.Redirect(w, r, "/login", http.StatusFound)
 			}
 		}, func(t *testing.T, r *rig) {
-			c := r.crawl("c", func(s *crawl.Spec, _ *Options) {
-				s.Session = &crawl.Session{Cookies: []crawl.SessionCookie{{Name: "sid", Value: "HIDDEN-1", Domain: "a.test", Path: "/"}}}
-			})
+			c := r.crawl("c", signedIn)
 			page := c.ask(&wire.Task{Url: "http://a.test" + link, Via: "http://a.test/", Path: "L"})
-			if (signedIn == 1) != isPage || isPage && len(page.Result.Warnings) > 0 {
-				t.Errorf("%s: %d requests were signed in, with the warnings %v", link, signedIn, page.Result.Warnings)
+			if (sent == 1) != isPage || isPage && len(page.Result.Warnings) > 0 {
+				t.Errorf("%s: %d requests were signed in, with the warnings %v", link, sent, page.Result.Warnings)
 			}
 		})
 	}
