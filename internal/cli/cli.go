@@ -131,12 +131,14 @@ func explain(err error) *failure {
 		return f
 	}
 	switch {
+	case errors.Is(err, context.Canceled) && client.IsUnconfirmed(err):
+		return &failure{err, exitInterrupted, "Do not run the command again."}
 	case errors.Is(err, context.Canceled):
 		return &failure{errors.New("interrupted"), exitInterrupted, ""}
 	case client.IsDamage(err):
 		return &failure{err, exitFailure, "Until it is restored, 'fairshare download ID --skip-damaged' gets all the pages that are sound."}
 	case client.IsUnconfirmed(err):
-		return &failure{err, exitTryLater, "It becomes safe by itself once the cluster's store works again. Check then that it still holds, and tell the operator now."}
+		return &failure{err, exitTryLater, "Do not run the command again: the change becomes safe by itself once the cluster's store works again. Check then that it still holds, and tell the operator now."}
 	case errors.Is(err, client.ErrUnreachable):
 		return &failure{err, exitTryLater, "Check FAIRSHARE_URL, or start a cluster with 'fairshare up --data DIR'."}
 	}

@@ -179,7 +179,9 @@ func (j *crawlJob) run(ctx context.Context, seeds []string) error {
 	if err := j.checkOutput(); err != nil {
 		return err
 	}
-	if j.hasCluster() {
+	if j.hasCluster() && j.detach {
+		return j.runDetached(ctx)
+	} else if j.hasCluster() {
 		return j.runRemote(ctx)
 	}
 	if j.detach {
@@ -227,29 +229,38 @@ func (j *crawlJob) readHeaders() error {
 func withSeeds[T any](ctx context.Context, c *client.Client, j *crawlJob, submit func(context.Context, api.CrawlRequest) (T, error)) (T, error) {
 	if j.request.Seeds == nil {
 		list, err := c.CreateSeedList(ctx, j.seedText)
-		if err != nil {
+		if err != nil && !client.HasResult(err) { // What confirms the crawl confirms its list.
 			return *new(T), err
 		}
-		defer c.DeleteSeedList(ctx, list.ID) // if that fails, the list expires
+		defer func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+			defer cancel()
+			_ = c.DeleteSeedList(ctx, list.ID) // if that fails, the list expires
+		}()
 		j.request.SeedList, j.seedText = list.ID, nil
 	}
 	return submit(ctx, j.request)
 }
 
-func (j *crawlJob) runRemote(ctx context.Context) error {
+func (j *crawlJob) runDetached(ctx context.Context) error {
 	c, err := j.connect(patience)
 	if err != nil {
 		return err
 	}
 	submitted, err := withSeeds(ctx, c, j, c.CreateCrawl)
+	if err != nil && !client.HasResult(err) {
+		return err
+	}
+	return cmp.Or(printResult(&j.remote, submitted, func(w io.Writer, c api.Crawl) { row(w, c.ID) }), err)
+}
+
+func (j *crawlJob) runRemote(ctx context.Context) error {
+	c, err := j.connectToWait()
 	if err != nil {
 		return err
 	}
-	if j.detach {
-		if j.json {
-			return printJSON(submitted)
-		}
-		_, err := fmt.Println(submitted.ID)
+	submitted, err := withSeeds(ctx, c, j, c.CreateCrawl)
+	if err != nil {
 		return err
 	}
 	c, err = j.connect(followTimeout)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -183,43 +182,13 @@ func formatOf(path string) string {
 // it bears the crawl's id, so that a later run resumes the right download.
 func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (savedFile, error) {
 	path := cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
-	meter := newMeter(os.Stderr)
-	defer meter.clear()
-	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, Text: j.text, SkipDamaged: j.skipDamaged, Progress: meter.showDownload, Preparing: meter.showPreparation}
-
+	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, Text: j.text, SkipDamaged: j.skipDamaged}
 	if d.Originals {
 		id += "-originals" // or a later run without them would resume it
 	}
 	if d.SkipDamaged {
 		id += "-sound"
 	}
-	file, whole, err := openOutput(path, id)
-	if err != nil {
-		return savedFile{}, err
-	}
-	if file != os.Stdout {
-		defer file.Close()
-	}
-	d.To = file
-	if whole == nil {
-		n, err := c.Download(ctx, d)
-		return savedFile{path, n}, err
-	}
-	if d.Format == "warc" && !d.Originals && !d.SkipDamaged {
-		d.Offset = soundBytes(file)
-	}
-	if _, err = file.Seek(d.Offset, io.SeekStart); err == nil {
-		err = file.Truncate(d.Offset)
-	}
-	if err != nil {
-		return savedFile{}, err
-	}
-	n, err := c.Download(ctx, d)
-	if err != nil {
-		if n == 0 {
-			err = errors.Join(err, os.Remove(file.Name()))
-		}
-		return savedFile{}, err
-	}
-	return savedFile{path, n}, whole()
+	n, err := fetchInto(ctx, c, d, path, id)
+	return savedFile{path, n}, err
 }

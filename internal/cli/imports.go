@@ -186,20 +186,8 @@ func importDownloadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		file, whole, err := openOutput(*output, fmt.Sprint(args[0], "-", *number))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		meter := newMeter(os.Stderr)
-		defer meter.clear()
-		n, err := c.DownloadImportFile(cmd.Context(), args[0], *number, file, meter.showDownload)
-		if whole == nil {
-			return err
-		} else if err = cmp.Or(err, file.Truncate(n)); err != nil {
-			return errors.Join(err, os.Remove(file.Name()))
-		}
-		return whole()
+		_, err = fetchInto(cmd.Context(), c, client.ImportedFile(args[0], *number), *output, fmt.Sprint(args[0], "-", *number))
+		return err
 	}
 	return cmd
 }

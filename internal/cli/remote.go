@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 	"unicode"
@@ -60,12 +61,20 @@ func (r *remote) flags() string {
 }
 
 func (r *remote) connect(patience time.Duration) (*client.Client, error) {
-	cfg := client.Config{
-		URLs:     strings.Split(cmp.Or(r.url, os.Getenv("FAIRSHARE_URL"), defaultURL), ","),
-		Token:    strings.TrimSpace(os.Getenv("FAIRSHARE_TOKEN")),
-		Tenant:   os.Getenv("FAIRSHARE_TENANT"),
-		Patience: patience,
-	}
+	return r.connectWith(client.Config{Patience: patience})
+}
+
+// connectToWait is for a change whose work the command will wait for. That needs the store too, so its outage is no reason to give up.
+func (r *remote) connectToWait() (*client.Client, error) {
+	var once sync.Once
+	return r.connectWith(client.Config{Patience: patience, Unconfirmed: func(err error) {
+		once.Do(func() { fmt.Fprintf(os.Stderr, "Waiting for the cluster's store: %s\n", printable(err.Error())) })
+	}})
+}
+
+func (r *remote) connectWith(cfg client.Config) (*client.Client, error) {
+	cfg.URLs = strings.Split(cmp.Or(r.url, os.Getenv("FAIRSHARE_URL"), defaultURL), ",")
+	cfg.Token, cfg.Tenant = strings.TrimSpace(os.Getenv("FAIRSHARE_TOKEN")), os.Getenv("FAIRSHARE_TENANT")
 	if r.dir != "" {
 		info, err := local.ReadInfo(r.dir)
 		if err != nil {
@@ -98,10 +107,10 @@ func withCall[T any](cmd *cobra.Command, call func(context.Context, *client.Clie
 			return err
 		}
 		result, err := call(cmd.Context(), c, args)
-		if err != nil {
+		if err != nil && !client.HasResult(err) { // What has been made may have a secret that no other call shows.
 			return err
 		}
-		return printResult(r, result, show)
+		return cmp.Or(printResult(r, result, show), err)
 	}
 	return cmd
 }

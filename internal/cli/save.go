@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 func saveCommand() *cobra.Command {
@@ -39,7 +43,7 @@ func (j *crawlJob) cite(ctx context.Context, urls []string) error {
 	if err := j.readRequest(urls); err != nil {
 		return err
 	}
-	c, err := j.connect(patience)
+	c, err := j.connectToWait()
 	if err != nil {
 		return err
 	}
@@ -86,18 +90,59 @@ func linksTo(ctx context.Context, c *client.Client, saved api.Crawl) (links []st
 			"An admin who has looked at them can publish them: fairshare release " + saved.ID}
 	}
 	for _, seed := range saved.Seeds {
+		url, _ := crawl.ParseSeed(seed) // The cluster has taken it.
+		tried := []string{url}
 		if crawl.IsBareName(seed) {
-			seed = "https://" + seed
+			tried = append(tried, "http"+strings.TrimPrefix(url, "https"))
 		}
-		document, route := crawl.SplitRoute(seed)
-		capture, err := c.Capture(ctx, saved.ID, document)
-		if err != nil {
+		capture, err := (&trail{c, saved.ID, map[int64]bool{}}).toPage(ctx, tried...)
+		if _, route := crawl.SplitRoute(seed); err != nil {
 			return links, err
-		} else if capture.URL == "" || capture.Status >= "400" {
-			outcome = &failure{fmt.Errorf("%s was not served, and has no link", seed), exitIncomplete, "The warnings above say why."}
+		} else if capture == nil {
+			outcome = &failure{fmt.Errorf("%s led to no page that was saved, and has no link", seed), exitIncomplete,
+				fmt.Sprintf("'fairshare report %s' shows what became of it.", saved.ID)}
 		} else {
 			links = append(links, *collection.PublicURL+"/"+capture.Timestamp+"/"+api.InLink(capture.URL)+route)
 		}
 	}
 	return links, outcome
+}
+
+// A trail follows redirects through a crawl's captures.
+type trail struct {
+	client *client.Client
+	crawl  string
+	passed map[int64]bool // by offset
+}
+
+// toPage returns the first capture of the URLs that is a page, or whose redirects end at one, or else nil.
+func (t *trail) toPage(ctx context.Context, urls ...string) (*client.Capture, error) {
+	for _, url := range urls {
+		for _, spelling := range slices.Compact([]string{url, urlwords.Untracked(url), urlwords.Bare(url)}) {
+			captures, err := t.client.CapturesOf(ctx, t.crawl, spelling)
+			if err != nil {
+				return nil, err
+			}
+			for _, capture := range captures {
+				if ok, err := t.endsWell(ctx, capture); ok || err != nil {
+					return &capture, err
+				}
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (t *trail) endsWell(ctx context.Context, capture client.Capture) (bool, error) {
+	if capture.Status/100 != 3 || t.passed[capture.Offset] {
+		return capture.Status/100 == 2, nil
+	}
+	t.passed[capture.Offset] = true
+	location, err := t.client.Location(ctx, t.crawl, capture)
+	target, invalid := weburl.Resolve(capture.URL, location)
+	if err != nil || invalid != nil {
+		return false, err
+	}
+	page, err := t.toPage(ctx, target)
+	return page != nil, err
 }

@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
@@ -55,5 +57,33 @@ func TestSavePrintsALinkOrSaysWhyItCannot(t *testing.T) {
 	}
 	if link, advice := sh.run(1, "save", localtest.Seed("d.test", 1), "--collection", "closed"); link != "" || !strings.Contains(advice, "private") {
 		t.Errorf("for a private collection it printed %q and %q", link, advice)
+	}
+}
+
+func TestSaveGivesALinkOnlyToWhatEndsAtItsOwnPage(t *testing.T) {
+	t.Parallel()
+	moved := map[string]string{"/gone": "/missing", "/hidden": "/private", "/moved": "/again", "/again": "/story", "/loop": "/pool", "/pool": "/loop"}
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch path := r.URL.Path; {
+		case path == "/robots.txt":
+			io.WriteString(w, "User-agent: *\nDisallow: /private\nDisallow: /Report\n")
+		case path == "/missing":
+			http.NotFound(w, r)
+		case moved[path] != "":
+			http.Redirect(w, r, moved[path], http.StatusMovedPermanently)
+		default:
+			io.WriteString(w, path)
+		}
+	}))
+	defer site.Close()
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	sh.run(0, "collection", "create", "open", "--access", "unlisted")
+	args := []string{"save", "--collection", "open", "--delay", "0s"}
+	for _, name := range []string{"gone", "hidden", "report", "Report", "loop", "moved"} {
+		args = append(args, "http://a.test/"+name)
+	}
+	if links, _ := sh.run(6, args...); !regexp.MustCompile(`^\S+/report\n\S+/moved\n$`).MatchString(links) {
+		t.Errorf("it printed %q", links)
 	}
 }

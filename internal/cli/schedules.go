@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"reflect"
 	"strconv"
@@ -167,10 +168,17 @@ func withHeaders(old, given crawl.Headers, remove []string) (crawl.Headers, erro
 			return nil, usageError("a schedule's headers are replaced together: give %s again with --header, or remove it with --unheader", name)
 		}
 	}
-	if given == nil {
-		return crawl.Headers{}, nil
+	all, passwords := crawl.Headers{}, old.Passwords()
+	maps.Copy(all, given)
+	for name, shown := range passwords {
+		if removed.Get(name) == "" {
+			all[name] = shown
+		}
 	}
-	return given, nil
+	if len(all) > 0 && len(all.Passwords()) < len(passwords) && given.Get("Authorization") == "" {
+		return nil, usageError("--unheader: a seed's password can be removed only together with all other headers and passwords")
+	}
+	return all, nil
 }
 
 func pausing(verb, short string, paused bool) *cobra.Command {

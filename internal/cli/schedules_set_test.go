@@ -36,3 +36,25 @@ func TestScheduleSetChangesAllThatItNamesAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestASchedulesPasswordGoesOnlyWhenItIsNamed(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	made, _ := sh.run(0, "schedule", "create", "--cron", "0 3 29 2 *", "http://ada:hush@a.test/", "--header", "X-Key: hush")
+	id := strings.Fields(made)[1]
+	for _, step := range []struct {
+		flags string
+		code  int
+		want  string
+	}{
+		{"--unheader Authorization@a.test --header X-Key:new", 2, "map[Authorization@a.test:[redacted] X-Key:[redacted]]"},
+		{"--unheader X-Key", 0, "map[Authorization@a.test:[redacted]]"},
+		{"--unheader Authorization@a.test", 0, "map[]"},
+	} {
+		sh.run(step.code, append([]string{"schedule", "set", id}, strings.Fields(step.flags)...)...)
+		if s, err := cluster.Operator.Schedule(t.Context(), id); fmt.Sprint(s.Crawl.Headers) != step.want {
+			t.Fatalf("after %s it has %v (%v), want %s", step.flags, s.Crawl.Headers, err, step.want)
+		}
+	}
+}

@@ -104,3 +104,14 @@ func WithoutPassword(seed string) string {
 	_, route := SplitRoute(seed)
 	return weburl.Origin(url) + weburl.RequestURI(url) + route
 }
+
+// Passwords returns the headers that stand for the passwords of seeds.
+func (h Headers) Passwords() Headers {
+	passwords := Headers{}
+	for name, value := range h {
+		if strings.HasPrefix(name, authorizationAt) {
+			passwords[name] = value
+		}
+	}
+	return passwords
+}

@@ -337,10 +337,11 @@ func (x *Seeds) GetUrls() []string {
 type SeedListRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Expires       int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"` // when it will be closed. Zero once it is: no further crawl can name it then
-	Seeds         int64                  `protobuf:"varint,3,opt,name=seeds,proto3" json:"seeds,omitempty"`     // zero until all its objects are stored
-	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`     // in the store
-	First         string                 `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`      // seed
+	Expires       int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"`                     // when it will be closed. Zero once it is: no further crawl can name it then
+	Seeds         int64                  `protobuf:"varint,3,opt,name=seeds,proto3" json:"seeds,omitempty"`                         // zero until all its objects are stored
+	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                         // in the store
+	First         string                 `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`                          // seed
+	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of the token that uploaded it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +407,13 @@ func (x *SeedListRecord) GetBytes() int64 {
 func (x *SeedListRecord) GetFirst() string {
 	if x != nil {
 		return x.First
+	}
+	return ""
+}
+
+func (x *SeedListRecord) GetCreatedBy() string {
+	if x != nil {
+		return x.CreatedBy
 	}
 	return ""
 }
@@ -2562,13 +2570,15 @@ const file_records_proto_rawDesc = "" +
 	"\x05death\x18\x03 \x01(\tR\x05death\x12!\n" +
 	"\fcells_killed\x18\x04 \x01(\x05R\vcellsKilled\"\x1b\n" +
 	"\x05Seeds\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\"\x84\x01\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\"\xa3\x01\n" +
 	"\x0eSeedListRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x14\n" +
 	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\tR\x05first\"=\n" +
+	"\x05first\x18\x05 \x01(\tR\x05first\x12\x1d\n" +
+	"\n" +
+	"created_by\x18\x06 \x01(\tR\tcreatedBy\"=\n" +
 	"\rRequestRecord\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x96\x01\n" +

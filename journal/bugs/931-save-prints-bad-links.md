@@ -1,7 +1,6 @@
 # 931. `fairshare save` of several URLs can succeed with a dead link, or another page's
 
-Status: open
-Still wrong: `fairshare save` of several URLs can succeed with a dead link, or another page's.
+Status: mended
 
 **Found by** an independent check of the clients.
 
@@ -9,6 +8,8 @@ Still wrong: `fairshare save` of several URLs can succeed with a dead link, or a
 
 **Cause.** `linksTo` (cli/save.go) takes any 3xx for served, and `Client.Capture` (api/client/captures.go) falls back on any line of that key.
 
-**Fix.** None has been tried yet.
+**Fix.** Only a capture of the URL itself counts, or of that without the well-known idle parameters. The command reads each redirect's record, and gives a link only if the chain ends at a 2xx of the same crawl.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** Two more calls for each redirect.
+
+**Test.** `TestSaveGivesALinkOnlyToWhatEndsAtItsOwnPage` in `internal/cli`.

@@ -1,7 +1,6 @@
 # 933. Behind a TCP balancer, a command's repeats stay on the coordinator that answers 503
 
-Status: open
-Still wrong: Behind a TCP balancer, a command's repeats stay on the coordinator that answers 503.
+Status: mended
 
 **Found by** an independent check of the clients.
 
@@ -9,6 +8,8 @@ Still wrong: Behind a TCP balancer, a command's repeats stay on the coordinator 
 
 **Cause.** `Client.send` (api/client/client.go) keeps the connection, and `adviceFor` (server/problem.go) does not close it.
 
-**Fix.** None has been tried yet.
+**Fix.** The client closes its idle connections before it repeats a call.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** A handshake for each repeat.
+
+**Test.** `TestARepeatTakesANewConnection` in `internal/api/client`.

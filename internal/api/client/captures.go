@@ -1,19 +1,33 @@
 package client
 
 import (
+	"bufio"
 	"context"
-	"encoding/json"
-	"io"
+	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
 )
 
 // A Capture is a line of an index.
-type Capture struct{ URL, Timestamp, Status string }
+type Capture struct {
+	URL, Timestamp string
+	Status         int   `json:",string"`
+	Offset, Length int64 `json:",string"`
+}
 
-// Capture returns a crawl's capture of a URL, or else of one that replay tools take for the same, or else the zero Capture.
-func (c *Client) Capture(ctx context.Context, id, page string) (best Capture, _ error) {
-	r := request{method: http.MethodGet, path: crawlPath(id) + "/cdx?output=json&matchType=exact&url=" + url.QueryEscape(page)}
+// CapturesOf returns a crawl's captures of exactly that URL, and none of those that replay tools take for the same.
+func (c *Client) CapturesOf(ctx context.Context, id, page string) ([]Capture, error) {
+	lines, err := get[[]Capture](ctx, c, crawlPath(id)+"/cdx?output=json&matchType=exact&url="+url.QueryEscape(page))
+	return slices.DeleteFunc(lines, func(line Capture) bool { return line.URL != page }), err
+}
+
+// Location returns that header of one of a crawl's captures.
+func (c *Client) Location(ctx context.Context, id string, of Capture) (location string, _ error) {
+	r := request{method: http.MethodGet, path: crawlPath(id) + "/warc",
+		header: http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", of.Offset, of.Offset+of.Length-1)}}}
 	err := c.persist(ctx, func(base string) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
@@ -22,17 +36,16 @@ func (c *Client) Capture(ctx context.Context, id, page string) (best Capture, _ 
 			return false, err
 		}
 		defer resp.Body.Close()
-		for lines := json.NewDecoder(resp.Body); ; {
-			var line Capture
-			if err := lines.Decode(&line); err == io.EOF {
-				return false, nil
-			} else if err != nil {
-				return false, err
-			}
-			if best.URL != page {
-				best = line
-			}
+		if resp.StatusCode != http.StatusPartialContent {
+			return false, finalError{fmt.Errorf("%s does not serve ranges", base)}
 		}
+		response, err := warc.Block(resp.Body)
+		if err != nil {
+			return false, err
+		}
+		fields, err := warc.ReadFields(bufio.NewReader(response))
+		location = fields["location"]
+		return false, err
 	})
-	return best, err
+	return location, err
 }

@@ -3,8 +3,8 @@
 // Any coordinator answers any request, so a call that gets no answer, or a 503,
 // is made again at the next one. That is safe because every call is idempotent:
 // a new crawl, or a change to one, carries an Idempotency-Key that is chosen once for all its tries.
-// Such a call, and any read, does not even wait for silence to end before it tries the next.
-// Calls that are slow by nature, or must not be made twice at once, begin at one that has just answered.
+// No call waits for silence to end before it tries the next, and one address may be a balancer's, with several behind it.
+// Calls that are slow by nature bear silence for longer, and so begin at one that has just answered.
 // A refusal (429) is an answer, and is left to the caller.
 package client
 
@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
 	"path"
@@ -28,17 +27,12 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/sys/strict"
-	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
 	// attemptTimeout outlasts the time for which a coordinator waits for its
 	// ledger, so only one that is frozen or cut off runs into it.
 	attemptTimeout = 15 * time.Second
-
-	// A new crawl should start within 2 s, so a call waits only hedgeAfter for such a coordinator,
-	// unless it has so many seeds that sending them may be what takes the time.
-	hedgeAfter = 500 * time.Millisecond
 
 	// leastUploadRate, in bytes a second, gives a long list of seeds more time than attemptTimeout.
 	leastUploadRate = 8 << 10
@@ -52,7 +46,13 @@ const (
 // client's patience. A change may have been made all the same.
 var ErrUnreachable = errors.New("no coordinator could serve the call")
 
-var defaultTransport = strict.Transport(http.DefaultTransport.(*http.Transport).Clone())
+// newTransport does without HTTP/2, which would put all tries on one connection, and keep that although it has gone silent.
+func newTransport() *http.Transport {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.Protocols, t.TLSClientConfig = new(http.Protocols), nil // The clone's offers h2.
+	t.Protocols.SetHTTP1(true)
+	return strict.Transport(t)
+}
 
 // Config says where a cluster is, and who calls it.
 type Config struct {
@@ -61,6 +61,10 @@ type Config struct {
 	Tenant   string        // for whom the operator acts; empty for nobody
 	Patience time.Duration // for which a call is repeated; zero: 30 s
 	HTTP     *http.Client  // nil: one like http.DefaultClient
+
+	// Unconfirmed, if set, is told of each answer for which IsUnconfirmed holds, perhaps by several
+	// goroutines. The change is then repeated for as long as such answers come.
+	Unconfirmed func(error)
 }
 
 // Client is safe for concurrent use.
@@ -85,7 +89,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience == 0 {
 		cfg.Patience = defaultPatience
 	}
-	cfg.HTTP = new(*cmp.Or(cfg.HTTP, &http.Client{Transport: defaultTransport}))
+	cfg.HTTP = new(*cmp.Or(cfg.HTTP, &http.Client{Transport: newTransport()}))
 	cfg.HTTP.CheckRedirect = checkRedirect
 	return &Client{cfg: cfg}, nil
 }
@@ -106,73 +110,12 @@ type finalError struct{ error }
 
 func (e finalError) Unwrap() error { return e.error }
 
-func worthRepeating(err error) bool {
-	if _, ok := errors.AsType[finalError](err); ok || IsDamage(err) {
-		return false
-	}
-	switch StatusOf(err) {
-	case 0, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return true
-	}
-	return false
-}
-
-// responsive returns the index of a coordinator that has just answered or, if none does in time, of the one that answered last.
-func (c *Client) responsive(ctx context.Context) int {
-	if count := len(c.cfg.URLs); count > 1 {
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(count)*hedgeAfter)
-		defer cancel()
-		_ = c.Health(ctx) // the call that follows finds out what is wrong
-	}
-	return int(c.preferred.Load())
-}
-
-// persist is like persistFrom, and begins at a responsive coordinator.
-func (c *Client) persist(ctx context.Context, attempt func(base string) (progressed bool, err error)) error {
-	return c.persistFrom(ctx, c.responsive(ctx), attempt)
-}
-
-// persistFrom calls attempt with one coordinator after another, and pauses after
-// each round. An attempt that made progress before it failed renews the patience.
-func (c *Client) persistFrom(ctx context.Context, first int, attempt func(base string) (progressed bool, err error)) error {
-	deadline, rounds := time.Now().Add(c.cfg.Patience), 0
-	count := len(c.cfg.URLs)
-	var unconfirmed error // It says more than any failure that follows it.
-	for try := 0; ; try++ {
-		index := (first + try) % count
-		progressed, err := attempt(c.cfg.URLs[index])
-		if err == nil || !worthRepeating(err) {
-			c.preferred.Store(int64(index))
-			return err
-		}
-		if IsUnconfirmed(err) {
-			unconfirmed = err
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if progressed {
-			deadline, rounds = time.Now().Add(c.cfg.Patience), 0
-		}
-		if (try+1)%count != 0 {
-			continue
-		}
-		if time.Now().After(deadline) {
-			return cmp.Or(unconfirmed, fmt.Errorf("%w: %w", ErrUnreachable, err))
-		}
-		pause := wait.Backoff(rounds, firstPause, longestPause)
-		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {
-			return ctx.Err()
-		}
-		rounds++
-	}
-}
-
 type request struct {
 	method, path string
 	header       http.Header
 	body         any           // sent as JSON, unless it is a seedText or a *fileBody
 	extraTime    time.Duration // that an attempt may take
+	moving       func()        // if set, is called whenever some of the body leaves
 }
 
 // sendingTime is how long the body may take on a slow line.
@@ -207,6 +150,9 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	if isFile {
 		req.Body, req.GetBody, req.ContentLength, contentType = io.NopCloser(file), nil, file.Size(), "application/octet-stream"
 	}
+	if r.moving != nil && req.ContentLength > 0 {
+		req.Body = io.NopCloser(io.TeeReader(req.Body, notifier(r.moving)))
+	}
 	maps.Copy(req.Header, r.header)
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
 	if c.cfg.Tenant != "" {
@@ -226,10 +172,15 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	return resp, nil
 }
 
-func call[T any](ctx context.Context, c *Client, r request) (T, error) {
-	return callFrom[T](ctx, c, c.responsive(ctx), r)
+// A notifier is called for each write.
+type notifier func()
+
+func (n notifier) Write(p []byte) (int, error) {
+	n()
+	return len(p), nil
 }
 
+// callFrom makes one attempt after another. With an error for which HasResult holds, it returns that result.
 func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, error) {
 	var out T
 	err := c.persistFrom(ctx, first, func(base string) (bool, error) {
@@ -252,37 +203,10 @@ func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, e
 		}
 		return false, nil
 	})
+	if p, _ := errors.AsType[*Problem](err); HasResult(err) {
+		err = cmp.Or(json.Unmarshal(p.Result, &out), err)
+	}
 	return out, err
-}
-
-// hedge is call, but begins again at the next coordinator whenever the calls so far are
-// slow. The first success counts. A change's failure waits for the others, as one may yet succeed.
-func hedge[T any](ctx context.Context, c *Client, r request) (T, error) {
-	type outcome struct {
-		out T
-		err error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes, next := make(chan outcome, len(c.cfg.URLs)), time.After(0)
-	first, begun, ended := int(c.preferred.Load()), 0, 0
-	for {
-		select {
-		case <-next:
-			from := first + begun
-			go func() {
-				out, err := callFrom[T](ctx, c, from, r)
-				outcomes <- outcome{out, err}
-			}()
-			if begun++; begun < len(c.cfg.URLs) {
-				next = time.After(hedgeAfter)
-			}
-		case o := <-outcomes:
-			if ended++; o.err == nil || ended == begun || r.method == http.MethodGet {
-				return o.out, o.err
-			}
-		}
-	}
 }
 
 func get[T any](ctx context.Context, c *Client, path string) (T, error) {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -74,15 +75,16 @@ func TestLostAnswersMakeOneCrawl(t *testing.T) {
 
 func TestAnswersAreNotRepeatedAndSilenceEnds(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t)
-	var calls atomic.Int64
-	counted := faulty(t, cluster, func(*http.Response) error {
-		calls.Add(1)
-		return nil
+	synctest.Test(t, func(t *testing.T) { // On a real clock a slow answer would be asked for again.
+		var calls int64
+		counted := behind(func(number int64, _ *http.Request) (*http.Response, error) {
+			calls = number
+			return answer(404, "{}")
+		})
+		if _, err := counted.Crawl(t.Context(), "nothing"); client.StatusOf(err) != 404 || calls != 1 {
+			t.Errorf("%d calls ended in %v, want one 404", calls, err)
+		}
 	})
-	if _, err := connect(t, cluster.Token, counted).Crawl(t.Context(), "nothing"); client.StatusOf(err) != 404 || calls.Load() != 1 {
-		t.Errorf("%d calls ended in %v, want one 404", calls.Load(), err)
-	}
 	c, _ := client.New(client.Config{URLs: []string{dead}, Patience: time.Millisecond})
 	if err := c.Health(t.Context()); !errors.Is(err, client.ErrUnreachable) {
 		t.Errorf("with nobody there: %v", err)

@@ -31,9 +31,12 @@ type Download struct {
 	Text bool
 	// SkipDamaged asks for the sound records of a "warc" that is damaged. That cannot be resumed.
 	SkipDamaged bool
-	// Offset is how much of the output the caller has already. Only "warc" without Originals
-	// can be taken up like that, since only it never changes but at its end.
+	// Offset is how much of the output the caller has already, and Tag what Began said of that. If the output is now another,
+	// nothing is written, and the error is ErrChanged. A "warc" without Originals needs no Tag, since it never changes but at its end.
 	Offset int64
+	Tag    string
+	// Began, if set, is told before any write what names the output's version.
+	Began func(tag string)
 	// Progress, if set, is called after each write. The total is -1 if unknown.
 	Progress func(done, total int64)
 	// Preparing, if set, is told how much of the archive a coordinator has read
@@ -69,8 +72,12 @@ func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
 	return t.Offset, err
 }
 
+// ErrChanged means that what the caller has is no part of the output as it is now.
+var ErrChanged = errors.New("the output has changed since its download began")
+
 var (
 	errPreparing = errors.New("the output is being prepared")
+	errStalled   = errors.New("the transfer has stalled")
 	errNoResume  = errors.New("the download broke, and the server cannot resume it; start it again")
 )
 
@@ -83,9 +90,9 @@ type transfer struct {
 }
 
 func (t *transfer) attempt(ctx context.Context, base string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(stallTimeout, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 	defer watchdog.Stop()
 
 	body, total, err := t.open(ctx, base)
@@ -130,18 +137,27 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 		}
 	}
 	resp, err := t.client.send(ctx, base, request{method: http.MethodGet, path: cmp.Or(t.path, crawlPath(t.Crawl)+"/"+t.Format) + strings.TrimSuffix("?"+t.query.Encode(), "?"), header: header})
-	if err != nil {
+	takesUp := t.etag == "" && t.Offset > 0 && t.Tag != ""
+	if takesUp && StatusOf(err) == http.StatusRequestedRangeNotSatisfiable {
+		return nil, 0, finalError{ErrChanged}
+	} else if err != nil {
 		return nil, 0, err
 	}
 	if resp.StatusCode == http.StatusAccepted {
 		defer resp.Body.Close()
 		return nil, 0, t.notePending(resp.Body)
 	}
+	if takesUp && (resp.StatusCode != http.StatusPartialContent || resp.Header.Get("ETag") != t.Tag) {
+		resp.Body.Close()
+		return nil, 0, finalError{ErrChanged}
+	}
 	if t.Offset > 0 && resp.StatusCode != http.StatusPartialContent {
 		resp.Body.Close()
 		return nil, 0, finalError{errNoResume}
 	}
-	t.etag = resp.Header.Get("ETag")
+	if t.etag = resp.Header.Get("ETag"); t.Began != nil {
+		t.Began(t.etag)
+	}
 	if _, err := io.CopyN(io.Discard, resp.Body, overlap); err != nil {
 		resp.Body.Close()
 		return nil, 0, err

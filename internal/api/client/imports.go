@@ -35,9 +35,9 @@ func (c *Client) ImportFile(ctx context.Context, collection, name, key string, c
 	path := "/v1/imports?" + url.Values{"collection": {collection}, "name": {name}}.Encode()
 	var furthest int64
 	err := c.persist(ctx, func(base string) (bool, error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		watchdog := time.AfterFunc(2*stallTimeout, cancel)
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		watchdog := time.AfterFunc(2*stallTimeout, func() { cancel(errStalled) })
 		defer watchdog.Stop()
 		var sent atomic.Int64
 		body := &fileBody{SectionReader: io.NewSectionReader(content, 0, content.Size()), progress: func(done int64) {
@@ -88,9 +88,9 @@ func (c *Client) ImportFiles(ctx context.Context, id string) (api.ImportFiles, e
 	return all, nil
 }
 
-// DownloadImportFile is Download for an imported file.
-func (c *Client) DownloadImportFile(ctx context.Context, id string, number int64, to io.Writer, progress func(done, total int64)) (int64, error) {
-	return c.Download(ctx, Download{To: to, Progress: progress, path: fmt.Sprintf("%s/files/%d", importPath(id), number)})
+// ImportedFile describes the download of one of an import's files.
+func ImportedFile(id string, number int64) Download {
+	return Download{path: fmt.Sprintf("%s/files/%d", importPath(id), number)}
 }
 
 // DeleteImport deletes an import, also while it runs.

@@ -14,6 +14,8 @@ type Problem struct {
 	Type   string `json:"type"`
 	Status int    `json:"status"`
 	Detail string `json:"detail"`
+
+	Result json.RawMessage `json:"result"` // of an unconfirmed change
 }
 
 func (p *Problem) Error() string { return p.Detail }
@@ -38,9 +40,15 @@ func IsUnconfirmed(err error) bool {
 	return ok && p.Type == api.ProblemUnconfirmed
 }
 
+// HasResult reports whether a call has returned, with its error, what an unconfirmed change has made.
+func HasResult(err error) bool {
+	p, _ := errors.AsType[*Problem](err)
+	return IsUnconfirmed(err) && p.Result != nil
+}
+
 func readProblem(resp *http.Response) *Problem {
 	var p Problem
-	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&p) != nil || p.Detail == "" {
+	if json.NewDecoder(io.LimitReader(resp.Body, 64<<20)).Decode(&p) != nil || p.Detail == "" {
 		p.Detail = "the server answered " + resp.Status // a proxy, perhaps
 	}
 	p.Status = resp.StatusCode

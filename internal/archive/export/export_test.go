@@ -84,7 +84,8 @@ func TestALargeOutputIsTheSameStreamedAndInRanges(t *testing.T) {
 	for _, format := range allFormats() {
 		out := must(f.cramped().Open(t.Context(), f.crawl(), format, f.crawl().Version, nil))
 		var whole bytes.Buffer
-		if err := errors.Join(out.Stream(&whole), out.LayOut(nil)); err != nil || !out.Large || out.Size != int64(whole.Len()) {
+		large := must(out.Large())
+		if err := errors.Join(out.Stream(&whole), out.LayOut(nil)); err != nil || !large || out.Size != int64(whole.Len()) {
 			t.Fatalf("%s: streamed %d of %d bytes: %v", format, whole.Len(), out.Size, err)
 		}
 		for range 50 {

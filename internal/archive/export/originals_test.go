@@ -73,6 +73,9 @@ func TestADownloadWithOriginalsHasExactlyThoseAndAlwaysTheSameBytes(t *testing.T
 				first[format] = whole
 			}
 			out := must(exporter().Open(t.Context(), c, format, c.Version, nil))
+			if streamed := new(bytes.Buffer); format == FormatWACZ && (!must(out.Large()) || out.Stream(streamed) != nil || !bytes.Equal(streamed.Bytes(), whole)) {
+				t.Fatalf("round %d: %d of the WACZ's %d bytes were sent at once", round, streamed.Len(), len(whole))
+			}
 			check(out.LayOut(nil))
 			for range 30 {
 				at := random.IntN(len(whole))

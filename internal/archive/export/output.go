@@ -22,10 +22,10 @@ type Output struct {
 	Tag string
 	// AsOf is empty but for a report. It has what that shows besides its version, for Crawl.AsOf.
 	AsOf string
-	// Large says that laying it out takes seconds or minutes.
-	Large bool
-	Size  int64 // once it has been laid out
+	Size int64 // once it has been laid out
 
+	large  bool  // unless it is a WACZ
+	first  int64 // the size of a WACZ's first member, once Large has been called
 	job    job
 	format Format
 	texts  []text // all of it, unless it is a WACZ
@@ -54,14 +54,12 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 	for _, earlier := range c.Earlier {
 		urls, sum = urls+earlier.URLs, crc32.Update(sum, crc32.IEEETable, fmt.Append(nil, earlier.ID, earlier.Version))
 	}
-	o.Large = urls > e.sizes.largeURLs
+	o.large = urls > e.sizes.largeURLs
 	switch format {
-	case FormatWACZ:
-		o.Large = j.size() > e.sizes.largeBytes && j.apart // It changes the bytes, so it must follow from the version.
 	case FormatWARC:
-		o.Large, o.texts = true, []text{ownRecords, originalRecords}
+		o.large, o.texts = true, []text{ownRecords, originalRecords}
 	case FormatText: // A page costs as much as a thousand rows.
-		o.Large, o.texts = urls > e.sizes.largeURLs/1000, []text{pages(index.ByOffset, "")}
+		o.large, o.texts = urls > e.sizes.largeURLs/1000, []text{pages(index.ByOffset, "")}
 	case FormatLog:
 		o.texts = []text{listing{from: index.ByOffset, render: renderLog}.chunks}
 	case FormatCDXJ:
@@ -82,6 +80,18 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 	return o, nil
 }
 
+// Large reports whether laying it out takes seconds or minutes. For a WACZ with originals it reads the index.
+func (o *Output) Large() (_ bool, err error) {
+	if o.format != FormatWACZ {
+		return o.large, nil
+	}
+	if o.first = o.job.parts[0].view.Version; o.job.apart {
+		return o.job.isLarge(o.first), nil
+	}
+	o.first, err = o.job.sizeWithOriginals()
+	return o.job.isLarge(o.first), err
+}
+
 // Salvage writes the sound records of a damaged crawl.
 func (e *Exporter) Salvage(ctx context.Context, c Crawl, w io.Writer) error {
 	return e.index.Salvage(ctx, c.Source, w)
@@ -91,10 +101,10 @@ func (o *Output) beginLayout() error {
 	if o.layout != nil {
 		return nil
 	}
-	texts, large := o.texts, o.Large
+	texts := o.texts
 	layout, release, err := o.job.build(layoutKey{o.job.crawl.ID, o.format, o.Tag}, o.job, func(j job) ([]piece, error) {
 		if texts == nil {
-			return layOutWACZ(j, large)
+			return layOutWACZ(j)
 		}
 		return measure(j, texts, nil)
 	})
@@ -123,7 +133,7 @@ func (o *Output) LayOut(giveUp <-chan time.Time) error {
 	return o.layout.err
 }
 
-// Stream writes all of a Large output, and begins at once.
+// Stream writes all of an output that Large has found so, and begins at once.
 func (o *Output) Stream(w io.Writer) error {
 	if o.format == FormatWACZ {
 		return o.streamWACZ(w)
@@ -146,22 +156,26 @@ func (o *Output) streamWACZ(w io.Writer) error {
 	err := o.beginLayout()
 	var opening []piece
 	if err == nil {
-		opening, err = openWACZ(o.job)
+		opening, err = openWACZ(o.job, o.first)
 	}
 	if err != nil {
 		return err
 	}
-	if err := o.copy(w, opening); err != nil {
+	if err := o.copy(w, opening, 0); err != nil {
 		return err
 	}
 	if err := o.LayOut(nil); err != nil {
 		return err
 	}
-	return o.copy(w, o.layout.pieces[len(opening):])
+	var sent int64
+	for _, p := range opening {
+		sent += p.size
+	}
+	return o.copy(w, o.layout.pieces, sent)
 }
 
-func (o *Output) copy(w io.Writer, pieces []piece) error {
-	for data, err := range o.from(pieces, 0) {
+func (o *Output) copy(w io.Writer, pieces []piece, offset int64) error {
+	for data, err := range o.from(pieces, offset) {
 		if err == nil {
 			_, err = w.Write(data)
 		}

@@ -32,10 +32,32 @@ func measureWARCs(j job) (members []member, err error) {
 	return members, err
 }
 
-// openWACZ returns the first pieces of a large WACZ, which need no layout.
-func openWACZ(j job) ([]piece, error) {
+// isLarge takes the size of a WACZ's first member. The answer changes the bytes, so it must follow from the version.
+func (j job) isLarge(first int64) bool { return max(first, j.size()) > j.sizes.largeBytes }
+
+// sizeWithOriginals is that of ownRecords and originalRecords together, and reads neither.
+func (j job) sizeWithOriginals() (int64, error) {
+	size := j.size()
+	for row, err := range index.Each(j.rows(index.ByURL)) {
+		if err != nil {
+			return 0, err
+		}
+		if e := index.Decode(row.Value); e.IsRevisit() {
+			size += e.Payload("").Length
+		}
+	}
+	return size, nil
+}
+
+// openWACZ returns the first pieces of a large WACZ, which need no layout. It takes the size of the first member.
+func openWACZ(j job, size int64) ([]piece, error) {
 	modified, err := j.modified()
-	warc := warcMember(j, 0)
+	warc, fromStart := warcMember(j, 0), []mark{{}}
+	if !j.apart {
+		warc = member{name: "archive/" + warcName(j.crawl), size: size, content: []piece{
+			{size: j.size(), from: text(ownRecords).from(fromStart)}, {size: size - j.size(), from: text(originalRecords).from(fromStart)},
+		}}
+	}
 	headers, _ := layOutZip([]member{warc}, modified, true)
 	return append([]piece{bytesPiece(headers[0])}, warc.content...), err
 }
@@ -48,7 +70,7 @@ func (j job) modified() (time.Time, error) {
 	return j.crawl.Created.UTC(), nil
 }
 
-func layOutWACZ(j job, large bool) (pieces []piece, err error) {
+func layOutWACZ(j job) (pieces []piece, err error) {
 	var members []member
 	for _, measureMore := range []func(job) ([]member, error){measureWARCs, measureIndex, measurePages} {
 		more, err := measureMore(j)
@@ -65,7 +87,7 @@ func layOutWACZ(j job, large bool) (pieces []piece, err error) {
 	digest := fmt.Appendf(nil, `{"path": %q, "hash": %q}`+"\n", manifest.name, hashName(manifest.sha256))
 	members = append(members, manifest, bytesMember("datapackage-digest.json", digest))
 
-	headers, directory := layOutZip(members, modified, large)
+	headers, directory := layOutZip(members, modified, j.isLarge(members[0].size))
 	for i, m := range members {
 		pieces = append(append(pieces, bytesPiece(headers[i])), m.content...)
 	}

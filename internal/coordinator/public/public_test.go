@@ -118,7 +118,7 @@ func (l library) save(collection, urls string, change ...func(*api.CrawlRequest)
 }
 
 func (l library) stamp(c api.Crawl, url string) string {
-	return must(l.Capture(l.t.Context(), c.ID, url)).Timestamp
+	return must(l.CapturesOf(l.t.Context(), c.ID, url))[0].Timestamp
 }
 
 type answer struct {

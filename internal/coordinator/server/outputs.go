@@ -144,7 +144,10 @@ func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in
 	}
 	out, err := s.openOutput(ctx, c, o.format, in)
 	// Whoever wants all of a large output gets it at once, without being told its length.
-	streams := err == nil && out.Large && in.wantsAll
+	streams := false
+	if err == nil && in.wantsAll {
+		streams, err = out.Large()
+	}
 	if err == nil && !streams {
 		err = out.LayOut(in.giveUp())
 	}

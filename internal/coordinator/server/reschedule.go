@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -82,6 +83,9 @@ func (c *scheduleChange) check(old crawl.Spec) (err error) {
 	if r.Seeds == nil && r.SeedList == "" {
 		r.Seeds = old.Seeds[:1]
 	}
+	r.Headers = maps.Clone(r.Headers) // A password may be sent back as it is shown, so that headers which keep only that are not empty.
+	passwords := r.Headers.Passwords()
+	maps.DeleteFunc(r.Headers, func(name, _ string) bool { return passwords[name] == crawl.Redacted })
 	if err := checkRequest(r); err != nil {
 		return err
 	}

@@ -51,8 +51,8 @@ func (s *Server) addSeedRoutes() {
 		summary: "See how a text of seeds is read, without storing it"}, s.previewSeedList)
 	add(s, route{id: "list-seed-lists", method: http.MethodGet, path: "/v1/seed-lists", access: reader,
 		summary: "List your seed lists"}, s.listSeedLists)
-	add(s, route{id: "delete-seed-list", method: http.MethodDelete, path: "/v1/seed-lists/{id}", access: admin,
-		summary: "Delete a seed list. Crawls that have named it still get all its seeds"}, s.deleteSeedList)
+	add(s, route{id: "delete-seed-list", method: http.MethodDelete, path: "/v1/seed-lists/{id}", access: curator,
+		summary: "Delete a seed list, which takes an admin unless you uploaded it. Crawls that have named it still get all its seeds"}, s.deleteSeedList)
 	add(s, route{id: "add-seeds", method: http.MethodPost, path: "/v1/crawls/{id}/seeds", access: curator, notesKey: true,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text, "application/json": object}},
 		summary: "Add seeds to a crawl that has not ended. It cannot finish without them once this has returned"}, s.addSeeds)
@@ -140,11 +140,16 @@ func (s *Server) createSeedList(ctx context.Context, caller Caller, in *createSe
 
 // CreateSeedList stores a text of seeds for the caller's crawls to name.
 func (s *Server) CreateSeedList(ctx context.Context, caller Caller, text io.Reader) (api.SeedList, error) {
-	return s.storeSeeds(ctx, caller.Tenant, text, seedListLife)
+	return s.storeSeedsOf(ctx, caller.Tenant, caller.Name, text, seedListLife)
 }
 
-// storeSeeds makes a list that crawls can name for so long.
+// storeSeeds makes a list whose id no user gets.
 func (s *Server) storeSeeds(ctx context.Context, tenant string, text io.Reader, life time.Duration) (api.SeedList, error) {
+	return s.storeSeedsOf(ctx, tenant, "", text, life)
+}
+
+// storeSeedsOf makes a list that crawls can name for so long.
+func (s *Server) storeSeedsOf(ctx context.Context, tenant, user string, text io.Reader, life time.Duration) (api.SeedList, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	id, err := s.cfg.Ledger.BeginSeedList(ctx, tenant, time.Now().Add(uploadTimeout))
@@ -154,7 +159,7 @@ func (s *Server) storeSeeds(ctx context.Context, tenant string, text io.Reader, 
 	room := &boundedStore{Store: s.cfg.Store, check: func(bytes int64) error { return s.cfg.Ledger.CheckSeedList(id, tenant, bytes) }}
 	stored, err := seedlist.Write(ctx, room, id, text, callTimeout, s.cfg.Poller)
 	record := &wire.SeedListRecord{
-		Tenant: tenant, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First,
+		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First,
 	}
 	if err = blameText(stored.Seeds, err); err == nil {
 		err = s.cfg.Ledger.CompleteSeedList(ctx, id, record)
@@ -249,6 +254,11 @@ func (s *Server) DeleteSeedList(ctx context.Context, caller Caller, id string) e
 	}
 	if records[id] == nil {
 		return ledger.ErrNoSeedList
+	}
+	if by := records[id].CreatedBy; by == "" || by != caller.Name {
+		if err := caller.mustBe(admin, "delete a seed list that someone else has uploaded"); err != nil {
+			return err
+		}
 	}
 	return s.cfg.Ledger.CloseSeedList(ctx, id)
 }

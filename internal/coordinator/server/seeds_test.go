@@ -122,3 +122,17 @@ func TestASeedListMustFitIntoItsTenantsRoomAndItsRepeatNeedNot(t *testing.T) {
 	}
 	tenant.want(429, "POST /v1/seed-lists", fits, "Content-Type", "text/plain", "Idempotency-Key", "another")
 }
+
+func TestACuratorDeletesOnlyItsOwnSeedLists(t *testing.T) {
+	cluster, operator := start(t)
+	admin := operator.as(cluster.Tenant(t, "library"))
+	ada, _ := admin.named("Ada", "curator")
+	bob, _ := admin.named("Bob", "curator")
+	removal := func(u user) string {
+		return fmt.Sprint("DELETE /v1/seed-lists/", u.want(201, "POST /v1/seed-lists", "http://a.test/").json["id"])
+	}
+	ada.want(204, removal(ada), "")
+	ada.want(403, removal(bob), "")
+	ada.want(403, removal(admin), "")
+	admin.want(204, removal(ada), "")
+}

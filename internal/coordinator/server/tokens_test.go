@@ -34,13 +34,14 @@ func TestEachCallIsRefusedToExactlyTheRolesBelowItsOwn(t *testing.T) {
 	roles := []string{"anyone", "reader", "curator", "admin", "operator"}
 	readsByPost := regexp.MustCompile(`/(download-link|replay-link|read-token)$`)
 	forAdmins := regexp.MustCompile(`^DELETE |/v1/tokens|^POST /v1/(blocks|webhooks|.*/release)`)
+	const ownOnly = "DELETE /v1/seed-lists/id" // See TestACuratorDeletesOnlyItsOwnSeedLists.
 	for _, role := range roles[1:4] {
 		holder, _ := library.named("Ada", role)
 		for path, methods := range operator.want(200, "GET /openapi.json", "").json["paths"].(map[string]any) {
 			for method, op := range methods.(map[string]any) {
 				call := strings.ToUpper(method) + " " + strings.NewReplacer("{", "", "}", "").Replace(path)
 				least := slices.Index(roles, op.(map[string]any)["x-role"].(string))
-				if least < 1 && path != "/healthz" || least < 2 && method != "get" && !readsByPost.MatchString(call) || least < 3 && forAdmins.MatchString(call) {
+				if least < 1 && path != "/healthz" || least < 2 && method != "get" && !readsByPost.MatchString(call) || least < 3 && forAdmins.MatchString(call) && call != ownOnly {
 					t.Errorf("%s is open to %s", call, roles[least])
 				}
 				got, err := holder.try(call, "")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
@@ -23,7 +24,9 @@ func importInto(t *testing.T, cluster *localtest.Cluster, path string) api.Crawl
 	data := must(os.ReadFile(path))
 	done := cluster.Await(t, must(cluster.Operator.ImportFile(t.Context(), "news", filepath.Base(path), path, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), func(int64) {})).ID)
 	var back bytes.Buffer
-	must(cluster.Operator.DownloadImportFile(t.Context(), done.ID, 0, &back, nil))
+	download := client.ImportedFile(done.ID, 0)
+	download.To = &back
+	must(cluster.Operator.Download(t.Context(), download))
 	if len(done.Warnings) > 0 || !bytes.Equal(back.Bytes(), data) {
 		t.Errorf("%s: %d of %d bytes came back, with the warnings %v", path, back.Len(), len(data), done.Warnings)
 	}

@@ -56,7 +56,7 @@ func TestPywbAndAMementoClientNeedOnlyACollectionsPublicURL(t *testing.T) {
 	for range 2 {
 		edition.Add(1)
 		request.DedupAgainst = cluster.Finished(t, request).ID
-		stamp := must(cluster.Operator.Capture(t.Context(), request.DedupAgainst, "http://news.test/")).Timestamp
+		stamp := must(cluster.Operator.CapturesOf(t.Context(), request.DedupAgainst, "http://news.test/"))[0].Timestamp
 		stamps, links = append(stamps, stamp), append(links, p+"/"+stamp+"/http://news.test/")
 		localtest.Eventually(t, "the second is over", func() bool { return time.Now().UTC().Format("20060102150405") > stamp })
 	}
