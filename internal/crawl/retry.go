@@ -3,6 +3,8 @@ package crawl
 import (
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // maxRetried bounds the crawls in which a retry looks up each link.
@@ -19,6 +21,22 @@ type Retry struct {
 	Scope  []string    `json:"scope,omitempty" doc:"Further URLs that decide its scope: the old crawl's listed and added seeds, and where its seeds had moved."`
 	Scoped int64       `json:"scoped,omitempty" doc:"The number of its own seeds, if it has the whole of the old scope. Otherwise each page also stands for its host or folder."`
 	Depths []SeedDepth `json:"depths,omitempty" doc:"How far its own seeds lay below the shallowest, if it has a max_depth."`
+
+	Ways map[string]Way `json:"ways,omitempty" doc:"By origin, how the old crawl had asked for the links and embeds that failed."`
+}
+
+// A Way is what a request had from the pages that led to it.
+type Way struct {
+	Referer string `json:"referer,omitempty"`
+	Cookie  string `json:"cookie,omitempty" doc:"Those that the site had set. Absent in a crawl that is signed in."`
+}
+
+// WayTo returns the old crawl's way to an entry's origin, unless the entry comes from a seed that is visited anew.
+func (r *Retry) WayTo(e Entry) Way {
+	if int64(e.Seed) >= r.Guests+r.Links {
+		return Way{}
+	}
+	return r.Ways[weburl.Origin(e.URL)]
 }
 
 // A SeedDepth is that of a run of a retry's seeds.

@@ -2,11 +2,13 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 )
 
 // fail gives a task up. The archive says why, except for exclusions, of which
@@ -24,6 +26,9 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
 		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, Charset: t.item.Details.Get(crawl.Charset)}
+		if !p.terms.Session.SignsIn() {
+			from.Cookie = cmp.Or(p.cookies.For(cookies.Everyone, t.host.name).With(now, p.cookiesOf(now, t, false)).Header(now, t.item.URL), p.spec.Retry.WayTo(t.item.Entry).Cookie)
+		}
 		// A bytes.Buffer does not fail.
 		entry, _ := capture.Failure(&record, from, why, detail, now)
 		p.addOwnRecord(record.Bytes(), entry.Append(nil))

@@ -53,6 +53,8 @@ type Entry struct {
 	Charset string `json:"-"`
 	// Routes are its crawl.Routes, escaped like a segment of a path, and likewise.
 	Routes string `json:"-"`
+	// Cookie is what the site had set for the request, escaped like Routes, and likewise.
+	Cookie string `json:"-"`
 	// Scripted is "true" if only a script can make the request, and likewise.
 	Scripted string `json:"-"`
 
@@ -71,10 +73,10 @@ type Entry struct {
 const usualNumbers, usualTexts = 7, 10
 
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([8]*int64, [20]*string) {
+func (e *Entry) fields() ([8]*int64, [21]*string) {
 	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token, &e.Trailing},
 		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset, &e.Routes,
-			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery, &e.Kind, &e.RefersTo}
+			&e.Scripted, &e.Method, &e.BodyDigest, &e.Query, &e.OddQuery, &e.Kind, &e.RefersTo, &e.Cookie}
 }
 
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.

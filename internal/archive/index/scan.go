@@ -141,7 +141,8 @@ func entryOf(header func(name string) string) *Entry {
 		Hops: text(warc.FieldHops), Via: text(warc.FieldVia), Failure: text(warc.FieldFailure), Title: header(warc.FieldTitle),
 		DurationMS: number(text(warc.FieldDuration)), Seed: number(text(warc.FieldSeed)), Token: Token(text(warc.FieldLease)),
 		Original: text(warc.FieldOriginal), Charset: text(warc.FieldCharset), Routes: text(warc.FieldRoutes), Scripted: text(warc.FieldScripted),
-		Kind: text(warc.FieldKind),
+		Cookie: text(warc.FieldCookie),
+		Kind:   text(warc.FieldKind),
 	}
 	e.parsePost(header(warc.FieldPost))
 	e.Time, _ = time.Parse(time.RFC3339, text("WARC-Date"))

@@ -45,6 +45,7 @@ type retryPlan struct {
 	asked  [][]uint64     // for each but the last, the sorted crawl.RetryKey of the seeds of which it has a record
 	scoped bool           // the whole of the old scope is known
 
+	ways   retryWays
 	counts map[seedGroup]int64
 	seeds  map[seedGroup][]string // the first of them
 }
@@ -72,7 +73,7 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Sp
 	} else if urls == 0 {
 		return spec, nil, fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass", ledger.ErrConflict)
 	}
-	if p.scoped {
+	if spec.Retry.Ways = p.ways.byOrigin; p.scoped {
 		spec.Retry.Scoped = urls
 	}
 	if p.describeSeeds(&spec); urls > crawl.MaxInlineSeeds || size > maxRetryBytes {
@@ -218,6 +219,7 @@ func (p *retryPlan) eachSeed(ctx context.Context, see func(url string, group see
 	for i, c := range p.crawls {
 		routes := c.Spec.SeedRoutes()
 		err := p.server.cfg.Exports.EachToRetry(ctx, p.archiveOf(c), func(e *index.Entry) error {
+			p.ways.note(&c.Spec, e)
 			way := e.Way()
 			if e.Scripted != "" { // Only its page can make that request again.
 				way = crawl.Entry{URL: strings.Clone(e.Via), Path: way.Path[:max(0, len(way.Path)-1)], Depth: way.Depth, Seed: way.Seed}

@@ -241,6 +241,8 @@ func (p Provenance) keepForRetry(h *warc.Header, e *index.Entry) {
 	h.Add(warc.FieldCharset, e.Charset)
 	e.Routes = url.PathEscape(p.Entry.Details.Get(crawl.Routes))
 	h.Add(warc.FieldRoutes, e.Routes)
+	e.Cookie = url.PathEscape(p.Cookie)
+	h.Add(warc.FieldCookie, e.Cookie)
 	if p.Entry.Details.IsScripted() {
 		e.Scripted = "true"
 		h.Add(warc.FieldScripted, e.Scripted)

@@ -41,6 +41,7 @@ type response struct {
 	memory    *memory.Charge
 	cpu       *bulkhead.Seat
 	workspace *bulkhead.Seat // nil unless it keeps one until it is delivered
+	cookie    string         // that its request had
 }
 
 // charge is what a response counts for while it waits. One that lies on disk must count too, since its links will
@@ -55,6 +56,8 @@ func (r *response) provenance() capture.Provenance {
 	}
 	if s := r.terms.Session; s.SignsIn() {
 		from.Redact, from.Storage = s.Redactor(entry), s.Storage(r.URL)
+	} else {
+		from.Cookie = r.cookie
 	}
 	return from
 }

@@ -21,7 +21,7 @@ func (v *visit) addCookies(request *fetch.Request, task *wire.Task) signin.Signe
 	now := time.Now()
 	if s := v.terms.Session; s.SignsIn() {
 		entry := partition.EntryOf(task)
-		if task.Robots {
+		if entry.Via = request.Referer; task.Robots {
 			entry = crawl.Entry{URL: task.Url} // It is for all the host's pages, however the crawl came to the first.
 		}
 		if signin.Switches(entry) {
@@ -30,6 +30,10 @@ func (v *visit) addCookies(request *fetch.Request, task *wire.Task) signin.Signe
 		return s.Sign(now, request, entry, v.cookies.Merged(task.Cookies).Merged(v.renewed))
 	}
 	request.Cookie = cmp.Or(string(task.Cookie), v.cookies.Header(now, task.Url))
+	if old := v.terms.Spec.Retry.WayTo(partition.EntryOf(task)).Cookie; old != "" && !task.Robots {
+		fresh := cookies.ParsePairs(request.Cookie)
+		request.Cookie = append(cookies.ParsePairs(old).Without(fresh), fresh...).String()
+	}
 	if own := cookies.ParsePairs(request.Script.Header("Cookie")); len(own) > 0 {
 		request.Cookie = append(cookies.ParsePairs(request.Cookie).Without(own), own...).String()
 	}

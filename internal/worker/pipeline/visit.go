@@ -261,6 +261,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 		HeadOnly: task.Head && !task.Robots, // That file is tested where HEAD is refused.
 	}
 	if !task.Robots {
+		request.Referer = cmp.Or(task.Via, spec.Retry.WayTo(partition.EntryOf(task)).Referer)
 		request.AsPage, request.SampleLive = !spec.Retry.IsGuest(partition.EntryOf(task)), spec.Limits.FetchTimeoutMS == nil
 	}
 	if !task.Robots && !task.Head {
@@ -310,7 +311,7 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	if capture.RedirectTarget(x) != "" && !capture.IsPermanent(x.Status) {
 		v.detours++
 	}
-	r := &response{Exchange: x, task: task, terms: v.terms, disk: disk}
+	r := &response{Exchange: x, task: task, terms: v.terms, disk: disk, cookie: request.Cookie}
 	v.takeCookies(r, request, signed)
 	return r, nil
 }
