@@ -136,8 +136,8 @@ func TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway(t *testing.T) {
 			}
 			ctx, hangUp := context.WithTimeout(context.Background(), 45*second)
 			defer hangUp()
-			if err := asked.Confirm(ctx); !errors.Is(err, ledger.ErrUnconfirmed) || r.now()-inForce > 4100*ms {
-				r.breach("the answer came %v after the cancel, and must say that it is unconfirmed: %v", r.now()-inForce, err)
+			if err := asked.Confirm(ctx); !errors.Is(err, ledger.ErrUnconfirmed) || r.now()-began > 2*second {
+				r.breach("the answer came %v after the call, and must say that it is unconfirmed: %v", r.now()-began, err)
 			}
 		})
 		r.awaitCrawls()

@@ -300,6 +300,7 @@ func (j *judge) judgeTokens() {
 
 // judgeStoreAway looks at the calls about live crawls while the store failed, and the coordinators had been well for 15 s.
 // A suspend or a cancel may wait 2 s for its worker, and a second for the store. Half a second is for the rest.
+// Only in an outage's first seconds may the 503 of a change that is in force take longer.
 func (j *judge) judgeStoreAway() {
 	harmless := func(f *Fault) bool {
 		return strings.Contains(f.Name, "worker") && !strings.Contains(f.Name, "coordinator") || strings.Contains(f.Name, "store") || f.Name == "cut-gateway" || f.Name == "site-outage"

@@ -69,7 +69,9 @@ func TestArchivesOfRealProgramsAreCompleteAndReplay(t *testing.T) {
 			t.Log("with one:", verdict)
 			warnings := strings.Count(said, "warning:") - strings.Count(said, "warning: nofollow: http://wiki.test/") // MediaWiki's special pages do say that.
 			warnings -= strings.Count(said, "warning: click_not_followed: http://reference.test/")                    // Swagger UI has buttons that call its API. The reader here clicks nothing.
-			warnings -= strings.Count(said, "warning: trap_suspected: http://wiki.test/")                             // Its pages for editing are left out.
+			if len(verdict.Missing) == 0 {                                                                            // A wiki's pages for editing are left out, and nothing else may be.
+				warnings -= strings.Count(said, "warning: trap_suspected: http://wiki.test/")
+			}
 			if 100*len(verdict.Missing) > verdict.Asked || warnings > 0 {
 				t.Errorf("it lacks %q, and says:\n%s", verdict.Missing, said)
 			}
