@@ -3,6 +3,7 @@ package faulttest
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
@@ -239,4 +241,41 @@ func TestDeletingMakesRoomInAFullStoreWhileARunWaitsForIt(t *testing.T) {
 		n.ended(waiting)
 		n.wantWhole(o, 2, 4)
 	})
+}
+
+func TestRecordsThatAreLostForAWhileCostACollectionNothing(t *testing.T) {
+	for _, lost := range []string{"ended/segments/", "ended/segments/ collections/"} {
+		policy := upkeep.DefaultPolicy()
+		policy.KeepEnded, policy.Grace = second, 5*second
+		inNewsroom(t, policy, func(n *newsroom) {
+			o := n.open(outlet{listed: 1, images: 4, shared: 1, articles: 1})
+			first := n.crawl(o, onlyNew)
+			for range 4 {
+				n.edit(func() { o.articles++ })
+				n.crawl(o, onlyNew)
+			}
+			n.delete(first)
+			n.awaitThinned(first)
+			time.Sleep(time.Minute)
+			aside := map[string][]byte{}
+			for _, object := range n.store.Objects() {
+				if slices.ContainsFunc(strings.Fields(lost), func(prefix string) bool { return strings.HasPrefix(object.Name, prefix) }) {
+					aside[object.Name] = must(store.Read(n.ctx, n.store, object.Name))
+					check(n.store.Delete(n.ctx, object.Name))
+				}
+			}
+			n.restart("c0")
+			n.captures(o.url("/"))
+			time.Sleep(2 * time.Minute)
+			for name, data := range aside {
+				if strings.HasPrefix(name, "ended/") {
+					check(store.Write(n.ctx, n.store, name, data))
+				}
+			}
+			n.await("all is public again", func() bool {
+				return strings.Count(n.ask(&n.public, "GET /library/news/cdx?url="+o.host+"/s*", "").Body.String(), "\n") == 4+2
+			})
+			n.wantWhole(o, 2, 5)
+		})
+	}
 }

@@ -55,3 +55,8 @@ func (term *Term) DropIndexes(ctx context.Context) ([]*wire.CollectionTable, err
 	keys, tables := view2(term.ledger, (*rules.State).LeftoverIndexes)
 	return tables, updateEach(ctx, term, keys, rules.KeysPerTxn, (*rules.Tx).Drop)
 }
+
+// Reread is rules.Tx.Reread.
+func (term *Term) Reread(ctx context.Context, c *wire.CollectionRecord, found Crawl) error {
+	return term.update(ctx, func(t *rules.Tx) { t.Reread(c, found) })
+}

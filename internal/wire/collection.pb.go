@@ -143,6 +143,7 @@ type Member struct {
 	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has deleted it, so those are not only embeds
 	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of a guest, as in Need: those that the collection has
 	Originals     bool                   `protobuf:"varint,22,opt,name=originals,proto3" json:"originals,omitempty"`  // it is a guest of which nothing is listed, and only imported revisits find their originals
+	Unread        bool                   `protobuf:"varint,23,opt,name=unread,proto3" json:"unread,omitempty"`        // its record was damaged when the index was made again, so only its id is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +251,13 @@ func (x *Member) GetEmbeds() []int64 {
 func (x *Member) GetOriginals() bool {
 	if x != nil {
 		return x.Originals
+	}
+	return false
+}
+
+func (x *Member) GetUnread() bool {
+	if x != nil {
+		return x.Unread
 	}
 	return false
 }
@@ -815,7 +823,7 @@ const file_collection_proto_rawDesc = "" +
 	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12#\n" +
 	"\rreindex_below\x18\b \x01(\tR\freindexBelow\x12/\n" +
-	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\"\x94\x02\n" +
+	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\"\xac\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -827,7 +835,8 @@ const file_collection_proto_rawDesc = "" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x12\x16\n" +
 	"\x06pruned\x18\x14 \x01(\bR\x06pruned\x12\x16\n" +
 	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\x12\x1c\n" +
-	"\toriginals\x18\x16 \x01(\bR\toriginals\"\xcc\x03\n" +
+	"\toriginals\x18\x16 \x01(\bR\toriginals\x12\x16\n" +
+	"\x06unread\x18\x17 \x01(\bR\x06unread\"\xcc\x03\n" +
 	"\x05Guest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.fairshare.Guest.MembersEntryR\amembers\x12\x18\n" +

@@ -200,6 +200,16 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	reader.open(other + "/" + seed + "next")
 	reader.sees("the next page")
 	same(t, "what another collection shares", reader.inPage(`[origin === "`+own+`", document.cookie, localStorage.length].join()`), "false,,0")
+	if domain != "localhost" {
+		older := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
+		must(chromedp.Call(older.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: "delete HTMLIFrameElement.prototype.credentialless"}))
+		older.open(p + "/" + seed + "next")
+		older.sees("the next page")
+		same(t, "a cookie for the whole domain", older.inPage(`document.cookie = "planted=3; path=/.w/; domain=`+domain+`"; document.cookie`), "planted=3")
+		older.open(other + "/" + seed + "next")
+		older.sees("the next page")
+		same(t, "what another collection shares without credentialless frames", older.inPage(`[origin === "`+own+`", document.cookie].join()`), "false,")
+	}
 	request := must(http.NewRequest("GET", u.Public[0]+"/City%20Library/other/", nil))
 	request.Host = strings.TrimPrefix(own, "http://")
 	same(t, "another collection at this one's origin", must(http.DefaultClient.Do(request)).StatusCode, 404)

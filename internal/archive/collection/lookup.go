@@ -33,7 +33,7 @@ func spanOf(url string) span {
 func (r *Reader) Scan(ctx context.Context, from, until string, backward bool) iter.Seq2[Capture, error] {
 	return func(yield func(Capture, error) bool) {
 		// A key's captures are yielded together, so that it can go on with other parts if one fails.
-		rest := span{from, until, backward}
+		rest := span{from: from, until: until, backward: backward}
 		var held []Capture
 		flush := func() bool {
 			stopped := slices.ContainsFunc(held, func(c Capture) bool { return !yield(c, nil) })
@@ -110,11 +110,18 @@ func (r *Reader) first(ctx context.Context, parts []indexPart, s span, better fu
 // Nearest returns the capture that a filter keeps whose second is nearest to a time, of any URL that a replay tool takes for the same as a
 // normalised one. Among equals it prefers that very URL, and then the earlier. So a link to a capture keeps its meaning when others are added.
 func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
-	return r.nearest(ctx, index.ByURL, url, at, filter)
+	return r.nearest(ctx, spanOf(url), url, at, filter)
 }
 
-func (r *Reader) nearest(ctx context.Context, kind, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
-	s, exact := spanOf(url).in(kind), index.Printable(url, "")
+// Guess is Nearest for the entries that are no captures, since an earlier release has only guessed what their URLs lead to.
+func (r *Reader) Guess(ctx context.Context, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
+	s := spanOf(url)
+	s.guesses = true
+	return r.nearest(ctx, s, url, at, filter)
+}
+
+func (r *Reader) nearest(ctx context.Context, s span, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
+	exact := index.Printable(url, "")
 	rank := func(c *Capture) int64 {
 		seconds := c.Time.Unix() - at.Unix()
 		if c.URL == exact {
@@ -128,7 +135,7 @@ func (r *Reader) nearest(ctx context.Context, kind, url string, at time.Time, fi
 	middle := s.from + at.UTC().Format(index.TimeLayout)
 	err = r.read(ctx, func(parts []indexPart) error {
 		best = Capture{}
-		for _, half := range []span{{s.from, middle, true}, {middle, s.until, false}} {
+		for _, half := range []span{{s.from, middle, true, s.guesses}, {middle, s.until, false, s.guesses}} {
 			c, err := r.first(ctx, parts, half, better, filter)
 			if err != nil {
 				return err
@@ -183,7 +190,7 @@ func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line fu
 		selection = cdx.Selection{Query: q}
 		for _, walk := range q.Walks() {
 			enough := selection.Begin(walk)
-			err := r.scan(ctx, parts, span{walk.From, walk.Until, walk.Backward}, p, func(row index.Row) (bool, error) {
+			err := r.scan(ctx, parts, span{from: walk.From, until: walk.Until, backward: walk.Backward}, p, func(row index.Row) (bool, error) {
 				if enough(row.Key) {
 					return false, nil
 				}

@@ -17,19 +17,25 @@ import (
 type span struct {
 	from, until string
 	backward    bool
+	guesses     bool // only those are wanted, which are otherwise passed over
 }
 
 func allOf(kind string) span { return span{from: kind, until: lastOf(kind)} }
 
 // in returns the same span of another kind.
-func (s span) in(kind string) span { return span{kind + s.from[1:], kind + s.until[1:], s.backward} }
+func (s span) in(kind string) span {
+	s.from, s.until = kind+s.from[1:], kind+s.until[1:]
+	return s
+}
 
 // after returns what is left of a span once a key has been read.
 func (s span) after(key string) span {
 	if s.backward {
-		return span{s.from, key, true}
+		s.until = key
+	} else {
+		s.from = key + "\x00"
 	}
-	return span{key + "\x00", s.until, false}
+	return s
 }
 
 // clip ends rows that begin within the span where they leave it. It passes each through convert, which may drop it.

@@ -66,7 +66,7 @@ func Due(now time.Time, tables []*wire.CollectionTable, memberships map[string]*
 		}
 	}
 	for id, m := range memberships {
-		if m.Now != nil && m.Indexed == nil && !passOver(id) { // Its old rows are struck first, so it is never in two tables.
+		if m.Now != nil && m.Indexed == nil && !m.Now.Unread && !passOver(id) { // Its old rows are struck first, so it is never in two tables.
 			candidates = append(candidates, candidate{name: id, urls: m.Now.Urls + 1, membership: m})
 		}
 	}

@@ -214,7 +214,7 @@ func (r *Reader) scan(ctx context.Context, parts []indexPart, s span, p pace, se
 		for some := range slices.Chunk(rows, p.perTurn) {
 			work := func() {
 				for i := 0; more && failure == nil && i < len(some); i++ {
-					if !isGuess(some[i]) {
+					if isGuess(some[i]) == s.guesses {
 						more, failure = see(some[i])
 					}
 				}

@@ -31,5 +31,5 @@ func (r *Reader) OriginalOf(ctx context.Context, revisit *Capture, filter Filter
 	if listed, found, err := r.Nearest(ctx, url, at, fits); found || err != nil {
 		return listed, found, err
 	}
-	return r.nearest(ctx, originals, url, at, fits)
+	return r.nearest(ctx, spanOf(url).in(originals), url, at, fits)
 }

@@ -53,4 +53,4 @@ func (e *Entry) StandsFor(other *Entry) bool {
 
 // IsGuess reports whether the entry is an alias that no parameter of its URL accounts for.
 // Earlier releases stored those for pages that only looked alike.
-func (e *Entry) IsGuess() bool { return e.Kind == KindAlias && urlwords.Bare(e.URL) == e.URL }
+func (e *Entry) IsGuess() bool { return e.Kind == KindAlias && urlwords.Sessionless(e.URL) == e.URL }

@@ -20,31 +20,31 @@ const settlePatience = time.Second
 
 // SettleGuest lists exactly those embeds of a crawl that each collection needs, unless its record has changed since it was read.
 func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) error {
-	found, err := c.Needed(ctx, "", id)
-	if isOutOfReach(err) {
+	found, unread := c.Needed(ctx, "", id)
+	if errors.Is(unread, ledger.ErrNoCrawl) {
 		return c.Ledger.SettleGuest(ctx, ledger.Crawl{ID: id}, read, nil, nil)
-	} else if err != nil {
-		return err
+	} else if errors.Is(unread, errRecordDamaged) {
+		found = ledger.Crawl{ID: id}
+	} else if unread != nil {
+		return unread
 	}
 	needs := c.Ledger.Needers(id) // first, since crawls move from there
 	if !c.Ledger.HasCrawl(id) {   // None retires before a crawl that it needs.
-		if err := c.addRetiredNeeds(ctx, found, needs); err != nil {
+		if err := c.addRetiredNeeds(ctx, id, read.Tenant, needs); err != nil {
 			return err
 		}
 	}
 	repaid, err := c.addLoans(ctx, read, needs)
 	if err != nil {
 		return err
+	} else if unread != nil && len(needs) > 0 { // The record may yet be restored. Until then nothing of the crawl can be served.
+		return unread
 	}
 	embeds := map[string][]int64{}
 	for collection, some := range needs {
 		embeds[collection] = archive.EmbedsOf(some...)
 	}
 	return c.Ledger.SettleGuest(ctx, found, read, embeds, repaid)
-}
-
-func isOutOfReach(err error) bool {
-	return errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, errRecordDamaged)
 }
 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.
@@ -82,17 +82,21 @@ func (c Catalog) addLoans(ctx context.Context, g *wire.Guest, byCollection map[s
 			repaid = append(repaid, id)
 		case err == nil:
 			byCollection[borrower.Record.Collection] = append(byCollection[borrower.Record.Collection], loan)
-		case !errors.Is(err, errRecordDamaged):
+		case errors.Is(err, errRecordDamaged): // It may be in any of them.
+			for collection := range g.Members {
+				byCollection[collection] = append(byCollection[collection], loan)
+			}
+		default:
 			return nil, err
 		}
 	}
 	return repaid, nil
 }
 
-func (c Catalog) addRetiredNeeds(ctx context.Context, needed ledger.Crawl, byCollection map[string][]*wire.Need) error {
-	labels := c.Ledger.Labels(needed.Record.Tenant) // first, since they move from there
+func (c Catalog) addRetiredNeeds(ctx context.Context, id, tenant string, byCollection map[string][]*wire.Need) error {
+	labels := c.Ledger.Labels(tenant) // first, since they move from there
 	return c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
-		retired, err := x.needers(ctx, needed.ID)
+		retired, err := x.needers(ctx, id)
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -37,11 +36,11 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes
 	switch m.crawl, err = c.Needed(ctx, "", id); {
 	case err != nil:
 	case m.crawl.Spec.IsImport():
-		err = errors.Join(unlessLost(m.lendOriginals(ctx, true)), unlessLost(m.borrowOriginals(ctx)))
+		err = errors.Join(unlessGone(m.lendOriginals(ctx, true)), unlessGone(m.borrowOriginals(ctx)))
 	default:
 		err = m.matchEmbeds(ctx)
 	}
-	if err != nil && !isOutOfReach(err) {
+	if unlessGone(err) != nil {
 		return false, err
 	}
 	return len(m.loans) > 0, c.Ledger.NoteMatched(ctx, id, read, m.loans)
@@ -55,9 +54,9 @@ func (c Catalog) lendsNothing(ctx context.Context, doomed ledger.Crawl) bool {
 	return m.lendOriginals(ctx, false) == nil && len(m.loans) == 0
 }
 
-// unlessLost passes over a crawl that can no longer be read, or the others would wait for ever.
-func unlessLost(err error) error {
-	if isOutOfReach(err) || pack.IsDamage(err) {
+// unlessGone passes over a crawl that has been erased. Damage may be mended, so it leaves the loans unknown.
+func unlessGone(err error) error {
+	if errors.Is(err, ledger.ErrNoCrawl) {
 		return nil
 	}
 	return err
@@ -79,11 +78,11 @@ func (m *match) matchEmbeds(ctx context.Context) (err error) {
 		})
 	}
 	for _, mender := range menders {
-		err = errors.Join(err, unlessLost(m.lendEmbeds(ctx, mender, id)))
+		err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, mender, id)))
 	}
 	for _, need := range m.crawl.Head.GetPosition().GetNeeds() {
 		if need.Mends {
-			err = errors.Join(err, unlessLost(m.lendEmbeds(ctx, id, need.Crawl)))
+			err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, id, need.Crawl)))
 		}
 	}
 	return err
@@ -136,7 +135,7 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 				break
 			}
 		}
-		err = unlessLost(err)
+		err = unlessGone(err)
 	}
 	return err
 }
@@ -193,6 +192,9 @@ func (m *match) staying(ctx context.Context) (imports []ledger.Crawl, _ error) {
 			if err != nil {
 				return nil, err
 			}
+			if i := slices.IndexFunc(page.Crawls, func(c ledger.Crawl) bool { return c.Record == nil }); i >= 0 {
+				return nil, errDamaged(page.Crawls[i].ID)
+			}
 			imports, query.Before = append(imports, page.Crawls...), page.Next
 		}
 	}
@@ -204,7 +206,7 @@ func (m *match) leaving(ctx context.Context) (imports []ledger.Crawl, _ error) {
 	for id, g := range m.Ledger.Unmatched() {
 		if id == m.crawl.ID || !slices.ContainsFunc(g.Unmatched, func(left string) bool { return left != "" && slices.Contains(m.left, left) }) {
 			continue
-		} else if c, err := m.Needed(ctx, "", id); unlessLost(err) != nil {
+		} else if c, err := m.Needed(ctx, "", id); unlessGone(err) != nil {
 			return nil, err
 		} else if c.Spec.IsImport() {
 			imports = append(imports, c)

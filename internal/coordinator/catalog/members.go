@@ -13,7 +13,7 @@ import (
 )
 
 // Members returns some of a collection's ended crawls, also its guests and those that are only kept or have just left, with the highest ids below a text.
-// It returns where to go on, or "" at the end. A crawl whose record is damaged is left out.
+// It returns where to go on, or "" at the end. Of a crawl whose record is damaged it has only the ID.
 func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord, below string, limit int) (members []ledger.Crawl, next string, _ error) {
 	ids, err := c.Ledger.EndedIn(ctx, collection) // first, since crawls and labels move from there
 	if err == nil {
@@ -41,12 +41,14 @@ func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord,
 	}
 	members = make([]ledger.Crawl, len(ids))
 	err = tree.Each(len(ids), func(i int) (err error) {
-		if members[i], err = c.Needed(kv.Synced(ctx), "", ids[i]); errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, errRecordDamaged) {
-			return nil
+		if members[i], err = c.Needed(kv.Synced(ctx), "", ids[i]); errors.Is(err, ledger.ErrNoCrawl) {
+			members[i], err = ledger.Crawl{}, nil
+		} else if errors.Is(err, errRecordDamaged) {
+			members[i], err = ledger.Crawl{ID: ids[i]}, nil
 		}
 		return err
 	})
 	return slices.DeleteFunc(members, func(m ledger.Crawl) bool {
-		return !crawl.State(m.Record.GetState()).Ended()
+		return m.ID == "" || m.Record != nil && !crawl.State(m.Record.State).Ended()
 	}), next, err
 }

@@ -219,6 +219,9 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 	if r.forViewer && !r.wantsPage() {
 		c, err = r.standIn(ctx, wanted, at, c, err)
 	}
+	if err == errNotArchived {
+		c, err = r.guess(ctx, wanted, at)
+	}
 	if err == errNotArchived && r.blocks.covers(l.url, at) {
 		return errBlocked
 	} else if err != nil {

@@ -104,21 +104,22 @@ func (r *reply) abort() {
 type problem struct {
 	status        int
 	Title, Detail string
+	Similar       string // a link, if any
 }
 
 func (p *problem) Error() string { return p.Detail }
 
 var (
-	errNoSuchPage  = &problem{http.StatusNotFound, "Not found", "There is no public collection or page at this address."}
-	errNotArchived = &problem{http.StatusNotFound, "Not in this collection", "This collection has no capture of that page."}
-	errBlocked     = &problem{http.StatusUnavailableForLegalReasons, "Taken down", "The keepers of this collection have withdrawn this page from the public."}
-	errMethod      = &problem{http.StatusMethodNotAllowed, "Not allowed", "An archive can only be read."}
-	errBusy        = &problem{http.StatusTooManyRequests, "Too busy", "The archive has no time for this now. Ask again soon, or for less."}
-	errUnavailable = &problem{http.StatusServiceUnavailable, "Not available", "The archive cannot be read now. Ask again soon."}
+	errNoSuchPage  = &problem{status: http.StatusNotFound, Title: "Not found", Detail: "There is no public collection or page at this address."}
+	errNotArchived = &problem{status: http.StatusNotFound, Title: "Not in this collection", Detail: "This collection has no capture of that page."}
+	errBlocked     = &problem{status: http.StatusUnavailableForLegalReasons, Title: "Taken down", Detail: "The keepers of this collection have withdrawn this page from the public."}
+	errMethod      = &problem{status: http.StatusMethodNotAllowed, Title: "Not allowed", Detail: "An archive can only be read."}
+	errBusy        = &problem{status: http.StatusTooManyRequests, Title: "Too busy", Detail: "The archive has no time for this now. Ask again soon, or for less."}
+	errUnavailable = &problem{status: http.StatusServiceUnavailable, Title: "Not available", Detail: "The archive cannot be read now. Ask again soon."}
 )
 
 func badRequest(detail string) error {
-	return &problem{http.StatusBadRequest, "Not understood", detail}
+	return &problem{status: http.StatusBadRequest, Title: "Not understood", Detail: detail}
 }
 
 // problemFor tells a stranger nothing of an unexpected error, which goes to the log.

@@ -52,8 +52,8 @@ func (r *request) send(c *collection.Capture, l link) error {
 	case err != nil, status/100 != 3, location == "":
 	case target == l.url && target != c.URL: // A variant stood in for the page that it leads to.
 		return errNotArchived
-	case c.Kind == index.KindAlias && urlwords.Bare(target) != urlwords.Bare(c.URL): // An earlier release has guessed it.
-		return errNotArchived
+	case c.Kind == index.KindAlias && urlwords.Sessionless(target) != urlwords.Sessionless(c.URL):
+		return r.guessed(c, target)
 	case r.forViewer: // Its fetch would follow a redirect unseen.
 		header.Set("X-Redirect-Status", strconv.Itoa(status))
 		header.Set("X-Orig-Location", target+fragmentOf(location))
@@ -81,6 +81,15 @@ func (r *request) send(c *collection.Capture, l link) error {
 		_, err = io.Copy(r.reply, body)
 	}
 	return err
+}
+
+// guessed is for a URL that an earlier release took for another name of a page, since some like it had looked alike.
+func (r *request) guessed(c *collection.Capture, target string) *problem {
+	if !r.forViewer { // That rewrites links itself.
+		target = r.home() + "/" + stampOf(c.Time) + "/" + inLink(target)
+	}
+	return &problem{status: http.StatusNotFound, Title: errNotArchived.Title, Similar: target,
+		Detail: "This address was never fetched. The crawl took it for another name of a page that it had saved, which may not be the same."}
 }
 
 func (r *request) open(c *collection.Capture) (fetch.Saved, error) {

@@ -44,6 +44,15 @@ func (r *request) namesake(ctx context.Context, wanted *index.Entry, at time.Tim
 	return &c, err
 }
 
+// guess is for a link that an earlier release answered with a page that only looked alike.
+func (r *request) guess(ctx context.Context, wanted *index.Entry, at time.Time) (*collection.Capture, error) {
+	c, found, err := r.captures.Guess(ctx, wanted.ReplayURL(), at, r.exists)
+	if err == nil && !found {
+		return nil, errNotArchived
+	}
+	return &c, err
+}
+
 func (r *request) similar(ctx context.Context, url string, at time.Time) (best *collection.Capture, _ error) {
 	key := index.URLPrefix(url)
 	wanted := withoutChance(key, at)

@@ -61,6 +61,9 @@ func (r *request) serveViewer(target string) error {
 		} else if !r.cfg.Origin.isLocal() {
 			r.reply.Header().Set("Content-Security-Policy", "frame-ancestors "+r.cfg.Origin.String())
 		}
+		if !r.URL.Query().Has("apart") && !r.cfg.Origin.isLocal() { // It shares the domain's jar, where another collection's page may have left some.
+			r.reply.Header().Set("Clear-Site-Data", `"cookies"`)
+		}
 		return r.show(http.StatusOK, "loader", fields{"Slug": slug, "Captures": capturesPath + slug + "/", "Home": r.home() + "/"})
 	case rewrittenPath: // A link was opened in a new tab, where the browser keeps another service worker.
 		stamp, page, _ := strings.Cut(rest, "/")

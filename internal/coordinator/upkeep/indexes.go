@@ -123,7 +123,7 @@ func (x *indexer) step(ctx context.Context, id string) (worked, waits bool) {
 	if x.locked(func() { waits = time.Now().Before(x.failed[id].again) }); waits {
 		return false, true
 	}
-	for _, work := range []func(context.Context, rules.Index) (bool, error){x.dropOutdated, x.mergeSome, x.strike, x.reenter} {
+	for _, work := range []func(context.Context, rules.Index) (bool, error){x.dropOutdated, x.mergeSome, x.strike, x.reenter, x.reread} {
 		index, err := x.cfg.Ledger.Index(id)
 		if err != nil {
 			return false, false
@@ -133,8 +133,9 @@ func (x *indexer) step(ctx context.Context, id string) (worked, waits bool) {
 			return false, true
 		}
 		worked = worked || did
+		waits = slices.ContainsFunc(slices.Collect(maps.Values(index.Memberships)), isUnread)
 	}
-	return worked, false
+	return worked, waits
 }
 
 // note has whatever is to blame for an error rest, or be made again. It reports whether there was one.
@@ -306,4 +307,22 @@ func (x *indexer) reenter(ctx context.Context, index rules.Index) (bool, error) 
 		return true, err
 	}
 	return true, x.cfg.Term.Reenter(ctx, c, members, below)
+}
+
+func isUnread(m *wire.Membership) bool { return m.Now.GetUnread() }
+
+// reread tries a crawl whose record was damaged when the index was made again.
+func (x *indexer) reread(ctx context.Context, index rules.Index) (bool, error) {
+	for id, m := range index.Memberships {
+		var rests bool
+		if x.locked(func() { rests = time.Now().Before(x.failed[id].again) }); rests || !isUnread(m) {
+			continue
+		}
+		found, err := x.catalog.Needed(ctx, "", id)
+		if err != nil {
+			return true, &collection.UnreadCrawl{ID: id, Cause: err}
+		}
+		return true, x.cfg.Term.Reread(ctx, index.Collection, found)
+	}
+	return false, nil
 }

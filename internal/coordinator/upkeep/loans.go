@@ -18,23 +18,24 @@ type matcher struct {
 	index   *archive.Index
 	running sync.WaitGroup
 
-	mu   sync.Mutex
-	busy map[string]bool // by tenant
+	mu     sync.Mutex
+	busy   map[string]bool // by tenant
+	failed map[string]failedExam
 }
 
 func newMatcher(cfg Config, c catalog.Catalog) *matcher {
-	return &matcher{cfg: cfg, catalog: c, index: archive.NewIndex(cfg.Store, examinedIndexBytes), busy: map[string]bool{}}
+	return &matcher{cfg: cfg, catalog: c, index: archive.NewIndex(cfg.Store, examinedIndexBytes), busy: map[string]bool{}, failed: map[string]failedExam{}}
 }
 
 func (m *matcher) start(ctx context.Context) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	byTenant := map[string][]string{}
 	for id, guest := range m.cfg.Ledger.Unmatched() { // in a new order each time, so that none that fails holds up another
-		if m.cfg.Ledger.DueMatch(id) != nil {
+		if m.cfg.Ledger.DueMatch(id) != nil && !time.Now().Before(m.failed[id].again) {
 			byTenant[guest.Tenant] = append(byTenant[guest.Tenant], id)
 		}
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	for tenant, ids := range byTenant {
 		if !m.busy[tenant] && len(m.busy) < examinedAtOnce {
 			m.busy[tenant] = true
@@ -51,10 +52,17 @@ func (m *matcher) start(ctx context.Context) error {
 
 func (m *matcher) takeTurn(ctx context.Context, ids []string) {
 	for began := time.Now(); len(ids) > 0 && time.Since(began) < examineInterval; ids = ids[1:] {
-		if read := m.cfg.Ledger.DueMatch(ids[0]); read == nil {
+		id, read := ids[0], m.cfg.Ledger.DueMatch(ids[0])
+		if read == nil {
 			continue
-		} else if _, err := m.catalog.Match(ctx, ids[0], read, m.index); err != nil && wait.Sleep(ctx, firstExamRest) {
-			m.cfg.Log.Info("it is not known yet what a crawl that has left its collection lends or borrows", "crawl", ids[0], "error", err)
 		}
+		_, err := m.catalog.Match(ctx, id, read, m.index)
+		m.mu.Lock()
+		times := m.failed[id].times
+		if delete(m.failed, id); err != nil && ctx.Err() == nil {
+			m.failed[id] = failedExam{times + 1, time.Now().Add(wait.Backoff(times, time.Second, time.Minute))}
+			m.cfg.Log.Info("it is not known yet what a crawl that has left its collection lends or borrows", "crawl", id, "error", err)
+		}
+		m.mu.Unlock()
 	}
 }

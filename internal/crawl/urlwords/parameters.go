@@ -97,3 +97,13 @@ func Barest(url string) string {
 		return p.tracks() || p.namesSession(url) || p.isAmong([]string{"cfid"}, []string{"utm_", "mtm_"})
 	})
 }
+
+// Sessionless is Bare, and also leaves out long random values under names that sites give to sessions. That alone proves
+// nothing, but it bears out an earlier release which has seen such a parameter make no difference.
+func Sessionless(url string) string {
+	return Without(Bare(url), func(p Parameter) bool {
+		const leastIDBytes = 16
+		named := p.Name == "s" || strings.HasSuffix(p.Name, "sid") || strings.Contains(p.Name, "sess")
+		return named && len(p.Value) >= leastIDBytes && strings.ContainsAny(p.Value, "0123456789") && !strings.ContainsAny(p.Value, "+%")
+	})
+}

@@ -104,7 +104,9 @@ func (t *Tx) Reenter(c *wire.CollectionRecord, ended []Crawl, below string) {
 	}
 	for _, found := range ended {
 		m := t.guest(found.ID).GetMembers()[c.Id]
-		if m == nil && found.Record.Collection == c.Id {
+		if m == nil && found.Record == nil {
+			m = t.unreadMember(c, found.ID)
+		} else if m == nil && found.Record.Collection == c.Id {
 			m = t.memberOf(found)
 		}
 		// A merge may have taken it since the tables were dropped.
@@ -117,6 +119,23 @@ func (t *Tx) Reenter(c *wire.CollectionRecord, ended []Crawl, below string) {
 		record.Before = nil
 	}
 	t.putCollection(record)
+}
+
+// unreadMember keeps the place of a crawl whose record is damaged, since that may be restored. The public is shown nothing of it.
+func (t *Tx) unreadMember(c *wire.CollectionRecord, id string) *wire.Member {
+	if label := t.collections.labels[id]; label != nil && label.Collection != c.Id || t.IsKept(id) && t.catalog.kept[id].Collection != c.Id {
+		return nil
+	} else if t.IsKept(id) || t.IsDeleted(id) {
+		return t.catalog.kept[id].GetMember()
+	}
+	return &wire.Member{Crawl: id, Secret: true, Unread: true}
+}
+
+// Reread puts a crawl in the place that was kept for it.
+func (t *Tx) Reread(c *wire.CollectionRecord, found Crawl) {
+	if t.stillHas(c) && t.membership(c.Id, found.ID).GetNow().GetUnread() {
+		t.setMember(c.Id, found.ID, nil, t.memberOf(found))
+	}
 }
 
 // LeftoverIndexes returns the keys of the indexes of deleted collections, and their tables.
