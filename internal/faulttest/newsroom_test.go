@@ -155,6 +155,7 @@ type newsroom struct {
 	kills   map[string]func()
 	dead    sync.Map    // processes
 	full    atomic.Bool // the store has room only for the ledger
+	slow    atomic.Bool // each read of an archive takes a second
 
 	api, public http.Handler
 	token       string
@@ -204,6 +205,8 @@ func (n *newsroom) restart(node string) {
 	objects := n.store.View(func(call storetest.Call) storetest.Fault {
 		if n.full.Load() && call.Op == storetest.Put && !strings.HasPrefix(call.Name, "ledger/") {
 			return storetest.Fault{Err: store.ErrFull}
+		} else if n.slow.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "warc/") {
+			return storetest.Fault{Delay: second, Err: ctx.Err()}
 		}
 		return storetest.Fault{Err: ctx.Err()}
 	})

@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
 func TestARunThatLeavesWhileAnotherRunsLeavesExactlyWhatThatNeeds(t *testing.T) {
@@ -159,12 +158,7 @@ func TestARetryMovesWithItsCrawlEvenIfThatMovesWhileItIsPlanned(t *testing.T) {
 		n.edit(func() { o.broken["/story/3"] = http.StatusForbidden })
 		c := n.crawl(o, `"politeness": {"delay_ms": 0}`)
 		time.Sleep(time.Minute)
-		n.store.SetHook(func(call storetest.Call) (fault storetest.Fault) {
-			if call.Op == storetest.Get && strings.HasPrefix(call.Name, "warc/") {
-				fault.Delay = second
-			}
-			return fault
-		})
+		n.slow.Store(true)
 		var retry api.Crawl
 		var calls sync.WaitGroup
 		calls.Go(func() { n.call("POST /v1/crawls/"+c.ID+"/retry", "{}", &retry) })

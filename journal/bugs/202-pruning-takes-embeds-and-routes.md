@@ -4,12 +4,12 @@ Status: mended
 
 **Found by** an independent check of collections and schedules.
 
-**Showed as** follows. `keep_days` deletes a picture's only good capture, and articles at addresses like `/#/story/1`.
+**Showed as** a picture whose only good capture `keep_days` deleted because the next run got 404 for it. Articles at addresses like `/#/story/1` went too, since an archive has them only as embeds of the front page.
 
-**Cause.** Pruning took embeds for replaceable, and routes for one page.
+**Cause.** Pruning asked only whether pages had later captures, and took every embed for replaceable.
 
-**Fix.** `index.Worth` is the one order of captures, which pruning, `only_new` and the downloads of retries ask. Embeds are no exception.
+**Fix.** `CanSpare` asks the one order of captures about every entry, embeds included.
 
-**Cost.** Embeds with unique URLs stay.
+**Cost.** Embeds with unique URLs stay, so more pruned runs leave a remainder.
 
-**Test.** The scripts that showed it pass. `TestACaptureStandsOnlyForOneThatIsNoBetter` in `internal/archive/index` covers only the order.
+**Test.** The cases of pictures in `TestKeepDaysTakesNoLastRealCapture`, in `internal/faulttest`. The model there demands the same of every URL.

@@ -4,10 +4,12 @@ Status: mended
 
 **Found by** an independent check of collections and schedules.
 
-**Showed as** follows. Deleting a run destroys what a later run's scripts need: 11 of 13 files.
+**Showed as** a later article that had lost 11 of its 13 files once the earlier run was deleted. A script named a playlist and a style sheet, which the later run left to the earlier.
 
-**Cause.** What a render borrowed was not recorded whole.
+**Cause.** The renderer noted a need only for what the browser asked for, and not for a playlist's segments or a sheet's pictures.
 
-**Fix.** The renderer notes the embeds of what it borrows.
+**Fix.** It searches what it borrows, as a worker does, and notes or fetches those embeds too.
 
-**Test.** The scripts that showed it pass. It has no Go test yet.
+**Cost.** Each borrowed text is read once for each crawl.
+
+**Test.** `TestWhatAScriptHasLeftToAnEarlierRunStaysWithItsOwnEmbeds` in `internal/faulttest`.

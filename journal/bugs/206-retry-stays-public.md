@@ -2,12 +2,14 @@
 
 Status: mended
 
-**Found by** an independent check of collections and schedules.
+**Found by** independent checks of collections and of clients' records.
 
-**Showed as** follows. A retry that overlaps a move stays in the public collection.
+**Showed as** a retry whose pages stayed in a public collection, although its crawl had been moved to a private one and both calls had succeeded.
 
-**Cause.** A move took its retries in separate transactions.
+**Cause.** A retry took its collection from the crawl as it had first read that, and a move took the retries that it had seen in further transactions. Crossing moves could part them in the same way.
 
-**Fix.** A move takes its retries in one transaction, and a retry follows a crawl that moves while it is planned.
+**Fix.** A move takes its retries in one transaction. A retry reads its crawl's collection after planning, and is admitted only while that stands.
 
-**Test.** The scripts that showed it pass. It has no Go test yet.
+**Cost.** None.
+
+**Test.** `TestARetryMovesWithItsCrawlEvenIfThatMovesWhileItIsPlanned` in `internal/faulttest`.

@@ -1,14 +1,15 @@
 # 207. A pause during a move loses pictures
 
-Status: partly mended
-Still wrong: A pause during a move may leave articles without their pictures. It is a race, and its fix is not yet shown to hold.
+Status: mended
 
 **Found by** an independent check of collections and schedules.
 
-**Showed as** follows. A pause during a move leaves articles without pictures. It is a race, so one pass proves little.
+**Showed as** articles without their pictures for good, if a coordinator paused for 0.3 s in a move while a run with `only_new` began.
 
-**Cause.** The docstring of each of its scripts names the code.
+**Cause.** The move decided that no crawl was reading the collection, and still landed after one had been admitted.
 
-**Fix.** A crawl that leaves a collection is unlisted whole, and exactly what others need is listed again. The first form of that forgot a crawl that had left before any reader had noted a need, and 32 of 160 articles lost their picture even without a pause. Its record now stays while a reader may come to need it. The script has since passed once, of the ten times that it must.
+**Fix.** A move no longer asks. Its record stays for as long as any reader may come to need the crawl, and the leader lists what that commits. The first form forgot a crawl that no reader had needed yet, and 32 of 160 articles lost their picture even without a pause. The script has since been right ten times in a row.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** A key in the ledger for each crawl that has left while a reader runs.
+
+**Test.** `TestAMoveThatLandsLateStillLeavesWhatANewReaderNeeds` in `internal/ledger/rules`.

@@ -4,10 +4,12 @@ Status: mended
 
 **Found by** an independent check of collections and schedules.
 
-**Showed as** follows. A thinned run's release can be neither given nor taken back.
+**Showed as** a 404 for giving or taking back the release of a signed-in run that `keep_days` had deleted, while its articles stayed in the collection.
 
-**Cause.** A release was refused for a crawl that pruning had deleted.
+**Cause.** The call looked only among the crawls that users still have, while public links went on asking for the release.
 
-**Fix.** A release can be given and taken back for as long as the run has captures.
+**Fix.** A release can be given and taken back for as long as any collection lists a part of the run.
 
-**Test.** The scripts that showed it pass. It has no Go test yet.
+**Cost.** None.
+
+**Test.** `TestTheReleaseOfAPrunedRunCanBeGivenAndTakenBack` in `internal/faulttest`.

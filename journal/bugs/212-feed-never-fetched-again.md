@@ -4,10 +4,12 @@ Status: mended
 
 **Found by** an independent check of collections and schedules.
 
-**Showed as** follows. After one maintenance page, a watched feed is never fetched again.
+**Showed as** 2 of 8 articles, without a warning, after a feed and a sitemap had once answered with a page of HTML.
 
-**Cause.** A maintenance page at its URL passed for a good capture of a page.
+**Cause.** `only_new` judged a URL by its newest good capture. That was the page, so the URL was skipped, and the page stayed the newest.
 
-**Fix.** `index.Worth` is the one order of captures, which pruning, `only_new` and the downloads of retries ask.
+**Fix.** A URL that has ever been a feed or a sitemap is always fetched.
 
-**Test.** The scripts that showed it pass. It has no Go test yet.
+**Cost.** A lookup of a page reads up to 1,000 of its captures.
+
+**Test.** `TestAFeedIsFetchedAgainAfterAPageHasStoodInItsPlace` in `internal/faulttest`.

@@ -1,14 +1,15 @@
-# 230. A public link can give 404, or another page, once a variant of its URL has a capture that is nearer in time
+# 230. A variant of a URL hides its capture
 
-Status: open
-Still wrong: A public link can give 404, or another page, once a variant of its URL has a capture that is nearer in time.
+Status: mended
 
 **Found by** an independent check of the clients.
 
-**Showed as** follows. A collection has a good capture of a URL. Once a variant (http, no final slash, other case) has a capture that is nearer by over a day, the URL's TimeGate and its links at that time end in 404 "no capture of that page" if the variant redirects to it, or silently show another page (`?v=abc` for `?v=AbC`). 6 of 6 links. The script imports the captures to set their dates; by reading, `only_new` makes the same state when a new spelling redirects to a skipped article.
+**Showed as** 6 of 6 links that ended in 404, or showed another page, once a variant of their URL had a capture that was nearer by over a day. A variant differs in its scheme, its final slash or its case.
 
-**Cause.** `request.choose` (coordinator/public/memento.go) ends its search for the URL itself at `sameVisit`, and `request.send` (send.go) then gives `errNotArchived`.
+**Cause.** The search for the URL itself ended a day beyond the nearest variant.
 
-**Fix.** None has been tried yet.
+**Fix.** The URL's own nearest capture wins at any distance. Without one, a variant with the same path and query comes before one in another case, and a success before a redirect or an error. A redirect from another day keeps the reader at the time that was asked for.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** A link to a spelling that has no capture reads all its variants' rows once. A link with `http` shows an old capture of its own rather than a newer one with `https`.
+
+**Test.** `TestAVariantOfAURLNeverHidesItsOwnCapture` in `internal/coordinator/public`.

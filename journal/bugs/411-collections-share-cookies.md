@@ -1,16 +1,16 @@
 # 411. In some browsers, one collection's pages can set cookies for all
 
-Status: open
-Still wrong: In a browser without credentialless frames, one collection's archived pages can set cookies for all collections.
+Status: partly mended
+Still wrong: In a browser without credentialless frames, pages of two collections that are open at the same time can share cookies.
 
 **Found by** the browser test of public replay.
 
-**Showed as** a cookie read in another collection.
+**Showed as** a cookie that a page of one collection had set for the whole domain, and that a page of another read.
 
-**Cause.** Collections are names under one domain.
+**Cause.** Collections are names under one domain, and only a credentialless frame has a jar of its own.
 
-**Fix.** Not attempted.
+**Fix.** Where the frame is not credentialless, its loader answers with `Clear-Site-Data: "cookies"`, so each link begins with an empty jar. Pages that are open at the same time still share it. No header or script of ours can prevent that: a sandbox without an origin allows no service worker, and a page can undo whatever runs at its own origin. Only an entry in the Public Suffix List parts the names, and only the domain's owner can ask for one.
 
-**Cost.** None.
+**Cost.** In such a browser, opening a link clears the cookies of the archive's whole registered domain, also those of other replayed pages.
 
-**Test.** None.
+**Test.** `TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn` in `lab/e2e`, with Chromium's attribute taken away. Its part with two tabs is expected to fail. Firefox and Safari were not tried.

@@ -202,13 +202,28 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	same(t, "what another collection shares", reader.inPage(`[origin === "`+own+`", document.cookie, localStorage.length].join()`), "false,,0")
 	if domain != "localhost" {
 		older := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
-		must(chromedp.Call(older.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: "delete HTMLIFrameElement.prototype.credentialless"}))
+		asOlder := page.AddScriptToEvaluateOnNewDocumentParams{Source: "delete HTMLIFrameElement.prototype.credentialless"}
+		must(chromedp.Call(older.ctx, page.AddScriptToEvaluateOnNewDocument, asOlder))
 		older.open(p + "/" + seed + "next")
 		older.sees("the next page")
 		same(t, "a cookie for the whole domain", older.inPage(`document.cookie = "planted=3; path=/.w/; domain=`+domain+`"; document.cookie`), "planted=3")
 		older.open(other + "/" + seed + "next")
 		older.sees("the next page")
 		same(t, "what another collection shares without credentialless frames", older.inPage(`[origin === "`+own+`", document.cookie].join()`), "false,")
+
+		tab, closeTab := chromedp.NewContext(older.ctx)
+		defer closeTab()
+		beside := older
+		beside.ctx = tab
+		must(chromedp.Call(tab, page.AddScriptToEvaluateOnNewDocument, asOlder))
+		beside.open(p + "/" + seed + "next")
+		beside.sees("the next page")
+		beside.inPage(`document.cookie = "planted=4; path=/; domain=` + domain + `"`)
+		if shared := older.inPage(`document.cookie`); shared != "" && os.Getenv("FAIRSHARE_KNOWN_BUGS") == "fail" {
+			t.Errorf("known bug 411: a tab of another collection has set %s", shared)
+		} else {
+			t.Logf("expected failure, known bug 411: a tab of another collection has set %q", shared)
+		}
 	}
 	request := must(http.NewRequest("GET", u.Public[0]+"/City%20Library/other/", nil))
 	request.Host = strings.TrimPrefix(own, "http://")

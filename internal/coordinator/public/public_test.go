@@ -457,3 +457,19 @@ func TestARedirectKeepsItsFragment(t *testing.T) {
 	l.imported("news", [5]string{"response", "http://a.test/go", "01-01", "302 Found\r\nLocation: /app#/story/7", ""})
 	get(t, 302, at+"http://a.test/go").has("Location", at+"http://a.test/app#/story/7")
 }
+
+func TestADownloadEndsWhenItsCrawlLeaves(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	saved := l.save("news", frontPage+"film")
+	download := begin(t, p+"/2999id_/"+frontPage+"film")
+	defer download.Body.Close()
+	must(l.UpdateCrawl(t.Context(), saved.ID, api.CrawlPatch{Collection: api.Nullable[string]{Sent: true}}))
+	localtest.Eventually(t, "the download is cut", func() bool {
+		_, err := io.CopyN(io.Discard, download.Body, 32<<10)
+		if err == io.EOF {
+			t.Fatal("all of the film was served")
+		}
+		return err != nil
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestNoDeletedCrawlHoldsUpPruningForGood(t *testing.T) {
@@ -28,5 +29,50 @@ func TestNoDeletedCrawlHoldsUpPruningForGood(t *testing.T) {
 	}
 	if now, later := b.Unexamined("operator", b.env.Now.Add(-time.Second)), b.Unexamined("operator", b.env.Now); now != 1 || later != 0 {
 		t.Errorf("%d count as waiting at first, and %d later", now, later)
+	}
+}
+
+func TestAMoveThatLandsLateStillLeavesWhatANewReaderNeeds(t *testing.T) {
+	b := newBook(t, 10)
+	b.do(b.renewal("a"))
+	b.do(func(t *rules.Tx) {
+		b.check(t.CreateCollection(&wire.CollectionRecord{Id: "news", Tenant: "operator", Name: "news"}, ""))
+	})
+	submit := func(id string) {
+		s := rules.Submission{ID: id, Tenant: "operator", Spec: crawl.DefaultSpec()}
+		s.Spec.Collection, s.Spec.OnlyNew = "news", new(crawl.OnlyNew)
+		b.do(func(t *rules.Tx) {
+			t.Admit(func(a *rules.Admission) {
+				_, err := a.Submit(s)
+				b.check(err)
+			})
+		})
+	}
+	settle := func() {
+		embeds := map[string][]int64{}
+		for collection, needs := range b.Needers("earlier") {
+			embeds[collection] = needs[0].Embeds
+		}
+		if read := b.DueGuest("earlier", b.env.Now); read != nil {
+			b.do(func(t *rules.Tx) { t.SettleGuest(b.crawl("earlier"), read, embeds, nil) })
+		}
+	}
+	submit("earlier")
+	b.do(func(t *rules.Tx) { b.check(t.Cancel("earlier")) })
+	move := func(t *rules.Tx) {
+		b.check(t.Relabel(b.crawl("earlier"), nil, "", func(s *crawl.Spec) error { s.Collection = ""; return nil }))
+	}
+	late := b.plan(move)
+	if submit("reader"); !b.write(late) {
+		b.do(move)
+	}
+	settle()
+	head := b.crawl("reader").Head
+	commit := &wire.Commit{Crawl: "reader", Token: head.Token, Generation: 1, Position: &wire.Position{Sequence: 1, Needs: []*wire.Need{{Crawl: "earlier", Embeds: []int64{10, 20}}}}}
+	b.do(func(t *rules.Tx) { t.Commit(head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true) })
+	settle()
+	index, err := b.Index("news")
+	if b.check(err); len(index.Memberships["earlier"].GetNow().GetEmbeds()) == 0 {
+		t.Errorf("the collection has %v of the crawl that has left", index.Memberships["earlier"])
 	}
 }
