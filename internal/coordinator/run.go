@@ -53,6 +53,7 @@ type Config struct {
 	ReplayURL         string // of a copy of ReplayWeb.page, if there is one to link to
 	Upkeep            upkeep.Policy
 	Restart           func() error `json:"-"` // as in member.Config
+	Advice            string       // likewise
 	Log               *slog.Logger
 
 	// Where the receivers of webhooks may be, as in fetch.Config.
@@ -144,6 +145,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	tasks.Go(func() error {
 		err := runOnMember(running, cfg, c, &identity, &joined)
+		for errors.Is(err, errStaysOut) && c.awaitSameStore(running) {
+			err = runOnMember(running, cfg, c, &identity, &joined)
+		}
 		if errors.Is(err, kv.ErrSuperseded) {
 			// If it ended, a supervisor would restart it, and the two sets would take turns.
 			cfg.Log.Error("this coordinator will do nothing more; restart it only if the other set is gone", "because", err)
@@ -233,10 +237,13 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 	return server.Serve(ctx, listener, secure, c.server.Handler(metrics), cfg.Log)
 }
 
+// errStaysOut is the errOutvoted of a coordinator that has not run yet, and so still can.
+var errStaysOut = fmt.Errorf("%w", errOutvoted)
+
 func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string], joined *atomic.Pointer[member.Member]) error {
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
-		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.LedgerStore, Log: cfg.Log, Restart: cfg.Restart,
+		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.LedgerStore, Log: cfg.Log, Restart: cfg.Restart, Advice: cfg.Advice,
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)
@@ -244,9 +251,16 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 	defer m.Close()
 	joined.Store(m)
 	identity.Store(new(m.Status().Cluster))
+	shared, err := c.compareStores(ctx)
+	if err != nil {
+		return errStaysOut
+	}
 	cfg.Log.Info("serving", "api", cfg.Advertise)
 
 	tasks, ctx := errgroup.WithContext(ctx)
+	if !shared {
+		tasks.Go(func() error { return c.keepComparing(ctx) })
+	}
 	tasks.Go(func() error { return c.Run(ctx, &kv.Etcd{Client: m.Client()}, m.IsLeader) })
 	tasks.Go(func() error {
 		select {

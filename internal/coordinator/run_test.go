@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -127,4 +129,35 @@ func check(err error) {
 	if err != nil {
 		panic(err)
 	}
+}
+
+func TestACoordinatorThatNamesACopyOfTheStoreStaysOut(t *testing.T) {
+	long.AndWithRace(t)
+	t.Parallel()
+	peers := map[string]string{"a": portstest.Coordinator(t), "b": portstest.Coordinator(t), "c": portstest.Coordinator(t)}
+	dir, old, moved := t.TempDir(), t.TempDir(), t.TempDir()
+	run := func(name, store string) (stop func()) {
+		return start(t, coordinator.Config{Name: name, Dir: filepath.Join(dir, name), Peers: peers, StoreURL: "file://" + store})
+	}
+	stops := []func(){run("a", old), run("b", old), run("c", old)}
+	await(t, peers["c"], "/healthz", http.StatusOK, nil)
+	for _, stop := range stops {
+		stop()
+	}
+	if err := os.CopyFS(moved, os.DirFS(old)); err != nil {
+		t.Fatal(err)
+	}
+	run("a", moved)
+	run("b", moved)
+	await(t, peers["a"], "/healthz", http.StatusOK, nil)
+	marks := func() int { return len(must(filepath.Glob(filepath.Join(moved, "mark", "*")))) }
+	before, stop := marks(), run("c", old)
+	for deadline := time.Now().Add(time.Minute); marks() < before+6; time.Sleep(20 * time.Millisecond) { // It has looked several times by then.
+		if r, err := call(peers["c"], "GET", "/healthz", "", nil); err == nil && r.StatusCode == http.StatusOK || time.Now().After(deadline) {
+			t.Fatal("it serves, or has stopped looking")
+		}
+	}
+	stop()
+	run("c", moved)
+	await(t, peers["c"], "/healthz", http.StatusOK, nil)
 }

@@ -123,13 +123,21 @@ func (r *run) hasPacks() bool {
 	return slices.ContainsFunc(r.objects.Objects(), func(o store.Object) bool { return strings.HasPrefix(o.Name, pack.Prefix) })
 }
 
-// readLogsOf reads all that the heads in a snapshot need, and counts those that need anything.
+// readLogsOf reads the roots of a snapshot's catalog, and all that its heads need, and counts those that need anything.
 func (r *run) readLogsOf(snapshot string) (logs int, _ error) {
 	stored, _ := store.Read(r.ctx, r.objects.Store, snapshot) // There may be none.
 	data, _ := pack.CutChecksum(stored)
 	var ledger wire.LedgerChanges
 	check(proto.Unmarshal(data, &ledger))
 	for _, change := range ledger.Changes {
+		var catalog wire.Catalog
+		if change.Key == "catalog/" && proto.Unmarshal(change.Value, &catalog) == nil {
+			for _, tree := range catalog.Index {
+				if _, err := store.Read(r.ctx, r.objects.Store, tree.Root.GetChild()); tree.Root != nil && err != nil {
+					return logs, err
+				}
+			}
+		}
 		var head wire.Head
 		if !strings.HasPrefix(change.Key, "head/") || proto.Unmarshal(change.Value, &head) != nil || len(head.Position.GetLog()) == 0 {
 			continue

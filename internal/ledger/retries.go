@@ -16,6 +16,11 @@ func (l *Ledger) Retries(id string) []string {
 	return view(l, func(s *rules.State) []string { return s.Retries(id) })
 }
 
+// Retried is rules.State.Retried.
+func (l *Ledger) Retried(id string) []string {
+	return view(l, func(s *rules.State) []string { return s.Retried(id) })
+}
+
 // IsKept reports whether a crawl has been deleted, and exists only for others.
 func (l *Ledger) IsKept(id string) bool {
 	return view(l, func(s *rules.State) bool { return s.IsKept(id) })

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/aside"
 )
 
 const (
@@ -56,7 +58,7 @@ type folder struct {
 }
 
 func openFolder(root string) *folder {
-	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, room: diskRoom, pinned: map[string]*os.File{}}
+	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, room: aside.Room, pinned: map[string]*os.File{}}
 	f.buffers.New = func() any { return new([copyBytes]byte) }
 	return f
 }
@@ -168,7 +170,7 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	_ = file.Chmod(fileMode) // whatever the umask. A file system that has no modes may refuse.
-	if data == (noise{}) && setAside(file, size) {
+	if data == (noise{}) && aside.Set(file, size) {
 		return f.sync(file)
 	}
 	buffer := f.buffers.Get().(*[copyBytes]byte)

@@ -44,6 +44,7 @@ type gateway struct {
 	direct        *minio.Core // only reads, keeps no connection, and needs no proof
 	marks         marks
 	proven        atomic.Bool               // it has served the cluster's claim, and not failed since
+	onCopy        atomic.Bool               // it had the claim and lacked the last mark, which another had
 	claimVersion  atomic.Value              // a string: see findClaim
 	served        atomic.Pointer[time.Time] // any request, last
 	overdueProofs atomic.Int32              // see awaitProof
@@ -73,12 +74,12 @@ func newGateways(all []*gateway) *gateways {
 }
 
 // pick takes gateways in turn, preferring those that this call has not used, and
-// then those that are not avoided.
+// then those that are not avoided. It takes none that leads to a copy of the store, since not all do.
 func (g *gateways) pick(used []*gateway) *gateway {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	best, bestRank := 0, 4
+	best, bestRank := 0, 8
 	for step := range g.all {
 		i, rank := (g.next+step)%len(g.all), 0
 		if slices.Contains(used, g.all[i]) {
@@ -86,6 +87,9 @@ func (g *gateways) pick(used []*gateway) *gateway {
 		}
 		if now.Before(g.all[i].avoidUntil) {
 			rank++
+		}
+		if g.all[i].onCopy.Load() {
+			rank += 4
 		}
 		if rank < bestRank {
 			best, bestRank = i, rank

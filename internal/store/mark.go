@@ -8,6 +8,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,11 +83,46 @@ func (m *Marks) sweep(ctx context.Context) {
 // ErrCopy is the ErrForeign of a store that has the cluster's claim.
 var ErrCopy = fmt.Errorf("%w: it is only a copy of the coordinators'", ErrForeign)
 
-// CheckMark fails with ErrCopy if s lacks a mark that has just been made.
+// CheckMark fails with ErrCopy if s lacks a mark that has just been made. If only some of a bucket's gateways
+// do, it fails once, since what has been stored through them is lost. They are not used until a later mark is found there.
 func CheckMark(ctx context.Context, s Store, name string) error {
-	_, err := Read(ctx, s, name)
+	var err error
+	if bucket, ok := s.(*s3); ok && len(bucket.gateways.all) > 1 && bucket.owner.Load() != nil {
+		err = bucket.findMark(ctx, name)
+	} else {
+		_, err = Read(ctx, s, name)
+	}
 	if errors.Is(err, ErrNotFound) {
 		return fmt.Errorf("%w: it lacks %s, which a coordinator has just stored", ErrCopy, name)
+	}
+	return err
+}
+
+// findMark asks every gateway, and fails with ErrNotFound if it finds one that lacks a mark and is still in use.
+func (s *s3) findMark(ctx context.Context, name string) error {
+	var lacks sync.Map // by client
+	o := s.owner.Load()
+	found, err := askAll(ctx, s.gateways, func(t try) (bool, error) {
+		_, err := s.find(t.ctx, t.client, name)
+		absent := saysAbsent(err)
+		if absent {
+			_, err = s.find(t.ctx, t.client, o.claim) // Without that it is not used anyway.
+		}
+		if err == nil {
+			lacks.Store(t.client, absent)
+		}
+		return !absent, err
+	})
+	if err != nil {
+		return fmt.Errorf("get %s: %v", name, err)
+	} else if !slices.Contains(found, true) {
+		return ErrNotFound
+	}
+	for _, gw := range s.gateways.all {
+		if absent, answered := lacks.Load(gw.direct); answered && !gw.onCopy.Swap(absent.(bool)) && absent.(bool) {
+			o.log.Warn("a gateway leads to a copy of this cluster's store, and is not used", "gateway", gw.name())
+			err = ErrNotFound
+		}
 	}
 	return err
 }

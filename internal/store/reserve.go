@@ -9,10 +9,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"strings"
 	"syscall"
+
+	"github.com/harborlight/fairshare/internal/sys/aside"
 )
 
 const (
@@ -46,12 +47,7 @@ func (f *folder) reservedBytes() int64 {
 	if err != nil {
 		return 0
 	}
-	return roomOf(info)
-}
-
-// roomOf counts blocks beyond a file's end too.
-func roomOf(info fs.FileInfo) int64 {
-	return max(info.Size(), 512*info.Sys().(*syscall.Stat_t).Blocks)
+	return aside.Of(info)
 }
 
 // keepReserve makes the reserve if there is none, or if it is too small for a snapshot of this size.

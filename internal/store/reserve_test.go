@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/aside"
 )
 
 // onSmallDisk makes a folder fail once its files pass a size. A quota is like that, but the disk's figures do not show it.
@@ -16,7 +18,7 @@ func onSmallDisk(f *folder, capacity int64, quota bool) {
 	used := func() (bytes int64) {
 		filepath.Walk(f.root, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && !info.IsDir() {
-				bytes += roomOf(info)
+				bytes += aside.Of(info)
 			}
 			return nil
 		})

@@ -3,8 +3,6 @@ package store
 import (
 	"os"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // FreeBytes returns the room that is left on a folder's disk. It is not known for any other store, nor while the folder is away.
@@ -13,14 +11,6 @@ func FreeBytes(s Store) (free int64, known bool) {
 		free, _, known = f.room(f.root)
 	}
 	return free, known
-}
-
-func diskRoom(path string) (free, total int64, known bool) {
-	var disk unix.Statfs_t
-	if unix.Statfs(path, &disk) != nil {
-		return 0, 0, false
-	}
-	return int64(disk.Bavail) * int64(disk.Bsize), int64(disk.Blocks) * int64(disk.Bsize), true
 }
 
 // A sparingWriter writes a large object, and finds the disk full while there is still room for 16 more

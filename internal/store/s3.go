@@ -46,6 +46,7 @@ type s3 struct {
 	mayLackKeys    bool // its transport was given, and may need none
 	unswappable    bool // every gateway proves by its certificate to be Amazon, where a bucket's name is unique
 	gateways       *gateways
+	reserve        bucketReserve
 	partBytes      int64
 	anyTLS         bool      // over TLS the library signs no chunks, so every upload is hashed first
 	buffers        sync.Pool // of *[copyBytes]byte
@@ -182,7 +183,7 @@ type part struct {
 	digest       string // empty if the part is signed as it is sent
 }
 
-func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+func (s *s3) put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}

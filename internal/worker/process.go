@@ -76,10 +76,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := w.coordinators.AwaitStore(ctx, objects); err != nil {
 		return err
 	}
-	// This also shows sealing how quick the store is without a queue.
-	if err := w.coordinators.AwaitMark(ctx, w.backgroundStore); err != nil {
+	if err := w.coordinators.AwaitMark(ctx, objects); err != nil {
 		return err
 	}
+	_, _ = store.Read(ctx, w.backgroundStore, store.MarkPrefix+"none") // It only shows sealing how quick the store is without a queue.
 	if err := port.Follow(w.coordinators.Advertised()); err != nil {
 		return err
 	}

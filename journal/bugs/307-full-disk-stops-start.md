@@ -1,16 +1,18 @@
 # 307. After a disk or bucket has filled, nothing starts
 
-Status: open
-Still wrong: A cluster whose bucket, or whose coordinators' disk, is full does not start again until room is made, and `fairshare crawl` dies on a full disk.
+Status: partly mended
+Still wrong: A cluster does not start again on a bucket that is further beyond its quota than its reserve of 4 MiB or more, until room is made or `--ledger-store` is given.
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** described above.
+**Showed as** an `up` that did not start on the disk that its crawl had filled, 503s for good after a restart on a full bucket, and a `fairshare crawl` that died when its disk was full for 20 s.
 
-**Cause.** Convening writes to the coordinator's disk and to the store, and only a folder store keeps a reserve.
+**Cause.** Convening writes to the coordinator's disk and to the store, and only a folder store kept a reserve. etcd cannot go on after a write that fails.
 
-**Fix.** None has been tried.
+**Fix.** A coordinator sets room aside for its database to grow into, so a full disk does not stop it, and keeps a file with enough to convene. A bucket has a reserve like a folder's, under `reserve/`. It is given up once the ledger's copy has been refused for 2 s, and nodes that have been refused store nothing else until it is back. If a command's own coordinator dies of a full disk all the same, it names the folder that has the pages.
 
-**Cost.** None.
+Serving without any write was considered. But coordinators that have not closed the last epoch in the store cannot know that nobody else is writing there, so they could show counts that have since grown, or delete what others still need.
 
-**Test.** None in Go yet.
+**Cost.** About 110 MB more of each coordinator's disk, and 4 MiB of a bucket, or six times the ledger. ZFS and macOS set nothing aside.
+
+**Test.** `TestALoneCoordinatorWritesAndStartsAgainOnADiskThatOthersKeepFull` in `internal/ledger/member`, and `TestAFullBucketHasRoomForTheLedgerAndNothingElse` in `internal/store`. `TestTheLedgerFindsRoomInABucketThatIsFarBeyondItsQuota` there is expected to fail.

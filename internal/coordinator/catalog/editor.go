@@ -45,6 +45,9 @@ type Editor struct {
 	// CheckStore returns nil if the store answers and is this cluster's.
 	CheckStore func(context.Context) error
 
+	// Replica returns the store that has copies of the segments, or nil if there is none. It may be nil itself.
+	Replica func(context.Context) (store.Store, error)
+
 	mending   mending
 	probation ledger.Probation // of the lists of garbage
 	cleaned   map[string]bool  // the lists of garbage that this term has deleted

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 	"google.golang.org/protobuf/proto"
@@ -58,10 +59,19 @@ func (e *Editor) Mend(ctx context.Context, met error) (mended bool, _ error) {
 	if _, err := x.Read(ctx, lost[0].Child); !pack.IsDamage(err) {
 		return false, err
 	}
+	stores := []store.Store{e.Store}
+	if e.Replica != nil { // A segment may have been lost with the node. What the new index lacks, the replica would delete.
+		if replica, err := e.Replica(ctx); err != nil {
+			m.lost = lost[0]
+			return false, fmt.Errorf("the catalog's index is made again only once the replica answers: %w", err)
+		} else if replica != nil {
+			stores = append(stores, replica)
+		}
+	}
 	e.Cache.nodes.SetLimit(0) // or it would hide what others cannot read
 	e.Cache.nodes.SetLimit(nodeBytes)
 	for {
-		err := e.edit(ctx, func(c *change) error { return c.mend(ctx, lost) })
+		err := e.edit(ctx, func(c *change) error { return c.mend(ctx, lost, stores) })
 		further, ok := errors.AsType[*tree.Lost](err)
 		if !ok {
 			m.patrolled = time.Now().Add(-patrolPause) // There may be more.
@@ -84,7 +94,7 @@ func (m *mending) patrol(ctx context.Context, x index) error {
 }
 
 // mend cuts the lost nodes out, and adds the rows that may have been in them.
-func (c *change) mend(ctx context.Context, lost []*tree.Row) error {
+func (c *change) mend(ctx context.Context, lost []*tree.Row, stores []store.Store) error {
 	isLost := func(r tree.Range) bool {
 		return slices.ContainsFunc(lost, func(node *tree.Row) bool { return node.Key < r.Before && r.From <= node.Last })
 	}
@@ -106,7 +116,7 @@ func (c *change) mend(ctx context.Context, lost []*tree.Row) error {
 	if !isLost(tree.Prefixed(entriesPrefix)) {
 		return nil
 	}
-	rows, err := c.unindexed(ctx, func(id string) bool { return isLost(tree.At(entriesPrefix + id)) })
+	rows, err := c.unindexed(ctx, stores, func(id string) bool { return isLost(tree.At(entriesPrefix + id)) })
 	var crawls []ledger.Crawl
 	for id, row := range rows {
 		if found, damage := decode(id, row.Value); damage == nil {
@@ -122,23 +132,28 @@ func (c *change) mend(ctx context.Context, lost []*tree.Row) error {
 	return err
 }
 
-// unindexed returns the latest row that any segment has for each crawl whose entry may be lost, and is not there. The
+// unindexed returns the latest row that any segment, in any of some stores, has for each crawl whose entry may be lost, and is not there. The
 // segments of changes that never counted are among them, so it leaves out the crawls that have been deleted or have not retired.
-func (c *change) unindexed(ctx context.Context, mayBeLost func(id string) bool) (map[string]*tree.Row, error) {
+func (c *change) unindexed(ctx context.Context, stores []store.Store, mayBeLost func(id string) bool) (map[string]*tree.Row, error) {
 	var segments []string
-	for object, err := range c.Store.List(ctx, segmentsPrefix, "") {
-		if err != nil {
-			return nil, err
-		} else if tree.Version(segmentsPrefix, object.Name) < c.next.Version {
-			segments = append(segments, strings.TrimSuffix(object.Name, tree.Twin))
+	for _, s := range stores {
+		for object, err := range s.List(ctx, segmentsPrefix, "") {
+			if err != nil {
+				return nil, err
+			} else if tree.Version(segmentsPrefix, object.Name) < c.next.Version {
+				segments = append(segments, strings.TrimSuffix(object.Name, tree.Twin))
+			}
 		}
 	}
+	slices.Sort(segments)
 	latest := map[string]*tree.Row{}
 	for some := range slices.Chunk(slices.Compact(segments), oldAtOnce) {
 		contents := make([][]*tree.Row, len(some))
 		err := tree.Each(len(some), func(i int) (err error) {
-			if contents[i], err = c.writer.Read(ctx, some[i]); pack.IsDamage(err) {
-				return nil
+			for _, s := range stores {
+				if contents[i], _, err = (tree.Nodes{Store: s, Cache: c.Cache.nodes}).Stored(ctx, some[i]); err != nil || contents[i] != nil {
+					break
+				}
 			}
 			return err
 		})

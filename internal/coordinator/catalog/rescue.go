@@ -22,7 +22,7 @@ func (c Catalog) CheckRescuable(ctx context.Context, id string) error {
 		}
 		for found, e := range entries {
 			folders, seen[found], isImport = append(folders, archive.Folder(found)), true, isImport || slices.Contains(e.Tags, importTag)
-			next = append(next, e.Parent)
+			next = append(append(next, e.Parent), c.Ledger.Retried(found)...)
 			for _, need := range e.Needs {
 				next = append(next, need.Crawl)
 			}

@@ -96,6 +96,7 @@ type batch struct {
 	unread  int // lists, so that it may not know all objects
 	ctx     context.Context
 	objects *errgroup.Group
+	open    sync.WaitGroup // the same, but it can be waited for in between
 	mu      sync.Mutex
 	found   *wire.Findings
 }
@@ -112,7 +113,9 @@ func (b *batch) add(c ledger.Crawl, it item) error {
 	objects, err := it.Objects(counting(&b.unread, b.reader(b.ctx)))
 	for _, o := range objects {
 		if b.only(o.Name()) && b.ctx.Err() == nil {
+			b.open.Add(1)
 			b.objects.Go(func() error {
+				defer b.open.Done()
 				found, err := b.check(c, o)
 				b.mu.Lock()
 				defer b.mu.Unlock()

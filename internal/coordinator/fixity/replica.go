@@ -82,19 +82,27 @@ func (k *keeper) startReplicating(ctx context.Context) {
 }
 
 // identity is not the store's own, so that neither passes for the other.
-func (r *replicator) identity() (string, error) {
-	cluster, err := r.Cluster()
+func (o Options) identity() (string, error) {
+	cluster, err := o.Cluster()
 	return cluster + "-replica", err
 }
 
-func (r *replicator) answers(ctx context.Context) error {
+// ReplicaInUse returns nil if nothing has been copied to a replica. It fails if that does not answer.
+func (o Options) ReplicaInUse(ctx context.Context, l *ledger.Ledger) (store.Store, error) {
+	if record, _ := l.Replica(); o.Replica == nil || record.GetStore() != o.Replica.Name || !record.Claimed {
+		return nil, nil
+	}
+	return o.Replica.Store, o.answers(ctx)
+}
+
+func (o Options) answers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	identity, err := r.identity()
+	identity, err := o.identity()
 	if err != nil {
 		return err
 	}
-	return store.CheckClaim(ctx, r.Replica.Store, identity)
+	return store.CheckClaim(ctx, o.Replica.Store, identity)
 }
 
 // connect claims a replica that is new. From then on one without the claim is away, like a folder that is not mounted.

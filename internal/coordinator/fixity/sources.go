@@ -26,10 +26,11 @@ type source struct {
 	ledger.Crawl
 	objects  map[string]bool
 	unlisted bool // a list of its objects is damaged, so any may be needed
+	retried  bool // so all its objects are needed
 	lost     bool // needed records are out of reach, and no sealed object is to blame
 }
 
-func (s source) supplies(object string) bool { return s.unlisted || s.objects[object] }
+func (s source) supplies(object string) bool { return s.unlisted || s.retried || s.objects[object] }
 
 // neededRuns returns the records that a crawl relies on, by source.
 func (k *keeper) neededRuns(ctx context.Context, c ledger.Crawl) (map[string]*archive.Runs, error) {
@@ -80,7 +81,7 @@ func (k *keeper) sourcesOf(ctx context.Context, c ledger.Crawl) (sources []sourc
 	runs, unread := k.neededRuns(ctx, c)
 	for _, id := range slices.Sorted(maps.Keys(runs)) {
 		found, err := k.catalog.Needed(ctx, "", id)
-		s := source{Crawl: found, lost: pack.IsDamage(err)}
+		s := source{Crawl: found, lost: pack.IsDamage(err), retried: slices.Contains(c.Spec.Retry.Of, id)}
 		if s.ID = id; err == nil {
 			s.objects, s.lost, err = runs[id].Objects(ctx, k.Store, catalog.Manifest(found))
 			s.unlisted = pack.IsDamage(err)

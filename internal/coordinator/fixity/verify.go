@@ -81,14 +81,23 @@ func (b *batch) addWithSources(c ledger.Crawl, from string, reach func(key strin
 	if err := add(source{Crawl: c, unlisted: true}, ""); err != nil {
 		return err
 	}
-	sources, err := b.sourcesOf(b.ctx, c)
-	if pack.IsDamage(err) { // It is to an index, which is among the items.
-		err = nil
+	// The indexes of the crawl, and of those that it retries, name its other sources. So they are restored first.
+	for _, prefix := range []string{"~", "~~"} { // after all keys of its own
+		b.open.Wait()
+		sources, err := b.sourcesOf(b.ctx, c)
+		if pack.IsDamage(err) { // It is to an index, which is among the items.
+			err = nil
+		}
+		for i := 0; err == nil && i < len(sources); i++ {
+			if sources[i].retried == (prefix == "~") {
+				err = add(sources[i], prefix+sources[i].ID)
+			}
+		}
+		if err != nil {
+			return err
+		}
 	}
-	for i := 0; err == nil && i < len(sources); i++ {
-		err = add(sources[i], "~"+sources[i].ID) // after all keys of its own
-	}
-	return err
+	return nil
 }
 
 // clear lets later crawls use a sound one's pages again. A table that a reader has made is no loss: the next makes another.

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/health"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -88,6 +89,7 @@ func (s *Service) lead(ctx context.Context) error {
 		upkeep: upkeep.New(upkeep.Config{
 			Policy: s.cfg.Upkeep, Ledger: s.cfg.Ledger, Term: term, Store: s.background, CheckStore: ownStore.check, Collect: s.delegateCollecting, Log: log,
 			StoreIsFull: shares.storeIsFull,
+			Replica:     func(ctx context.Context) (store.Store, error) { return s.cfg.Fixity.ReplicaInUse(ctx, s.cfg.Ledger) },
 		}),
 	}
 	known := map[string]*wire.LeaseRecord{}

@@ -46,11 +46,14 @@ func simulateVault(t *testing.T, test func(*vault)) {
 // lead begins a term that knows nothing of the last.
 func (v *vault) lead() {
 	v.stop()
-	v.elect()
-	cfg := fixity.Config{Ledger: v.leaders, Term: v.term.Load(), Store: v.checked, CheckStore: func(context.Context) error { return nil }, Log: slog.New(slog.DiscardHandler)}
+	cfg := fixity.Config{Ledger: v.leaders, Store: v.checked, CheckStore: func(context.Context) error { return nil }, Log: slog.New(slog.DiscardHandler)}
 	if cfg.Period = v.period; v.replica != nil {
 		cfg.Replica, cfg.Cluster = &fixity.Replica{Store: v.replica, Name: "replica"}, func() (string, error) { return "cluster", nil }
 	}
+	options := cfg.Options
+	v.findReplica = func(ctx context.Context) (store.Store, error) { return options.ReplicaInUse(ctx, v.leaders) }
+	v.elect()
+	cfg.Term = v.term.Load()
 	ctx, stop := context.WithCancel(v.ctx)
 	v.stop = stop
 	v.tasks.Go(func() { _ = fixity.Run(ctx, cfg) })

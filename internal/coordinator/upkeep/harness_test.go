@@ -36,6 +36,8 @@ const lease = "worker"
 // A world is a real ledger, keeper and sealers on a simulated clock. The test
 // plays the holder, since it must know what every byte should be.
 type world struct {
+	findReplica func(context.Context) (store.Store, error) // for the next term; may be nil
+
 	indexed bool // spans have entries. Otherwise they are like those of an older release
 	terse   int  // one commit in so many does not say what it adds; zero: none
 	shared  bool // all crawls name the same table in each generation
@@ -105,6 +107,7 @@ func (w *world) elect() {
 		Policy: w.policy, Ledger: w.leaders, Term: term, Store: w.shaky, Log: slog.New(slog.DiscardHandler),
 		CheckStore: func(ctx context.Context) error { return store.CheckOwner(ctx, w.shaky, "") },
 	}
+	cfg.Replica = w.findReplica
 	if w.wrap != nil {
 		cfg.Store = w.wrap(cfg.Store)
 	}

@@ -238,3 +238,69 @@ func TestACrawlWhosePagesLieInAnotherFolderCannotBeRescuedFromItsOwn(t *testing.
 		}
 	})
 }
+
+func TestARetryOfADeletedCrawlCannotBeRescuedFromItsOwnFolder(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		first := v.ofEveryKind("library")
+		retry := v.retired(&holder{id: v.finishRetry(first.id)})
+		check(v.delete(v.catalog, first.id))
+		if err := v.catalog.CheckRescuable(v.ctx, retry.id); err == nil || !strings.Contains(err.Error(), archive.Folder(first.id)) {
+			v.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAnIndexThatIsLostWithItsSegmentsIsMadeAgainFromTheReplica(t *testing.T) {
+	for _, away := range []time.Duration{0, time.Hour} {
+		simulateVault(t, func(v *vault) {
+			v.replica = storetest.New()
+			v.lead()
+			h := v.ofEveryKind("library")
+			time.Sleep(10 * time.Minute)
+			for _, prefix := range []string{"ended/segments/", "catalog/"} {
+				names, _ := v.objects(prefix)
+				for _, name := range names {
+					check(v.store.Delete(v.ctx, name))
+				}
+			}
+			back := time.Now().Add(away)
+			v.replica.SetHook(func(storetest.Call) (fault storetest.Fault) {
+				if time.Now().Before(back) {
+					fault.Err = storetest.ErrInjected
+				}
+				return fault
+			})
+			v.lead()
+			v.until("the crawl is back", func() bool {
+				v.forget()
+				_, err := v.catalog.Crawl(v.ctx, h.id)
+				return err == nil
+			})
+		})
+	}
+}
+
+func TestACheckRestoresAllThatADownloadNeedsOfOtherCrawls(t *testing.T) {
+	for _, isRetry := range []bool{false, true} {
+		simulateVault(t, func(v *vault) {
+			v.replica = storetest.New()
+			v.lead()
+			base := v.ofEveryKind("library")
+			var next *holder
+			if isRetry {
+				next = v.retired(&holder{id: v.finishRetry(base.id)})
+			} else {
+				next = v.retired(v.finishRevisit(base.id, v.recordsOf(base.id)[3]))
+			}
+			sound, needed := v.awaitReplica(), v.wholeFile(base).Object
+			for name := range sound {
+				check(v.store.Delete(v.ctx, name))
+			}
+			v.checked.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: 10 * time.Millisecond} })
+			found, restored := v.verify(next.id, "library"), v.contents(v.store)
+			if restored[needed] == nil || isRetry && len(restored) < len(sound) || found.Damaged > 0 {
+				v.Errorf("retry: %t; the check found %v, and has restored %d of %d objects", isRetry, found, len(restored), len(sound))
+			}
+		})
+	}
+}

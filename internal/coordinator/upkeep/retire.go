@@ -62,7 +62,7 @@ func (p purged) isDue(now time.Time) bool {
 func newRetirer(cfg Config, jobs *jobs) *retirer {
 	editor := &catalog.Editor{
 		Catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store},
-		Term:    cfg.Term, Shape: *cmp.Or(cfg.Shape, new(catalog.DefaultShape())), Grace: cfg.Grace, CheckStore: cfg.CheckStore,
+		Term:    cfg.Term, Shape: *cmp.Or(cfg.Shape, new(catalog.DefaultShape())), Grace: cfg.Grace, CheckStore: cfg.CheckStore, Replica: cfg.Replica,
 	}
 	return &retirer{cfg: cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]time.Time{}, purged: map[string]purged{}}
 }

@@ -88,6 +88,8 @@ type Config struct {
 	// CheckStore comes before anything is deleted or moved. It returns nil if the
 	// store answers and is this cluster's.
 	CheckStore func(context.Context) error
+	// Replica is as in catalog.Editor.
+	Replica func(context.Context) (store.Store, error)
 	// Collect has some coordinator's Collector make a pass.
 	Collect func(context.Context) error
 	// StoreIsFull, unless it is nil, reports whether workers find no room for their uploads.

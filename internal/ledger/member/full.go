@@ -38,6 +38,8 @@ func (c Config) restartIfFull(err error) {
 		c.Log.Error("ledger: this disk is full; the coordinator starts again, and will rejoin when there is room", "error", err)
 		time.Sleep(retryInterval) // in case there is room to join, but not to run
 		c.Log.Error("ledger: cannot start again", "error", c.Restart())
+	} else if isFull(err) && c.Advice != "" {
+		c.Log.Error("the disk is full. " + c.Advice)
 	}
 }
 

@@ -2,11 +2,15 @@ package member_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborlight/fairshare/internal/sys/aside"
 )
 
 func TestACoordinatorOutlastsAFullDisk(t *testing.T) {
@@ -31,4 +35,41 @@ func TestACoordinatorOutlastsAFullDisk(t *testing.T) {
 			c.check(c.nodes...)
 		})
 	}
+}
+
+// Only root can make a small disk.
+func TestALoneCoordinatorWritesAndStartsAgainOnADiskThatOthersKeepFull(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	c.must(os.Mkdir(n.Member.Dir, 0o700))
+	if err := unix.Mount("disk", n.Member.Dir, "tmpfs", 0, "size=300m"); err != nil {
+		t.Skip("cannot mount a disk:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(n.Member.Dir, unix.MNT_DETACH) }) // It goes with the last process that uses it.
+	other, err := os.Create(filepath.Join(n.Member.Dir, "other"))
+	c.must(err)
+	defer other.Close()
+	fill := func() {
+		for block := make([]byte, 1<<20); ; {
+			if _, err := other.Write(block); err != nil {
+				return
+			}
+		}
+	}
+	c.start(n)
+	c.eventually("it to keep some room", func() bool {
+		info, err := os.Stat(filepath.Join(n.Member.Dir, "ledger", "reserve"))
+		return err == nil && aside.Of(info) > 0
+	})
+	fill()
+	c.write(n, 500)
+	if strings.Contains(n.log(), "is full") {
+		t.Error("it has run out of room")
+	}
+	c.signal(unix.SIGTERM, n)
+	c.awaitExit(n)
+	fill()
+	c.start(n)
+	c.check(n)
 }

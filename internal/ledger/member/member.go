@@ -41,6 +41,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Restart is RestartProcess if the process is the member's own. If it is nil, a full disk ends the process.
 	Restart func() error `json:"-"`
+	// Advice is logged if that happens.
+	Advice string
 
 	beforeSync func() // if set, a test makes the disk seem slow with it
 }

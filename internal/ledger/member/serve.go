@@ -56,6 +56,8 @@ func (m *Member) serve(life context.Context, id identity) error {
 	}
 	if err := m.becomeReady(ctx, node); err != nil {
 		end(err)
+	} else {
+		watcher.Go(func() { m.keepRoom(ctx, node) })
 	}
 	watcher.Wait()
 

@@ -345,6 +345,7 @@ func (m *Member) promise(o offer, database io.Reader) error {
 		return errSessionOver
 	}
 	m.offered = nil
+	m.disk.spendReserve()
 	r.Promised = o.Identity.Epoch.Number
 	if err := m.disk.save(r); err != nil {
 		return err

@@ -42,6 +42,9 @@ func (s *State) Retries(id string) []string {
 	return slices.DeleteFunc(all, s.IsKept)
 }
 
+// Retried returns the crawls that a retired one retries, even if its record is lost.
+func (s *State) Retried(id string) []string { return s.retries.retired[id].GetOf() }
+
 // NeedsReview reports whether older releases have retired crawls of which the ledger does not know what they retry.
 func (s *State) NeedsReview() bool { return s.retired != nil && !s.retired.Reviewed }
 

@@ -1,0 +1,147 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+// boundTo returns one node's way to a cluster's bucket, with a gateway for each of some stores.
+func boundTo(t *testing.T, behind ...store.Store) store.Store {
+	s, err := storetest.OpenS3(t.Context(), len(behind), func(i int) http.Handler { return storetest.Gateway(behind[i]) })
+	for _, one := range behind {
+		err = errors.Join(err, store.Write(t.Context(), one, store.OwnerPrefix+"ours", nil))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.Bind(s, "ours", slog.New(slog.DiscardHandler))
+	return s
+}
+
+type withQuota struct {
+	*storetest.Store
+	quota int64
+}
+
+func (q withQuota) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	used := size
+	for _, o := range q.Objects() {
+		used += o.Size
+	}
+	if used > q.quota {
+		return store.ErrFull
+	}
+	return q.Store.Put(ctx, name, data, size)
+}
+
+func TestAFullBucketHasRoomForTheLedgerAndNothingElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const page = 256 << 10
+		bucket := withQuota{storetest.New(), 8 << 20}
+		put := func(s store.Store, name string) error { return store.Write(t.Context(), s, name, make([]byte, page)) }
+		worker, pages := boundTo(t, bucket), 0
+		if err := put(boundTo(t, bucket), store.LedgerPrefix+"first"); err != nil {
+			t.Fatal(err)
+		}
+		for time.Sleep(time.Second); put(worker, fmt.Sprint("data/", pages)) == nil; {
+			pages++
+		}
+		restarted := boundTo(t, bucket)
+		putTwins := func() error { // as the witness does, whose first failure ends the other upload
+			twins, ctx := errgroup.WithContext(t.Context())
+			for _, name := range []string{"second", "second.twin"} {
+				twins.Go(func() error { return store.Write(ctx, restarted, store.LedgerPrefix+name, make([]byte, page)) })
+			}
+			return twins.Wait()
+		}
+		for began := time.Now(); putTwins() != nil; time.Sleep(time.Second / 2) {
+			if time.Since(began) > 10*time.Second {
+				t.Fatal("the ledger finds no room")
+			}
+		}
+		for range 3 {
+			if time.Sleep(time.Minute); !errors.Is(put(worker, "data/more"), store.ErrFull) {
+				t.Error("a page takes the ledger's room")
+			}
+		}
+		for i := range pages {
+			_ = worker.Delete(t.Context(), fmt.Sprint("data/", i))
+		}
+		time.Sleep(time.Minute)
+		err, reserved := put(worker, "data/more"), int64(0)
+		for _, o := range bucket.Objects() {
+			if strings.HasPrefix(o.Name, store.ReservePrefix) {
+				reserved += o.Size
+			}
+		}
+		if err != nil || reserved == 0 {
+			t.Errorf("with room again a page gets %v, and %d bytes are reserved", err, reserved)
+		}
+	})
+}
+
+func TestAGatewayThatLeadsToACopyIsSetAsideUntilItHasAMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, ours, copied := t.Context(), storetest.New(), storetest.New()
+		s := boundTo(t, ours, copied)
+		useful := func(round string) (gateways int) {
+			for i := range 10 {
+				if err := store.Write(ctx, s, fmt.Sprint("data/", round, i), nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, behind := range []store.Store{ours, copied} {
+				for range behind.List(ctx, "data/"+round, "") {
+					gateways++
+					break
+				}
+			}
+			return gateways
+		}
+		const mark = store.MarkPrefix + "fresh"
+		_ = store.Write(ctx, ours, mark, nil) // It has no faults.
+		if first, second := store.CheckMark(ctx, s, mark), store.CheckMark(ctx, s, mark); !errors.Is(first, store.ErrCopy) || second != nil {
+			t.Errorf("the checks give %v, and then %v", first, second)
+		}
+		if useful("a") != 1 {
+			t.Error("the copy is still used")
+		}
+		_ = store.Write(ctx, copied, mark, nil)
+		if err := store.CheckMark(ctx, s, mark); err != nil || useful("b") != 2 {
+			t.Errorf("a gateway that has the mark is not used: %v", err)
+		}
+	})
+}
+
+func TestTheLedgerFindsRoomInABucketThatIsFarBeyondItsQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket := t.Context(), &withQuota{storetest.New(), 1 << 30}
+		s := boundTo(t, bucket)
+		if err := errors.Join(store.Write(ctx, s, store.LedgerPrefix+"first", nil), store.Write(ctx, s, "data/pages", make([]byte, 8<<20))); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		bucket.quota = 1 << 20
+		var err error
+		for range 10 {
+			time.Sleep(time.Second)
+			err = store.Write(ctx, s, store.LedgerPrefix+"second", nil)
+		}
+		knownbug.Shows(t, "307", err)
+	})
+}

@@ -1,0 +1,138 @@
+package store
+
+// A bucket keeps room for the ledger's copy as a folder does (reserve.go), in objects of noise. They are deleted when
+// the bucket refuses that copy, and an empty one says so. A node that has been refused then stores nothing else until it has put one back.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// ReservePrefix begins the names of a bucket's reserve.
+	ReservePrefix = "reserve/"
+	spentMarker   = ReservePrefix + "spent"
+	pieceBytes    = minReserveBytes
+	// spendAfter gives all busy workers the time to be refused too, so that they leave the room alone.
+	spendAfter = 2 * time.Second
+	// refillEvery is the least time between two tries to put the reserve back.
+	refillEvery, refillTimeout = 2 * time.Second, 30 * time.Second
+)
+
+func pieceName(i int64) string { return fmt.Sprintf("%s%03d", ReservePrefix, i) }
+
+// A bucketReserve is what one process knows of it.
+type bucketReserve struct {
+	refused atomic.Bool               // an object that may not use it
+	needed  atomic.Pointer[time.Time] // since when all that may use it has been refused
+	pieces  atomic.Int64              // that are known to be there
+
+	busy    sync.Mutex // held to spend it, or to put it back
+	triedAt time.Time
+}
+
+func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if s.owner.Load() == nil {
+		return s.put(ctx, name, data, size)
+	} else if mayUseReserve(name) {
+		return s.putWithReserve(ctx, name, data, size)
+	}
+	if s.reserve.refused.Load() {
+		if err := s.awaitReserve(ctx); err != nil {
+			return fmt.Errorf("put %s: %w", name, err)
+		}
+	}
+	err := s.put(ctx, name, data, size)
+	if err == nil || errors.Is(err, ErrFull) {
+		s.reserve.refused.Store(err != nil)
+	}
+	return err
+}
+
+func (s *s3) putWithReserve(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	r := &s.reserve
+	err := s.put(ctx, name, data, size)
+	if errors.Is(err, ErrFull) {
+		r.needed.CompareAndSwap(nil, new(time.Now()))
+		if since := r.needed.Load(); since != nil && time.Since(*since) >= spendAfter && s.spendReserve(ctx) == nil {
+			return s.put(ctx, name, data, size)
+		}
+	} else if wanted := min(1+reservedSnapshots*size/pieceBytes, maxReserveBytes/pieceBytes); err == nil {
+		if r.needed.Store(nil); r.pieces.Load() < wanted {
+			go func() { _ = s.refillReserve(context.Background(), wanted) }() // The next upload tries again.
+		}
+	}
+	return err
+}
+
+// spendReserve lists at most once in spendAfter, however many uploads are refused.
+func (s *s3) spendReserve(ctx context.Context) error {
+	r := &s.reserve
+	if !r.busy.TryLock() {
+		return ErrFull
+	}
+	defer r.busy.Unlock()
+	defer func() { r.needed.Store(nil); r.triedAt = time.Now() }()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refillTimeout) // The refusal of another upload may end ctx.
+	defer cancel()
+	r.pieces.Store(0)
+	for piece, err := range s.List(ctx, ReservePrefix, "") {
+		if err == nil && piece.Name != spentMarker {
+			err = s.Delete(ctx, piece.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.put(ctx, spentMarker, bytes.NewReader(nil), 0)
+}
+
+// awaitReserve fails with ErrFull if the reserve has been spent, and cannot be put back.
+func (s *s3) awaitReserve(ctx context.Context) error {
+	if _, err := Read(ctx, s, spentMarker); errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.refillReserve(ctx, 1)
+}
+
+// refillReserve stores those of so many pieces that are missing.
+func (s *s3) refillReserve(ctx context.Context, pieces int64) error {
+	r, wanting := &s.reserve, fmt.Errorf("%w: its last room is kept for %s", ErrFull, LedgerPrefix)
+	if !r.busy.TryLock() {
+		return wanting
+	}
+	defer r.busy.Unlock()
+	if time.Since(r.triedAt) < refillEvery {
+		return wanting
+	}
+	defer func() { r.triedAt = time.Now() }()
+	ctx, cancel := context.WithTimeout(ctx, refillTimeout)
+	defer cancel()
+	for i := range pieces {
+		body, err := s.Get(ctx, pieceName(i), 0, 1)
+		if err == nil {
+			err = body.Close()
+		} else if errors.Is(err, ErrNotFound) {
+			content := make([]byte, pieceBytes)
+			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(content) // It does not fail, and a name must have one content.
+			err = s.put(ctx, pieceName(i), bytes.NewReader(content), pieceBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := s.Delete(ctx, spentMarker)
+	if err == nil {
+		r.pieces.Store(pieces)
+	}
+	return err
+}
