@@ -12,8 +12,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
-	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -142,55 +140,34 @@ func (s *salvage) salvagePages(file *wire.SealedFile) error {
 			return err
 		}
 		e := index.Decode(row.Value)
-		end := e.End() - s.base
-		if end > s.size-s.base {
+		if e.End() > s.size {
 			break
 		}
-		if end-s.at > pack.SpanBytes {
-			err = s.copyIfSound(end)
-		} else {
-			err = s.salvagePage(file, end, e.Place(s.crawl))
-		}
-		if err != nil {
+		if err := s.salvagePage(file, &e); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *salvage) salvagePage(file *wire.SealedFile, end int64, record index.Place) error {
-	data := make([]byte, end-s.at)
-	object, offset, err := placeIn(s.ctx, s.store, s.index.cache, file, s.at)
+// salvagePage keeps all up to an entry's end if that is sound. Other programs put the request of the page
+// before in between, so an imported capture is kept by itself too.
+func (s *salvage) salvagePage(file *wire.SealedFile, e *index.Entry) error {
+	record, start := e.Place(s.crawl), e.Offset-s.base
+	kept, err := s.keepIfSound(file, start+e.Length, record)
+	if err == nil && !kept && e.IsImported() && s.at < start {
+		s.skipTo(start)
+		kept, err = s.keepIfSound(file, start+e.Length, record)
+	}
 	if err != nil {
 		return err
+	} else if !kept {
+		s.skipTo(start + e.Length)
 	}
-	if last, lastOffset, _ := placeIn(s.ctx, s.store, s.index.cache, file, end-1); last != object || lastOffset != offset+end-1-s.at {
-		return s.copyIfSound(end)
-	}
-	read := func() error {
-		if object == s.missing {
-			return store.ErrNotFound
-		}
-		return readMember(s.ctx, s.store, object, offset, data, soundIn(object, record))
-	}
-	if err = read(); errors.Is(err, pack.ErrDamaged) {
-		err = read() // it may have been garbled on its way
-	}
-	switch {
-	case errors.Is(err, store.ErrNotFound):
-		s.missing = object
-		fallthrough
-	case errors.Is(err, pack.ErrDamaged):
-		s.skipTo(end)
+	if e.Trailing == 0 {
 		return nil
-	case err == nil:
-		err = s.noteHole()
 	}
-	if err == nil {
-		_, err = s.out.Write(data)
-	}
-	s.at = end
-	return err
+	return s.copyIfSound(e.End() - s.base)
 }
 
 // noteHole tells whoever gets the file what has just been left out.

@@ -432,9 +432,10 @@ type CatalogEntry struct {
 	Schedule      string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	StartedUnix   int64                  `protobuf:"varint,11,opt,name=started_unix,json=startedUnix,proto3" json:"started_unix,omitempty"`
 	Files         []*CatalogFile         `protobuf:"bytes,12,rep,name=files,proto3" json:"files,omitempty"`
-	Needs         []*Need                `protobuf:"bytes,30,rep,name=needs,proto3" json:"needs,omitempty"`           // as in its head
-	Unlisted      bool                   `protobuf:"varint,13,opt,name=unlisted,proto3" json:"unlisted,omitempty"`    // its files are not here, since their list could not be read
-	Collection    string                 `protobuf:"bytes,20,opt,name=collection,proto3" json:"collection,omitempty"` // as in CrawlRecord
+	Needs         []*Need                `protobuf:"bytes,30,rep,name=needs,proto3" json:"needs,omitempty"`                                 // as in its head
+	HasImported   bool                   `protobuf:"varint,14,opt,name=has_imported,json=hasImported,proto3" json:"has_imported,omitempty"` // files has those of an import that were not indexed whole, as it has not before format 9
+	Unlisted      bool                   `protobuf:"varint,13,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                          // its files are not here, since their list could not be read
+	Collection    string                 `protobuf:"bytes,20,opt,name=collection,proto3" json:"collection,omitempty"`                       // as in CrawlRecord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *CatalogEntry) GetNeeds() []*Need {
 		return x.Needs
 	}
 	return nil
+}
+
+func (x *CatalogEntry) GetHasImported() bool {
+	if x != nil {
+		return x.HasImported
+	}
+	return false
 }
 
 func (x *CatalogEntry) GetUnlisted() bool {
@@ -684,7 +692,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\tR\x04last\x12\x14\n" +
 	"\x05child\x18\a \x01(\tR\x05child\x12\x14\n" +
 	"\x05count\x18\b \x01(\x03R\x05count\x12\x14\n" +
-	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\xbd\x03\n" +
+	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\xe0\x03\n" +
 	"\fCatalogEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\tR\asegment\x12!\n" +
@@ -699,7 +707,8 @@ const file_catalog_proto_rawDesc = "" +
 	" \x01(\tR\bschedule\x12!\n" +
 	"\fstarted_unix\x18\v \x01(\x03R\vstartedUnix\x12,\n" +
 	"\x05files\x18\f \x03(\v2\x16.fairshare.CatalogFileR\x05files\x12%\n" +
-	"\x05needs\x18\x1e \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x1a\n" +
+	"\x05needs\x18\x1e \x03(\v2\x0f.fairshare.NeedR\x05needs\x12!\n" +
+	"\fhas_imported\x18\x0e \x01(\bR\vhasImported\x12\x1a\n" +
 	"\bunlisted\x18\r \x01(\bR\bunlisted\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x14 \x01(\tR\n" +

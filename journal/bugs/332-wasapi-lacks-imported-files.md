@@ -1,14 +1,16 @@
 # 332. A backup by WASAPI silently lacks imported ARC files, and all that follows a break in an imported WARC
 
-Status: open
-Still wrong: A backup by WASAPI silently lacks imported ARC files, and all that follows a break in an imported WARC.
+Status: mended
 
 **Found by** an independent check of the clients.
 
-**Showed as** follows. The guide says "To keep only the archives, use WASAPI". That backup lacks imported ARC files and all after a WARC's break, which the cluster does keep, and the list ends with `next: null` and no `damaged`.
+**Showed as** a list that ended with `next: null` and no `damaged`, although the cluster kept files that it did not name.
 
-**Cause.** `Catalog.filesOf` (catalog/files.go) lists only the sealed copy of indexed records.
+**Cause.** `Catalog.filesOf` listed only the sealed copy of the records that an import had indexed.
 
-**Fix.** None has been tried yet.
+**Fix.** It also lists, as they came, the files that have a problem or no capture, and those at which an import was cancelled. Listing every file would have doubled each backup, and each capture of whoever imports that list.
+A new leader adds them for the imports that an earlier release has retired.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** The sound part of a broken file is in a backup twice. These files match `filename=*.warc.gz` whatever their names, since the index counts that pattern without reading them.
+
+**Test.** `TestWASAPIHasAllThatWasImportedUnderItsPresentName` in `internal/faulttest`. The upgrade was tried once, from 059d430, and has no standing test.

@@ -1,14 +1,15 @@
 # 911. Lookups differ from pywb's
 
-Status: open
-Still wrong: Lookups and keys differ from pywb's.
+Status: mended
 
-**Found by** an independent check of the clients.
+**Found by** independent checks of the clients and of the standards.
 
-**Showed as** follows. Lookups and keys differ from pywb's.
+**Showed as** `news?*` matching `newsletter`, no files under a crawl's new name for two seconds, and other keys than `cdxj-indexer`'s for some POSTs.
 
-**Cause.** The docstring of each of its scripts names the code.
+**Cause.** A key drops a final question mark. The list of files did not allow for labels that the catalog lacks. Fractions kept their text, and types were compared whole.
 
-**Fix.** None has been tried yet.
+**Fix.** The mark is put back, relabelled crawls are read from their records, fractions are written as in Python, and types go by their start.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** Such POSTs in earlier archives keep their old keys, by which public links no longer find them.
+
+**Test.** `TestAPrefixKeepsItsFinalQuestionMark` in `internal/archive/cdx`, `TestAQueryIsWrittenAsInPython` in `internal/crawl/post`, and `TestWASAPIHasAllThatWasImportedUnderItsPresentName` in `internal/faulttest`.

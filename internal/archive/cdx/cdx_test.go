@@ -115,3 +115,12 @@ func FuzzQuery(f *testing.F) {
 		}
 	})
 }
+
+func TestAPrefixKeepsItsFinalQuestionMark(t *testing.T) {
+	for prefix, want := range map[string]string{"a.test/news?*": "test,a)/news?", "a.test/?*": "test,a)/?", "a.test/news?p*": "test,a)/news?p"} {
+		q, err := Params{URL: prefix}.Query()
+		if from, _ := q.Keys(); err != nil || from[1:] != want {
+			t.Errorf("%s begins at %q: %v", prefix, from, err)
+		}
+	}
+}

@@ -159,6 +159,8 @@ func (q Query) Keys() (from, until string) {
 		return host + ")", host + "-" // That takes in those which go on with a comma.
 	case strings.HasSuffix(q.URL, "/") && !strings.HasSuffix(key, "/"):
 		key += "/"
+	case strings.HasSuffix(q.URL, "?") && !strings.Contains(key, "?"):
+		key += "?"
 	}
 	return key, key + "\x7f"
 }

@@ -90,7 +90,7 @@ func (r *Reader) open(ctx context.Context, try int, damaged string) ([]indexPart
 		return nil, err
 	}
 	defer r.opening.Release(1)
-	if try == 0 && time.Since(r.opened) < r.maxAge {
+	if try == 0 && !r.opened.IsZero() && time.Since(r.opened) < r.maxAge {
 		return r.parts, nil
 	}
 	for asked := time.Now(); ; asked = time.Now() {

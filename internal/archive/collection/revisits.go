@@ -1,35 +1,159 @@
 package collection
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxCompared bounds the earlier records, and the later, that are read to find the version that was "not modified".
+	maxCompared = 4
+	// comparedPieceBytes of each are read at once.
+	comparedPieceBytes = 512 << 10
 )
 
 // OriginalOf returns the capture that has the payload of an imported revisit, among those that a filter keeps.
 // It may be one of an import that has left, which no other lookup finds.
 func (r *Reader) OriginalOf(ctx context.Context, revisit *Capture, filter Filter) (_ Capture, found bool, _ error) {
+	if listed, found, err := r.originalIn(ctx, index.ByURL, revisit, filter); found || err != nil {
+		return listed, found, err
+	}
+	return r.originalIn(ctx, originals, revisit, filter)
+}
+
+// originalIn searches the rows of one kind.
+func (r *Reader) originalIn(ctx context.Context, kind string, revisit *Capture, filter Filter) (_ Capture, found bool, _ error) {
 	url, at, dated := revisit.Referent()
 	wanted := index.UsualDigest(revisit.Digest)
-	isOriginal := func(c *Capture) bool {
+	isOriginal := filter.and(func(c *Capture) bool {
 		switch {
-		case c.Kind == index.KindRevisit:
-			return false
 		case index.UsualDigest(c.Digest) == wanted:
 			return true
 		case len(c.Digest) == len(revisit.Digest): // Otherwise one lacks it, or has it by another algorithm or in another base.
 			return false
-		case dated:
-			return c.Time.Unix() == at.Unix() && c.Status == revisit.Status
 		}
-		return revisit.Digest == "" && c.URL == url && c.Status == revisit.Status && !c.Time.After(at) // The server said that it was not modified.
+		return dated && c.Time.Unix() == at.Unix() && c.Status == revisit.Status
+	})
+	if revisit.Method != "" && url == revisit.URL { // The same request is the likeliest.
+		if c, found, err := r.nearest(ctx, spanOf(revisit.ReplayURL()).in(kind), revisit.ReplayURL(), at, isOriginal); found || err != nil {
+			return c, found, err
+		}
 	}
-	fits := func(c *Capture) (bool, error) {
-		keep, err := filter.keeps(c)
-		return keep && isOriginal(c), err
+	if c, found, err := r.nearest(ctx, spanOf(url).in(kind), url, at, isOriginal); found || err != nil {
+		return c, found, err
+	} else if revisit.Digest == "" {
+		return r.unmodified(ctx, kind, revisit, filter)
 	}
-	if listed, found, err := r.Nearest(ctx, url, at, fits); found || err != nil {
-		return listed, found, err
+	return r.amongPosts(ctx, kind, url, isOriginal)
+}
+
+// and keeps only such captures as have a payload, and fit.
+func (f Filter) and(fits func(*Capture) bool) Filter {
+	return func(c *Capture) (bool, error) {
+		keep, err := f.keeps(c)
+		return keep && c.Kind != index.KindRevisit && fits(c), err
 	}
-	return r.nearest(ctx, spanOf(url).in(originals), url, at, fits)
+}
+
+// amongPosts searches the answers to all requests for a URL that have a method in their keys, which no revisit can name.
+// The parameters of a key are sorted, so none of those keys begins with one that comes after the method.
+func (r *Reader) amongPosts(ctx context.Context, kind, url string, filter Filter) (found Capture, _ bool, err error) {
+	path, _, _ := strings.Cut(index.URLPrefix(index.WithMethod(url, "POST")), "?")
+	keys := span{from: path + "?", until: path + "?__wb_method=~"}.in(kind)
+	err = r.read(ctx, func(parts []indexPart) (err error) {
+		found, err = r.first(ctx, parts, keys, isEarlier, filter.and(func(c *Capture) bool { return c.URL == url && c.Method != "" }))
+		return err
+	})
+	return found, err == nil && found.Crawl != "", err
+}
+
+// unmodified returns the version that a server has called "not modified": the latest before it, unless their
+// validators differ. Any other must have the same validators.
+func (r *Reader) unmodified(ctx context.Context, kind string, revisit *Capture, filter Filter) (Capture, bool, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	records := r.index.Records(ctx, r.archives)
+	validatorsOf := func(c *Capture) (warc.Validators, error) {
+		return warc.ValidatorsOf(records.Reader(c.Place(c.Crawl), comparedPieceBytes))
+	}
+	wanted, err := validatorsOf(revisit)
+	if err != nil {
+		return Capture{}, false, err
+	}
+	url, at, dated := revisit.Referent()
+	request := url
+	if url == revisit.URL {
+		request = revisit.ReplayURL()
+	}
+	keys, isVersion := spanOf(request).in(kind), filter.and(func(c *Capture) bool { return c.URL == url && c.Status == revisit.Status })
+	middle := keys.from + at.Add(time.Second).UTC().Format(index.TimeLayout)
+	for _, half := range []span{{keys.from, middle, true}, {middle, keys.until, false}} {
+		versions, err := r.some(ctx, half, maxCompared, isVersion)
+		for i := 0; err == nil && i < len(versions); i++ {
+			var has warc.Validators
+			has, err = validatorsOf(&versions[i])
+			if same, known := has.Match(wanted); err == nil && (same || !known && !dated && half.backward && i == 0) {
+				return versions[i], true, nil
+			}
+		}
+		if err != nil {
+			return Capture{}, false, err
+		}
+	}
+	return Capture{}, false, nil
+}
+
+// some returns the captures that a filter keeps under the first keys of a span, at most so many.
+func (r *Reader) some(ctx context.Context, s span, most int, filter Filter) (found []Capture, _ error) {
+	err := r.read(ctx, func(parts []indexPart) error {
+		found = nil
+		for rest := s; len(found) < most; {
+			c, err := r.first(ctx, parts, rest, isEarlier, filter)
+			if err != nil || c.Crawl == "" {
+				return err
+			}
+			found, rest = append(found, c), rest.after(c.Key)
+		}
+		return nil
+	})
+	return found, err
+}
+
+func isEarlier(a, b *Capture) bool {
+	return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Crawl, b.Crawl), cmp.Compare(a.Offset, b.Offset)) < 0
+}
+
+// Pin has the Reader keep to the collection as it is now, unless its parts fail. It returns a name for that state, and must come first.
+func (r *Reader) Pin(ctx context.Context) (version string, _ error) {
+	source := r.source
+	manifest, err := source(ctx, "")
+	if err != nil {
+		return "", err
+	}
+	first := manifest
+	r.maxAge, r.source = math.MaxInt64, func(ctx context.Context, damaged string) (m *wire.CollectionManifest, _ error) {
+		if m, first = first, nil; m != nil { // Only whoever has r.opening asks.
+			return m, nil
+		}
+		return source(ctx, damaged)
+	}
+	var parts []string
+	for _, table := range manifest.Tables {
+		parts = append(parts, fmt.Sprintf("%s %x", table.Name, table.Struck))
+	}
+	for _, m := range manifest.Memberships {
+		parts = append(parts, fmt.Sprint(m.Now.GetCrawl(), " ", m.Indexed.GetCrawl(), " ", m.Serial))
+	}
+	slices.Sort(parts)
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, parts))), nil
 }

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/lru"
@@ -57,6 +58,8 @@ type Crawl struct {
 	Originals func(crawl string) archive.Source
 	// Earlier are the crawls that it retries, oldest first, if those three are to have their records too: see parts.go.
 	Earlier []Crawl
+	// Collection is nil but for an import, whose revisits have their originals there: see imported.go. It returns nil if it is in none.
+	Collection func(context.Context) (*collection.Reader, error)
 	// Text is needed for FormatText. Unless it is nil, the pages of a WACZ have their text too.
 	Text *Text
 }
@@ -133,6 +136,10 @@ type job struct {
 	view  *archive.View // of its own records, which are the last part
 	parts []crawlPart
 	apart bool // Each part is a file of its own, whose digests are known without reading it.
+
+	// These are nil but for an import whose output needs its originals.
+	collection *collection.Reader
+	resolved   *resolved
 }
 
 func (e *Exporter) newJob(ctx context.Context, c Crawl, version int64, giveUp <-chan time.Time) (job, error) {
@@ -171,6 +178,18 @@ type build struct {
 
 	users   int
 	abandon *time.Timer // runs while it has no users
+}
+
+// await fails with *Pending if giveUp delivers first.
+func (b *build) await(ctx context.Context, giveUp <-chan time.Time, version int64) error {
+	select {
+	case <-b.done:
+		return b.err
+	case <-giveUp:
+		return &Pending{Version: version, ReadBytes: version}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // build returns the layout under a key, or the work on it, which it begins if nobody has. That goes on until a while after release.

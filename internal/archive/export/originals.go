@@ -33,6 +33,8 @@ func (j job) rows(from string) index.Rows {
 	rows := j.mergedRows(from)
 	if j.crawl.Originals == nil || from[:1] != index.ByURL {
 		return rows
+	} else if j.resolved != nil {
+		return index.Merge(rows, j.resolved.indexRows(from))
 	}
 	byValue := func(a, b index.Row) int { return strings.Compare(a.Value, b.Value) }
 	return func(yield func([]index.Row, error) bool) {
@@ -71,7 +73,11 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 		c := chunk{key: key}
 		skip, rowKey := splitKey(key)
 		var passed int64 // of the originals under rowKey
-		for row, err := range index.Each(j.rows(cmp.Or(rowKey, index.ByURL))) {
+		rows := j.rows
+		if j.resolved != nil {
+			rows = func(from string) index.Rows { return index.From(j.resolved.borrowed, from) }
+		}
+		for row, err := range index.Each(rows(cmp.Or(rowKey, index.ByURL))) {
 			if err != nil {
 				yield(chunk{}, errors.Join(err, reads.Wait()))
 				return

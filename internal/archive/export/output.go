@@ -45,12 +45,19 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 		return nil, archive.ErrNoVersion
 	}
 	j, err := e.newJob(ctx, c, version, giveUp)
+	if err == nil {
+		err = j.resolve(giveUp)
+	}
 	if err != nil {
 		return nil, err
 	}
+	c = j.crawl
 	j.apart = format == FormatWACZ && c.Originals == nil
 	o := &Output{Version: version, job: j, format: format, stop: func() {}, release: func() {}}
 	urls, sum := c.URLs, crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried, c.Text != nil))
+	if j.resolved != nil {
+		sum += j.resolved.digest
+	}
 	for _, earlier := range c.Earlier {
 		urls, sum = urls+earlier.URLs, crc32.Update(sum, crc32.IEEETable, fmt.Append(nil, earlier.ID, earlier.Version))
 	}
@@ -119,18 +126,14 @@ func (o *Output) LayOut(giveUp <-chan time.Time) error {
 	if err := o.beginLayout(); err != nil {
 		return err
 	}
-	select {
-	case <-o.layout.done:
-	case <-giveUp:
-		return &Pending{Version: o.Version, ReadBytes: o.Version}
-	case <-o.job.ctx.Done():
-		return o.job.ctx.Err()
+	if err := o.layout.await(o.job.ctx, giveUp, o.Version); err != nil {
+		return err
 	}
 	o.Size = 0
 	for _, p := range o.layout.pieces {
 		o.Size += p.size
 	}
-	return o.layout.err
+	return nil
 }
 
 // Stream writes all of an output that Large has found so, and begins at once.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -34,7 +35,8 @@ const (
 // A Text says how the text of pages is found.
 type Text struct {
 	Of        func(response io.Reader) string
-	Originals func(crawl string) archive.Source // of revisits
+	Title     func(url string, response io.Reader) string // for an imported revisit
+	Originals func(crawl string) archive.Source           // of revisits
 }
 
 // measurePages keeps the list that a replay tool loads at once to a size that it can load.
@@ -99,7 +101,9 @@ func (j job) sourceOf(id string) archive.Source {
 
 // weighPage gives a chunk as many pages as are read at once, or fewer if they are large.
 func (j job) weighPage(row index.Row) int {
-	if e := index.Decode(row.Value); e.IsPage() {
+	if e := index.Decode(row.Value); e.IsPage() && e.Kind == index.KindRevisit { // Its original may have any size.
+		return maxPageRecord / recordsPerChunk
+	} else if e.IsPage() {
 		return max(j.sizes.chunkBytes/originalsAtOnce, int(min(max(e.Length, e.Payload("").Length), maxPageRecord))/recordsPerChunk)
 	}
 	return 0
@@ -124,7 +128,11 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 		if !e.IsPage() || e.MIME != "" && !e.IsHTML() && !strings.HasPrefix(strings.ToLower(e.MIME), "text/") {
 			continue
 		}
-		for n, place := range slices.Compact([]index.Place{e.Place(id), e.Payload(id)}) {
+		places, err := j.placesOf(id, e)
+		if err != nil {
+			return errors.Join(err, reads.Wait())
+		}
+		for n, place := range places {
 			records[i][n] = make([]byte, min(place.Length, maxPageRecord))
 			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
 		}
@@ -136,6 +144,11 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 		e := index.Decode(row.Value)
 		if !e.IsPage() {
 			continue
+		}
+		if original := records[i][0]; original != nil && e.Kind == index.KindRevisit {
+			if err := j.compute(func() { e.Title = j.titleOf(e.URL, original) }); err != nil {
+				return err
+			}
 		}
 		c.data = append(openPage(c.data, &e, true), `, "text": "`...)
 		for text := ""; text != "" || records[i][0] != nil; {
@@ -152,6 +165,26 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 		c.data = closePage(append(c.data, '"'), &e)
 	}
 	return nil
+}
+
+// placesOf returns the record that has a page's head, and that with its body if that is another.
+func (j job) placesOf(crawl string, e index.Entry) ([]index.Place, error) {
+	if e.Kind != index.KindRevisit {
+		return slices.Compact([]index.Place{e.Place(crawl), e.Payload(crawl)}), nil
+	}
+	original, found, err := j.originalOfImported(e)
+	if !found {
+		return nil, err
+	}
+	return []index.Place{original.Payload(original.Crawl)}, nil
+}
+
+func (j job) titleOf(url string, record []byte) string {
+	response, err := warc.Block(bytes.NewReader(record))
+	if err != nil { // as in textOf
+		return ""
+	}
+	return j.crawl.Text.Title(url, response)
 }
 
 func (j job) textOf(record, original []byte) string {

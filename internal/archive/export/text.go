@@ -117,6 +117,8 @@ type piece struct {
 	size   int64
 	memory int64 // that it holds
 	from   func(j job, offset int64) iter.Seq2[[]byte, error]
+
+	resolved *resolved // in place of bytes, from findOriginals
 }
 
 func memoryOf(pieces []piece) (bytes int64) {
@@ -127,7 +129,7 @@ func memoryOf(pieces []piece) (bytes int64) {
 }
 
 func bytesPiece(data []byte) piece {
-	return piece{int64(len(data)), int64(cap(data)), func(_ job, offset int64) iter.Seq2[[]byte, error] {
+	return piece{size: int64(len(data)), memory: int64(cap(data)), from: func(_ job, offset int64) iter.Seq2[[]byte, error] {
 		return func(yield func([]byte, error) bool) { yield(data[offset:], nil) }
 	}}
 }

@@ -89,6 +89,7 @@ const DetailLive = "live"
 const (
 	KindList      = "list"      // a feed or a sitemap, by its text
 	KindAlias     = "alias"     // a redirect of our own, from another name of a saved page
+	KindFrame     = "frame"     // a page of one of the crawl's sites, first met in a frame of another
 	KindChallenge = "challenge" // a bot filter's test
 	KindNotice    = "notice"    // a success whose title says that the page is missing, closed or only for members
 )
@@ -119,7 +120,7 @@ func (e *Entry) Way() crawl.Entry {
 	}
 }
 
-// IsPage reports whether a reader would open it: it was served, and is a seed, or HTML that is linked or is a frame of its own site.
+// IsPage reports whether a reader would open it: it was served, and is a seed, or HTML that is linked or is a frame of its own site or of the crawl's.
 // A record keeps the first way to its URL, so it does not say whether such a frame was linked later.
 func (e *Entry) IsPage() bool {
 	way := crawl.Entry{Path: e.Hops}
@@ -128,7 +129,7 @@ func (e *Entry) IsPage() bool {
 
 // isOwnFrame is false of the page that a site serves in place of a missing picture or script.
 func (e *Entry) isOwnFrame() bool {
-	return !crawl.IsNamedLikeAFile(e.URL) && crawl.RegisteredDomain(weburl.Host(e.URL)) == crawl.RegisteredDomain(weburl.Host(e.Via))
+	return !crawl.IsNamedLikeAFile(e.URL) && (e.Kind == KindFrame || crawl.RegisteredDomain(weburl.Host(e.URL)) == crawl.RegisteredDomain(weburl.Host(e.Via)))
 }
 
 // NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or refused in a way that may pass.

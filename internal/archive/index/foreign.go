@@ -80,7 +80,7 @@ func (e *Entry) Referent() (url string, at time.Time, dated bool) {
 	if err != nil {
 		at = e.Time
 	}
-	return cmp.Or(url, e.ReplayURL()), at, err == nil
+	return cmp.Or(url, e.URL), at, err == nil
 }
 
 // A Foreign reads one record after another. It believes no field of our own. The zero value is ready to use.

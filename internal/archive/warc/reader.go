@@ -115,6 +115,26 @@ func unpacks(data []byte, own bool) bool {
 	return true
 }
 
+// UnpacksFrom is IsSound, or Unpacks, for records of any size. Unless fits is nil, there must be one, and it must accept the start of each.
+func UnpacksFrom(records io.Reader, own bool, fits func(*bufio.Reader) bool) bool {
+	var member gzip.Reader
+	for rest, n := bufio.NewReaderSize(records, 64<<10), 0; ; n++ {
+		header, err := rest.Peek(len(ownHeader))
+		if len(header) == 0 {
+			return err == io.EOF && (n > 0 || fits == nil)
+		} else if own && string(header) != ownHeader && string(header) != libraryHeader || member.Reset(rest) != nil {
+			return false
+		}
+		member.Multistream(false)
+		text := bufio.NewReader(&member)
+		if fits != nil && !fits(text) {
+			return false
+		} else if _, err := io.Copy(io.Discard, struct{ io.Reader }{text}); err != nil {
+			return false
+		}
+	}
+}
+
 // IsInfo reports whether data is exactly what Info would return for the text in it.
 func IsInfo(data []byte) bool {
 	const before, after = len(ownHeader) + 5, 8

@@ -49,7 +49,7 @@ const (
 	FieldTitle      = "Fairshare-Title"       // on a response: the title of its page
 	FieldRobots     = "Fairshare-Robots"      // "true" on a response that was fetched as a robots.txt, not as a page
 	FieldLive       = "Fairshare-Live"        // "true" on a response that is a sample of a stream without an end
-	FieldKind       = "Fairshare-Kind"        // on a response or revisit: "list" for a feed or a sitemap, or "alias"
+	FieldKind       = "Fairshare-Kind"        // on a response or revisit: an index.Entry's Kind
 	FieldFailure    = "Fairshare-Failure"     // on a metadata record: why the URL was given up
 	FieldOriginal   = "Fairshare-Original"    // on a revisit: where its original lies, as index.Place writes it
 	FieldStatusLine = "Fairshare-Status-Line" // on a response or revisit: the line that MendStatusLine replaced, quoted

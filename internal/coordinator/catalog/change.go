@@ -65,7 +65,7 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 			Tenant: found.Record.Tenant, Charged: rules.ChargedBytes(found.Head), Parent: found.Spec.Base(),
 			Tags: tagsOf(found), Schedule: found.Record.Schedule, StartedUnix: found.Record.Started / int64(time.Second),
 		}
-		ids[i], entries[i] = found.ID, e
+		ids[i], entries[i], e.HasImported = found.ID, e, found.Spec.IsImport()
 		if e.Files, err = c.filesOf(ctx, found, ""); pack.IsDamage(err) {
 			e.Unlisted, err = true, nil
 		}

@@ -49,6 +49,7 @@ type Editor struct {
 	Replica func(context.Context) (store.Store, error)
 
 	mending   mending
+	imports   importsPass
 	probation ledger.Probation // of the lists of garbage
 	cleaned   map[string]bool  // the lists of garbage that this term has deleted
 	oldAfter  string           // the last old record that this pass has seen

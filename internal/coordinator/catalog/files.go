@@ -82,11 +82,13 @@ type listing struct {
 
 	loose []File          // that were not found in the index
 	seen  map[string]bool // their crawls, and whether those had ended
+
+	labels map[string]*wire.Label // that the index lacks, from before any record was read
 }
 
 // Files returns a page of the files that match.
 func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
-	l := &listing{Catalog: c, FileQuery: query, judge: query.judge(), seen: map[string]bool{}}
+	l := &listing{Catalog: c, FileQuery: query, judge: query.judge(), seen: map[string]bool{}, labels: c.Ledger.Labels(query.Tenant)}
 	from, before := query.Sealed.seconds()
 	l.keys = tree.Range{From: fileKey(from, ""), Before: fileKey(before, "")}
 	if after := query.After; after != nil {
@@ -107,7 +109,7 @@ func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
 	}
 	err := c.withIndex(ctx, func(index, *wire.Catalog) error {
 		root, hidden := c.Ledger.UnappliedDeletions()
-		return l.fill(ctx, c.indexOf(root), hidden)
+		return l.fill(ctx, c.indexOf(root), append(hidden, l.relabelled()...))
 	})
 	return l.FilePage, err
 }
@@ -172,7 +174,8 @@ func (c Catalog) filesOf(ctx context.Context, found ledger.Crawl, from string) (
 		}
 		files = append(files, parts...)
 	}
-	return files, nil
+	unindexed, err := c.unindexedFiles(ctx, found)
+	return append(files, unindexed...), err
 }
 
 // AwaitsSealing reports whether a crawl has ended, and will have more files than it shows.
@@ -241,6 +244,7 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 		ids = append(ids, unlisted...)
 		return err
 	})
+	ids = append(ids, l.relabelled()...)
 	for some := range slices.Chunk(ids, oldAtOnce) {
 		found, errs := make([]ledger.Crawl, len(some)), make([]error, len(some))
 		_ = tree.Each(len(some), func(i int) error { // see errs
@@ -251,7 +255,7 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 			if l.Ledger.IsGone(some[i]) {
 				continue
 			} else if err = l.noteUnread(some[i], errs[i]); errs[i] == nil {
-				err = l.gather(ctx, found[i])
+				err = l.gather(ctx, l.Ledger.Labelled(found[i], l.labels[some[i]]))
 			}
 		}
 		if err != nil {
@@ -260,6 +264,9 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 	}
 	return err
 }
+
+// relabelled returns the retired crawls that the index has under an earlier name.
+func (l *listing) relabelled() []string { return slices.Collect(maps.Keys(l.labels)) }
 
 // idsUnder returns the ids in which the keys with a prefix end.
 func (x index) idsUnder(ctx context.Context, prefix string) (ids []string, _ error) {

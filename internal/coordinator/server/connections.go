@@ -86,7 +86,9 @@ func serve(ctx context.Context, listener *apiListener, handshakesPerSecond int, 
 			}
 			// In HTTP/1.0 a plain close ends a body, so until that is whole, any close is a reset, even by a crash.
 			_ = tcp.SetLinger(0) // It fails only if the client has gone.
+			c.unfinished.Store(true)
 			handler.ServeHTTP(w, r)
+			c.unfinished.Store(false)
 			_ = tcp.SetLinger(-1)
 		}),
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
@@ -133,6 +135,8 @@ type conn struct {
 	answering atomic.Bool // the call has reached the handler, so what is written may be anything, such as an archive
 	vouched   atomic.Bool // the call has shown a valid token or link
 	lines     atomic.Int64
+
+	unfinished atomic.Bool // an answer in HTTP/1.0
 }
 
 type connKey struct{}
@@ -179,6 +183,14 @@ func (c *conn) Write(p []byte) (int, error) {
 	problem, _ := json.Marshal(newProblem(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request's URL and header fields may have %d bytes", maxHeadBytes)))
 	_, err := fmt.Fprintf(c.Conn, "%sContent-Type: %s\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s", status, problemType, len(problem), problem)
 	return len(p), err
+}
+
+// Close sends no goodbye of TLS after a part of an answer, since that would end its body as if it were whole.
+func (c *conn) Close() error {
+	if c.unfinished.Load() {
+		return c.socket.Close()
+	}
+	return c.Conn.Close()
 }
 
 // CloseWrite is how net/http lets a client that is still sending read its refusal.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -53,14 +54,30 @@ func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, o
 		return export.Crawl{}, err
 	}
 	out := s.exportableOf(c, s.Manifests(caller, id))
+	if c.Spec.IsImport() {
+		out.Collection = s.collectionOf(c)
+	}
 	if !originals {
 		return out, nil
 	}
 	out.Earlier, err = s.retriedBy(ctx, c)
-	if out.Deduplicated || slices.ContainsFunc(out.Earlier, func(c export.Crawl) bool { return c.Deduplicated }) {
+	if out.Deduplicated || c.Spec.IsImport() || slices.ContainsFunc(out.Earlier, func(c export.Crawl) bool { return c.Deduplicated }) {
 		out.Originals = s.originalsOf(out.Tenant)
 	}
 	return out, err
+}
+
+// collectionOf opens the collection of an import, if it has one.
+func (s *Server) collectionOf(c ledger.Crawl) func(context.Context) (*collection.Reader, error) {
+	return func(ctx context.Context) (*collection.Reader, error) {
+		found, err := s.cfg.Ledger.Collection(ctx, c.Record.Tenant, c.Spec.Collection)
+		if errors.Is(err, ledger.ErrNoCollection) || err == nil && found.Record.Id != c.Record.Collection {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		return s.Captures(found), nil
+	}
 }
 
 // originalsOf locates a tenant's crawls that are older than what has just been read from the ledger. There may be thousands of them.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/imported"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -103,9 +104,7 @@ func (s *Server) downloadImportFile(ctx context.Context, caller Caller, in *impo
 	if err != nil {
 		return nil, err
 	}
-	// It is read like a sealed file that is all extents, and so within the memory that downloads share.
-	sealed := &wire.SealedFile{Object: file.Pieces.Object, Length: file.Size, Layout: &wire.Layout{Spans: file.Pieces}}
-	content, err := archive.OpenFile(ctx, s.cfg.Store, sealed, s.damageReporter(in.ID))
+	content, err := archive.OpenFile(ctx, s.cfg.Store, asSealed(file), s.damageReporter(in.ID))
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +113,21 @@ func (s *Server) downloadImportFile(ctx context.Context, caller Caller, in *impo
 		attach(w, opaqueType, plainFilename(file.Name))
 		s.serve(w, r, content, file.Size, hex.EncodeToString(file.Sha256))
 	}), nil
+}
+
+// asSealed has a file read like a sealed one that is all extents, and so within the memory that downloads share.
+func asSealed(file *wire.ImportFile) *wire.SealedFile {
+	return &wire.SealedFile{Object: file.Pieces.Object, Length: file.Size, Layout: &wire.Layout{Spans: file.Pieces}}
+}
+
+// openImported opens a file by its number and its name in WASAPI.
+func (s *Server) openImported(ctx context.Context, caller Caller, in ImportFilePath, name string) (*wire.SealedFile, *archive.Reader, error) {
+	_, file, err := s.storedFile(ctx, caller, in)
+	if err != nil || catalog.ImportedName(in.ID, file) != name {
+		return nil, nil, cmp.Or(err, fmt.Errorf("file %w", ledger.ErrNotFound))
+	}
+	content, err := archive.OpenFile(ctx, s.cfg.Store, asSealed(file), s.damageReporter(in.ID))
+	return asSealed(file), content, err
 }
 
 // plainFilename keeps of a user's name what any file system and any shell take for plain text.

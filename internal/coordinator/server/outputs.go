@@ -140,7 +140,7 @@ func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in
 	}
 	c.Retried = in.Retried
 	if o.format == export.FormatText || o.format == export.FormatWACZ && in.Text {
-		c.Text = &export.Text{Of: pagetext.Of, Originals: s.originalsOf(c.Tenant)}
+		c.Text = &export.Text{Of: pagetext.Of, Title: pagetext.Title, Originals: s.originalsOf(c.Tenant)}
 	}
 	out, err := s.openOutput(ctx, c, o.format, in)
 	// Whoever wants all of a large output gets it at once, without being told its length.

@@ -86,7 +86,7 @@ func Status(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, ledger.ErrNotFound), errors.Is(err, archive.ErrNoVersion):
 		return http.StatusNotFound
-	case errors.Is(err, ledger.ErrConflict):
+	case errors.Is(err, ledger.ErrConflict), errors.Is(err, export.ErrTooManyOriginals):
 		return http.StatusConflict
 	case errors.Is(err, ledger.ErrRefused), errors.Is(err, export.ErrBusy):
 		return http.StatusTooManyRequests

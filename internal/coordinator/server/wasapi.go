@@ -48,7 +48,7 @@ func (s *Server) addWASAPIRoutes() {
 
 type webdataInput struct {
 	Filename    string   `query:"filename" maxLength:"255" doc:"A name, a part of one, or a pattern such as *.warc.gz."`
-	Filetype    string   `query:"filetype" doc:"All files are of the type warc."`
+	Filetype    string   `query:"filetype" doc:"All files are of the type warc, also imported ones in other formats."`
 	Collections []string `query:"collection,explode" maxItems:"100" doc:"Names of crawls."`
 	Crawl       string   `query:"crawl"`
 	TimeAfter   string   `query:"crawl-time-after"`
@@ -215,6 +215,9 @@ func (s *Server) downloadWebdata(ctx context.Context, caller Caller, in *webdata
 }
 
 func (s *Server) openFile(ctx context.Context, caller Caller, id, filename string) (*wire.SealedFile, *archive.Reader, error) {
+	if number, ok := catalog.ImportedNumber(id, filename); ok {
+		return s.openImported(ctx, caller, ImportFilePath{CrawlPath{ID: id}, number}, filename)
+	}
 	c, err := s.owned(ctx, caller, id)
 	if err != nil {
 		return nil, nil, err

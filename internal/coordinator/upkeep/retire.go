@@ -96,7 +96,7 @@ func (r *retirer) changeCatalog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	errs := []error{r.editor.Tidy(ctx), r.editor.ApplyDeletions(ctx), r.editor.ApplyLabels(ctx)}
-	for _, step := range []func(context.Context) (bool, error){r.editor.MoveOld, r.encryptCatalog} {
+	for _, step := range []func(context.Context) (bool, error){r.editor.MoveOld, r.editor.ListImported, r.encryptCatalog} {
 		for began, more := time.Now(), true; more && time.Since(began) < longWork; {
 			var err error
 			more, err = step(ctx)

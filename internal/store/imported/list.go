@@ -90,3 +90,9 @@ func EachStored(ctx context.Context, s store.Store, state *wire.Import, see func
 	}
 	return err
 }
+
+// ReadPart returns the root of a list, or a page, as it is stored. That is out of date about the files that were open.
+func ReadPart(ctx context.Context, s store.Store, ref *wire.Ref) (*wire.ImportList, error) {
+	part := new(wire.ImportList)
+	return part, read(ctx, s, ref, part)
+}

@@ -159,6 +159,8 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	found.Charset = summary.Charset
 	if summary.IsList {
 		found.Entry.Kind = index.KindList
+	} else if isFramedPage(from, doc, scope) {
+		found.Entry.Kind = index.KindFrame
 	}
 	if target == "" && scope.JudgesContent() {
 		s.sketch(x, doc, from, &found)
@@ -341,4 +343,12 @@ func Failure(w io.Writer, p Provenance, why crawl.Skip, detail string, at time.T
 	entry, err := r.failure(w, p, why, detail, at)
 	recorders.Put(r)
 	return entry, err
+}
+
+// isFramedPage reports whether an embed of another site is a page to which the crawl's own links may lead later. Its record is then the only one.
+func isFramedPage(from crawl.Entry, doc links.Document, scope *crawl.Scope) bool {
+	if !from.IsEmbed() || !strings.Contains(strings.ToLower(doc.ContentType), "html") {
+		return false
+	}
+	return crawl.RegisteredDomain(weburl.Host(from.URL)) != crawl.RegisteredDomain(weburl.Host(from.Via)) && scope.Covers(from.URL)
 }

@@ -2,6 +2,7 @@ package pagetext
 
 import (
 	"bytes"
+	"io"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -23,4 +24,10 @@ func (t *Titles) Of(url string, response []byte) string {
 		content = content[:bytes.LastIndexByte(content, '>')+1]
 	}
 	return strings.Clone(t.finder.Find(links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: content}, func([]byte, crawl.Hop) {}).Title)
+}
+
+// Title is Titles.Of for one whole response.
+func Title(url string, response io.Reader) string {
+	start, _ := io.ReadAll(io.LimitReader(response, titleBytes))
+	return new(Titles).Of(url, start)
 }

@@ -1,0 +1,126 @@
+package export
+
+// An import's revisits have their originals anywhere in its collection, and under any URL. So an
+// output that needs those first looks all of them up, and its tag changes only if what it finds does.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// maxBorrowedBytes of rows are about 80,000 originals.
+const maxBorrowedBytes = layoutCacheBytes * 3 / 4
+
+// ErrTooManyOriginals refuses an output.
+var ErrTooManyOriginals = errors.New("the import has too many originals in other crawls; download those crawls too, each without originals")
+
+// resolved is what the collection has for an import's revisits.
+type resolved struct {
+	digest uint32
+	// borrowed has a row for each original in another crawl, if the output is to have those. The entry
+	// has its offset in the output, and its Original says where it is read.
+	borrowed []index.Row
+}
+
+// resolve gives the job its collection and what that has, if the output needs them.
+func (j *job) resolve(giveUp <-chan time.Time) error {
+	if j.crawl.Collection == nil || j.crawl.Originals == nil && j.crawl.Text == nil {
+		return nil
+	}
+	reader, err := j.crawl.Collection(j.ctx)
+	if j.resolved = new(resolved); reader != nil {
+		j.collection = reader
+		err = j.awaitResolved(giveUp)
+	}
+	if len(j.resolved.borrowed) == 0 {
+		j.crawl.Originals = nil
+	}
+	return err
+}
+
+func (j *job) awaitResolved(giveUp <-chan time.Time) error {
+	state, err := j.collection.Pin(j.ctx)
+	if err != nil {
+		return err
+	}
+	b, release, err := j.build(layoutKey{j.crawl.ID, "revisits", fmt.Sprint(j.view.Version, " ", state, j.crawl.Originals != nil)}, *j, findOriginals)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err = b.await(j.ctx, giveUp, j.view.Version); err == nil {
+		j.resolved = b.pieces[0].resolved
+	}
+	return err
+}
+
+// originalOfImported passes over what signed-in crawls have saved, since a link or a token for one crawl must not give that away.
+func (j job) originalOfImported(revisit index.Entry) (original collection.Capture, found bool, _ error) {
+	if j.collection == nil {
+		return original, false, nil
+	}
+	c := collection.Capture{Entry: revisit}
+	c.Crawl = j.crawl.ID
+	return j.collection.OriginalOf(j.ctx, &c, func(c *collection.Capture) (bool, error) { return !c.Secret, nil })
+}
+
+func findOriginals(j job) ([]piece, error) {
+	var r resolved
+	var bytes int64
+	seen := map[index.Row]bool{}
+	for row, err := range index.Each(j.view.Rows(j.ctx, index.ByURL)) {
+		if err != nil {
+			return nil, err
+		}
+		revisit := index.Decode(row.Value)
+		if revisit.Kind != index.KindRevisit {
+			continue
+		}
+		c, found, err := j.originalOfImported(revisit)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			continue
+		}
+		place, e := c.Payload(c.Crawl), c.Entry
+		r.digest += crc32.ChecksumIEEE(fmt.Append(nil, revisit.Offset, place)) // Rows with one key come in any order.
+		e.Time, e.Offset, e.Length, e.Trailing, e.Original = place.Time, 0, place.Length, 0, place.String()
+		row = index.Row{Key: e.URLKey(), Value: string(e.Append(nil))}
+		if j.crawl.Originals == nil || place.Crawl == j.crawl.ID || seen[row] {
+			continue
+		} else if bytes += index.Bytes([]index.Row{row}); bytes > maxBorrowedBytes {
+			return nil, ErrTooManyOriginals
+		}
+		seen[row], r.borrowed = true, append(r.borrowed, row)
+	}
+	slices.SortFunc(r.borrowed, func(a, b index.Row) int {
+		return cmp.Or(strings.Compare(a.Key, b.Key), strings.Compare(a.Value, b.Value))
+	})
+	offset := j.size()
+	for i, row := range r.borrowed {
+		e := index.Decode(row.Value)
+		e.Offset, offset = offset, offset+e.Length
+		r.borrowed[i].Value = string(e.Append(nil))
+	}
+	return []piece{{memory: bytes, resolved: &r}}, nil
+}
+
+// indexRows yields the borrowed rows as those of ordinary records.
+func (r *resolved) indexRows(from string) index.Rows {
+	return func(yield func([]index.Row, error) bool) {
+		for row := range index.Each(index.From(r.borrowed, from)) {
+			e := index.Decode(row.Value)
+			if e.Original = ""; !yield([]index.Row{{Key: row.Key, Value: string(e.Append(nil))}}, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package warc
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+// maxValidatedBytes of a block are searched for its validators.
+const maxValidatedBytes = 64 << 10
+
+// Validators are how a server tells the versions of a page apart. Either may be empty.
+type Validators struct{ tag, modified string }
+
+// ValidatorsOf reads those of a response or a revisit. A revisit without a block has them in its header.
+func ValidatorsOf(record io.Reader) (Validators, error) {
+	member, err := gzip.NewReader(record)
+	if err != nil {
+		return Validators{}, fmt.Errorf("read record: %w", err)
+	}
+	text := bufio.NewReader(member)
+	header, err := ReadFields(text)
+	if err != nil {
+		return Validators{}, fmt.Errorf("read record's header: %w", err)
+	}
+	head, err := ReadFields(bufio.NewReader(io.LimitReader(text, maxValidatedBytes)))
+	if err != nil && err != io.EOF {
+		return Validators{}, fmt.Errorf("read record: %w", err)
+	}
+	// Servers weaken a tag, or add to it, when they compress a page.
+	tag := strings.Trim(strings.TrimPrefix(cmp.Or(head["etag"], header["warc-etag"]), "W/"), `"`)
+	v := Validators{strings.TrimSuffix(strings.TrimSuffix(tag, "-gzip"), "-br"), cmp.Or(head["last-modified"], header["warc-last-modified"])}
+	if at, err := http.ParseTime(v.modified); err == nil {
+		v.modified = at.String()
+	}
+	return v, nil
+}
+
+// Match reports whether all that both have are the same, and whether there are any such.
+func (v Validators) Match(other Validators) (same, known bool) {
+	tags, times := v.tag != "" && other.tag != "", v.modified != "" && other.modified != ""
+	known = tags || times
+	return known && (!tags || v.tag == other.tag) && (!times || v.modified == other.modified), known
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func TestAnUnsuccessfulCrawlReplacesOnlyItsOwnBeginning(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/warc") {
+			io.WriteString(w, "one page")
+		} else {
+			_ = json.NewEncoder(w).Encode(api.Crawl{ID: "c", State: crawl.Cancelled})
+		}
+	}))
+	defer server.Close()
+	t.Setenv("FAIRSHARE_URL", server.URL)
+	t.Setenv("FAIRSHARE_TOKEN", "any")
+	for before, want := range map[string]string{"a good archive": "a good archive", "one": "one page"} {
+		path := filepath.Join(t.TempDir(), "x.warc.gz")
+		if err := os.WriteFile(path, []byte(before), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		command := downloadCommand()
+		command.SetArgs([]string{"c", "-o", path})
+		command.SilenceErrors, command.SilenceUsage = true, true
+		err := command.ExecuteContext(t.Context())
+		if got, _ := os.ReadFile(path); string(got) != want || (err == nil) == (before == want) {
+			t.Errorf("%q has become %q, with %v", before, got, err)
+		}
+	}
+}
