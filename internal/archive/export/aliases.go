@@ -99,6 +99,7 @@ type aliasReader struct {
 	last   string       // that it gave out
 	window []string     // the next ones
 	chunks int          // the size of that window, which grows so that a short read stays cheap
+	held   *holding
 }
 
 // nextBefore returns the next alias if that sorts before the line, or the line is empty. Otherwise it returns "".
@@ -149,6 +150,9 @@ func (r *aliasReader) fill(j job) error {
 				break
 			}
 		}
+	}
+	if err := r.held.set(bytesOf(r.window)); err != nil {
+		return err
 	}
 	return j.compute(func() { slices.Sort(r.window) })
 }

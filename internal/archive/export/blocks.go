@@ -73,7 +73,8 @@ func (r *pathRun) mayBeginBlock(line []byte, chunks int) bool {
 
 // eachLine merges the CDXJ with its aliases from a place on, until see reports false.
 func eachLine(j job, ranges []aliasRange, at linePlace, see func(line []byte, at linePlace) bool) error {
-	aliases := aliasReader{ranges: ranges, last: at.lastAlias}
+	aliases := aliasReader{ranges: ranges, last: at.lastAlias, held: j.newHolding()}
+	defer aliases.held.release()
 	seeAliases := func(before []byte) (more bool, _ error) {
 		for {
 			alias, err := aliases.nextBefore(j, before)
@@ -113,7 +114,12 @@ func blocksWith(ranges []aliasRange, blockBytes int) text {
 			block, wanted := chunk{key: key}, true
 			var lines []byte
 			run := placeOfKey(key).run
+			held := j.newHolding()
+			defer held.release()
 			flush := func(err error) {
+				if err == nil {
+					err = held.set(cap(lines))
+				}
 				if err == nil {
 					err = j.compute(func() { compressInto(&block, lines) })
 				}

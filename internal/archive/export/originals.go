@@ -70,6 +70,8 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 		records := j.index.Records(ctx, j.crawl.Originals)
 		var reads errgroup.Group
 		reads.SetLimit(originalsAtOnce)
+		held := j.newHolding()
+		defer held.release()
 		c := chunk{key: key}
 		skip, rowKey := splitKey(key)
 		var passed int64 // of the originals under rowKey
@@ -97,6 +99,10 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 						return
 					}
 					c = chunk{key: joinKey(passed+from, rowKey), data: c.data[:0]}
+				}
+				if err := held.set(max(cap(c.data), n)); err != nil {
+					yield(chunk{}, errors.Join(err, reads.Wait()))
+					return
 				}
 				c.data = slices.Grow(c.data, max(n, j.sizes.chunkBytes-len(c.data)))[:len(c.data)+n] // It moves only while it is empty.
 				into, at := c.data[len(c.data)-n:], from

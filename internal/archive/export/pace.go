@@ -84,12 +84,13 @@ type views struct {
 	limitBytes int64
 	opening    *fairLimit
 
-	mu    sync.Mutex
-	users map[string]map[*index.Batch]int // by tenant
+	mu      sync.Mutex
+	users   map[string]map[*index.Batch]int // by tenant
+	waiting map[string]int64                // likewise: see holding
 }
 
 func newViews(limitBytes int64) *views {
-	return &views{limitBytes: limitBytes, opening: newFairLimit(maxOpening, math.MaxInt64), users: map[string]map[*index.Batch]int{}}
+	return &views{limitBytes: limitBytes, opening: newFairLimit(maxOpening, math.MaxInt64), users: map[string]map[*index.Batch]int{}, waiting: map[string]int64{}}
 }
 
 // open makes a view, which counts as the tenant's until ctx ends. It fails with ErrBusy while the tenant's others hold too much.

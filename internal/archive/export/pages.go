@@ -123,6 +123,8 @@ type pageReader struct{ records *archive.Records }
 func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool) error {
 	records := make([][2][]byte, len(rows)) // a page's own, and its original
 	var reads errgroup.Group
+	held, heldBytes := j.newHolding(), 0
+	defer held.release()
 	for i, row := range rows {
 		id, e := j.unshift(index.Decode(row.Value))
 		if !e.IsPage() || e.MIME != "" && !e.IsHTML() && !strings.HasPrefix(strings.ToLower(e.MIME), "text/") {
@@ -133,6 +135,10 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 			return errors.Join(err, reads.Wait())
 		}
 		for n, place := range places {
+			heldBytes += int(min(place.Length, maxPageRecord))
+			if err := held.set(heldBytes); err != nil {
+				return errors.Join(err, reads.Wait())
+			}
 			records[i][n] = make([]byte, min(place.Length, maxPageRecord))
 			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
 		}

@@ -3,8 +3,11 @@ package export
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -67,4 +70,26 @@ func TestCapturesOfOneURLAndSecondAreListedInPieces(t *testing.T) {
 		t.Errorf("it has %d lines", got)
 	}
 	checkRanges(t, e, c, FormatWACZ)
+}
+
+func TestWaitingDownloadsOfLargePagesAreChargedToTheirTenant(t *testing.T) {
+	f := newFixture(storetest.New(), "c")
+	f.respond("http://a.test/", "L", htmlHead, noise(rand.New(rand.NewPCG(1, 1)), 3<<20))
+	f.respond("http://a.test/next", "L", htmlHead, nil)
+	e, c := f.roomy(), f.crawl()
+	e.views.limitBytes, c.Text = 3<<20, &Text{Of: func(io.Reader) string { return strings.Repeat("a", 1<<20) }}
+	begin := func(tenant string) (stop func(), _ error) {
+		c.Tenant = tenant
+		next, stop := iter.Pull2(pages(index.ByOffset, "")(must(e.newJob(t.Context(), c, c.Version, nil)), ""))
+		t.Cleanup(stop)
+		_, err, _ := next()
+		return stop, err
+	}
+	stop, first := begin("a")
+	_, second := begin("a")
+	_, other := begin("b")
+	stop()
+	if _, later := begin("a"); errors.Join(first, other, later) != nil || !errors.Is(second, ErrBusy) {
+		t.Errorf("the first got %v, the second %v, another tenant's %v, and one after the first's end %v", first, second, other, later)
+	}
 }

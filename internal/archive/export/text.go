@@ -62,14 +62,19 @@ func (l listing) chunks(j job, key string) iter.Seq2[chunk, error] {
 		c, size := chunk{key: key, originalBytes: originalBytes}, 0
 		var rows []index.Row
 		var err error
-		wanted, alikeBytes := true, 0
+		wanted, alikeBytes, rowBytes := true, 0, 0
+		held := j.newHolding()
+		defer held.release()
 		send := func() bool {
+			if err == nil {
+				err = held.set(cap(c.data) + rowBytes)
+			}
 			wanted = wanted && yield(c, err) && err == nil
 			c.data = c.data[:0]
 			return wanted
 		}
 		flush := func() bool {
-			if l.stream != nil {
+			if rowBytes = int(index.Bytes(rows)); l.stream != nil {
 				err = l.stream(j, &c, rows, send)
 			} else {
 				err = j.compute(func() { l.render(j, &c, rows) })
@@ -166,11 +171,16 @@ type mark struct {
 // measure makes some texts once, to learn where their chunks lie. It shows each chunk, and its offset, to see.
 func measure(j job, texts []text, see func(c chunk, offset int64)) (pieces []piece, _ error) {
 	var start int64
+	held, keyBytes := j.newHolding(), 0
+	defer held.release()
 	for _, t := range texts {
 		var p piece
 		var marks []mark
 		var kept []byte
 		for c, err := range t(j, "") {
+			if keyBytes += len(c.key) + 2*len(c.label); err == nil {
+				err = held.set(keyBytes)
+			}
 			if err == nil && see != nil {
 				err = j.compute(func() { see(c, start+p.size) })
 			}

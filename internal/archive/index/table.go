@@ -144,7 +144,7 @@ type Reader struct {
 	decompressor *zstd.Decoder
 }
 
-// NewReader returns a Reader that keeps blocks in a cache. A scan adds only its first leaves, or it would leave nothing else.
+// NewReader returns a Reader that keeps blocks in a cache. A scan adds only its first blocks, or it would leave nothing else.
 func NewReader(s store.Store, cache *lru.Cache) Reader {
 	decompressor, _ := zstd.NewReader(nil) // it fails only for options that are not valid
 	return Reader{s, cache, decompressor}
@@ -197,7 +197,7 @@ type walk struct {
 }
 
 func (s *walk) descend(ref *wire.Ref) bool {
-	b, err := s.cached(s.ctx, ref)
+	b, err := s.cached(s.ctx, ref, s.leaves <= 1)
 	if err != nil {
 		s.yield(nil, err)
 		return false
@@ -271,7 +271,8 @@ func (s *walk) readAhead(leaves []Row) (n int, more bool) {
 	return len(refs), err == nil
 }
 
-func (r Reader) cached(ctx context.Context, ref *wire.Ref) (*block, error) {
+// cached adds a block to the cache if it is to keep it. With long keys, a third of all blocks are no leaves.
+func (r Reader) cached(ctx context.Context, ref *wire.Ref, keep bool) (*block, error) {
 	key := blockKey{ref.Object, ref.Offset}
 	if b, ok := r.cache.Get(key).(*block); ok {
 		return b, nil
@@ -281,7 +282,7 @@ func (r Reader) cached(ctx context.Context, ref *wire.Ref) (*block, error) {
 		return nil, err
 	}
 	b, err := r.decodeBlock(data)
-	if err == nil {
+	if err == nil && keep {
 		r.cache.Put(key, b, Bytes(b.rows))
 	}
 	return b, err

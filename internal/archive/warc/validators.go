@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 )
@@ -35,8 +35,10 @@ func ValidatorsOf(record io.Reader) (Validators, error) {
 	// Servers weaken a tag, or add to it, when they compress a page.
 	tag := strings.Trim(strings.TrimPrefix(cmp.Or(head["etag"], header["warc-etag"]), "W/"), `"`)
 	v := Validators{strings.TrimSuffix(strings.TrimSuffix(tag, "-gzip"), "-br"), cmp.Or(head["last-modified"], header["warc-last-modified"])}
-	if at, err := http.ParseTime(v.modified); err == nil {
-		v.modified = at.String()
+	for _, layout := range []string{time.RFC1123, time.RFC850, time.ANSIC, time.RFC3339} {
+		if at, err := time.Parse(layout, v.modified); err == nil {
+			v.modified = at.UTC().String()
+		}
 	}
 	return v, nil
 }
