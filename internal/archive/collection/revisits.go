@@ -97,7 +97,7 @@ func (r *Reader) unmodified(ctx context.Context, kind string, revisit *Capture, 
 	}
 	keys, isVersion := spanOf(request).in(kind), filter.and(func(c *Capture) bool { return c.URL == url && c.Status == revisit.Status })
 	middle := keys.from + at.Add(time.Second).UTC().Format(index.TimeLayout)
-	for _, half := range []span{{keys.from, middle, true}, {middle, keys.until, false}} {
+	for _, half := range []span{{from: keys.from, until: middle, backward: true}, {from: middle, until: keys.until}} {
 		versions, err := r.some(ctx, half, maxCompared, isVersion)
 		for i := 0; err == nil && i < len(versions); i++ {
 			var has warc.Validators
