@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** The mark is put back, relabelled crawls are read from their records, fractions are written as in Python, and types go by their start.
 
-**Cost.** Such POSTs in earlier archives keep their old keys, by which public links no longer find them.
+**Cost.** Such POSTs in earlier archives keep their old keys, which a public link tries next.
 
 **Test.** `TestAPrefixKeepsItsFinalQuestionMark` in `internal/archive/cdx`, `TestAQueryIsWrittenAsInPython` in `internal/crawl/post`, and `TestWASAPIHasAllThatWasImportedUnderItsPresentName` in `internal/faulttest`.

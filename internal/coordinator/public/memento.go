@@ -204,15 +204,22 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 	if l.stamp != "" {
 		at = cdx.StartOf(l.stamp)
 	}
+	var body []byte
 	if r.Method == http.MethodPost {
-		body, err := r.reply.receive(r.Body, post.MaxKeyedBytes)
-		if err != nil || len(body) > post.MaxKeyedBytes {
+		var err error
+		if body, err = r.reply.receive(r.Body, post.MaxKeyedBytes); err != nil || len(body) > post.MaxKeyedBytes {
 			return errNotArchived
 		}
 		r.account.owed.Add(int64(len(body)) * 20 * int64(byteCost))
 		wanted.SetPost(r.Header.Get("Content-Type"), string(body))
 	}
 	c, err := r.choose(ctx, wanted, at, r.exists)
+	if err == errNotArchived && len(body) > 0 {
+		earlier := *wanted
+		if earlier.Query = index.Printable(post.EarlierQuery(r.Header.Get("Content-Type"), string(body)), ""); earlier.Query != wanted.Query {
+			c, err = r.choose(ctx, &earlier, at, r.exists)
+		}
+	}
 	if err == errNotArchived {
 		c, err = r.namesake(ctx, wanted, at)
 	}

@@ -48,8 +48,16 @@ func asInPython(number string) string {
 
 // Query returns a body as pywb puts it into a key.
 func Query(contentType, body string) string {
-	kind := typeForPywb(contentType)
-	query := encode(kind, contentType, body, url.QueryEscape, asInPython, func(f field) bool { return f.name == "" })
+	return keyQuery(typeForPywb(contentType), contentType, body, asInPython)
+}
+
+// EarlierQuery is Query as the indexes of formats before 9 have it.
+func EarlierQuery(contentType, body string) string {
+	return keyQuery(mediaType(contentType), contentType, body, strings.Clone)
+}
+
+func keyQuery(kind, contentType, body string, number func(string) string) string {
+	query := encode(kind, contentType, body, url.QueryEscape, number, func(f field) bool { return f.name == "" })
 	if kind == typeForm && utf8.ValidString(body) {
 		query = unescape(body)
 	}

@@ -14,3 +14,10 @@ func TestAQueryIsWrittenAsInPython(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierQueryIsWhatFormat8Has(t *testing.T) {
+	fraction, patch := EarlierQuery("application/json", `{"step":0.00005}`), EarlierQuery("application/json-patch+json", `{"page":2}`)
+	if fraction != "step=0.00005" || patch != "__wb_post_data=eyJwYWdlIjoyfQ==" {
+		t.Errorf("got %s and %s", fraction, patch)
+	}
+}
