@@ -39,7 +39,7 @@ func importCommand() *cobra.Command {
 		Long: `Import WARC and WACZ files into a collection. They are kept byte for byte.
 
 Each file is an import of its own. If the command is repeated within a day, it passes over the files that have arrived.
-A URL is that of a WASAPI list, whose files the workers fetch, apart from those that the collection has from earlier lists.
+A URL is that of a WASAPI list, whose files the workers fetch, apart from those that earlier imports of it have brought to the collection.
 FAIRSHARE_WASAPI_USER may hold its USER:PASSWORD.`,
 		Example: "  fairshare import *.warc.gz --collection state-news\n  fairshare import 'https://example.org/wasapi/v1/webdata?collection=7' --collection state-news",
 		RunE:    func(cmd *cobra.Command, args []string) error { return job.run(cmd.Context(), args) },

@@ -11,7 +11,7 @@ type Import struct {
 	From  string   `json:"from" enum:"upload,wasapi"`
 	Part  int      `json:"part,omitzero" doc:"From 1, if several imports share a list."`
 	Parts int      `json:"parts,omitzero"`
-	After []string `json:"after,omitempty" doc:"The collection's earlier imports of lists, whose files this one passes over."`
+	After []string `json:"after,omitempty" doc:"The collection's earlier imports of the same list, whose files this one passes over."`
 }
 
 // The values of Import.From.

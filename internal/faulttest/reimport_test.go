@@ -60,6 +60,10 @@ func TestAListThatIsImportedAgainAddsOnlyWhatIsMissing(t *testing.T) {
 			n.wantOld(host, 1998, 3)
 		}
 
+		other := n.importList(n.offer(files), "")
+		if n.awaitImport(&other, crawl.Finished); other.Progress.Saved != 9 {
+			n.Errorf("another list of the same files gave %d captures", other.Progress.Saved)
+		}
 		n.call("DELETE /v1/imports/"+first.ID, "", nil)
 		last := n.importList(o, "")
 		if n.awaitImport(&last, crawl.Finished); last.Progress.Saved != 6 {

@@ -17,7 +17,7 @@ import (
 // maxEarlierImports bounds a new import's settings, and what its holder must read.
 const maxEarlierImports = 4000
 
-// followEarlier names in a spec the imports whose files it is to pass over. If one is at work on the same files, it returns that instead.
+// followEarlier names in a spec the earlier imports of its list, whose files it is to pass over. If one is at work on the same files, it returns that instead.
 func (s *Server) followEarlier(ctx context.Context, caller Caller, spec *crawl.Spec) (same api.Crawl, _ error) {
 	if err := s.checkPublishing(ctx, caller, caller.Tenant, spec.Collection); err != nil {
 		return same, err
@@ -29,11 +29,12 @@ func (s *Server) followEarlier(ctx context.Context, caller Caller, spec *crawl.S
 	for _, c := range earlier {
 		isDamaged := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == crawl.WarnDamaged })
 		switch {
+		case !slices.Equal(c.Seeds, spec.Seeds): // Deleting the import of one list must not take files from that of another.
 		case c.State.Ended():
 			if c.Files.DoneBytes+c.Progress.Saved > 0 && !isDamaged {
 				spec.Import.After = append(spec.Import.After, c.ID)
 			}
-		case !slices.Equal(c.Seeds, spec.Seeds) || !c.Import.Overlaps(spec.Import):
+		case !c.Import.Overlaps(spec.Import):
 		case c.State == crawl.Paused && c.Files.Total == 0: // It could not read the list, as with a wrong password, and must not be resumed after this one.
 			if _, err := s.cfg.Ledger.Cancel(ledger.WithoutCall(ctx), c.ID); errors.Is(err, ledger.ErrUnavailable) {
 				return same, err
@@ -45,7 +46,7 @@ func (s *Server) followEarlier(ctx context.Context, caller Caller, spec *crawl.S
 		}
 	}
 	if len(spec.Import.After) > maxEarlierImports {
-		return same, fmt.Errorf("%w: the collection has more than %d imports of lists; use another", ledger.ErrRefused, maxEarlierImports)
+		return same, fmt.Errorf("%w: the collection has more than %d imports of this list; use another", ledger.ErrRefused, maxEarlierImports)
 	}
 	return same, nil
 }

@@ -1,6 +1,6 @@
 package importer
 
-// This file knows the files of a collection's earlier imports by their content, so that a list can be imported again.
+// This file knows the files of a list's earlier imports by their content, so that it can be imported again.
 
 import (
 	"context"
