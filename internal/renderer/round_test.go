@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/lru"
@@ -61,4 +62,22 @@ func TestARecordWhoseObjectIsMissingCountsAsDamaged(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestAPageThatStillMissesSomethingInItsLastRoundIsIncomplete(t *testing.T) {
+	const url = "http://h.test/"
+	scope, err := crawl.NewScope(crawl.DefaultSpec().Scope, []string{url})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for chained, last := range map[bool]int32{false: browser.MaxRounds, true: browser.MaxRoundsOfClicks} {
+		for _, number := range []int32{last - 1, last} {
+			j := &round{from: crawl.Entry{URL: url}, scope: scope, known: map[browser.Link]bool{}}
+			j.Page = &wire.RenderPage{Url: url, Rounds: number - 1}
+			j.report(browser.Result{Missed: []browser.Miss{{URL: url + "more", Again: true, Used: true, Chained: chained}}})
+			if j.Incomplete != (number == last) || (j.Missing == 0) != (number == last) {
+				t.Errorf("round %d, chained=%t: %v", number, chained, &j.RenderReply)
+			}
+		}
+	}
 }

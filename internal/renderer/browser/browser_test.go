@@ -357,6 +357,7 @@ func TestAHostilePageIsStoppedAndTheNextRenders(t *testing.T) {
 		{"a growing heap", `const a = []; for (;;) a.push(new Array(1e6).fill(1.5))`, "memory", Config{MemoryBytes: 400 << 20}},
 		{"growing buffers", `const a = []; for (;;) a.push(new Uint8Array(1 << 24).fill(1))`, "memory", Config{MemoryBytes: 400 << 20}},
 		{"endless alerts", `for (;;) alert(1)`, "", Config{CPU: 2 * time.Second}},
+		{"too many dialogs", `for (let i = 0; i <= 10000; i++) alert(1)`, "requests or dialogs", Config{CPU: 5 * time.Minute, Time: 10 * time.Minute}},
 		{"endless requests", `for (let i = 0; ; i++) fetch('/' + i)`, "", Config{CPU: 2 * time.Second}},
 		{"a script that waits for ever", `for (;;) { const x = new XMLHttpRequest; x.open('GET', '/', false); x.send() }`, "took", Config{Time: time.Second}},
 		{"a huge DOM", `window.String.prototype.replace = () => 'x'.repeat(1 << 27)`, "", Config{}},

@@ -38,6 +38,9 @@ const (
 	// A page is no longer run once it has had its CPU or its time. It is killed at this multiple, if it has not given up its links by then.
 	overrun = 1.5
 
+	// A browser that neither works nor answers for so long has failed. It hangs once the processes that start others are killed.
+	maxHang = 10 * time.Second
+
 	poll = 2 * time.Millisecond // between looks at the browser
 )
 
@@ -106,6 +109,7 @@ func (t *tab) die(why string) { t.stop(fmt.Errorf("%w: %w: %s", ErrPage, ErrDied
 func (t *tab) watch() {
 	const tick = 50 * time.Millisecond
 	commands, still := int64(0), 0
+	progress, hung := int64(0), time.Duration(0)
 	// Ticks are counted, so that time in which the whole machine stood still is not held against the page.
 	for wait.Sleep(t.ctx, tick) {
 		if t.requests.reading.Load() == 0 {
@@ -116,6 +120,11 @@ func (t *tab) watch() {
 		} else if still++; still == 4 { // The page must be waiting for a synchronous request.
 			t.requests.failHeld(t.ctx, t.tools)
 			still = 0
+		}
+		if now := t.commands.Load() + t.events.Load(); now != progress || t.requests.reading.Load() > 0 || t.jail.busy() {
+			progress, hung = now, 0
+		} else if hung += tick; hung > maxHang {
+			t.die("it neither works nor answers")
 		}
 		if t.measure(); float64(t.spent.Load()) > overrun*float64(t.config.Time) {
 			t.fail(fmt.Sprintf("it took more than %v", t.config.Time))
@@ -263,9 +272,9 @@ func (t *tab) scroll() {
 	}
 }
 
-// hasUsed reports whether the page has had so much of its CPU or its time.
+// hasUsed reports whether the page has had so much of its CPU, or all its time.
 func (t *tab) hasUsed(part float64) bool {
-	return t.ctx.Err() != nil || float64(t.cpu.Load()) >= part*float64(t.config.CPU) || float64(t.spent.Load()) >= part*float64(t.config.Time)
+	return t.ctx.Err() != nil || float64(t.cpu.Load()) >= part*float64(t.config.CPU) || time.Duration(t.spent.Load()) >= t.config.Time
 }
 
 // mayGoOn is asked before each step that the page needs, so a refusal cuts the render short.

@@ -3,11 +3,15 @@ package browser
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAClockWhoseBudgetHasJustRunOutIsNotOrderedOn(t *testing.T) {
@@ -57,5 +61,22 @@ func advanceUntil(t *testing.T, runsOut, told int) {
 	tab.tools.listen(tab.onEvent)
 	if tab.advance(stepTime); policy != "pause" {
 		t.Errorf("the clock was left at %q, without a budget", policy)
+	}
+}
+
+func TestABrowserThatHasLostItsZygotesIsNotThePagesFault(t *testing.T) {
+	t.Parallel()
+	b, killed := start(t, Config{}), 0
+	for _, process := range b.jail.processes() {
+		if folder, err := os.Open(process); err == nil {
+			if command := read(process, "cmdline"); strings.Contains(command, "type=zygote") && unix.PidfdSendSignal(int(folder.Fd()), unix.SIGKILL, nil, 0) == nil {
+				killed++
+			}
+			folder.Close()
+		}
+	}
+	_, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted(""))
+	if t.Log(err); killed == 0 || err != nil && !errors.Is(err, ErrDied) {
+		t.Errorf("after %d were killed: %v", killed, err)
 	}
 }
