@@ -23,6 +23,8 @@ const (
 
 	// MaxRankedDepth is the last that ranks tell apart from those beyond it.
 	MaxRankedDepth = 32_000
+	// RankDeepestEmbed covers no other.
+	RankDeepestEmbed = rankPage + 2*MaxRankedDepth + rankEmbed
 )
 
 func rankAt(depth uint32, embed bool) Rank {

@@ -135,6 +135,9 @@ type admission struct {
 func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 	rank, asksMore := l.rank(), l.hasRoutes() || l.isAddedSeed()
 	if !v.settles(rank) {
+		if v&covered != 0 { // The key only says that it is embedded. Nothing is read at this depth, which may come to matter.
+			rank = crawl.RankDeepestEmbed
+		}
 		a.key = h.fingerprintOf(l).ranked(rank)
 	} else if !asksMore || l.kind == dropped {
 		return a, false
