@@ -122,7 +122,7 @@ func New(parts Parts) *Coordinator {
 	c.catalog = catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}
 	downloads := archive.Share(parts.Store, downloadBytes)
 	c.server = server.New(server.Config{
-		Ledger: c.ledger, Catalog: c.catalog, Store: downloads, Network: parts.Network,
+		Ledger: c.ledger, CheckContact: c.ledger.CheckContact, Catalog: c.catalog, Store: downloads, Network: parts.Network,
 		Observer: c.observer, Exports: export.New(downloads), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,
 		OperatorToken: parts.OperatorToken, ReplayURL: parts.ReplayURL, Public: parts.Public, Dialer: parts.Dialer,
 	})
@@ -154,6 +154,7 @@ func (c *Coordinator) Run(ctx context.Context, data kv.KV, isLeader func() bool)
 	loops.Go(func() error { return c.leader.Run(ctx, isLeader) })
 	loops.Go(func() error { return c.followStandings(ctx) })
 	loops.Go(func() error { return c.followCapacity(ctx) })
+	loops.Go(func() error { return c.keepRecalling(ctx) })
 	return loops.Wait()
 }
 

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -38,6 +41,29 @@ type witnessService struct{ *Coordinator }
 func (s witnessService) Doubt(_ context.Context, request *rpc.DoubtRequest) (*rpc.DoubtReply, error) {
 	w := s.witness.Load()
 	return &rpc.DoubtReply{Concerned: w != nil && w.Doubt(request.Group)}, nil
+}
+
+func (s witnessService) Recall(_ context.Context, asked *wire.Recollections) (*wire.Recollections, error) {
+	return s.ledger.Recall(asked), nil
+}
+
+// keepRecalling lets a coordinator that has restarted in an outage of the store show all crawls.
+func (c *Coordinator) keepRecalling(ctx context.Context) error {
+	const pause, patience = 500 * time.Millisecond, 2 * time.Second
+	return wait.Every(ctx, pause, func() error {
+		for _, address := range c.addresses {
+			if address == c.parts.Address {
+				continue
+			}
+			c.ledger.LearnForgotten(func(asked *wire.Recollections) *wire.Recollections {
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				known, _ := rpc.NewWitnessClient(c.parts.Network.Conn(address)).Recall(ctx, asked) // It is asked again.
+				return known
+			})
+		}
+		return nil
+	})
 }
 
 // openLedgerStore returns the store for the ledger's copy.

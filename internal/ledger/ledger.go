@@ -13,6 +13,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -96,6 +97,7 @@ type Ledger struct {
 
 	coordinators []AskQuiet
 	beats        beats
+	clock        steadyClock
 
 	applicants    chan *applicant
 	random        *rand.Rand
@@ -113,6 +115,7 @@ type witness interface {
 	StoreIsFull() bool
 	StoreHasFailed() bool
 	CheckInCharge() error
+	CheckContact() error
 }
 
 // sharedSource makes a rand.Rand that is safe for concurrent use.
@@ -149,6 +152,7 @@ func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 	defer admission.Wait()
 	defer cancel()
 	admission.Go(func() { l.runAdmission(ctx) })
+	admission.Go(func() { l.clock.follow(ctx, l.log) })
 	return l.mirror.Run(ctx, data, l.renewals, l.commits, l.control)
 }
 
@@ -181,11 +185,19 @@ func (l *Ledger) CheckHealth(ctx context.Context) error {
 	if !l.mirror.IsAttached() {
 		return ErrUnavailable
 	}
-	if err := l.Sync(ctx); err != nil {
+	if err := cmp.Or(l.Sync(ctx), l.CheckContact()); err != nil {
 		return err
 	}
 	if w := l.witness.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.HasWitnessed(1) }) {
 		return ErrUnavailable
+	}
+	return nil
+}
+
+// CheckContact fails if this coordinator should not answer users, since it may have been replaced without being told.
+func (l *Ledger) CheckContact() error {
+	if w := l.witness.Load(); w != nil {
+		return (*w).CheckContact()
 	}
 	return nil
 }

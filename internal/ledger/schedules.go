@@ -74,8 +74,13 @@ func (l *Ledger) Schedules(ctx context.Context, query Query) ([]Schedule, error)
 	return read(ctx, l, func(s *rules.State) ([]Schedule, error) { return s.Schedules(query), nil })
 }
 
-// PruningSchedules returns those whose runs are deleted at some age.
-func (l *Ledger) PruningSchedules() []Schedule { return view(l, (*rules.State).PruningSchedules) }
+// PruningSchedules returns those whose runs are deleted at some age, and none while the clock has jumped ahead.
+func (l *Ledger) PruningSchedules() []Schedule {
+	if l.clock.isAhead() {
+		return nil
+	}
+	return view(l, (*rules.State).PruningSchedules)
+}
 
 // DeleteSchedule makes no further runs of a schedule.
 func (l *Ledger) DeleteSchedule(ctx context.Context, id string) error {
@@ -98,7 +103,7 @@ func (term *Term) makeRuns(ctx context.Context) error {
 	for began := time.Now(); wait.Sleep(ctx, time.Until(began.Add(runInterval))); {
 		began = time.Now()
 		due := view(term.ledger, func(s *rules.State) []Schedule { return s.DueSchedules(began, allow) })
-		if len(due) == 0 {
+		if len(due) == 0 || term.ledger.clock.isAhead() {
 			continue
 		}
 		next := make(map[string]time.Time, len(due))

@@ -1411,6 +1411,151 @@ func (x *CommitResult) GetStandbyAddress() string {
 	return ""
 }
 
+// Recollections are of crawls at one witnessed revision of one raft group. In a request they have only their first two fields.
+type Recollections struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Witnessed     int64                  `protobuf:"varint,2,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Crawls        []*Recollection        `protobuf:"bytes,3,rep,name=crawls,proto3" json:"crawls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recollections) Reset() {
+	*x = Recollections{}
+	mi := &file_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recollections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recollections) ProtoMessage() {}
+
+func (x *Recollections) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recollections.ProtoReflect.Descriptor instead.
+func (*Recollections) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Recollections) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Recollections) GetWitnessed() int64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *Recollections) GetCrawls() []*Recollection {
+	if x != nil {
+		return x.Crawls
+	}
+	return nil
+}
+
+type Recollection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Changed       int64                  `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`            // the revision of its present head
+	Head          *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`                   // at the witnessed revision
+	Last          *Head                  `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`                   // whose holder is shown
+	Stopped       int64                  `protobuf:"varint,5,opt,name=stopped,proto3" json:"stopped,omitempty"`            // the revision of a finish or pause that is not witnessed, or zero
+	AtStop        *Head                  `protobuf:"bytes,6,opt,name=at_stop,json=atStop,proto3" json:"at_stop,omitempty"` // its head then
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recollection) Reset() {
+	*x = Recollection{}
+	mi := &file_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recollection) ProtoMessage() {}
+
+func (x *Recollection) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
+func (*Recollection) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Recollection) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *Recollection) GetChanged() int64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *Recollection) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Recollection) GetLast() *Head {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Recollection) GetStopped() int64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
+func (x *Recollection) GetAtStop() *Head {
+	if x != nil {
+		return x.AtStop
+	}
+	return nil
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -1540,7 +1685,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12\x14\n" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12\x1a\n" +
 	"\bconvened\x18\a \x01(\bR\bconvened\x12'\n" +
-	"\x0fstandby_address\x18\x14 \x01(\tR\x0estandbyAddress*6\n" +
+	"\x0fstandby_address\x18\x14 \x01(\tR\x0estandbyAddress\"t\n" +
+	"\rRecollections\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1c\n" +
+	"\twitnessed\x18\x02 \x01(\x03R\twitnessed\x12/\n" +
+	"\x06crawls\x18\x03 \x03(\v2\x17.fairshare.RecollectionR\x06crawls\"\xcc\x01\n" +
+	"\fRecollection\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
+	"\achanged\x18\x02 \x01(\x03R\achanged\x12#\n" +
+	"\x04head\x18\x03 \x01(\v2\x0f.fairshare.HeadR\x04head\x12#\n" +
+	"\x04last\x18\x04 \x01(\v2\x0f.fairshare.HeadR\x04last\x12\x18\n" +
+	"\astopped\x18\x05 \x01(\x03R\astopped\x12(\n" +
+	"\aat_stop\x18\x06 \x01(\v2\x0f.fairshare.HeadR\x06atStop*6\n" +
 	"\x06Ending\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\v\n" +
 	"\aRELEASE\x10\x01\x12\n" +
@@ -1561,7 +1717,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
@@ -1582,37 +1738,43 @@ var file_ledger_proto_goTypes = []any{
 	(*Commit)(nil),            // 16: fairshare.Commit
 	(*CommitReply)(nil),       // 17: fairshare.CommitReply
 	(*CommitResult)(nil),      // 18: fairshare.CommitResult
-	nil,                       // 19: fairshare.RenewRequest.HeldEntry
-	nil,                       // 20: fairshare.RenewReply.NewerEntry
-	nil,                       // 21: fairshare.WatchRequest.KnownEntry
-	(*Head)(nil),              // 22: fairshare.Head
-	(*Owner)(nil),             // 23: fairshare.Owner
-	(*SeedListRef)(nil),       // 24: fairshare.SeedListRef
-	(*Position)(nil),          // 25: fairshare.Position
-	(*Gap)(nil),               // 26: fairshare.Gap
+	(*Recollections)(nil),     // 19: fairshare.Recollections
+	(*Recollection)(nil),      // 20: fairshare.Recollection
+	nil,                       // 21: fairshare.RenewRequest.HeldEntry
+	nil,                       // 22: fairshare.RenewReply.NewerEntry
+	nil,                       // 23: fairshare.WatchRequest.KnownEntry
+	(*Head)(nil),              // 24: fairshare.Head
+	(*Owner)(nil),             // 25: fairshare.Owner
+	(*SeedListRef)(nil),       // 26: fairshare.SeedListRef
+	(*Position)(nil),          // 27: fairshare.Position
+	(*Gap)(nil),               // 28: fairshare.Gap
 }
 var file_ledger_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
 	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	19, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
-	20, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
-	21, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	21, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
+	22, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
+	23, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
 	14, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	22, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
-	23, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
-	24, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
+	24, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
+	25, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
+	26, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
 	16, // 9: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	25, // 10: fairshare.Commit.position:type_name -> fairshare.Position
+	27, // 10: fairshare.Commit.position:type_name -> fairshare.Position
 	0,  // 11: fairshare.Commit.ending:type_name -> fairshare.Ending
 	18, // 12: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	26, // 13: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
-	12, // 14: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	12, // 15: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	28, // 13: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	20, // 14: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
+	24, // 15: fairshare.Recollection.head:type_name -> fairshare.Head
+	24, // 16: fairshare.Recollection.last:type_name -> fairshare.Head
+	24, // 17: fairshare.Recollection.at_stop:type_name -> fairshare.Head
+	12, // 18: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	12, // 19: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1627,7 +1789,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,8 @@ Still wrong: A change without an `Idempotency-Key` can still undo a newer one if
 
 **Fix.** Each decision asks the kernel whether the client has closed its connection, and looks at the call's deadline itself. A decision from before the freeze meets a conflict, and is made again. A coordinator cannot know of a client's giving up if a cut or a proxy hides that, so only a key helps there.
 
+That rest cannot be mended. One user suspends a crawl, resumes it and suspends it again. Another only suspends and resumes it, but a proxy delivers the first call once more. The coordinators get the same bytes at the same times, so no rule serves both. Refusing calls without a key would refuse every plain `curl`, and a limit on a call's age needs a time that HTTP clients do not send.
+
 **Cost.** One system call for each change. Other systems than Linux still rely on net/http.
 
-**Test.** `TestAChangeIsMadeOnlyWhileItsClientWaitsAndItsTermsHold` in `internal/ledger`.
+**Test.** `TestAChangeIsMadeOnlyWhileItsClientWaitsAndItsTermsHold` in `internal/ledger`. `TestALateChangeWithoutAKeyUndoesNothing` in `internal/ledger/rules` is expected to fail.

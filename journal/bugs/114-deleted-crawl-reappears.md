@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** `Ledger.IsGone` asks both at once, after the read.
 
-**Test.** Only the two scripts that found it, with real processes. It has no Go test.
+**Test.** `TestADeletedCrawlIsNotShownByAReadThatItsErasureOvertakes` in `internal/coordinator/upkeep`.

@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** Each member's status counts how often it has regained each other member, and the sender resets its streams when that grows. It now takes a second.
 
-**Test.** Only the script that found it, which needs a firewall. It has no Go test.
+**Test.** `TestStreamsAreResetOnceAfterACutInEitherDirection` in `internal/ledger/member` covers the decision. The reset itself needs a firewall, and only the script that found the bug has tried that.

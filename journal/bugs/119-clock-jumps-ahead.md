@@ -1,14 +1,16 @@
 # 119. A clock that jumps ahead upsets schedules
 
 Status: partly mended
-Still wrong: While the leader's clock is ahead, schedules run early, and one that runs twice in that time then waits until the shown time has passed. A worker's jump can still delay a crawl by five minutes.
+Still wrong: If the leader's clock stays ahead for over ten minutes, or is ahead when its process starts, schedules run and prune early. A worker's jump can still delay a crawl by five minutes.
 
 **Found by** a test with losses of power and clocks that jump.
 
-**Showed as** schedules that ran early, and then not at all.
+**Showed as** schedules that ran early, and then not at all. By reading, `keep_days` would delete runs early too.
 
-**Cause.** A schedule's next time follows from the leader's clock when it makes a run.
+**Cause.** A schedule's times follow from the leader's clock.
 
-**Fix.** Early in a term, and whenever its clock is set back, the leader brings back each run that lies too far ahead, to the first time after the last run's. It goes no further, since a clock that is wrongly behind would then repeat runs. Workers' clocks were not attempted.
+**Fix.** Each coordinator compares its wall clock with its monotonic one. While that has jumped ahead, the leader makes and prunes no run, and lets no seed list or key expire. A jump that lasts for ten minutes is believed, since a correction looks the same. If it was wrong all the same, the leader later brings back each run that lies too far ahead, to the first time after the last run's. Runs that old disks had made again are [133](133-reads-show-unconfirmed-changes.md). Workers' clocks were not attempted.
 
-**Test.** `TestARunThatAWrongClockHasPutFarAheadIsBroughtBack` in `internal/ledger`, on a simulated clock.
+**Cost.** After a correction forwards, or a machine's sleep, runs wait for ten minutes.
+
+**Test.** `TestNoRunIsMadeOrPrunedWhileTheLeadersClockHasJumpedAhead` and `TestARunThatAWrongClockHasPutFarAheadIsBroughtBack` in `internal/ledger`, with simulated clocks. `TestAClockThatStaysAheadMakesNoRunEarly` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -93,7 +95,8 @@ type batch struct {
 	only   func(object string) bool
 	copies bool // the store's objects are read only as far as the replica needs them, and that must succeed
 
-	unread  int // lists, so that it may not know all objects
+	refused atomic.Bool // the store has not taken a repair for which all pieces were at hand
+	unread  int         // lists, so that it may not know all objects
 	ctx     context.Context
 	objects *errgroup.Group
 	open    sync.WaitGroup // the same, but it can be waited for in between
@@ -151,6 +154,9 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 			found.Restored = 1
 			b.Log.Warn("an object was damaged or missing, and has been restored", "crawl", c.ID, "object", o.Name())
 		} else if failure != nil {
+			if errors.Is(failure, store.ErrFull) {
+				b.refused.Store(true)
+			}
 			if damaged, err := b.confirm(c, slices.Concat(lost, doubt.suspects), failure); damaged || err != nil {
 				found.Damaged = 1
 				return found, err

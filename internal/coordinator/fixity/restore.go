@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/store"
 )
 
 // Damage that the replica cannot mend is tried again after restoreRest.
@@ -57,6 +58,8 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 	}
 	if err = errors.Join(err, r.answers(ctx)); err != nil {
 		return err
+	} else if b.refused.Load() { // There may be room at any moment, and until then the replica has the only copy.
+		return store.ErrFull
 	}
 	left := r.untried(id)
 	r.mu.Lock()

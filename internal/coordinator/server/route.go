@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -133,6 +134,9 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 		}
 		arrived := time.Now()
 		caller, err := s.authorize(r, rt)
+		if s.cfg.CheckContact != nil {
+			err = cmp.Or(s.cfg.CheckContact(), err) // A refusal may be out of date too.
+		}
 		if err != nil {
 			if strings.HasPrefix(rt.path, wasapiPath) { // Some clients send a password only when they are asked.
 				w.Header().Set("WWW-Authenticate", `Basic realm="fairshare"`)

@@ -53,6 +53,9 @@ const (
 
 // Config is what a Server works with.
 type Config struct {
+	// CheckContact, unless it is nil, must pass for any call to be answered. See ledger.Ledger.CheckContact.
+	CheckContact func() error
+
 	Ledger   *ledger.Ledger
 	Catalog  catalog.Catalog
 	Store    store.Store

@@ -304,3 +304,25 @@ func TestACheckRestoresAllThatADownloadNeedsOfOtherCrawls(t *testing.T) {
 		})
 	}
 }
+
+func TestAnObjectIsRestoredSoonAfterAFullStoreHasRoom(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		h := v.ofEveryKind("library")
+		sound := v.awaitReplica()
+		check(v.store.Delete(v.ctx, v.wholeFile(h).Object))
+		v.checked.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+			if call.Op == storetest.Put {
+				fault.Err = store.ErrFull
+			}
+			return fault
+		})
+		v.verify(h.id, "library")
+		time.Sleep(time.Minute)
+		v.checked.SetHook(nil)
+		if time.Sleep(time.Minute); !v.bothHave(sound) {
+			v.Error("it is still missing")
+		}
+	})
+}

@@ -73,8 +73,7 @@ func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
 // mendStreams resets the streams to a member whenever calls work again after they had failed, in either direction.
 // A firewall may have dropped only the connections that the reader makes, and then only the reader can tell.
 func (m *Member) mendStreams(ctx context.Context, node *raftNode, name string) {
-	reader, regained := uint64(0), 0 // as the other last said
-	for reached := true; wait.Sleep(ctx, watchInterval); {
+	for peer := new(peerLink); wait.Sleep(ctx, watchInterval); {
 		address := m.cfg.Peers[name]
 		for _, seat := range node.seats() {
 			if seat.Name == name {
@@ -82,7 +81,8 @@ func (m *Member) mendStreams(ctx context.Context, node *raftNode, name string) {
 			}
 		}
 		status, err := m.caller.status(ctx, address, statusTimeout)
-		if err == nil && !reached {
+		regained, stale := peer.note(m.cfg.Name, status, err)
+		if regained {
 			m.update(func(s *Status) {
 				counts := map[string]int{} // Readers may have the old map.
 				maps.Copy(counts, s.Regained)
@@ -90,7 +90,7 @@ func (m *Member) mendStreams(ctx context.Context, node *raftNode, name string) {
 				s.Regained = counts
 			})
 		}
-		if err == nil && (!reached || status.Regained[m.cfg.Name] != regained && status.ID == reader) {
+		if stale {
 			node.streams.Range(func(conn, from any) bool {
 				if from == types.ID(status.ID).String() {
 					conn.(raftConn).reset()
@@ -98,8 +98,23 @@ func (m *Member) mendStreams(ctx context.Context, node *raftNode, name string) {
 				return true
 			})
 		}
-		if reached = err == nil; reached {
-			reader, regained = status.ID, status.Regained[m.cfg.Name]
-		}
 	}
+}
+
+// A peerLink is what a member knows of its calls to another, and of that one's to it.
+type peerLink struct {
+	lost     bool
+	reader   uint64 // the other's identity
+	regained int    // how often it has regained this member
+}
+
+// note takes the outcome of a call. It reports whether this member has regained the other, and whether the streams to that may be dead.
+func (p *peerLink) note(self string, other Status, err error) (regained, stale bool) {
+	if err != nil {
+		p.lost = true
+		return false, false
+	}
+	regained, stale = p.lost, p.lost || other.Regained[self] != p.regained && other.ID == p.reader
+	*p = peerLink{reader: other.ID, regained: other.Regained[self]}
+	return regained, stale
 }

@@ -98,6 +98,9 @@ func Durable(key string) bool {
 	return true
 }
 
+// IsRenewal reports whether a change shows that some worker is alive.
+func IsRenewal(e kv.Entry) bool { return e.Version > 0 && kindOf(e.Key) == keyRenewal }
+
 // Awaited reports whether a user is likely to be waiting for a change to this key to be witnessed.
 func Awaited(key string) bool {
 	switch kindOf(key) {

@@ -73,6 +73,7 @@ func (w *Witness) keepChecking(ctx context.Context, s objects, own epoch) error 
 			return w.yield(ctx)
 		case err == nil:
 			w.doubts.Add(-doubts)
+			w.storeHeard.note()
 		case errors.Is(err, store.ErrForeign) && reminder.Due():
 			w.cfg.Log.Warn(wrongStore, "error", err)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -164,5 +165,52 @@ func TestASetThatIsCutFromTheStoreStopsOnceItsSuccessorsCanReachIt(t *testing.T)
 		if _, err := old.members[0].Suspend(old.ctx, h.id, ""); err == nil && old.members[0].Confirm(old.ctx) == nil {
 			t.Error("it confirms a change that its successors will never have")
 		}
+	})
+}
+
+func TestASetThatHasLostTheStoreAndAllWorkersAnswersNoUserUntilEitherIsBack(t *testing.T) {
+	for _, back := range []string{"the store", "a worker"} {
+		simulate(t, func(s *set) {
+			l := s.members[1]
+			renew := func() {
+				must(l.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
+			}
+			s.cutStore()
+			for range 60 {
+				if renew(); l.CheckContact() != nil {
+					t.Fatal("an outage of the store alone has stopped it")
+				}
+				time.Sleep(time.Second)
+			}
+			if time.Sleep(20 * time.Second); l.CheckContact() == nil || l.CheckHealth(s.ctx) == nil {
+				t.Error("it still answers")
+			}
+			if back == "the store" {
+				s.mendStore()
+			} else {
+				renew()
+			}
+			if time.Sleep(2 * time.Second); l.CheckContact() != nil {
+				t.Errorf("it does not answer, although %s is back", back)
+			}
+		})
+	}
+}
+
+func TestASetThatWasReplacedWhileItKeptAWorkerShowsNothingStale(t *testing.T) {
+	simulate(t, func(old *set) {
+		h, l := old.submit(), old.members[0]
+		old.cutStore()
+		old.network.cut.Store(true)
+		_ = old.replace(h.id)
+		for range 60 {
+			time.Sleep(time.Second)
+			must(l.Renew(old.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
+		}
+		var breach error
+		if c, err := l.Crawl(old.ctx, h.id); err == nil && l.CheckContact() == nil {
+			breach = fmt.Errorf("it shows a cancelled crawl as %s", c.Record.State)
+		}
+		knownbug.Shows(t, "111", breach)
 	})
 }

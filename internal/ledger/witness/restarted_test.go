@@ -90,3 +90,46 @@ func TestACrawlThatFinishedInAnEarlierEpochTakesNoPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartedCoordinatorLearnsToShowWhatTheOthersDo(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, during func(*set, *holding)
+		shown          crawl.State
+		saved          int64
+	}{
+		"it commits":  {during: func(s *set, h *holding) { s.saveMany(h, 40) }, shown: crawl.Running, saved: 3},
+		"it finishes": {during: func(s *set, h *holding) { s.save(h, wire.Ending_FINISH) }, shown: crawl.Running, saved: 3},
+		"it pauses":   {during: func(s *set, h *holding) { s.save(h, wire.Ending_PAUSE) }, shown: crawl.Running, saved: 3},
+		"it was paused, and is changed": {
+			before: func(s *set, h *holding) { s.save(h, wire.Ending_PAUSE) },
+			during: func(s *set, h *holding) {
+				must(s.members[0].Edit(s.ctx, h.id, "", func(spec *crawl.Spec) error { spec.Weight++; return nil }))
+			},
+			shown: crawl.Paused, saved: 4,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(s *set) {
+				h := s.submit()
+				if s.saveMany(h, 3); c.before != nil {
+					c.before(s, h)
+				}
+				time.Sleep(time.Second)
+				s.cutStore()
+				c.during(s, h)
+				for _, i := range []int{2, 1, 0} { // In the end each has it at second hand.
+					s.members[i].kill()
+					s.startWith(i, func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
+					s.awaitService()
+					s.members[i].LearnForgotten(s.members[(i+2)%3].Recall)
+					s.wantShown(h, c.shown, c.saved)
+				}
+				s.mendStore()
+				time.Sleep(5 * time.Second)
+				if got := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved; got != h.saved {
+					t.Errorf("in the end it shows %d pages of %d", got, h.saved)
+				}
+			})
+		})
+	}
+}

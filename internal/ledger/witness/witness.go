@@ -83,6 +83,8 @@ type Witness struct {
 	record     record // as of the last Snapshot
 	reminder   wait.Reminder
 
+	storeHeard, workersHeard contact
+
 	doubts       atomic.Int64              // reports that it has been replaced, which the store has not denied
 	untold       sync.Map                  // see keepTelling
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
@@ -193,10 +195,14 @@ func whyWaiting(err error) string {
 // if the epoch has been closed although its raft group is still at work.
 func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
 	r := newRecorder(w.KV, objects{w.cfg.Store, w.objects.coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, after)
+	w.storeHeard.note()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
 			r.note(entries)
+			if slices.ContainsFunc(entries, rules.IsRenewal) {
+				w.workersHeard.note()
+			}
 			if slices.ContainsFunc(entries, isRecord) { // Another coordinator may have found room.
 				w.full.Store(false)
 			}

@@ -1089,9 +1089,10 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x129\n" +
 	"\x06Locate\x12\x1a.fairshare.ManifestRequest\x1a\x13.fairshare.Manifest\x12O\n" +
 	"\x10LocateCollection\x12\x1c.fairshare.CollectionRequest\x1a\x1d.fairshare.CollectionManifest\x12=\n" +
-	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2B\n" +
+	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2\x80\x01\n" +
 	"\aWitness\x127\n" +
-	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply2\xa4\x03\n" +
+	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x12<\n" +
+	"\x06Recall\x12\x18.fairshare.Recollections\x1a\x18.fairshare.Recollections2\xa4\x03\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
@@ -1166,37 +1167,38 @@ var file_rpc_services_proto_goTypes = []any{
 	(*wire.HoldRequest)(nil),        // 34: fairshare.HoldRequest
 	(*wire.ManifestRequest)(nil),    // 35: fairshare.ManifestRequest
 	(*wire.CollectionRequest)(nil),  // 36: fairshare.CollectionRequest
-	(*wire.Usage)(nil),              // 37: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 38: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 39: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil),    // 40: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 41: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 42: fairshare.ReadCopyRequest
-	(*wire.RenderJob)(nil),          // 43: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 44: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 45: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 46: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 47: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 48: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 49: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 50: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),        // 51: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 52: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 53: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 54: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 55: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 56: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 57: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 58: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 59: fairshare.Grants
-	(*wire.GateReply)(nil),          // 60: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 61: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),      // 62: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 63: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 64: fairshare.ReadCopyReply
-	(*wire.RenderReply)(nil),        // 65: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 66: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 67: fairshare.PreviewReply
+	(*wire.Recollections)(nil),      // 37: fairshare.Recollections
+	(*wire.Usage)(nil),              // 38: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 39: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 40: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil),    // 41: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 42: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 43: fairshare.ReadCopyRequest
+	(*wire.RenderJob)(nil),          // 44: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 45: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 46: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 47: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 48: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 49: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 50: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 51: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),        // 52: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 53: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 54: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 55: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 56: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 57: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 58: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 59: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 60: fairshare.Grants
+	(*wire.GateReply)(nil),          // 61: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 62: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),      // 63: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 64: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 65: fairshare.ReadCopyReply
+	(*wire.RenderReply)(nil),        // 66: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 67: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 68: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	19, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -1224,56 +1226,58 @@ var file_rpc_services_proto_depIdxs = []int32{
 	36, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
 	8,  // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
 	6,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	37, // 25: fairshare.Leader.Report:input_type -> fairshare.Usage
-	38, // 26: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 27: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	34, // 28: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	24, // 29: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	39, // 30: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	10, // 31: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	40, // 32: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 33: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 34: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	41, // 35: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	42, // 36: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	43, // 37: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	44, // 38: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	45, // 39: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	17, // 40: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	46, // 41: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	47, // 42: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	16, // 43: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	48, // 44: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	49, // 45: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	50, // 46: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	51, // 47: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	52, // 48: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	53, // 49: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	54, // 50: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	55, // 51: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	56, // 52: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	57, // 53: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	58, // 54: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	9,  // 55: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 56: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	59, // 57: fairshare.Leader.Report:output_type -> fairshare.Grants
-	60, // 58: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 59: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	55, // 60: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	56, // 61: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	61, // 62: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 63: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	62, // 64: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 65: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 66: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	63, // 67: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	64, // 68: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	65, // 69: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	66, // 70: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	67, // 71: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	18, // 72: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	41, // [41:73] is the sub-list for method output_type
-	9,  // [9:41] is the sub-list for method input_type
+	37, // 25: fairshare.Witness.Recall:input_type -> fairshare.Recollections
+	38, // 26: fairshare.Leader.Report:input_type -> fairshare.Usage
+	39, // 27: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 28: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	34, // 29: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	24, // 30: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	40, // 31: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	10, // 32: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	41, // 33: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 34: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 35: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	42, // 36: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	43, // 37: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	44, // 38: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	45, // 39: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	46, // 40: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	17, // 41: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	47, // 42: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	48, // 43: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	16, // 44: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	49, // 45: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	50, // 46: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	51, // 47: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	52, // 48: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	53, // 49: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	54, // 50: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	55, // 51: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	56, // 52: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	57, // 53: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	58, // 54: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	59, // 55: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	9,  // 56: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 57: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	37, // 58: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	60, // 59: fairshare.Leader.Report:output_type -> fairshare.Grants
+	61, // 60: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 61: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	56, // 62: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	57, // 63: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	62, // 64: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 65: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	63, // 66: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 67: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 68: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	64, // 69: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	65, // 70: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	66, // 71: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	67, // 72: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	68, // 73: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	18, // 74: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	42, // [42:75] is the sub-list for method output_type
+	9,  // [9:42] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

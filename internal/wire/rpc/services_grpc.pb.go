@@ -668,7 +668,8 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Witness_Doubt_FullMethodName = "/fairshare.Witness/Doubt"
+	Witness_Doubt_FullMethodName  = "/fairshare.Witness/Doubt"
+	Witness_Recall_FullMethodName = "/fairshare.Witness/Recall"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -679,6 +680,8 @@ const (
 type WitnessClient interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtReply, error)
+	// Recall asks how some crawls were when the store last witnessed them. It is for a coordinator that has restarted since.
+	Recall(ctx context.Context, in *wire.Recollections, opts ...grpc.CallOption) (*wire.Recollections, error)
 }
 
 type witnessClient struct {
@@ -699,6 +702,16 @@ func (c *witnessClient) Doubt(ctx context.Context, in *DoubtRequest, opts ...grp
 	return out, nil
 }
 
+func (c *witnessClient) Recall(ctx context.Context, in *wire.Recollections, opts ...grpc.CallOption) (*wire.Recollections, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.Recollections)
+	err := c.cc.Invoke(ctx, Witness_Recall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // WitnessServer is the server API for Witness service.
 // All implementations should embed UnimplementedWitnessServer
 // for forward compatibility.
@@ -707,6 +720,8 @@ func (c *witnessClient) Doubt(ctx context.Context, in *DoubtRequest, opts ...grp
 type WitnessServer interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(context.Context, *DoubtRequest) (*DoubtReply, error)
+	// Recall asks how some crawls were when the store last witnessed them. It is for a coordinator that has restarted since.
+	Recall(context.Context, *wire.Recollections) (*wire.Recollections, error)
 }
 
 // UnimplementedWitnessServer should be embedded to have
@@ -718,6 +733,9 @@ type UnimplementedWitnessServer struct{}
 
 func (UnimplementedWitnessServer) Doubt(context.Context, *DoubtRequest) (*DoubtReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Doubt not implemented")
+}
+func (UnimplementedWitnessServer) Recall(context.Context, *wire.Recollections) (*wire.Recollections, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recall not implemented")
 }
 func (UnimplementedWitnessServer) testEmbeddedByValue() {}
 
@@ -757,6 +775,24 @@ func _Witness_Doubt_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Witness_Recall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.Recollections)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Recall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Recall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Recall(ctx, req.(*wire.Recollections))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -767,6 +803,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Doubt",
 			Handler:    _Witness_Doubt_Handler,
+		},
+		{
+			MethodName: "Recall",
+			Handler:    _Witness_Recall_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

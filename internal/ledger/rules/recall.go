@@ -1,0 +1,73 @@
+package rules
+
+// Users are shown each crawl's witnessed head, which a coordinator keeps only in memory. One that has restarted
+// while the store is away lacks those of the crawls that have changed since, so it learns them from another.
+
+import (
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxRecalled bounds a request.
+const maxRecalled = 500
+
+// Forgotten returns some of the crawls that cannot be shown for lack of their witnessed heads.
+func (s *State) Forgotten() *wire.Recollections {
+	asked := &wire.Recollections{Group: s.witness.record.GetGroup(), Witnessed: s.witness.revision()}
+	if asked.Witnessed == 0 || s.HasWitnessed(s.loaded) {
+		return asked
+	}
+	for id, c := range s.crawls { // in a new order each time
+		if s.witnessedHead(c) == nil && len(asked.Crawls) < maxRecalled {
+			asked.Crawls = append(asked.Crawls, &wire.Recollection{Crawl: id, Changed: s.stamps[keyHead+id].revision})
+		}
+	}
+	return asked
+}
+
+// recalled returns a crawl only if this State has it as the one that asks does.
+func (s *State) recalled(all *wire.Recollections, r *wire.Recollection) *crawlState {
+	if all.Group != s.witness.record.GetGroup() || all.Witnessed != s.witness.revision() || r.Changed != s.stamps[keyHead+r.Crawl].revision {
+		return nil
+	}
+	return s.crawls[r.Crawl]
+}
+
+// Recall answers another coordinator's Forgotten, as far as it can.
+func (s *State) Recall(asked *wire.Recollections) *wire.Recollections {
+	known := &wire.Recollections{Group: asked.Group, Witnessed: asked.Witnessed}
+	for _, r := range asked.Crawls {
+		c := s.recalled(asked, r)
+		if c == nil || s.witnessedHead(c) == nil {
+			continue
+		}
+		head := s.witnessedHead(c)
+		r = &wire.Recollection{Crawl: r.Crawl, Changed: r.Changed, Head: head.Head, Last: head.last, Stopped: s.witness.stopping[c.id]}
+		for _, h := range c.heads {
+			if h.from <= r.Stopped {
+				r.AtStop = h.Head
+			}
+		}
+		known.Crawls = append(known.Crawls, r)
+	}
+	return known
+}
+
+// Learn takes another coordinator's Recall, which holds until the witness moves on. It changes the State.
+func (s *State) Learn(known *wire.Recollections) {
+	for _, r := range known.GetCrawls() {
+		c := s.recalled(known, r)
+		if c == nil || s.witnessedHead(c) != nil {
+			continue
+		}
+		learnt := []pastHead{{Head: r.Head, last: r.Last, from: known.Witnessed, until: known.Witnessed + 1}}
+		if delete(s.witness.stopping, c.id); r.Stopped != 0 { // Its own is only when the record was last written.
+			s.witness.stopping[c.id] = r.Stopped
+			learnt = append(learnt, pastHead{Head: r.AtStop, last: r.AtStop, from: r.Stopped, until: r.Stopped})
+		}
+		c.heads = slices.Concat(learnt, c.heads)
+		c.heads = slices.Delete(c.heads, len(learnt), len(learnt)+max(0, len(c.heads)-maxPastHeads))
+		s.roomChanged.Fire()
+	}
+}
