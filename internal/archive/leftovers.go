@@ -85,36 +85,3 @@ func mayPass(e *index.Entry) bool {
 	forbidden := e.Failure == string(crawl.FailRefused) || e.Failure == string(crawl.FailRobots) && e.Detail == ""
 	return (e.NeedsRetry() || e.IsError()) && !forbidden && e.Name() == e.URL
 }
-
-// Mends returns, as in a wire.Need, the embeds that a crawl has fetched for the pages of an earlier one.
-func (v *View) Mends(ctx context.Context, earlier *View) ([]int64, error) {
-	var runs Runs
-	lent := map[string]bool{}
-	for row, err := range index.Each(v.Rows(ctx, index.ByOffset)) {
-		if err != nil {
-			return nil, err
-		}
-		e := index.Decode(row.Value)
-		if !e.IsEmbed() || e.IsError() {
-			continue
-		}
-		if lacks, err := earlier.lacks(ctx, &e, v, lent[e.Via]); err != nil {
-			return nil, err
-		} else if lacks {
-			lent[strings.Clone(e.URL)], runs.runs = true, append(runs.runs, run{e.Offset, e.End()})
-		}
-	}
-	return runs.encode(len(runs.runs)), nil
-}
-
-// lacks reports whether an archive has a worse capture of a later crawl's embed, or has none although one of its pages leads there.
-func (v *View) lacks(ctx context.Context, embed *index.Entry, later *View, lacksReferrer bool) (bool, error) {
-	if own, has, err := v.latest(ctx, embed.Name()); has || err != nil || lacksReferrer {
-		return !has || !own.StandsFor(embed), err
-	}
-	if _, fetchedAgain, err := later.latest(ctx, embed.Via); fetchedAgain || err != nil {
-		return false, err
-	}
-	_, hasPage, err := v.latest(ctx, embed.Via)
-	return hasPage, err
-}

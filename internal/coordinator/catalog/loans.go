@@ -92,15 +92,15 @@ func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
 	if m.Ledger.IsUnlisted(borrower) {
 		return nil
 	}
-	later, err := m.indexes.Latest(ctx, m.archiveOf(lender))
+	later, err := m.archiveOf(lender)(ctx)
 	if err != nil {
 		return err
 	}
-	earlier, err := m.indexes.Latest(ctx, m.archiveOf(borrower))
+	earlier, err := m.archiveOf(borrower)(ctx)
 	if err != nil {
 		return err
 	}
-	embeds, err := later.Mends(ctx, earlier)
+	embeds, err := m.indexes.Mends(ctx, later, earlier)
 	if len(embeds) > 0 {
 		m.loans.Add(lender, borrower, embeds)
 	}
