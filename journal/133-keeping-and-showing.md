@@ -30,4 +30,4 @@ A lending import's rows get a kind of their own, which only revisits look up. So
 
 Each seed takes 50 random steps among runs, schedules, retries, imports, moves, deletions, blocks, prunings and crashes, on a site that spoils articles and pictures.
 After each answer the public lists must have nothing that the model hides, and within ten seconds all that it is owed. At the end nothing may be stored or charged.
-It found one leak that no script had: see [205](bugs/205-moves-list-wrong-embeds.md).
+It found a leak that no script had, and two faults in the first form of loans: see [205](bugs/205-moves-list-wrong-embeds.md) and [214](bugs/214-pruning-stops.md).

@@ -58,14 +58,17 @@ type archivist struct {
 }
 
 func TestThePublicSeesNothingHiddenAndPruningCostsNoLastCapture(t *testing.T) {
-	seeds := 2
+	seeds := []int{0, 66, 387} // All above 3 have found bugs.
 	if long.Wanted() {
-		seeds = 8
+		seeds = append(seeds, 1, 2, 3, 6, 272, 291, 392)
 	}
 	if n, err := strconv.Atoi(os.Getenv("FAIRSHARE_SEEDS")); err == nil {
-		seeds = n
+		seeds = nil
+		for seed := range n {
+			seeds = append(seeds, seed)
+		}
 	}
-	for seed := range seeds {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			d, policy := newDice(uint64(seed)), upkeep.DefaultPolicy()

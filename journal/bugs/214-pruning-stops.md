@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Pruning waited for crawls that cannot be examined. A deleted retry counted as followed because its sibling existed, which existed only for the retry. And two crawls that had run at once each waited for the other to retire.
 
-**Fix.** A deleted crawl holds up pruning for ten minutes at most, and not at all if it has a retry. A crawl is followed only by its own descendants, and only while they can have revisits. Crawls that wait for each other retire in one transaction.
+**Fix.** A deleted crawl holds up pruning for ten minutes at most, and not at all if it has a retry. A crawl is followed only by its own descendants, and only while they can have revisits. Crawls that wait for each other retire in one transaction. The model then found a circle through a loan and a deleted retry, so such a retry no longer keeps its crawl.
 
 **Cost.** While nothing can be examined, a tenant's deleted runs grow by up to 1,000 in ten minutes, within its part of the ledger.
 

@@ -167,7 +167,8 @@ func (s *State) Guests(now time.Time) (due, others map[string]*wire.Guest) {
 
 // IsUnlisted reports whether a crawl has been deleted, and none of its pages stays in its collection.
 func (s *State) IsUnlisted(id string) bool {
-	return s.IsDeleted(id) || s.IsKept(id) && !s.catalog.kept[id].Member.GetPruned()
+	kept := s.catalog.kept[id]
+	return s.IsDeleted(id) || kept != nil && (!kept.Member.GetPruned() || s.collections.byID[kept.Collection] == nil)
 }
 
 // LeavesCaptures reports whether a crawl has been deleted, but some collection still lists a part of it.

@@ -49,8 +49,8 @@ func (s *State) Retried(id string) []string { return s.retries.retired[id].GetOf
 func (s *State) NeedsReview() bool { return s.retired != nil && !s.retired.Reviewed }
 
 func (s *State) mayHaveRetries(id string) bool {
-	known := len(s.retries.inLedger[id]) + len(s.retries.inStore[id])
-	return known > 0 || s.NeedsReview() && id <= s.retired.Newest
+	counts := func(retry string) bool { return !s.IsKept(retry) } // What others need of a deleted one lies in its own records.
+	return slices.ContainsFunc(s.retries.inLedger[id], counts) || slices.ContainsFunc(s.retries.inStore[id], counts) || s.NeedsReview() && id <= s.retired.Newest
 }
 
 // checkRetried refuses the retry of a crawl that has been deleted meanwhile.
