@@ -76,10 +76,18 @@ func (n Needs) With(more ...*wire.Need) Needs {
 		var originals Runs
 		originals.AddAll(n[i].GetOriginals())
 		originals.AddAll(need.Originals)
-		n[i] = &wire.Need{Crawl: need.Crawl, Embeds: EmbedsOf(n[i], need), Originals: originals.encode(max(2, originalRuns/len(n))), Mends: n[i].GetMends() || need.Mends}
+		n[i] = &wire.Need{
+			Crawl: need.Crawl, Embeds: EmbedsOf(n[i], need), Originals: originals.encode(n.mostRuns()),
+			Mends: n[i].GetMends() || need.Mends, Exact: !MayBeWidened(n[i]),
+		}
 	}
 	return n
 }
+
+func (n Needs) mostRuns() int { return max(2, originalRuns/len(n)) }
+
+// MayBeWidened reports whether a need is of format 8, which bounded the runs of embeds like those of originals.
+func MayBeWidened(need *wire.Need) bool { return len(need.GetEmbeds()) > 0 && !need.Exact }
 
 // EmbedsOf returns runs that have exactly the embeds of some needs of one crawl, whatever their order.
 func EmbedsOf(needs ...*wire.Need) []int64 {

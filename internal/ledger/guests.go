@@ -43,9 +43,9 @@ func (l *Ledger) IsReliable(collection, id, original string) bool {
 }
 
 // SettleGuest is rules.Tx.SettleGuest. Any coordinator may call it.
-func (l *Ledger) SettleGuest(ctx context.Context, c Crawl, read *wire.Guest, embeds map[string][]int64, repaid []string) error {
+func (l *Ledger) SettleGuest(ctx context.Context, c Crawl, read *wire.Guest, s rules.Settlement) error {
 	return l.update(ctx, l.control, func(t *rules.Tx) error {
-		t.SettleGuest(c, read, embeds, repaid)
+		t.SettleGuest(c, read, s)
 		return nil
 	})
 }

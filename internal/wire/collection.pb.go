@@ -274,6 +274,7 @@ type Guest struct {
 	Loans           map[string]*Need       `protobuf:"bytes,7,rep,name=loans,proto3" json:"loans,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // by crawl: what that needs of it, although its head does not say so. Without embeds, any original
 	Unmatched       []string               `protobuf:"bytes,8,rep,name=unmatched,proto3" json:"unmatched,omitempty"`                                                                       // the collections that it has left, until its loans there are known
 	Matched         bool                   `protobuf:"varint,9,opt,name=matched,proto3" json:"matched,omitempty"`                                                                          // they are, apart from those of running crawls
+	Narrows         bool                   `protobuf:"varint,10,opt,name=narrows,proto3" json:"narrows,omitempty"`                                                                         // matching also replaces the needs that format 8 has widened by loans
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -367,6 +368,13 @@ func (x *Guest) GetUnmatched() []string {
 func (x *Guest) GetMatched() bool {
 	if x != nil {
 		return x.Matched
+	}
+	return false
+}
+
+func (x *Guest) GetNarrows() bool {
+	if x != nil {
+		return x.Narrows
 	}
 	return false
 }
@@ -836,7 +844,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x06pruned\x18\x14 \x01(\bR\x06pruned\x12\x16\n" +
 	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\x12\x1c\n" +
 	"\toriginals\x18\x16 \x01(\bR\toriginals\x12\x16\n" +
-	"\x06unread\x18\x17 \x01(\bR\x06unread\"\xcc\x03\n" +
+	"\x06unread\x18\x17 \x01(\bR\x06unread\"\xe6\x03\n" +
 	"\x05Guest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.fairshare.Guest.MembersEntryR\amembers\x12\x18\n" +
@@ -846,7 +854,9 @@ const file_collection_proto_rawDesc = "" +
 	"\x10left_collections\x18\x06 \x03(\tR\x0fleftCollections\x121\n" +
 	"\x05loans\x18\a \x03(\v2\x1b.fairshare.Guest.LoansEntryR\x05loans\x12\x1c\n" +
 	"\tunmatched\x18\b \x03(\tR\tunmatched\x12\x18\n" +
-	"\amatched\x18\t \x01(\bR\amatched\x1aM\n" +
+	"\amatched\x18\t \x01(\bR\amatched\x12\x18\n" +
+	"\anarrows\x18\n" +
+	" \x01(\bR\anarrows\x1aM\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.fairshare.MemberR\x05value:\x028\x01\x1aI\n" +

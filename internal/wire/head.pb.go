@@ -1097,6 +1097,7 @@ type Need struct {
 	Embeds        []int64                `protobuf:"varint,2,rep,packed,name=embeds,proto3" json:"embeds,omitempty"`       // that it has not fetched, since its collection has them there
 	Originals     []int64                `protobuf:"varint,3,rep,packed,name=originals,proto3" json:"originals,omitempty"` // of revisits
 	Mends         bool                   `protobuf:"varint,4,opt,name=mends,proto3" json:"mends,omitempty"`                // it has taken up what that crawl left undone
+	Exact         bool                   `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`                // Format 8 closed the holes between embeds if they were many
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1156,13 @@ func (x *Need) GetOriginals() []int64 {
 func (x *Need) GetMends() bool {
 	if x != nil {
 		return x.Mends
+	}
+	return false
+}
+
+func (x *Need) GetExact() bool {
+	if x != nil {
+		return x.Exact
 	}
 	return false
 }
@@ -3634,12 +3642,13 @@ const file_head_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\x03R\x04part\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x03R\arecords\x12\x1a\n" +
-	"\bunpacked\x18\x04 \x01(\x03R\bunpacked\"h\n" +
+	"\bunpacked\x18\x04 \x01(\x03R\bunpacked\"~\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06embeds\x18\x02 \x03(\x03R\x06embeds\x12\x1c\n" +
 	"\toriginals\x18\x03 \x03(\x03R\toriginals\x12\x14\n" +
-	"\x05mends\x18\x04 \x01(\bR\x05mends\"P\n" +
+	"\x05mends\x18\x04 \x01(\bR\x05mends\x12\x14\n" +
+	"\x05exact\x18\x05 \x01(\bR\x05exact\"P\n" +
 	"\vLastRequest\x12\"\n" +
 	"\rended_unix_ms\x18\x01 \x01(\x03R\vendedUnixMs\x12\x1d\n" +
 	"\n" +

@@ -90,6 +90,31 @@ func TestTheUpgradeMendsWhatFormat8HasListedWrongly(t *testing.T) {
 	})
 }
 
+func TestTheUpgradeNarrowsTheNeedsThatFormat8HasWidened(t *testing.T) {
+	t.Parallel()
+	web, all, some := newInternet(t), "", ""
+	for i := range 900 {
+		if all += fmt.Sprintf(`<img src="/%d.png">`, i); i%3 == 0 {
+			some += fmt.Sprintf(`<img src="/%d.png">`, i)
+		}
+	}
+	web.site("gallery.test", routes{"/all": html(all), "/some": html(some), "*": respond(200, "a picture", "Content-Type", "image/png")})
+	listed := func(u user) int {
+		return strings.Count(string(u.cited("news", "/cdx?url=gallery.test/*&filter=mime:image").body), "\n")
+	}
+	u := upgradeUp(t, 8, web, func(u user) {
+		u.call(201, "POST", "/v1/collections", `{"name": "news", "access": "public"}`)
+		const settings = `"collection": "news", "only_new": {}, "politeness": {"delay_ms": 0, "connections": 1}`
+		first := u.submit("http://gallery.test/all", settings)
+		first.until("finished")
+		u.submit("http://gallery.test/some", settings).until("finished")
+		first.patch(`{"collection": ""}`)
+		same(t, "that release lists more than is needed", listed(u) > 300, true)
+	})
+	eventually(t, "only the needed pictures are listed", func() bool { return listed(u) == 300 })
+	same(t, "one of those", u.cited("news", "/2999id_/http://gallery.test/897.png").status, 200)
+}
+
 func TestLinksToTheAliasesOfFormat8WorkOrSayWhatWasGuessed(t *testing.T) {
 	t.Parallel()
 	web := newInternet(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -22,7 +23,7 @@ const settlePatience = time.Second
 func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) error {
 	found, unread := c.Needed(ctx, "", id)
 	if errors.Is(unread, ledger.ErrNoCrawl) {
-		return c.Ledger.SettleGuest(ctx, ledger.Crawl{ID: id}, read, nil, nil)
+		return c.Ledger.SettleGuest(ctx, ledger.Crawl{ID: id}, read, rules.Settlement{})
 	} else if errors.Is(unread, errRecordDamaged) {
 		found = ledger.Crawl{ID: id}
 	} else if unread != nil {
@@ -30,21 +31,24 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 	}
 	needs := c.Ledger.Needers(id) // first, since crawls move from there
 	if !c.Ledger.HasCrawl(id) {   // None retires before a crawl that it needs.
-		if err := c.addRetiredNeeds(ctx, id, read.Tenant, needs); err != nil {
+		if err := c.addRetiredNeeds(ctx, id, read, needs); err != nil {
 			return err
 		}
 	}
-	repaid, err := c.addLoans(ctx, read, needs)
-	if err != nil {
+	s := rules.Settlement{Embeds: map[string][]int64{}, Widened: map[string]bool{}}
+	for collection, some := range needs {
+		s.Widened[collection] = slices.ContainsFunc(some, archive.MayBeWidened)
+	}
+	var err error
+	if s.Repaid, err = c.addLoans(ctx, read, needs); err != nil {
 		return err
 	} else if unread != nil && len(needs) > 0 { // The record may yet be restored. Until then nothing of the crawl can be served.
 		return unread
 	}
-	embeds := map[string][]int64{}
 	for collection, some := range needs {
-		embeds[collection] = archive.EmbedsOf(some...)
+		s.Embeds[collection] = archive.EmbedsOf(some...)
 	}
-	return c.Ledger.SettleGuest(ctx, found, read, embeds, repaid)
+	return c.Ledger.SettleGuest(ctx, found, read, s)
 }
 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.
@@ -93,8 +97,8 @@ func (c Catalog) addLoans(ctx context.Context, g *wire.Guest, byCollection map[s
 	return repaid, nil
 }
 
-func (c Catalog) addRetiredNeeds(ctx context.Context, id, tenant string, byCollection map[string][]*wire.Need) error {
-	labels := c.Ledger.Labels(tenant) // first, since they move from there
+func (c Catalog) addRetiredNeeds(ctx context.Context, id string, g *wire.Guest, byCollection map[string][]*wire.Need) error {
+	labels := c.Ledger.Labels(g.Tenant) // first, since they move from there
 	return c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		retired, err := x.needers(ctx, id)
 		if err != nil {
@@ -105,7 +109,7 @@ func (c Catalog) addRetiredNeeds(ctx context.Context, id, tenant string, byColle
 			if labels[needer] != nil {
 				entry.Collection = labels[needer].Collection
 			}
-			if !c.Ledger.IsUnlisted(needer) {
+			if !c.Ledger.IsUnlisted(needer) && !rules.IsNarrowed(retired[needer], g.Loans[needer]) {
 				byCollection[entry.Collection] = append(byCollection[entry.Collection], retired[needer])
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -38,7 +39,9 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes
 	case m.crawl.Spec.IsImport():
 		err = errors.Join(unlessGone(m.lendOriginals(ctx, true)), unlessGone(m.borrowOriginals(ctx)))
 	default:
-		err = m.matchEmbeds(ctx)
+		if err = m.matchEmbeds(ctx); err == nil && read.Narrows {
+			err = m.narrow(ctx, read)
+		}
 	}
 	if unlessGone(err) != nil {
 		return false, err
@@ -103,6 +106,34 @@ func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
 	embeds, err := m.indexes.Mends(ctx, later, earlier)
 	if len(embeds) > 0 {
 		m.loans.Add(lender, borrower, embeds)
+	}
+	return err
+}
+
+// narrow replaces the needs that format 8 has widened.
+func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
+	needers := m.Ledger.Followers(m.crawl.ID) // first, since crawls move from there
+	err := m.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+		retired, err := x.idsUnder(ctx, needersPrefix(m.crawl.ID))
+		needers = append(needers, retired...)
+		return err
+	})
+	decode := func(response []byte, limit int) []string {
+		_, header, body := fetch.ParseSaved(response, limit)
+		return []string{string(body), header.Get("Location"), header.Get("Link")}
+	}
+	for _, id := range needers {
+		if err != nil || read.Loans[id] != nil || m.Ledger.IsUnlisted(id) {
+			continue
+		}
+		var needer ledger.Crawl
+		var embeds []int64
+		if needer, err = m.Needed(ctx, "", id); err == nil && crawl.State(needer.Record.State).Ended() {
+			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.archiveOf, decode)
+		}
+		if err = unlessGone(err); len(embeds) > 0 {
+			m.loans.Add(m.crawl.ID, id, embeds)
+		}
 	}
 	return err
 }

@@ -105,7 +105,7 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 		rows = append(rows, &tree.Row{Key: membersPrefix(e.Collection) + inverted, Value: name, Tags: e.Tags})
 	}
 	for _, need := range e.Needs {
-		value, _ := proto.Marshal(&wire.Need{Embeds: need.Embeds, Originals: need.Originals, Mends: need.Mends}) // They are only numbers.
+		value, _ := proto.Marshal(&wire.Need{Embeds: need.Embeds, Originals: need.Originals, Mends: need.Mends, Exact: need.Exact}) // They are only numbers.
 		rows = append(rows, &tree.Row{Key: needersPrefix(need.Crawl) + id, Value: value})
 	}
 	if e.Hidden {

@@ -192,7 +192,7 @@ func (s *State) Needers(id string) map[string][]*wire.Need {
 			collection = label.Collection
 		}
 		for _, need := range c.head.Position.Needs {
-			if need.Crawl == id && !s.IsUnlisted(needer) {
+			if need.Crawl == id && !s.IsUnlisted(needer) && !IsNarrowed(need, s.Lent(id)[needer]) {
 				needs[collection] = append(needs[collection], need)
 			}
 		}
@@ -200,9 +200,16 @@ func (s *State) Needers(id string) map[string][]*wire.Need {
 	return needs
 }
 
-// SettleGuest takes the embeds that each collection needs of a crawl, and the crawls whose loans have ended.
-// Those, and the crawl, must have been read after its record was. It does nothing if that has been written since.
-func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, embeds map[string][]int64, repaid []string) {
+// A Settlement is what is needed of a crawl.
+type Settlement struct {
+	Embeds  map[string][]int64 // by collection
+	Widened map[string]bool    // likewise: format 8 may have noted more than that
+	Repaid  []string           // the crawls whose loans have ended
+}
+
+// SettleGuest lists a crawl where it is needed. The settlement, and the crawl, must have been read after its record was. It does nothing if that has been written since.
+func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, s Settlement) {
+	embeds, repaid := s.Embeds, s.Repaid
 	if t.guest(c.ID) != read {
 		return
 	}
@@ -220,7 +227,10 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, embeds map[string][]int64, r
 		}
 		for collection, runs := range embeds {
 			if collection != home && (len(runs) > 0 || c.Spec.IsImport()) {
-				g.Members[collection] = t.asGuest(c, runs)
+				if g.Members[collection] = t.asGuest(c, runs); s.Widened[collection] && !g.Narrows {
+					g.Narrows = true
+					noteUnmatched(g, "")
+				}
 			}
 		}
 		for collection, was := range read.Members {

@@ -54,7 +54,7 @@ func TestAMoveThatLandsLateStillLeavesWhatANewReaderNeeds(t *testing.T) {
 			embeds[collection] = needs[0].Embeds
 		}
 		if read := b.DueGuest("earlier", b.env.Now); read != nil {
-			b.do(func(t *rules.Tx) { t.SettleGuest(b.crawl("earlier"), read, embeds, nil) })
+			b.do(func(t *rules.Tx) { t.SettleGuest(b.crawl("earlier"), read, rules.Settlement{Embeds: embeds}) })
 		}
 	}
 	submit("earlier")

@@ -41,6 +41,9 @@ func mayLend(c Crawl) bool {
 // Lent returns what others have borrowed of a crawl, by their ids.
 func (s *State) Lent(id string) map[string]*wire.Need { return s.collections.guests[id].GetLoans() }
 
+// IsNarrowed reports whether a crawl's loan, which may be nil, stands in place of its need of the same lender.
+func IsNarrowed(need, loan *wire.Need) bool { return loan != nil && archive.MayBeWidened(need) }
+
 // isWhollyLent is true of an import that lends, since its files are never thinned, and of a crawl whose loans are not known yet.
 func (s *State) isWhollyLent(id string) bool {
 	for _, loan := range s.Lent(id) {

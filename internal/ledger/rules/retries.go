@@ -48,9 +48,19 @@ func (s *State) Retried(id string) []string { return s.retries.retired[id].GetOf
 // NeedsReview reports whether older releases have retired crawls of which the ledger does not know what they retry.
 func (s *State) NeedsReview() bool { return s.retired != nil && !s.retired.Reviewed }
 
+// mayHaveRetries counts a retry that has been deleted only for the sake of its own retries. What others need of it lies in its own records.
 func (s *State) mayHaveRetries(id string) bool {
-	counts := func(retry string) bool { return !s.IsKept(retry) } // What others need of a deleted one lies in its own records.
-	return slices.ContainsFunc(s.retries.inLedger[id], counts) || slices.ContainsFunc(s.retries.inStore[id], counts) || s.NeedsReview() && id <= s.retired.Newest
+	seen := map[string]bool{}
+	for ids := []string{id}; len(ids) > 0; ids = ids[1:] {
+		for _, retry := range slices.Concat(s.retries.inLedger[ids[0]], s.retries.inStore[ids[0]]) {
+			if !s.IsKept(retry) {
+				return true
+			} else if !seen[retry] {
+				ids, seen[retry] = append(ids, retry), true
+			}
+		}
+	}
+	return s.NeedsReview() && id <= s.retired.Newest
 }
 
 // checkRetried refuses the retry of a crawl that has been deleted meanwhile.
