@@ -26,8 +26,8 @@ func (l Link) Key() []byte {
 }
 
 // Links are the in-scope links of one page. Each URL is stored as what it
-// adds to the one before, so that they cross the network as they are, cost no
-// allocation each, and stay small under a long base URL.
+// changes in the one before, so that they cross the network as they are, cost no
+// allocation each, and stay small under a long base URL or before a long signature.
 type Links []byte
 
 // MaxTooDeepBytes bounds the links beyond max_depth that one page reports. They serve only for a warning.
@@ -36,8 +36,12 @@ const MaxTooDeepBytes = 32 << 10
 // An encoded link begins with a byte that has its hop and these flags.
 const (
 	flagUnchecked = 0x20
+	flagOwnEnd    = 0x40 // Every hop has this bit. It is cleared if the URL ends as the one before, and a length follows.
 	flagDetails   = 0x80
 )
+
+// minSharedEnd is the shortest end that is worth sharing.
+const minSharedEnd = 32
 
 // Each yields each link. Its URL is valid until the next is yielded. Malformed bytes end the sequence.
 func (l Links) Each() iter.Seq[Link] {
@@ -49,13 +53,20 @@ func (l Links) Each() iter.Seq[Link] {
 			if n <= 0 || shared > uint64(len(url)) {
 				return
 			}
+			var end uint64
+			if rest = rest[1+n:]; head&flagOwnEnd == 0 {
+				if end, n = binary.Uvarint(rest); n <= 0 || end > uint64(len(url))-shared {
+					return
+				}
+				rest = rest[n:]
+			}
 			var added, details []byte
 			var ok bool
-			if added, rest, ok = cutBytes(rest[1+n:]); ok && head&flagDetails != 0 {
+			if added, rest, ok = cutBytes(rest); ok && head&flagDetails != 0 {
 				details, rest, ok = cutBytes(rest)
 			}
-			url = append(url[:shared], added...)
-			hop := Hop(head &^ (flagUnchecked | flagDetails))
+			url = slices.Replace(url, int(shared), len(url)-int(end), added...)
+			hop := Hop(head&^(flagUnchecked|flagDetails) | flagOwnEnd)
 			if !ok || !yield(Link{URL: url, Details: Details(details), Hop: hop, Unchecked: head&flagUnchecked != 0}) {
 				return
 			}
@@ -125,14 +136,30 @@ func (b *LinksBuilder) AddLink(link Link) {
 		head |= flagDetails
 	}
 	shared := SharedPrefix(url, b.last)
-	b.links = append(b.links, head)
-	b.links = binary.AppendUvarint(b.links, uint64(shared))
-	b.links = binary.AppendUvarint(b.links, uint64(len(url)-shared))
-	b.links = append(b.links, url[shared:]...)
+	end := sharedEnd(url[shared:], b.last[shared:])
+	if end == 0 {
+		b.links = binary.AppendUvarint(append(b.links, head|flagOwnEnd), uint64(shared))
+	} else {
+		b.links = binary.AppendUvarint(append(b.links, head&^flagOwnEnd), uint64(shared))
+		b.links = binary.AppendUvarint(b.links, uint64(end))
+	}
+	b.links = binary.AppendUvarint(b.links, uint64(len(url)-shared-end))
+	b.links = append(b.links, url[shared:len(url)-end]...)
 	if link.Details != "" {
 		b.links = append(binary.AppendUvarint(b.links, uint64(len(link.Details))), link.Details...)
 	}
 	b.last = append(b.last[:shared], url[shared:]...)
+}
+
+// sharedEnd returns how many bytes two texts end with alike, if that is worth it.
+func sharedEnd(a, b []byte) (n int) {
+	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
+		n++
+	}
+	if n < minSharedEnd {
+		return 0
+	}
+	return n
 }
 
 // SharedPrefix returns how many bytes two texts begin with alike.

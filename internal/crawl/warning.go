@@ -63,7 +63,7 @@ func (c WarningCode) Advice() string {
 	case WarnRedirectLoop:
 		return "These URLs redirect through a check of cookies, and could be saved only as redirects. If a browser shows pages there, give them as seeds of another crawl."
 	case WarnSearchCutShort:
-		return "These files are saved, but not all of each could be searched for links: they are very large, or PDFs that are encrypted or damaged. Give what they link to as seeds."
+		return "These files are saved, but not all of each could be searched for links: they are very large, damaged, or PDFs that are encrypted. Give what they link to as seeds."
 	case WarnLive:
 		return "These responses are live streams, or did not end, so only a sample of each was saved. For a longer one, or if one is a slow file after all, set fetch_timeout_ms."
 	case WarnProtected:
@@ -142,7 +142,7 @@ func (c WarningCode) Advice() string {
 
 // IsTrap reports whether a trap rule left the link out, rather than a choice of the user's.
 func (s Skip) IsTrap() bool {
-	return s == SkipKnownTrap || s == SkipLength || s == SkipSegments || s == SkipRepeats || s == SkipHops || s == SkipPageLinks
+	return s == SkipKnownTrap || s == SkipLength || s == SkipSegments || s == SkipRepeats || s == SkipHops
 }
 
 // TrapAdvice is the advice for WarnTrapSuspected once a pattern of URLs is known to keep growing.

@@ -77,6 +77,8 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 	for why, n := range result.Skips {
 		if crawl.Skip(why).IsTrap() {
 			p.warn(crawl.WarnTrapSuspected, n, e.URL)
+		} else if crawl.Skip(why) == crawl.SkipPageLinks {
+			p.warn(crawl.WarnSearchCutShort, 1, e.URL)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 # 806. URLs in PDFs and films are missed or garbled
 
-Status: open
-Still wrong: Some links in PDFs, and some files of streamed films, are not saved.
+Status: mended
 
 **Found by** an independent check of capture and formats.
 
@@ -9,6 +8,10 @@ Still wrong: Some links in PDFs, and some files of streamed films, are not saved
 
 **Cause.** The parsers have gaps, and one document's links may take only 16 MiB.
 
-**Fix.** None has been tried yet.
+**Fix.** A PDF's targets are now reported at its end. Until then up to 4 MiB of strings and file specifications are kept, so that references and `/Base` can be followed; a reference to one that was not kept warns. An object begins at its numbers, outside comments. A string is UTF-8 if it can be. Films, clips, `GoToE` and `launchURL` count too.
 
-**Test.** None in Go yet. See `outside/pdf_links_lost.py`, `outside/film_files_lost.py` and `capture/signed_film_loses_files.py`.
+A film's manifest is known by its first bytes under any type that is searched. DASH gets the queries of annex I from every level, and its rarer files. `crawl.Links` shares a URL's end with the one before, as it did its start, so a signature is stored once. A PDF had room for only 1 MiB of links, and now has a film's. Links beyond that room give `search_cut_short`, and not advice about traps.
+
+**Cost.** A new form of link in format 9; the old forms are read as before. A URL that lies in a PDF as a string to which nothing refers is no longer followed.
+
+**Test.** `TestLinksAreFoundInEveryFormAndPlace`, `TestAnyPartOfALinkMayBeAnObjectOfItsOwn`, `TestEveryKindOfAddressingGivesAllOfAFilmsFiles`, `TestLinksComeBackAsTheyWereAddedWhateverTheyShare` and `TestNoLinkIsLostWithoutAWarning`.

@@ -141,7 +141,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	s := searchers.Get().(*searcher)
 	s.begin(from, checks, len(doc.Body), proceed)
 	s.redact = p.Redact
-	if links.IsFilm(x.URL, doc.ContentType) {
+	if links.IsManifest(doc.Body) || links.IsFilm(x.URL, doc.ContentType) || links.IsPDF(x.URL, doc.ContentType) {
 		s.maxBytes = maxLinksBytes
 	}
 	var summary links.Summary
@@ -174,7 +174,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	if summary.Withheld > 0 {
 		found.Skip(crawl.SkipNofollow, summary.Withheld)
 	}
-	if summary.CutShort {
+	if summary.CutShort || target == "" && links.Searchable(x.URL, doc.ContentType) && x.CodingFailed() {
 		found.Warnings = append(found.Warnings, crawl.WarnSearchCutShort)
 	}
 	if summary.Protected {
@@ -258,15 +258,16 @@ func Heavy(x *fetch.Exchange) bool {
 	if !Searchable(x) {
 		return false
 	}
-	_, small := x.SmallContent()
-	return !small
+	content, small := x.SmallContent()
+	return !small || links.IsManifest(content)
 }
 
 // A RobotsFile is the outcome of fetching a robots.txt. It has either Rules or a Redirect.
 type RobotsFile struct {
 	Rules    *robots.Rules
 	Redirect string // normalised
-	sitemaps []string
+	url      string
+	sitemaps []string // as they are written
 	Entry    index.Entry
 }
 
@@ -302,27 +303,27 @@ func readRobots(x *fetch.Exchange) (RobotsFile, error) {
 	if x.Truncated != "" || len(body) == robots.MaxBytes {
 		body = wholeLines(body)
 	}
-	file := RobotsFile{Rules: robots.Parse(body)}
-	for ref := range robots.Sitemaps(body) {
-		if url, err := weburl.Resolve(x.URL, ref); err == nil && len(file.sitemaps) < maxSitemaps {
-			file.sitemaps = append(file.sitemaps, url)
-		}
-	}
-	return file, nil
+	return RobotsFile{Rules: robots.Parse(body), url: x.URL, sitemaps: slices.Collect(robots.Sitemaps(body))}, nil
 }
-
-// maxSitemaps of one robots.txt are followed. A site with more has an index for them.
-const maxSitemaps = 256
 
 // Sitemaps returns the file's sitemaps that are in scope, as links of the page that the file was fetched for.
 func (f RobotsFile) Sitemaps(page crawl.Entry, scope *crawl.Scope, proceed func() bool) Found {
 	found := Found{Entry: f.Entry}
 	var kept crawl.LinksBuilder
-	for _, url := range f.sitemaps {
-		if link, skip := scope.Admit(page, crawl.Link{URL: []byte(url), Hop: crawl.HopLink}); proceed() && skip == "" {
-			kept.AddLink(link)
-		} else if skip != "" {
+	for _, ref := range f.sitemaps {
+		url, err := weburl.Resolve(f.url, ref)
+		if !proceed() {
+			break
+		} else if err != nil {
+			continue
+		}
+		switch link, skip := scope.Admit(page, crawl.Link{URL: []byte(url), Hop: crawl.HopLink}); {
+		case skip != "":
 			found.Skip(skip, 1)
+		case len(kept.Links()) > freeLinksBytes+robots.MaxBytes:
+			found.Skip(crawl.SkipPageLinks, 1)
+		default:
+			kept.AddLink(link)
 		}
 	}
 	found.Links = kept.Links()

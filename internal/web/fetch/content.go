@@ -23,12 +23,14 @@ const (
 	maxZstdWindowBytes = 8 << 20 // RFC 9659
 
 	gzipMagic = "\x1f\x8b"
+	zstdMagic = "\x28\xb5\x2f\xfd"
 )
 
 // decoded is what SmallContent found out.
 type decoded struct {
 	tried, fits bool
 	unfinished  bool   // the coding had more to come
+	failed      bool   // some reading has met an error of the coding
 	buffer      []byte // from storage
 	lent        []byte // during WithContent
 }
@@ -74,6 +76,9 @@ func (x *Exchange) CodingBreaksOff() bool {
 	}
 	return x.framing.left == untilClose && x.decoded.unfinished
 }
+
+// CodingFailed reports whether the content that has been read so far was less than the body holds, because that is damaged or cannot be decoded.
+func (x *Exchange) CodingFailed() bool { return x.decoded.failed }
 
 // IsEncoded reports whether the body has a content encoding.
 func (x *Exchange) IsEncoded() bool { return len(x.codings()) > 0 }
@@ -198,7 +203,7 @@ func (x *Exchange) isGzipFile() bool {
 func (x *Exchange) ReadContent(limit int64, use func(io.Reader)) {
 	content, codings := x.Payload(), x.codings()
 	if len(codings) > maxCodings || largeWindows(codings) > maxLargeWindows {
-		codings, limit = nil, 0
+		codings, limit, x.decoded.failed = nil, 0, true
 	}
 	for _, coding := range slices.Backward(codings) {
 		// Bounding the input too stops a stream that decodes to nothing, for ever.
@@ -209,7 +214,30 @@ func (x *Exchange) ReadContent(limit int64, use func(io.Reader)) {
 		content, release = x.wire.storage.decoder(coding, input)
 		defer release()
 	}
+	if len(codings) > 0 && x.Truncated == "" {
+		content = watchedReader{content, &x.decoded.failed}
+	}
 	use(io.LimitReader(content, limit))
+}
+
+type watchedReader struct {
+	io.Reader
+	failed *bool
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	*r.failed = *r.failed || err != nil && err != io.EOF
+	return n, err
+}
+
+// narrowWindow lowers the window that a frame of zstd asks for to the one that we allow (RFC 8878, 3.1.1.1.2).
+// Programs ask for a large one whatever their input's size, and no content can refer further back than its start.
+func narrowWindow(encoded *bufio.Reader) {
+	const singleSegment, allowed = 0x20, 13 << 3 // maxZstdWindowBytes
+	if header, err := encoded.Peek(6); err == nil && string(header[:4]) == zstdMagic && header[4]&singleSegment == 0 {
+		header[5] = min(header[5], allowed)
+	}
 }
 
 // input has a large buffer, since the inflater is quick only while much is left in that.
@@ -232,6 +260,7 @@ func (s *storage) decoder(coding string, encoded *bufio.Reader) (_ io.Reader, re
 	case "br":
 		return brotli.NewReader(encoded), nothing
 	case "zstd":
+		narrowWindow(encoded)
 		r, err := zstd.NewReader(encoded, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 		if err != nil {
 			return failedReader{err}, nothing
@@ -253,7 +282,29 @@ func (s *storage) decoder(coding string, encoded *bufio.Reader) (_ io.Reader, re
 	if err := r.Reset(encoded); err != nil {
 		return failedReader{err}, nothing
 	}
-	return r, func() { s.gzipReaders.Put(r) }
+	return gzipMembers{r, encoded}, func() { s.gzipReaders.Put(r) }
+}
+
+// gzipMembers ends where no further member follows. Programs append comments and line breaks to what they have compressed.
+type gzipMembers struct {
+	member  *gzip.Reader
+	encoded *bufio.Reader
+}
+
+func (g gzipMembers) Read(p []byte) (int, error) {
+	for {
+		g.member.Multistream(false)
+		n, err := g.member.Read(p)
+		if err != io.EOF {
+			return n, err
+		}
+		if magic, _ := g.encoded.Peek(len(gzipMagic)); string(magic) != gzipMagic {
+			return n, io.EOF
+		}
+		if err = g.member.Reset(g.encoded); n > 0 || err != nil {
+			return n, err
+		}
+	}
 }
 
 type failedReader struct{ err error }

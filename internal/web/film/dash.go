@@ -1,12 +1,12 @@
 package film
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -15,13 +15,13 @@ import (
 // liveSeconds of a stream that goes on are its sample: the latest that it has.
 const liveSeconds = 60
 
-var identifier = regexp.MustCompile(`\$(|RepresentationID|(Number|Time|Bandwidth)(%0?\d?\d?[diuxXo])?)\$`)
+var identifier = regexp.MustCompile(`\$(|RepresentationID|(Number|SubNumber|Time|Bandwidth)(%0?\d?\d?[diuxXo])?)\$`)
 
 // A track is what a representation has from the levels above it.
 type track struct {
 	addressing
-	base  string
-	query string // that each file's URL gets
+	queries
+	base string
 
 	// The files that are wanted lie between these seconds of the period. The second is infinite if nothing says when that ends.
 	from, until float64
@@ -43,8 +43,8 @@ func (l *lister) listDASH(body []byte) {
 		}
 	}
 	whole := l.enter(track{base: l.URL}, &m.level)
-	if bytes.Contains(body, []byte(`useMPDUrlQuery="true"`)) {
-		_, whole.query, _ = strings.Cut(l.URL, "?")
+	for i := range m.Common {
+		l.reportOf(&whole, m.Common[i].Init)
 	}
 	from, until := l.window(&m)
 	var start, end float64
@@ -94,14 +94,31 @@ func (l *lister) enter(t track, at *level) track {
 	}
 	l.summary.Protected = l.summary.Protected || at.Protection != nil
 	t.addressing = at.Template.over(at.List.over(at.Whole.over(t.addressing)))
+	l.resolver.SetBase(t.base)
+	for _, p := range slices.Concat(at.Essential, at.Supplemental) {
+		t.queries = l.addQuery(t.queries, cmp.Or(p.Query, p.Extended))
+		l.report(p.Font)
+	}
+	l.reportOf(&t, at.Principal)
 	return t
+}
+
+// reportOf is report for a track's files. The resolver must have its base.
+func (l *lister) reportOf(t *track, refs ...string) bool {
+	for _, ref := range refs {
+		if ref != "" && !l.report(l.withQuery(t, ref)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *lister) listLevel(t track, at *level, isRepresentation bool) {
 	l.resolver.SetBase(l.URL)
-	if t = l.enter(t, at); !l.report(at.Remote) {
+	if !l.report(at.Remote) {
 		return
 	}
+	t = l.enter(t, at)
 	for i := range at.Sets {
 		l.summary.CutShort = l.summary.CutShort || at.Sets[i].Remote != "" // Only a period can be understood by itself.
 		l.listLevel(t, &at.Sets[i], false)
@@ -117,15 +134,8 @@ func (l *lister) listLevel(t track, at *level, isRepresentation bool) {
 func (l *lister) listTrack(t *track, r *level) {
 	l.summary.CutShort = l.summary.CutShort || t.Remote != ""
 	l.resolver.SetBase(t.base)
-	report := func(refs ...string) bool {
-		for _, ref := range refs {
-			if ref != "" && !l.report(withQuery(ref[:min(len(ref), maxRefBytes)], t.query)) {
-				return false
-			}
-		}
-		return true
-	}
-	report(l.expand(r, t.Init, segment{}), l.expand(r, t.Switching, segment{}), t.InitFile.URL, t.IndexFile.URL)
+	report := func(refs ...string) bool { return l.reportOf(t, refs...) }
+	report(l.expand(r, t.Init, segment{}), l.expand(r, t.Switching, segment{}), t.InitFile.URL, t.IndexFile.URL, t.SwitchFile.URL)
 	// Replay tools cut ranges of bytes out of a whole file.
 	inRanges := t.Media == "" && len(t.Segments) == 0 || t.InitFile.URL == "" && t.InitFile.Range != ""
 	for _, s := range t.Segments {
@@ -146,18 +156,8 @@ func (l *lister) listTrack(t *track, r *level) {
 	}
 }
 
-func withQuery(ref, query string) string {
-	switch {
-	case query == "":
-		return ref
-	case strings.Contains(ref, "?"):
-		return ref + "&" + query
-	}
-	return ref + "?" + query
-}
-
 // A segment is one file of a template.
-type segment struct{ number, time number }
+type segment struct{ number, time, part number }
 
 func (l *lister) expand(r *level, template string, s segment) string {
 	return l.substitute(identifier, template, func(match string) string {
@@ -168,6 +168,8 @@ func (l *lister) expand(r *level, template string, s segment) string {
 			return r.ID
 		case "Number":
 			return fmt.Sprintf(format, s.number)
+		case "SubNumber":
+			return fmt.Sprintf(format, s.part)
 		case "Time":
 			return fmt.Sprintf(format, s.time)
 		case "Bandwidth":
@@ -193,8 +195,10 @@ func (l *lister) segments(t *track) iter.Seq[segment] {
 				i = number(max(0, min((from-float64(s.time))/float64(s.duration), float64(s.count))))
 			}
 			for ; i < s.count; i++ {
-				if !l.step(0) || !yield(segment{s.number + i, s.time + i*s.duration}) {
-					return
+				for part := range s.parts {
+					if !l.step(0) || !yield(segment{s.number + i, s.time + i*s.duration, 1 + part}) {
+						return
+					}
 				}
 			}
 		}
@@ -204,7 +208,7 @@ func (l *lister) segments(t *track) iter.Seq[segment] {
 // A stretch is a run whose place and length are known.
 type stretch struct {
 	segment
-	duration, count number
+	duration, count, parts number
 }
 
 func (l *lister) stretches(t *track) iter.Seq[stretch] {
@@ -221,7 +225,7 @@ func (l *lister) stretches(t *track) iter.Seq[stretch] {
 			}
 		}
 		for i, r := range runs {
-			s := stretch{segment{*cmp.Or(r.Number, &next.number), *cmp.Or(r.Time, &next.time)}, max(r.Duration, 1), r.Repeats + 1}
+			s := stretch{segment{number: *cmp.Or(r.Number, &next.number), time: *cmp.Or(r.Time, &next.time)}, max(r.Duration, 1), r.Repeats + 1, max(r.Parts, 1)}
 			if r.Repeats < 0 {
 				left := float64(t.Offset-s.time) + math.Round(t.until*float64(max(t.Timescale, 1))*1000)/1000
 				if i+1 < len(runs) && runs[i+1].Time != nil {
@@ -231,7 +235,7 @@ func (l *lister) stretches(t *track) iter.Seq[stretch] {
 					s.count, l.summary.CutShort = 1, true
 				}
 			}
-			if next = (segment{s.number + s.count, s.time + s.count*s.duration}); !l.step(0) || !yield(s) {
+			if next = (segment{number: s.number + s.count, time: s.time + s.count*s.duration}); !l.step(0) || !yield(s) {
 				return
 			}
 		}

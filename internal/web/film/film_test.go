@@ -49,6 +49,14 @@ var manifests = map[string]struct {
 		`</m:Period><m:Period start="PT30S" xlink:href="more.xml">` + periodOf("c") + `</m:Period></m:MPD>`, want: "a1 a2 b1 more.xml c1 c2 c3"},
 	"the manifest's query": {body: oneSet(fiveSeconds, `<EssentialProperty><up:UrlQueryInfo useMPDUrlQuery="true"/></EssentialProperty><ContentProtection/><Representation><SegmentTemplate media="one"/></Representation>`),
 		want: "one?token=7", summary: Summary{Protected: true}},
+	"queries of each level": {body: oneSet("", `<EssentialProperty><UrlQueryInfo queryTemplate="key=$query:token$&amp;$$$query:none$" useMPDUrlQuery="1"/></EssentialProperty>
+		<Representation><SupplementalProperty><UrlQueryInfo queryTemplate="$querypart$" queryString="v=2"/></SupplementalProperty><SegmentTemplate media="a?b"/></Representation>
+		<Representation><EssentialProperty><ExtUrlQueryInfo queryString="no" includeInRequests="xlink"/></EssentialProperty>
+		<EssentialProperty><ExtUrlQueryInfo queryString="own" sameOriginOnly="true"/></EssentialProperty><SegmentTemplate initialization="i" media="//b.test/c"/></Representation>`),
+		want: "a?b&key=7&$&v=2 i?key=7&$&own http://b.test/c?key=7&$"},
+	"rarer files": {body: `<MPD><InitializationSet initialization="all"/><Period><AdaptationSet><SupplementalProperty dvb:url="font"/><Representation><SegmentTemplate media="$Number$.$SubNumber$">
+		<BitstreamSwitching sourceURL="switch"/><SegmentTimeline><S d="1" r="1" k="2"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period></MPD>`,
+		want: "all font switch 1.1 1.2 2.1 2.2"},
 	"live by the clock": {body: oneSet(live, `<Representation><SegmentTemplate duration="30" media="$Number$"/></Representation>`), want: "32 33", summary: Summary{Live: true}},
 	"live by a timeline": {body: oneSet(live, `<Representation><SegmentTemplate media="$Time$"><SegmentTimeline><S d="30" r="9"/></SegmentTimeline></SegmentTemplate></Representation>`),
 		want: "240 270", summary: Summary{Live: true}},

@@ -32,6 +32,7 @@ type mpd struct {
 	Published string  `xml:"publishTime,attr"`
 	Buffer    string  `xml:"timeShiftBufferDepth,attr"`
 	Periods   []level `xml:"Period"`
+	Common    []level `xml:"InitializationSet"`
 	Clocks    []struct {
 		Scheme string `xml:"schemeIdUri,attr"`
 		URLs   string `xml:"value,attr"`
@@ -45,6 +46,11 @@ type level struct {
 	Start     string `xml:"start,attr"`
 	Duration  string `xml:"duration,attr"`
 	Remote    string `xml:"href,attr"`
+	Init      string `xml:"initialization,attr"` // of an InitializationSet
+	Principal string `xml:"initializationPrincipal,attr"`
+
+	Essential    []property `xml:"EssentialProperty"`
+	Supplemental []property `xml:"SupplementalProperty"`
 
 	Bases      []string    `xml:"BaseURL"`
 	Whole      *addressing `xml:"SegmentBase"`
@@ -54,6 +60,13 @@ type level struct {
 
 	Sets            []level `xml:"AdaptationSet"`
 	Representations []level `xml:"Representation"`
+}
+
+// A property may name a font for subtitles (DVB-DASH), or give the files' URLs a query.
+type property struct {
+	Font     string     `xml:"url,attr"`
+	Query    *queryInfo `xml:"UrlQueryInfo"`
+	Extended *queryInfo `xml:"ExtUrlQueryInfo"`
 }
 
 // An addressing says how a representation is divided into files.
@@ -71,9 +84,10 @@ type addressing struct {
 	Last      *number `xml:"endNumber,attr"`
 	Timeline  []run   `xml:"SegmentTimeline>S"`
 
-	InitFile  source `xml:"Initialization"`
-	IndexFile source `xml:"RepresentationIndex"`
-	Segments  []struct {
+	InitFile   source `xml:"Initialization"`
+	IndexFile  source `xml:"RepresentationIndex"`
+	SwitchFile source `xml:"BitstreamSwitching"`
+	Segments   []struct {
 		Media string `xml:"media,attr"`
 		Index string `xml:"index,attr"`
 	} `xml:"SegmentURL"`
@@ -84,6 +98,7 @@ type run struct {
 	Time     *number `xml:"t,attr"`
 	Number   *number `xml:"n,attr"`
 	Duration number  `xml:"d,attr"`
+	Parts    number  `xml:"k,attr"` // files in each segment
 	Repeats  number  `xml:"r,attr"` // negative means up to the next run, or the period's end
 }
 
@@ -102,7 +117,7 @@ func (a *addressing) over(outer addressing) addressing {
 		Switching: cmp.Or(a.Switching, outer.Switching), Remote: cmp.Or(a.Remote, outer.Remote),
 		Timescale: cmp.Or(a.Timescale, outer.Timescale), Duration: cmp.Or(a.Duration, outer.Duration), Offset: cmp.Or(a.Offset, outer.Offset),
 		First: cmp.Or(a.First, outer.First), Last: cmp.Or(a.Last, outer.Last), Timeline: a.Timeline, Segments: a.Segments,
-		InitFile: cmp.Or(a.InitFile, outer.InitFile), IndexFile: cmp.Or(a.IndexFile, outer.IndexFile),
+		InitFile: cmp.Or(a.InitFile, outer.InitFile), IndexFile: cmp.Or(a.IndexFile, outer.IndexFile), SwitchFile: cmp.Or(a.SwitchFile, outer.SwitchFile),
 	}
 	if all.Timeline == nil {
 		all.Timeline = outer.Timeline

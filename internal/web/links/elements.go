@@ -14,7 +14,11 @@ import (
 type tag struct {
 	href, xlinkHref, src, srcset, poster, data, background, style span
 	rel, kind, name, property, httpEquiv, content, charset, url   span
-	value, flashVars, sizes, onChange, archive                    span
+	value, flashVars, sizes, onChange, srcdoc                     span
+	archive, code, codebase, classID                              span
+	xmlBase, resource, isPermaLink                                span
+
+	all span // its attributes
 
 	// Where its first attribute begins that lazySyntax may follow, or zero. There can be a million, so they are read again and not kept.
 	firstLazy int
@@ -42,7 +46,7 @@ func (t *tag) set(name []byte, value span) {
 		field = &t.name
 	case "property":
 		field = &t.property
-	case "url":
+	case "url", "uri":
 		field = &t.url
 	case "value":
 		field = &t.value
@@ -50,6 +54,20 @@ func (t *tag) set(name []byte, value span) {
 		field = &t.flashVars
 	case "archive":
 		field = &t.archive
+	case "code", "object":
+		field = &t.code
+	case "codebase":
+		field = &t.codebase
+	case "classid":
+		field = &t.classID
+	case "srcdoc":
+		field = &t.srcdoc
+	case "xml:base":
+		field = &t.xmlBase
+	case "rdf:resource":
+		field = &t.resource
+	case "ispermalink":
+		field = &t.isPermaLink
 	case "rows", "cols":
 		field = &t.sizes
 	case "onchange":
@@ -108,6 +126,8 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 		s.add(t.srcset, sourceSet)
 		s.add(t.poster, embedURL)
 		s.add(t.flashVars, settings)
+		s.add(t.srcdoc, frameDocument)
+		s.applet(t)
 		t.isMedia = true
 		if bytes.HasSuffix(name, []byte("frame")) { // what it shows may have scripts
 			s.scripts += outline(name)
@@ -120,13 +140,14 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 		s.add(t.value, option)
 	case "param":
 		s.parameter(t)
-	case "script", "image", "use":
+	case "script", "image", "use", "feimage":
 		s.add(t.src, embedURL)
 		if s.foreign > 0 {
 			s.add(t.anyHref(), embedURL)
 		}
 	case "object":
 		s.add(t.data, embedURL)
+		s.applet(t)
 		s.showContent()
 	case "input":
 		if equalFold(t.kind.in(s.text), "image") {
@@ -135,7 +156,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 			s.read(t.value.in(s.text))
 		}
 	case "applet":
-		s.add(t.archive, embedURL)
+		s.applet(t)
 	case "body", "table", "thead", "tbody", "tfoot", "tr", "td", "th":
 		s.add(t.background, embedURL)
 	case "link":
@@ -336,6 +357,8 @@ func (s *htmlScanner) meta(t *tag) {
 		s.nofollow = s.nofollow || saysNofollow(string(t.content.cut(maxRefBytes).in(s.text)))
 	case isPreview(t.property.in(s.text)), isPreview(t.name.in(s.text)):
 		s.add(t.content, likelyEmbedURL)
+	case namesFullText(t.name.in(s.text)), namesFullText(t.property.in(s.text)):
+		s.add(t.content, linkURL)
 	case s.charset != "":
 	case t.charset.present():
 		s.charset = string(t.charset.cut(maxRefBytes).in(s.text))
@@ -347,14 +370,19 @@ func (s *htmlScanner) meta(t *tag) {
 // isPreview reports whether a meta element names the media with which other sites show a link to the page.
 func isPreview(property []byte) bool {
 	property = bytes.TrimSuffix(bytes.TrimSuffix(property, []byte(":url")), []byte(":secure_url"))
-	return hasWord(property, "og:image", "og:video", "og:audio", "twitter:image")
+	return hasWord(property, "og:image", "og:video", "og:audio", "twitter:image", "twitter:image:src", "twitter:player:stream", "msapplication-tileimage", "thumbnail")
+}
+
+// namesFullText reports whether a meta element tells scholars' search engines where an article is.
+func namesFullText(name []byte) bool {
+	return hasWord(name, "citation_pdf_url", "citation_fulltext_html_url", "citation_abstract_html_url", "citation_xml_url", "bepress_citation_pdf_url", "eprints.document_url")
 }
 
 // relationHop says how a link element or header is followed: as an embed if a browser loads
 // it with the page, as a link if it leads to further pages, and otherwise (zero) not at all.
 func relationHop(rel, mediaType, url []byte) crawl.Hop {
 	switch {
-	case hasWord(rel, "stylesheet", "preload", "modulepreload", "manifest", "icon", "mask-icon", "apple-touch-icon", "apple-touch-icon-precomposed"),
+	case hasWord(rel, "stylesheet", "preload", "modulepreload", "manifest", "icon", "mask-icon", "apple-touch-icon", "apple-touch-icon-precomposed", "apple-touch-startup-image", "image_src"),
 		hasWord(rel, "search") && equalFold(mediaType, "application/opensearchdescription+xml"):
 		return crawl.HopEmbed
 	case hasWord(rel, "prefetch"):

@@ -24,6 +24,7 @@ const (
 	formatJSONFeed
 	formatFilm
 	formatPDF
+	formatXSLT // known only by its root element
 )
 
 // Searchable reports whether the body of a response can have links.
@@ -34,6 +35,9 @@ func IsPDF(url, contentType string) bool { return formatOf(url, contentType) == 
 
 // IsFilm reports whether the response is a film's manifest, which can name far more URLs than its size suggests.
 func IsFilm(url, contentType string) bool { return formatOf(url, contentType) == formatFilm }
+
+// IsManifest reports the same by the content. Programs send these under any type, such as PHP's text/html.
+func IsManifest(content []byte) bool { return film.IsManifest(content[:min(len(content), startBytes)]) }
 
 // SaysOnlyFile reports whether a type leaves it to Sniff what the response is.
 func SaysOnlyFile(contentType string) bool {
@@ -61,10 +65,9 @@ func Sniff(contentType string, start func(size int64) []byte) string {
 	switch start := start(startBytes); {
 	case film.IsManifest(start):
 		return "application/dash+xml"
-	case !isFile:
 	case bytes.HasPrefix(start, []byte("%PDF-")):
 		return "application/pdf"
-	case isList(start):
+	case isFile && isList(start):
 		return "text/xml"
 	}
 	return contentType
@@ -82,11 +85,12 @@ func formatOf(url, contentType string) format {
 		return formatScript
 	case "application/manifest+json":
 		return formatManifest
-	case "text/xml", "application/xml", "application/rss+xml", "application/atom+xml", "application/rdf+xml":
+	case "text/xml", "application/xml", "application/rss+xml", "application/atom+xml", "application/rdf+xml", "application/x-rss+xml", "text/rss+xml", "text/xsl", "application/xslt+xml":
 		return formatFeed
 	case "application/feed+json":
 		return formatJSONFeed
-	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "audio/mpegurl", "audio/x-mpegurl", "application/dash+xml", "video/vnd.mpeg.dash.mpd":
+	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "application/mpegurl", "application/vnd.apple.mpegurl.audio", "video/x-mpegurl", "video/mpegurl",
+		"audio/mpegurl", "audio/x-mpegurl", "application/dash+xml", "video/vnd.mpeg.dash.mpd":
 		return formatFilm
 	case "application/pdf", "application/x-pdf":
 		return formatPDF
@@ -126,17 +130,17 @@ func essence(mediaType string) string {
 // formatOfName knows the files that servers often send with a type that says nothing.
 func formatOfName(url string) format {
 	url, _, _ = strings.Cut(url, "?")
-	name := path.Base(url)
+	name := strings.ToLower(path.Base(url))
 	switch extension := path.Ext(name); {
 	case extension == ".webmanifest", extension == ".json" && strings.HasPrefix(name, "manifest"):
 		return formatManifest
 	case extension == ".css":
 		return formatCSS
-	case strings.EqualFold(extension, ".pdf"):
+	case extension == ".pdf":
 		return formatPDF
-	case extension == ".m3u8", extension == ".mpd":
+	case extension == ".m3u8", extension == ".m3u", extension == ".mpd":
 		return formatFilm
-	case extension == ".xml", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):
+	case extension == ".xml", extension == ".xsl", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):
 		return formatFeed
 	}
 	return formatOther

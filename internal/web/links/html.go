@@ -24,8 +24,8 @@ const maxRefs = 64 << 10
 type syntax byte
 
 const (
-	linkURL        syntax = iota
-	literalLinkURL        // without character references
+	nothing syntax = iota
+	linkURL
 	embedURL
 	likelyEmbedURL // by a convention that not every site keeps to
 	sourceSet
@@ -41,6 +41,15 @@ const (
 	foreignStyleElement // of SVG or XHTML, in which character references count
 	scriptElement
 	importMap
+	frameDocument // a srcdoc
+	appletTag     // all of its attributes
+
+	// In feeds and sitemaps:
+	feedURL  // an element's text, with any CDATA sections
+	feedText // likewise, but it may also be HTML, or only words
+	linkSet  // a srcset
+	baseStart
+	baseEnd
 )
 
 // littleText is the most characters that a page may show and still count as blank. "Loading, please wait" has fewer.
@@ -65,8 +74,10 @@ type htmlScanner struct {
 	charset string // as first declared
 	title   span   // the text of the first title element
 
-	feed   feed
-	frames frames
+	feed      feed
+	frames    frames
+	transform uint64 // the outline of the name of its XSLT sheet
+	cutShort  bool
 
 	nofollow   bool
 	hasRoot    bool
@@ -83,10 +94,12 @@ type htmlScanner struct {
 	shown      int      // characters that a browser shows before any script has run, counted up to littleText
 }
 
-func (s *htmlScanner) isXML() bool { return s.format == formatXHTML || s.format == formatFeed }
+func (s *htmlScanner) isXML() bool {
+	return s.format == formatXHTML || s.format == formatFeed || s.format == formatXSLT
+}
 
 func (s *htmlScanner) needsBrowser() bool {
-	return s.hasScript && s.shown < littleText && (!s.hasContent || s.hasMount) && !s.isXML()
+	return s.isTransformed() || s.hasScript && s.shown < littleText && (!s.hasContent || s.hasMount) && !s.isXML()
 }
 
 // show counts text that lies between tags.
@@ -148,10 +161,7 @@ func (s *htmlScanner) markup(at int) int {
 		s.read(s.text[at:end])
 		return end
 	case s.isXML() && !s.hasRoot && isTagName(rest, "?xml-stylesheet"):
-		var t tag
-		end, _ := s.attributes(at+len("?xml-stylesheet"), &t)
-		s.add(t.href, embedURL)
-		return end
+		return s.styleInstruction(at + len("?xml-stylesheet"))
 	case rest[0] == '!' || rest[0] == '?' || rest[0] == '/':
 		return s.after(at, ">")
 	}
@@ -177,6 +187,7 @@ func (s *htmlScanner) comment(start int) int {
 
 func (s *htmlScanner) endTag(at int) int {
 	end := s.nameEnd(at)
+	s.closeBase(s.text[at:end], at)
 	if name := s.text[at:end]; s.foreign > 0 && (equalFold(name, "svg") || equalFold(name, "math")) {
 		s.foreign--
 	} else if s.inNoscript && equalFold(name, "noscript") {
@@ -201,16 +212,27 @@ func (s *htmlScanner) startTag(at int) int {
 	if !closed {
 		return end
 	}
-	if !s.hasRoot && isListRoot(name) {
-		s.format = formatFeed // A program that makes these often forgets to say that they are no HTML.
+	if !s.hasRoot {
+		s.format = rootFormat(s.format, s.text[at:nameEnd], s.text[at:end])
+		s.hasRoot, s.feed.open = true, s.format == formatFeed
 	}
-	if !s.hasRoot && s.format == formatFeed && isDocumentRoot(name, s.text[at:end]) {
-		s.format = formatXHTML
+	switch s.format {
+	case formatOther:
+		return len(s.text)
+	case formatFeed:
+		s.foreign = len(s.text)
+		s.feed.lastTag, s.feed.basedAtLastTag = at-len("<"), s.feed.based
+		return s.feedElement(s.text[at:nameEnd], &t, end)
+	case formatXSLT:
+		s.transformElement(s.text[at:nameEnd], &t)
+		return end
+	case formatXHTML:
+		if local := localName(name); len(local) < len(name) {
+			s.element(local, &t)
+			return end
+		}
 	}
-	if s.hasRoot = true; s.format == formatFeed {
-		s.feed.lastTag = at - len("<")
-		return s.feedElement(name, &t, end)
-	}
+	t.all = span{int32(nameEnd), int32(end)}
 	if isControl(s.text[at:nameEnd]) {
 		s.cue(s.text[at:nameEnd])
 	}
@@ -280,11 +302,6 @@ func (s *htmlScanner) fallback(start, end int) int {
 	s.scanFrom(start)
 	s.text, s.inFallback, s.foreign, s.templates = text, false, 0, templates
 	return end
-}
-
-// isDocumentRoot reports whether a browser shows the XML that begins with this tag as XHTML or SVG.
-func isDocumentRoot(name, tag []byte) bool {
-	return (string(name) == "html" || string(name) == "svg") && bytes.Contains(tag, []byte("http://www.w3.org/"))
 }
 
 func (s *htmlScanner) nameEnd(at int) int {

@@ -16,7 +16,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -89,6 +88,7 @@ type Summary struct {
 type Finder struct {
 	scanner  htmlScanner
 	resolver weburl.Resolver
+	base     string // the resolver's
 	charset  charset
 	doc      Document
 	yield    func(url []byte, hop crawl.Hop)
@@ -98,6 +98,10 @@ type Finder struct {
 	summary  Summary // what is known of it so far
 	steps    int     // since the latest pause
 	stopped  bool    // by Document.Proceed
+
+	outerBases []string // that xml:base has replaced for a while
+	enclosed   *Finder  // for the documents within this one
+	enclosures int      // how many documents lie around this one
 
 	value, cssValue []byte // a value without its character references; without its CSS escapes
 }
@@ -110,7 +114,8 @@ func (f *Finder) Find(doc Document, yield func(url []byte, hop crawl.Hop)) Summa
 	f.nofollow = slices.ContainsFunc(doc.RobotsTag, saysNofollow)
 	defer f.forget()
 	if format := formatOf(doc.URL, doc.ContentType); format != formatOther {
-		f.resolver.SetBase(doc.URL)
+		f.base = doc.URL
+		f.resolver.SetBase(f.base)
 		f.findInBody(format)
 	}
 	f.summarise()
@@ -131,7 +136,10 @@ func (f *Finder) summarise() {
 			s.scripts += outline([]byte(defaultCharset))
 		}
 	}
-	summary.NeedsBrowser = s.needsBrowser()
+	if s.isTransformed() {
+		s.scripts += s.transform
+	}
+	summary.NeedsBrowser, summary.CutShort = s.needsBrowser(), summary.CutShort || s.cutShort
 	if summary.Scripts = s.fingerprint(); !f.doc.Unrendered {
 		summary.Names = s.names()
 	}
@@ -143,8 +151,13 @@ func (f *Finder) findInBody(format format) {
 	case format == formatPDF:
 		f.findInPDF()
 	case !long || !f.findInLongList():
-		f.summary.CutShort = long && format != formatPlain && format != formatFeed
-		f.findInText(f.charset.open(f.doc.Body[:min(len(f.doc.Body), MaxBytes)], f.doc.ContentType), format)
+		text := f.charset.open(f.doc.Body[:min(len(f.doc.Body), MaxBytes)], f.doc.ContentType)
+		if IsManifest(text) {
+			format = formatFilm
+		}
+		f.findInText(text, format)
+		isData := format == formatPlain || format == formatFeed && !f.scanner.feed.open && f.scanner.format != formatXHTML
+		f.summary.CutShort = f.summary.CutShort || long && !isData
 	}
 }
 
@@ -157,7 +170,7 @@ func (f *Finder) findInText(body []byte, format format) {
 	case formatManifest:
 		f.findInManifest(body)
 	case formatJSONFeed:
-		f.findInJSONFeed(body)
+		f.findInJSONFeed(body, true)
 	case formatFilm:
 		f.findInFilm(body)
 	case formatHTML, formatXHTML:
@@ -173,31 +186,6 @@ func (f *Finder) findInText(body []byte, format format) {
 			f.findInURLList(start)
 		}
 	}
-}
-
-// findInSheet reads a sheet as Chromium does. If that is only the default, and the bytes speak for another
-// encoding, it reads it in that too: so did the browsers for which the site was made.
-func (f *Finder) findInSheet(sheet []byte) {
-	f.charset.declare(charsetRule(sheet))
-	guessed := f.charset
-	if !guessed.settled && looksLikeShiftJIS(sheet) {
-		guessed.declare("shift_jis")
-	}
-	byDefault := !f.charset.settled && f.doc.Inherited == defaultCharset
-	f.charset.declare(f.doc.Inherited)
-	read := f.charset
-	if !read.settled {
-		read = guessed
-	} else if byDefault && !isASCII(sheet) && (guessed.settled || utf8.Valid(sheet)) {
-		f.findInSheetAs(sheet, guessed)
-	}
-	f.findInSheetAs(sheet, read)
-}
-
-func (f *Finder) findInSheetAs(sheet []byte, in charset) {
-	sheet = in.toUTF8(in.unshift(sheet))
-	f.charset = charset{settled: true, name: in.name} // A sheet's queries are in UTF-8, whatever it is in.
-	f.findInCSS(sheet)
 }
 
 // proceed counts steps of slow work, and reports whether to go on.
@@ -221,7 +209,7 @@ func (f *Finder) forget() {
 		*f = Finder{}
 	}
 	f.scanner = htmlScanner{refs: f.scanner.refs[:0], named: f.scanner.named[:0], data: f.scanner.data[:0]}
-	f.doc, f.yield = Document{}, nil
+	f.doc, f.yield, f.outerBases = Document{}, nil, nil
 	f.charset, f.menu = charset{}, menu{}
 	f.summary = Summary{}
 }
@@ -255,8 +243,24 @@ func (f *Finder) follow(r ref) {
 		f.anchor = r.span
 		f.reportLink(f.attribute(f.reference(r.span)))
 		f.anchor = span{}
-	case literalLinkURL:
-		f.report(f.charset.toUTF8(f.reference(r.span).in(f.scanner.text)), crawl.HopLink)
+	case feedURL:
+		if url := f.xmlText(r.cut(maxRefBytes)); len(url) > 0 {
+			f.report(url, crawl.HopLink)
+		}
+	case feedText:
+		f.findInFeedText(f.xmlText(r.span))
+	case linkSet:
+		for url := range sourceSetURLs(f.attribute(r.span)) {
+			f.report(url, crawl.HopLink)
+		}
+	case baseStart:
+		f.startBase(f.attribute(f.reference(r.span)))
+	case baseEnd:
+		f.endBase()
+	case frameDocument:
+		f.findInEnclosed(f.attribute(r.span), func(hop crawl.Hop) crawl.Hop { return hop })
+	case appletTag:
+		f.findInApplet(r.span)
 	case embedURL:
 		f.reportEmbed(f.attribute(f.reference(r.span)))
 	case likelyEmbedURL:
@@ -284,19 +288,20 @@ func (f *Finder) follow(r ref) {
 	case settings:
 		f.findInSettings(f.attribute(f.reference(r.span)))
 	case styleAttribute:
-		f.findInCSS(f.attribute(r.span))
+		f.findInCSS(f.attribute(r.span), f.reportEmbed)
 	case foreignStyleElement:
 		if !bytes.Contains(r.in(f.scanner.text), []byte("<![CDATA[")) {
-			f.findInCSS(f.attribute(r.span))
+			f.findInCSS(f.attribute(r.span), f.reportEmbed)
 			return
 		}
 		fallthrough
 	case styleElement:
-		f.findInCSS(f.charset.toUTF8(r.in(f.scanner.text)))
+		f.findInCSS(f.charset.toUTF8(r.in(f.scanner.text)), f.reportEmbed)
 	case scriptElement:
 		f.findInScript(f.charset.toUTF8(r.cut(maxScriptBytes).in(f.scanner.text)))
+		f.summary.CutShort = f.summary.CutShort || mayNameURLs(f.scanner.text[r.cut(maxScriptBytes).end:r.end])
 	case importMap:
-		f.findInImportMap(f.charset.toUTF8(r.cut(maxScriptBytes).in(f.scanner.text)))
+		f.findInImportMap(f.charset.toUTF8(r.in(f.scanner.text)))
 	}
 }
 
@@ -323,7 +328,8 @@ func (f *Finder) attribute(at span) []byte {
 // setBase ignores a base that is not an http or https URL.
 func (f *Finder) setBase(href []byte) {
 	if url, ok := f.resolver.Resolve(f.charset.encodeQuery(href)); ok {
-		f.resolver.SetBase(string(url[:min(len(url), maxBaseBytes)]))
+		f.base = string(url[:min(len(url), maxBaseBytes)])
+		f.resolver.SetBase(f.base)
 	}
 }
 
@@ -331,11 +337,15 @@ func (f *Finder) report(ref []byte, hop crawl.Hop) {
 	if ref = ref[:min(len(ref), maxRefBytes)]; !f.proceed(len(ref)) { // Those that turn out to be no URLs can cost the most.
 		return
 	}
-	switch url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); {
-	case !ok:
-	case hop == crawl.HopLink && f.nofollow && f.doc.ObeyNofollow:
+	if url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); ok {
+		f.emit(url, hop)
+	}
+}
+
+func (f *Finder) emit(url []byte, hop crawl.Hop) {
+	if hop == crawl.HopLink && f.nofollow && f.doc.ObeyNofollow {
 		f.summary.Withheld++
-	default:
+	} else {
 		f.yield(url, hop)
 	}
 }

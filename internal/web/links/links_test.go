@@ -187,7 +187,7 @@ func scriptExamples() [][2]string {
 		{`new URL("a.wasm",import.meta.url);new URL(".",import.meta.url);new URL("no",base);new Other("no",import.meta.url)`, "E:a.wasm"},
 		{"// import './no'\n/* import './no' */ \"import './no'\"; `import './no' ${import('./a')}`; fetch('./no.json')", "E:a"},
 		{`x=/'import "./.test(y);z=a.in/2+b/2+c[0]/2+d++/2;if(y){}/"/.test(z);import "./a"`, "E:a"},
-		{"export const a = from\n'./no'; import '.\\/a'; import './\\x6eo'", "E:a"},
+		{"export const a = from\n'./no'; import '.\\/a'; import './\\x62\\u00e9\\u{63}'; import './\\\\no'", "E:a E:b%C3%A9c"},
 		{`import "./a"; import "./cut`, "E:a"},
 		{`module.exports=function(){window.open ("a")}`, "L:a"},
 		{"x.open('no');exports.f=()=>window\n\t.open('a')", "L:a"},
@@ -215,7 +215,7 @@ func TestManifestsFeedsSitemapsAndPlaylists(t *testing.T) {
 		{"p.m3u8", "application/octet-stream", playlist, "E:key E:a.ts E:b.m3u8"},
 		{"radio", "audio/mpegurl", "#EXTM3U\n#EXTINF:-1,\nstream", ""},
 		{"s", "text/xml", `<?xml version="1.0"?><urlset><url><loc>
-			a?b&amp;c </loc><image:loc>no</image:loc></url><!-- <loc>no</loc> --><loc> <![CDATA[d?e&amp;]]></loc><loc/><loc></loc><loc>cut`, "L:a?b&c L:d?e&amp;"},
+			a?b&amp;c </loc><image:loc>i</image:loc></url><!-- <loc>no</loc> --><loc> <![CDATA[d?e&amp;]]></loc><loc/><loc></loc><loc>cut`, "L:a?b&c L:i L:d?e&amp;"},
 		{"sitemap1.gz", "application/gzip", `<sitemapindex><sitemap><loc>a.xml</loc></sitemap></sitemapindex>`, "L:a.xml"},
 		{"sitemap.txt", "text/plain", dir + "a\r\nno\n" + dir + "b", "L:a L:b"},
 		{"urls.txt", "text/plain", dir + "a", "L:a"},

@@ -41,6 +41,8 @@ func (f *Finder) findInLongList() bool {
 		return false
 	case isFeed(start):
 		search = f.findInFeedPiece
+	case formatOf(f.doc.URL, f.doc.ContentType) == formatJSONFeed:
+		search = f.findInJSONFeed
 	case isURLList(start):
 		search = f.findInLines
 	default:
@@ -66,6 +68,7 @@ func (f *Finder) findInFeedPiece(piece []byte, last bool) (used int) {
 	s := &f.scanner
 	s.refs, s.feed.lastTag = s.refs[:0], 0
 	s.scan(piece, formatFeed)
+	s.feed.based = s.feed.basedAtLastTag
 	f.charset.declare(s.charset)
 	for _, r := range slices.DeleteFunc(s.refs, func(r ref) bool { return !last && int(r.start) > s.feed.lastTag }) {
 		f.follow(r)

@@ -20,7 +20,8 @@ func TestEachURLOfALongSitemapIsFoundOnceAndWhole(t *testing.T) {
 	const urls = 50_000
 	for name, c := range map[string]struct{ contentType, start, entry string }{
 		"XML":      {"text/xml", "\uFEFF<?xml version='1.0'?><urlset>", "<url><loc>%s</loc><!-- <loc>no</loc>%s --></url>\n"},
-		"prefixed": {"text/html", "<ns0:urlset>", "<ns0:url><ns0:loc><![CDATA[%s]]></ns0:loc><ns1:loc>no%s</ns1:loc></ns0:url>"},
+		"prefixed": {"text/html", "<ns0:urlset>", "<ns0:url><ns0:loc><![CDATA[%s]]></ns0:loc><ns1:title>no%s</ns1:title></ns0:url>"},
+		"JSON":     {"application/feed+json", `{"items": [`, `{"url": "%s", "title": "\"url\": %s"},`},
 		"text":     {"text/plain", "\uFEFF", " %s\r%s\n"},
 	} {
 		var body strings.Builder
@@ -42,6 +43,25 @@ func TestEachURLOfALongSitemapIsFoundOnceAndWhole(t *testing.T) {
 	}
 }
 
+func TestABaseHoldsFromOnePieceOfALongFeedToTheNext(t *testing.T) {
+	var body strings.Builder
+	body.WriteString(`<feed xml:base="f/">`)
+	entries := 0
+	for ; body.Len() <= MaxBytes; entries++ {
+		fmt.Fprintf(&body, `<entry xml:base="%d/">%*s<link xml:base="l/" href="a"/>%[2]*[3]s</entry>`, entries, entries%999, "")
+	}
+	found := 0
+	summary := new(Finder).Find(streamed("text/xml", body.String()), func(got []byte, _ crawl.Hop) {
+		if string(got) != fmt.Sprint(dir, "f/", found, "/l/a") {
+			t.Fatalf("URL %d is %s", found, got)
+		}
+		found++
+	})
+	if found != entries || summary.CutShort {
+		t.Errorf("found %d of %d; cut short: %t", found, entries, summary.CutShort)
+	}
+}
+
 func TestASearchThatIsCutShortSaysSo(t *testing.T) {
 	blanks := strings.Repeat(" ", maxListBytes)
 	for i, c := range []struct {
@@ -53,6 +73,9 @@ func TestASearchThatIsCutShortSaysSo(t *testing.T) {
 		{"text/xml", "<urlset>" + strings.Repeat("<url>"+blanks[:1019], maxListBytes>>10), true},
 		{"text/javascript", blanks[:maxScriptBytes] + `import "./a"`, true},
 		{"application/pdf", "1 0 obj <</URI(a endobj", true},
+		{"text/html", "<script>" + blanks[:maxScriptBytes] + `import "./a"`, true},
+		{"text/xml", "<feed>" + strings.Repeat("<a xml:base='a/'>", maxBases+1), true},
+		{"text/css", "p{b:url(\xf4\xee\xed)}" + blanks[:maxGuessedBytes], true},
 		{"text/xml", "<data>" + blanks[:MaxBytes], false},
 		{"text/html", blanks[:MaxBytes], false},
 	} {

@@ -18,7 +18,7 @@ import (
 // Lists of words, each between spaces.
 const (
 	pageExtensions  = " html htm shtml xhtml php php3 phtml asp aspx jsp cfm cgi pdf doc docx rtf odt xls xlsx csv ppt pptx zip txt "
-	embedExtensions = " jpg jpeg png gif webp avif svg bmp swf flv f4v mp4 m4v mov avi wmv mpg mpeg webm mp3 m4a wav wma ogg mid ra ram rm asf asx dcr xap xml m3u8 mpd "
+	embedExtensions = " jpg jpeg png gif webp avif svg bmp swf flv f4v mp4 m4v mov avi wmv mpg mpeg webm mp3 m4a wav wma ogg mid ra ram rm asf asx dcr xap jar jnlp xml m3u8 mpd "
 )
 
 // Parts of the names of functions. A crawl must neither cast votes nor count as a visitor, so what the first kind is given is never fetched.

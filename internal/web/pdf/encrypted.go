@@ -11,7 +11,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
@@ -30,16 +29,12 @@ type excerpt struct {
 	incomplete     bool
 }
 
-// add takes an object, and the text before it, which ends in its number and its generation.
-func (e *excerpt) add(before, object []byte) {
-	words := append([][]byte{nil, nil}, bytes.Fields(before[max(0, len(before)-32):])...)
-	number, _ := strconv.Atoi(string(words[len(words)-2]))
-	generation, _ := strconv.Atoi(string(words[len(words)-1]))
-	if number <= 0 || number >= catalog || e.objects.Len()+len(object) > maxExcerptBytes {
+func (e *excerpt) add(id identifier, object []byte) {
+	if id.number <= 0 || id.number >= catalog || e.objects.Len()+len(object) > maxExcerptBytes {
 		e.incomplete = true
 		return
 	}
-	e.write(number, generation, object)
+	e.write(id.number, id.generation, object)
 }
 
 func (e *excerpt) write(number, generation int, object []byte) {
@@ -56,7 +51,7 @@ func (e *excerpt) finish(trailer types.Dict) []byte {
 	return fmt.Appendf(e.objects.Bytes(), "xref\n0 1\n0000000000 65535 f \n%strailer\n%s\nstartxref\n%d\n%%%%EOF\n", &e.table, ours.PDFString(), e.objects.Len())
 }
 
-// searchEncrypted reports whether it has found all the links.
+// searchEncrypted begins the search again in the excerpt, and reports whether that could be decrypted.
 func (r *reader) searchEncrypted() bool {
 	settings := model.NewStatelessConfiguration()
 	settings.Limits.MaxStreamBytes, settings.Limits.MaxDecodeBytes = maxExcerptBytes, maxExcerptBytes
@@ -66,16 +61,16 @@ func (r *reader) searchEncrypted() bool {
 	if err != nil || file.EncKey == nil {
 		return false
 	}
-	r.missed, r.allowance = r.excerpt.incomplete, maxDecodedBytes
+	r.missed, r.allowance, r.parsed, r.found = r.excerpt.incomplete, maxDecodedBytes, 0, found{}
 	for _, number := range slices.Sorted(maps.Keys(file.Table)) {
 		switch object := file.Table[number].Object.(type) {
 		case types.StreamDict:
 			r.objectStream(object.Dict, r.decode(object.Dict, object.Raw))
-		default:
-			r.walk(object)
+		case types.Dict, types.Array, types.StringLiteral, types.HexLiteral:
+			r.object(number, []byte(object.PDFString()))
 		}
 	}
-	return !r.missed
+	return true
 }
 
 // A meteredFile stops a reader that goes over the same bytes again and again, as streams with wrong lengths can make it.

@@ -10,7 +10,7 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,13 +31,17 @@ const (
 	maxParsedBytes  = 8 << 20
 )
 
+// space is what PDF takes for white space.
+const space = "\x00\t\n\f\r "
+
 type reader struct {
-	yield     func(ref string)
 	proceed   func(steps int) bool
 	allowance int // of decoded bytes
 	parsed    int // bytes
 
 	missed bool // an object that may have a link could not be read
+
+	found
 
 	excerpt excerpt    // the objects that may have links, and that which describes an encryption
 	trailer types.Dict // nil unless the file is encrypted
@@ -48,38 +52,76 @@ var buffers = sync.Pool{New: func() any { return new([maxStreamBytes]byte) }}
 // Links calls yield with the target of each link to a URL or to another file, and reports whether it has found all.
 // It tells proceed of each piece of work, by its bytes, and stops once that reports false.
 func Links(file io.Reader, proceed func(steps int) bool, yield func(ref string)) (all bool) {
-	r := reader{yield: yield, proceed: proceed, allowance: maxDecodedBytes}
+	r := reader{proceed: proceed, allowance: maxDecodedBytes}
 	objects := bufio.NewScanner(file)
 	buffer := buffers.Get().(*[maxStreamBytes]byte)
 	defer buffers.Put(buffer)
 	objects.Buffer(buffer[:], maxStreamBytes)
 	objects.Split(newSplitter())
 	for objects.Scan() && proceed(len(objects.Bytes())) {
-		before, object, _ := bytes.Cut(objects.Bytes(), []byte("obj"))
+		before, id, object := cutObject(objects.Bytes())
 		if trailer := []byte("trailer"); bytes.Contains(before, trailer) { // That is many times as fast as LastIndex.
 			r.noteTrailer(before[bytes.LastIndex(before, trailer)+len(trailer):])
 		}
-		if r.indirectObject(object) {
-			r.excerpt.add(before, object)
+		if r.indirectObject(id.number, object) {
+			r.excerpt.add(id, object)
 		}
 	}
-	if r.trailer != nil {
-		return r.searchEncrypted()
+	garbled := r.trailer != nil && !r.searchEncrypted()
+	r.report(func(ref string) {
+		if !garbled || isLegible(ref) {
+			yield(ref)
+		}
+	})
+	return !garbled && !r.missed
+}
+
+// An identifier names an object.
+type identifier struct{ number, generation int }
+
+var objectStart = regexp.MustCompile(`(\d+)[\s\x00]+(\d+)[\s\x00]*$`)
+
+// cutObject finds where an object begins, outside comments. If none does, as in the rest of a large stream, object is nil.
+func cutObject(text []byte) (before []byte, _ identifier, object []byte) {
+	const keyword, longestStart, longestLine = "obj", 32, 255
+	for at := 0; ; at += len(keyword) {
+		i := bytes.Index(text[at:], []byte(keyword))
+		if i < 0 {
+			return text, identifier{}, nil
+		}
+		gap := text[at : at+i]
+		at += i
+		line := gap[max(0, len(gap)-longestLine):]
+		if bytes.IndexByte(bytes.TrimPrefix(line[bytes.LastIndexAny(line, "\r\n")+1:], []byte("%%EOF")), '%') >= 0 {
+			continue
+		}
+		if match := objectStart.FindSubmatch(gap[max(0, len(gap)-longestStart):]); match != nil {
+			number, _ := strconv.Atoi(string(match[1]))
+			generation, _ := strconv.Atoi(string(match[2]))
+			return text[:at], identifier{number, generation}, text[at+len(keyword):]
+		}
 	}
-	return !r.missed
 }
 
 // newSplitter returns a function that cuts a file after each object, and within those that are too large to hold.
+// Where the keyword goes on as a word or a URL would, it is part of a string.
 func newSplitter() bufio.SplitFunc {
 	const keyword = "endobj"
 	searched := 0
 	return func(data []byte, atEOF bool) (int, []byte, error) {
 		end := len(data)
-		if i := bytes.Index(data[searched:], []byte(keyword)); i >= 0 {
-			end = searched + i + len(keyword)
-		} else if len(data) == 0 || !atEOF && len(data) < maxStreamBytes {
-			searched = max(0, len(data)-len(keyword))
-			return 0, nil, nil
+		for {
+			i := bytes.Index(data[searched:max(searched, len(data)-1)], []byte(keyword))
+			if i < 0 && (len(data) == 0 || !atEOF && len(data) < maxStreamBytes) {
+				searched = max(searched, len(data)-len(keyword))
+				return 0, nil, nil
+			} else if i < 0 {
+				break
+			}
+			if searched += i + len(keyword); strings.IndexByte(space+"%0123456789xt", data[searched]) >= 0 {
+				end = searched
+				break
+			}
 		}
 		searched = 0
 		return end, data[:end], nil
@@ -87,10 +129,10 @@ func newSplitter() bufio.SplitFunc {
 }
 
 // indirectObject searches an object, and reports whether it would be needed if the file were encrypted.
-func (r *reader) indirectObject(object []byte) bool {
+func (r *reader) indirectObject(number int, object []byte) bool {
 	dictionary, stream := cutStream(object)
 	if stream == nil {
-		return r.object(object) || bytes.Contains(object, []byte("/Standard")) && bytes.Contains(object, []byte("/Filter"))
+		return r.object(number, object) || bytes.Contains(object, []byte("/Standard")) && bytes.Contains(object, []byte("/Filter"))
 	}
 	if !bytes.Contains(dictionary, []byte("/ObjStm")) {
 		r.noteTrailer(dictionary) // A table of objects may be a stream.
@@ -127,10 +169,18 @@ func (r *reader) decode(dictionary types.Dict, stream []byte) []byte {
 	if name, ok := dictionary["Filter"].(types.Name); ok {
 		filters = types.Array{name}
 	}
-	for _, member := range filters {
+	parameters := dictionary.ArrayEntry("DecodeParms")
+	if only, ok := dictionary["DecodeParms"].(types.Dict); ok {
+		parameters = types.Array{only}
+	}
+	for i, member := range filters {
 		name, _ := member.(types.Name)
+		var its types.Dict
+		if i < len(parameters) {
+			its, _ = parameters[i].(types.Dict)
+		}
 		limit := min(r.allowance, maxStreamBytes)
-		if stream = undo(string(name), stream, limit); stream == nil {
+		if stream = undo(string(name), its, stream, limit); stream == nil {
 			r.allowance -= limit
 			r.proceed(limit)
 			return nil
@@ -141,8 +191,14 @@ func (r *reader) decode(dictionary types.Dict, stream []byte) []byte {
 }
 
 // undo leaves out the filters for pictures, which no objects need.
-func undo(name string, stream []byte, limit int) []byte {
-	f, err := filter.NewFilter(name, nil, int64(limit))
+func undo(name string, parameters types.Dict, stream []byte, limit int) []byte {
+	numbers := map[string]int{}
+	for key, most := range map[string]int{"Predictor": 15, "Columns": 1 << 16, "Colors": 4, "BitsPerComponent": 16, "EarlyChange": 1} { // A row is allocated before it is read.
+		if n, ok := parameters[key].(types.Integer); ok {
+			numbers[key] = min(int(n), most)
+		}
+	}
+	f, err := filter.NewFilter(name, numbers, int64(limit))
 	if err != nil || limit <= 0 || !slices.Contains([]string{filter.Flate, filter.LZW, filter.ASCII85, filter.ASCIIHex}, name) {
 		return nil
 	}
@@ -161,31 +217,34 @@ func (r *reader) objectStream(dictionary types.Dict, stream []byte) {
 		r.missed = true
 		return
 	}
-	objects, start, isOffset := stream[first:], 0, false
-	for field := range bytes.FieldsSeq(stream[:first]) {
-		if end, _ := strconv.Atoi(string(field)); isOffset && start < end && end <= len(objects) {
-			r.object(objects[start:end])
-			start = end
+	objects, start, number, fields := stream[first:], 0, 0, 0
+	var next int // the number of the object whose offset follows
+	header, _, _ := bytes.Cut(stream[:first], []byte("%"))
+	for field := range bytes.FieldsSeq(header) {
+		n, _ := strconv.Atoi(string(field))
+		if fields++; fields%2 == 1 {
+			next = n
+		} else if start <= n && n <= len(objects) {
+			r.object(number, objects[start:n])
+			start, number = n, next
 		}
-		isOffset = !isOffset
 	}
-	r.object(objects[start:])
+	r.object(number, objects[start:])
 }
 
-// object parses an object if it may have a link, and reports whether it may. A string by itself counts if it is a URL, since an action may refer to it.
-func (r *reader) object(text []byte) bool {
-	has := func(name string) bool { return bytes.Contains(text, []byte(name)) }
-	switch {
-	case !r.proceed(len(text)):
-		return false
-	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("(http")):
-		r.report(r.parse(text))
-	case has("/URI"), has("/GoToR"), has("/Launch"):
-		r.walk(r.parse(text))
-	default:
+// object takes what an object may add to the links, and reports whether it may.
+func (r *reader) object(number int, text []byte) bool {
+	if !r.proceed(len(text)) {
 		return false
 	}
-	return true
+	acts, names := mayHaveTarget(text), mayNameFile(text)
+	if acts {
+		r.walk(r.parse(text))
+	}
+	if names {
+		r.keep(number, text)
+	}
+	return acts || names
 }
 
 func (r *reader) parse(text []byte) types.Object {
@@ -197,35 +256,4 @@ func (r *reader) parse(text []byte) types.Object {
 	parsed, err := model.ParseObject(context.Background(), &source, 0, maxDepth)
 	r.missed = r.missed || err != nil
 	return parsed
-}
-
-// walk reports the targets of the actions within an object (ISO 32000-1, 12.6.4).
-func (r *reader) walk(object types.Object) {
-	switch object := object.(type) {
-	case types.Array:
-		for _, member := range object {
-			r.walk(member)
-		}
-	case types.Dict:
-		r.report(object["URI"])
-		if kind, _ := object["S"].(types.Name); kind == "GoToR" || kind == "Launch" {
-			r.report(object["F"])
-			r.report(object.DictEntry("F")["F"])
-		}
-		for _, name := range slices.Sorted(maps.Keys(object)) {
-			r.walk(object[name])
-		}
-	}
-}
-
-// report passes over what is no string. Whether a file is encrypted shows only at its end, so it also passes over strings that look so.
-func (r *reader) report(object types.Object) {
-	ref, err := types.StringOrHexLiteral(object)
-	switch {
-	case err != nil || *ref == "":
-	case strings.HasPrefix(*ref, "www."):
-		r.yield("http://" + *ref)
-	case strings.Contains(*ref, "://"), strings.HasSuffix(*ref, ".pdf"), !strings.ContainsFunc(*ref, func(c rune) bool { return c < ' ' || c > '~' }):
-		r.yield(*ref)
-	}
 }

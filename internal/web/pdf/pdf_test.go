@@ -53,7 +53,13 @@ func TestLinksAreFoundInEveryFormAndPlace(t *testing.T) {
 		{`<</Type/Page/Annots[<</A<< /S /URI /URI <2f622e68746d6c> >>>>]>>`, "/b.html"},
 		{`<</S/URI/URI(\376\377\000/\000c)>>`, "/c"},
 		{`<</S/URI/URI(www.a.test/d)>>`, "http://www.a.test/d"},
-		{`(http://a.test/indirect)`, "http://a.test/indirect"},
+		{`<</S/URI/URI(é/endobj.html)>>`, "é/endobj.html"},
+		{`<</S/URI/URI(\351)>>`, "é"},
+		{`<</S/GoToE/F<</F(no)/UF<feff0065>>>>>`, "e"},
+		{`<</S/Launch/Win<</F(f.doc)>>>>`, "f.doc"},
+		{`<</S/MCD/D<</FS/URL/F(http://a.test/g.mp4)>>>>`, "http://a.test/g.mp4"},
+		{`<</Subtype/Movie/Movie<</F(h.mov)>>>>`, "h.mov"},
+		{`<</S/JavaScript/JS(app.launchURL\("i.html", true\))>>`, "i.html"},
 		{`<</S/GoToR/D[0/Fit]/F(part 2.pdf)>>`, "part 2.pdf"},
 		{`<</S/Launch/F<</Type/Filespec/F(table.xls)>>>>`, "table.xls"},
 	}
@@ -62,7 +68,7 @@ func TestLinksAreFoundInEveryFormAndPlace(t *testing.T) {
 		for _, form := range rapid.SliceOf(rapid.SampledFrom(forms)).Draw(t, "links") {
 			object := form[0]
 			if rapid.Bool().Draw(t, "packed") {
-				object = packed("<</Title(no)>>", object, "<</S/URI/URI 7 0 R>>")
+				object = packed("<</Title(no)>>", object, "<</S/URI/URI 9999 0 R>>", "<</S/SubmitForm/F(no)>>", "<</S/GoToR/F<</F(no)/EF<<>>>>>>")
 			}
 			objects = append(objects, picture(rapid.IntRange(0, 99).Draw(t, "size")), object)
 			want = append(want, form[1])
@@ -71,6 +77,28 @@ func TestLinksAreFoundInEveryFormAndPlace(t *testing.T) {
 			t.Fatalf("found %q, want %q; all: %t", got, want, all)
 		}
 	})
+}
+
+func TestAnyPartOfALinkMayBeAnObjectOfItsOwn(t *testing.T) {
+	for want, objects := range map[string][]string{
+		"a":                 {"<</S/URI/URI 2 0 R>>", "% a comment\n(a)"},
+		"b":                 {"<62>", "<</S/URI/URI 1 0 R>>"},
+		"c.pdf":             {"<</S/GoToR/F 2 0 R>>", "<</Type/Filespec/F 101 0 R>>", packed("(no)", "(c.pdf)")},
+		"d.pdf":             {packed("<</F(d.pdf)>>"), "<</S/GoToR/F 100 0 R>>"},
+		"http://a.test/x/e": {"<</S/URI/URI(e)>>", "<</Type/Catalog/URI<</Base(http://a.test/x/)>>>>"},
+		"http://a.test/y/f": {"<</Type/Catalog/URI 2 0 R>>", "<</Base 3 0 R>>", "(http://a.test/y/)", "<</S/URI/URI(f)>>"},
+	} {
+		for _, comment := range []string{"", "%% Original object ID: 5 0\n% was 7 0 obj\n"} {
+			text := strings.ReplaceAll(file(objects...), "endobj\n", "endobj\n"+comment)
+			if got, all := linksIn(strings.NewReader(text)); !all || !slices.Equal(got, []string{want}) {
+				t.Errorf("found %q, want %s; all: %t", got, want, all)
+			}
+		}
+	}
+	strange := append(slices.Repeat([]string{"(" + strings.Repeat("x", 999) + ")"}, maxKeptBytes/1000), "(a)")
+	if _, all := linksIn(strings.NewReader(file(append(strange, fmt.Sprintf("<</URI %d 0 R>>", len(strange)))...))); all {
+		t.Error("a string that was not kept is not missed")
+	}
 }
 
 func TestAHostileFileTakesBoundedWorkAndSaysWhatItHides(t *testing.T) {

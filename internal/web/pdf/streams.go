@@ -13,7 +13,7 @@ func Streams(file []byte, mostBytes int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		r := reader{proceed: func(int) bool { return true }, allowance: mostBytes}
 		for object := range bytes.SplitSeq(file, []byte("endobj")) {
-			_, object, _ = bytes.Cut(object, []byte("obj"))
+			_, _, object = cutObject(object)
 			dictionary, stream := cutStream(object)
 			has := func(name string) bool { return bytes.Contains(dictionary, []byte(name)) }
 			if stream == nil || has("/ObjStm") || has("/XRef") || has("/XML") {
