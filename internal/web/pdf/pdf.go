@@ -43,7 +43,7 @@ type reader struct {
 
 	found
 
-	excerpt excerpt    // the objects that may have links, and that which describes an encryption
+	held    held
 	trailer types.Dict // nil unless the file is encrypted
 }
 
@@ -64,7 +64,7 @@ func Links(file io.Reader, proceed func(steps int) bool, yield func(ref string))
 			r.noteTrailer(before[bytes.LastIndex(before, trailer)+len(trailer):])
 		}
 		if r.indirectObject(id.number, object) {
-			r.excerpt.add(id, object)
+			r.held.add(id, object)
 		}
 	}
 	garbled := r.trailer != nil && !r.searchEncrypted()
@@ -132,7 +132,7 @@ func newSplitter() bufio.SplitFunc {
 func (r *reader) indirectObject(number int, object []byte) bool {
 	dictionary, stream := cutStream(object)
 	if stream == nil {
-		return r.object(number, object) || bytes.Contains(object, []byte("/Standard")) && bytes.Contains(object, []byte("/Filter"))
+		return r.object(number, object) || isHandler(object)
 	}
 	if !bytes.Contains(dictionary, []byte("/ObjStm")) {
 		r.noteTrailer(dictionary) // A table of objects may be a stream.

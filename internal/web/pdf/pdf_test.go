@@ -2,6 +2,7 @@ package pdf
 
 import (
 	"bytes"
+	"compress/gzip"
 	"compress/zlib"
 	"fmt"
 	"io"
@@ -146,5 +147,17 @@ func TestLinksAreFoundInEncryptedFiles(t *testing.T) {
 		if got, all := linksIn(bytes.NewReader(file)); err != nil || !all || !slices.Equal(got, []string{"http://a.test/0"}) {
 			t.Errorf("%s: found %q, all: %t, %v", cipher, got, all, err)
 		}
+	}
+}
+
+// qpdf wrote this too, without streams of objects. Each link is a string of its own, relative to a base.
+func TestAnEncryptedFileIsSearchedBeyondOneExcerpt(t *testing.T) {
+	packed, err := os.ReadFile("testdata/many.pdf.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, _ := gzip.NewReader(bytes.NewReader(packed))
+	if got, all := linksIn(file); !all || len(got) != 2101 || !slices.Contains(got, "http://a.test/x/%C3%A92099") {
+		t.Errorf("found %d, all: %t", len(got), all)
 	}
 }

@@ -203,5 +203,5 @@ func text(object types.Object) string {
 
 // isLegible tells a URL from a string that is still encrypted.
 func isLegible(ref string) bool {
-	return strings.Contains(ref, "://") || !strings.ContainsFunc(ref, func(c rune) bool { return c < ' ' || c > '~' })
+	return (strings.Contains(ref, "://") || strings.HasPrefix(ref, "/")) && !strings.ContainsFunc(ref, func(c rune) bool { return c < ' ' || c > '~' })
 }
