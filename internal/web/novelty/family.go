@@ -35,6 +35,7 @@ const (
 	narrowLinks = 3
 	// Folders that are named by numbers, as volumes and their issues are, lose no link for so many levels.
 	maxNumberedLevels = 4
+	digits            = "0123456789"
 	// These bound the counts, so that a few finds undo them.
 	maxEvidence, maxSpent = 20, 1000
 	// A find pays back findLinks. One that lay behind more than nearRun barren pages
@@ -225,14 +226,16 @@ func (t *Tracker) admit(p *page, url []byte) bool {
 		return true
 	}
 	evidence := t.evidence(p, kindOf(&p.at, link))
+	part := partOf(url, p.Entry.URL)
+	isNumberedPart := !p.isErrorPage() && p.own.length <= maxNumberedLevels && bytes.ContainsAny(part, digits)
 	switch {
 	case p.isErrorPage() && p.own.run > 1:
 		return t.charge(p, newShapes, maxEvidence)
 	case p.own.basis != byNothing && (known || len(link.words) <= len(p.at.words) && link.depth <= p.at.depth):
 		return t.charge(p, calendarViews, evidence) || link.isStepFrom(&p.at) && t.charge(p, calendarSteps, evidence)
-	case !p.isErrorPage() && isNumberedPart(url, p.Entry.URL) && p.own.length <= maxNumberedLevels:
+	case isNumberedPart && len(bytes.Trim(part, digits)) == 0:
 		return true
-	case known, len(link.numbers) > 0 && t.marks.has(p.key(linkedShapeKey, shape)): // A shape is new only once, however many links have it.
+	case known, isNumberedPart, len(link.numbers) > 0 && t.marks.has(p.key(linkedShapeKey, shape)): // A shape is new only once, however many links have it.
 		return t.charge(p, knownShapes, evidence)
 	}
 	r := newShapes
@@ -246,11 +249,13 @@ func (t *Tracker) admit(p *page, url []byte) bool {
 	return admitted
 }
 
-// isNumberedPart reports whether a link only adds a number to the URL of a folder.
-func isNumberedPart(link []byte, folder string) bool {
+// partOf returns the name that a link adds to the URL of a folder, if that is all that it adds.
+func partOf(link []byte, folder string) []byte {
 	name, ok := bytes.CutPrefix(link, []byte(folder))
-	name = bytes.TrimSuffix(name, []byte("/"))
-	return ok && strings.HasSuffix(folder, "/") && len(name) > 0 && len(bytes.Trim(name, "0123456789")) == 0
+	if name = bytes.TrimSuffix(name, []byte("/")); !ok || !strings.HasSuffix(folder, "/") || bytes.ContainsAny(name, "/?") {
+		return nil
+	}
+	return name
 }
 
 func (t *Tracker) charge(p *page, r rule, evidence int) bool {

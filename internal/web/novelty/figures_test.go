@@ -6,6 +6,7 @@ import (
 	"compress/zlib"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,11 @@ import (
 )
 
 func TestNumberedFoldersAreAllSaved(t *testing.T) {
-	for _, widths := range [][]int{{3, 52}, {1, 200}, {2, 12, 31}, {2, 2, 2, 70}, {70, 3}} {
+	for i, widths := range [][]int{{3, 52}, {1, 200}, {2, 12, 31}, {2, 2, 2, 70}, {70, 3}, {2, 6, 9}, {30, 4}} {
+		name, orders := "%d/", []string(nil)
+		if i > 4 {
+			name, orders = "part-%02d/", []string{"?C=N;O=D", "?C=M;O=A", "?C=S;O=A", "?C=D;O=A"}
+		}
 		pages := 4
 		for _, width := range widths {
 			pages *= width
@@ -27,8 +32,9 @@ func TestNumberedFoldersAreAllSaved(t *testing.T) {
 			case level == len(widths):
 				a.links = []string{"../", "scan.png"}
 			default:
-				a.links = append(series("%d/", 1, widths[level]+1), "../")
+				a.links = append(series(name, 1, widths[level]+1), "../")
 			}
+			a.links = slices.Concat(orders, a.links)
 			return a
 		}, "/bulletin/", "/courier/", "/gazette/", "/herald/"))
 	}
