@@ -39,3 +39,26 @@ func TestAnUnsuccessfulCrawlReplacesOnlyItsOwnBeginning(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryCanBeSalvaged(t *testing.T) {
+	retry := api.Crawl{ID: "c", State: crawl.Finished}
+	retry.Retry.Of = []string{"b"}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Query().Get("originals") == "true":
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		case strings.HasSuffix(r.URL.Path, "/warc"):
+			io.WriteString(w, "sound pages")
+		default:
+			_ = json.NewEncoder(w).Encode(retry)
+		}
+	}))
+	defer server.Close()
+	t.Setenv("FAIRSHARE_URL", server.URL)
+	t.Setenv("FAIRSHARE_TOKEN", "any")
+	command := downloadCommand()
+	command.SetArgs([]string{"c", "--skip-damaged", "-o", filepath.Join(t.TempDir(), "x.warc.gz")})
+	if err := command.ExecuteContext(t.Context()); err != nil {
+		t.Error(err)
+	}
+}

@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** The salvage of a retry has only its own records.
 
-**Test.** `TestOneWrongBitCostsAnImportsSalvageOnePage` in `internal/faulttest`.
+**Test.** `TestOneWrongBitCostsAnImportsSalvageOnePage` in `internal/faulttest`, and `TestARetryCanBeSalvaged` in `internal/cli`.

@@ -31,8 +31,8 @@ func isChunked(start []byte, size int64, cut bool) bool {
 		}
 		read += len(payload)
 	}
-	line, _, _ := bytes.Cut(start, []byte("\n"))
-	isPlain := bytes.HasSuffix(line, []byte("\r")) && len(bytes.Trim(line, "0123456789abcdefABCDEF \r")) == 0
+	line, _, ended := bytes.Cut(start, []byte("\n"))
+	isPlain := ended && bytes.HasSuffix(line, []byte("\r")) && len(bytes.Trim(line, "0123456789abcdefABCDEF \r")) == 0
 	switch {
 	case f.state == complete, f.state == atTrailer && proven > 0:
 		return proven >= provingBytes || len(bytes.TrimSpace(rest)) == 0 && (isPlain || proven > 0)

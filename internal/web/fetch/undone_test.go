@@ -88,6 +88,7 @@ func FuzzAnotherProgramsBodyIsServedOrIsChunked(f *testing.F) {
 	for _, body := range foreignBodies()[:7] {
 		f.Add(body, false)
 	}
+	f.Add("0000\r", true)
 	f.Fuzz(func(t *testing.T, body string, cut bool) {
 		if _, got := openForeign(t, "Transfer-Encoding: chunked\r\nContent-Encoding: br\r\n", body, cut); got != body && !strings.Contains(body, "\n") {
 			t.Errorf("%q is read as %q", body, got)
