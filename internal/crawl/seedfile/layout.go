@@ -17,6 +17,8 @@ type layout struct {
 	column    int
 	width     int  // the cells of a usual row
 	hasOthers bool // other columns have something too
+	hasTails  bool // and that may look like the end of a URL
+	isPlain   bool // few rows could be one URL
 }
 
 // A sample is the start of a text, read as a table with one separator.
@@ -30,7 +32,7 @@ func sampleOf(start string, separator rune) sample {
 	s := sample{separator: separator}
 	for row, err := range rowsOf(strings.NewReader(start), separator) {
 		switch {
-		case len(row.cells) == 0, isComment(row.cells[0]):
+		case len(row.cells) == 0, isComment(row.cells[0]) && !isMarkedHeader(row.cells):
 		case slices.ContainsFunc(row.cells, isSeed):
 			s.rows = append(s.rows, slices.Clone(row.cells))
 		case len(s.rows) == 0 && err == nil:
@@ -107,57 +109,27 @@ func endsInWord(cells []string) bool {
 	return hasColumns(cells) && !strings.ContainsAny(seed, "?# ") && word.MatchString(trim(cells[len(cells)-1]))
 }
 
-// columnNames are how headers name the seeds' column, the surest first.
-var columnNames = []*regexp.Regexp{
-	regexp.MustCompile(`(?i)seed`),
-	regexp.MustCompile(`(?i)^ur[li]s?$`),
-	regexp.MustCompile(`(?i)ur[li]|web|site|link|domain|host|address`),
-}
-
-// layout takes the column with the most seeds. A URL counts for more than a bare name, which could be a file's or a publisher's.
-func (s sample) layout() (layout, error) {
+// layout finds the seeds' column, and notes what a usual row is like.
+func (s sample) layout() (l layout, err error) {
 	var widths []int
 	for _, cells := range s.rows {
 		widths = append(widths, len(cells))
 	}
 	slices.Sort(widths)
-	l := layout{separator: s.separator, width: max(len(s.header), widths[(len(widths)-1)/2])}
-	scores, filled := make([]int, slices.Max(widths)), map[int]bool{}
+	l = layout{separator: s.separator, width: max(len(s.header), widths[(len(widths)-1)/2])}
+	filled := map[int]bool{}
 	for _, cells := range s.rows {
 		for i, cell := range cells {
-			if cell = trim(cell); hasScheme(cell) {
-				scores[i] += 2
-			} else if isSeed(cell) {
-				scores[i]++
-			}
-			if cell != "" {
+			if trim(cell) != "" {
 				filled[i] = true
 			}
 		}
 	}
 	l.hasOthers = len(filled) > 1
-	columns := s.likeliest(scores)
-	if l.column = columns[0]; len(columns) > 1 {
-		return l, fmt.Errorf("columns %d and %d both have URLs; call one of them Seed in a first line, or give each seed a line of its own", columns[0]+1, columns[1]+1)
-	}
-	return l, nil
-}
-
-// likeliest returns the columns with seeds that the header names best, and of those the ones with the most.
-func (s sample) likeliest(scores []int) (columns []int) {
-	var best [2]int
-	for i, score := range scores {
-		rank := [2]int{0, score}
-		if name := slices.IndexFunc(columnNames, func(name *regexp.Regexp) bool { return name.MatchString(cellAt(s.header, i)) }); name >= 0 && score > 0 {
-			rank[0] = len(columnNames) - name
-		}
-		if order := slices.Compare(rank[:], best[:]); order > 0 {
-			best, columns = rank, []int{i}
-		} else if order == 0 {
-			columns = append(columns, i)
-		}
-	}
-	return columns
+	l.hasTails = 2*s.count(hasTail) > len(s.rows) || s.count(func(cells []string) bool { return hasTail(cells) && !mayBeOneURL(cells) }) > 0
+	l.isPlain = 3*s.count(mayBeOneURL) < len(s.rows)
+	l.column, err = s.seedColumn(slices.Max(widths))
+	return l, err
 }
 
 // mayHaveSplitSeed reports whether a row has cells too many, which may be the rest of an unquoted URL.

@@ -1,6 +1,6 @@
 // Package seedfile reads seeds from text as people save it: a list with notes, or a spreadsheet's table.
 //
-// The start of the text decides whether it is a table, and which column has the seeds (layout.go).
+// The start of the text decides whether it is a table, and which column has the seeds (layout.go, column.go).
 // The rest is read as a stream, and each line or cell is parted into its seed and its note (cell.go).
 // What could be read in two ways is refused, with its line and the remedy. Whatever is passed over is counted, and Notes says so.
 package seedfile
@@ -51,6 +51,7 @@ type Reader struct {
 	seeds            int
 	headings         []string // what the rows before the first seed have in its column
 	comments         int
+	strangers        int // the latest rows, which may be of another kind
 	notes            int // beside seeds
 	unfilled         int // rows that have something, but not in the seeds' column
 }
@@ -76,6 +77,9 @@ func (r *Reader) Seeds() iter.Seq2[string, error] {
 			var seed string
 			if err == nil {
 				seed, err = r.seedOf(row.cells)
+			}
+			if err == nil {
+				err = r.checkKind(row)
 			}
 			if err != nil {
 				yield("", &LineError{row.line, err})
@@ -146,6 +150,8 @@ func (r *Reader) Notes() (notes []string) {
 type row struct {
 	line  int
 	cells []string // valid until the next row
+
+	isQuoted bool // its first cell, if it has more
 }
 
 func cellAt(cells []string, column int) string {
@@ -180,7 +186,12 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 			if slices.ContainsFunc(cells, func(cell string) bool { return swallowsRows(cell, separator) }) {
 				err = errors.New("a double quote is not closed")
 			}
-			if !yield(row{line, cells}, err) {
+			next := row{line: line, cells: cells}
+			if len(cells) > 1 {
+				_, second := table.FieldPos(1)
+				next.isQuoted = second != len(cells[0])+2
+			}
+			if !yield(next, err) {
 				return
 			}
 		}
@@ -200,7 +211,7 @@ func swallowsRows(cell string, separator rune) bool {
 
 func linesOf(text io.Reader) iter.Seq2[row, error] {
 	return func(yield func(row, error) bool) {
-		lines, next := bufio.NewScanner(text), row{1, make([]string, 1)}
+		lines, next := bufio.NewScanner(text), row{line: 1, cells: make([]string, 1)}
 		for ; lines.Scan() && lines.Err() == nil; next.line++ { // After an error the last line may be cut short.
 			if next.cells[0] = lines.Text(); !yield(next, nil) {
 				return

@@ -2,6 +2,7 @@ package seedfile
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/csv"
 	"errors"
@@ -195,5 +196,60 @@ func BenchmarkRead(b *testing.B) {
 				read(bytes.NewReader(text))
 			}
 		})
+	}
+}
+
+func lines(n int, line func(i int) string) (text string) {
+	for i := range n {
+		text += line(i) + "\n"
+	}
+	return text
+}
+
+func TestAColumnIsTakenOnlyIfItIsPlainlyMeant(t *testing.T) {
+	for _, c := range []struct {
+		header  string
+		others  int // rows that have something in the last column
+		refused bool
+	}{
+		{"Name,Homepage,Facebook link", 3, false}, {"Name,Homepage,Facebook link", 100, true}, {"Name,Startseite,Facebook link", 80, true},
+		{"Name,URL,Seed notes", 1, false}, {"#,URL,Wayback copy", 100, false}, {"Name,Seed,URL", 100, false},
+		{"Name,Startseite,URL", 3, true}, {"Nr,Startseite,Kopie", 100, true}, {"Nr,Startseite,Kopie", 3, false},
+	} {
+		seeds, _, err := read(strings.NewReader(c.header + "\n" + lines(100, func(i int) string {
+			return fmt.Sprintf("%d,%stown%d.org/,%s", i, strings.Repeat("https://", min(i, 1)), i, strings.Repeat("https://other.org/", max(0, min(c.others-i, 1))))
+		})))
+		if c.refused != (err != nil) || err == nil && (len(seeds) != 100 || seeds[0] != "town0.org/") {
+			t.Errorf("%+v gives %d seeds, %v", c, len(seeds), err)
+		}
+	}
+}
+
+func TestJoinedFilesGiveTheSeedsOfBothOrAreRefused(t *testing.T) {
+	kinds := []struct{ row, seed string }{
+		{"http://a.org/page/N", ""}, {"http://a.org/politics/0,1518,N,00.html", ""}, {"http://a.org/N/Paris,_Texas", ""}, {"http://a.org/N?a=1,2&b=3", ""},
+		{"http://a.org/story-N,Politics,2026-03-01", "http://a.org/story-N"}, {"http://a.org/page/N,A title,Ada,2026-03-01", "http://a.org/page/N"},
+		{"http://a.org/N.html,Weekly", "http://a.org/N.html"}, {"N,Town,http://a.org/N", "http://a.org/N"},
+		{`"http://a.org/0,N",Town hall,a,b.html`, "http://a.org/0,N"}, {"http://a.org/N/,Town hall,a,b,logo.png", "http://a.org/N/"},
+	}
+	for i, first := range kinds {
+		for j, second := range kinds {
+			for _, count := range []int{300, 3000} {
+				var text strings.Builder
+				var want []string
+				for n := range count + 100 {
+					kind := first
+					if n >= count {
+						kind = second
+					}
+					fmt.Fprintln(&text, strings.ReplaceAll(kind.row, "N", fmt.Sprint(n)))
+					want = append(want, strings.ReplaceAll(cmp.Or(kind.seed, kind.row), "N", fmt.Sprint(n)))
+				}
+				seeds, _, err := read(strings.NewReader(text.String()))
+				if err == nil && !slices.Equal(seeds, want) || err != nil && (i < 4 && j < 4 || i == j && i != 4) {
+					t.Errorf("%d of %s and then %s give %q, %v", count, first.row, second.row, seeds[max(len(seeds)-1, 0):], err)
+				}
+			}
+		}
 	}
 }

@@ -1,0 +1,78 @@
+package seedfile
+
+// This file notices rows of another kind than the text began with, as when a list and a table have been joined.
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// mostStrangers is how many rows in a row may be in doubt. A lone one is more likely just an odd URL.
+const mostStrangers = 2
+
+var (
+	errTableInList = errors.New("here the list seems to go on as a table; give the two apart, or put each URL that has a separator of its own in double quotes")
+	errListInTable = errors.New("here the table seems to go on as a list; give the two apart, or put each URL in double quotes in the seeds' column")
+)
+
+// checkKind refuses a row that would be misread if it is of the other kind, as it or its neighbours suggest.
+func (r *Reader) checkKind(row row) error {
+	check, refusal := r.layout.mayBeOfList, errListInTable
+	if r.layout.separator == 0 {
+		check, refusal = mayBeOfTable, errTableInList
+	}
+	may, is := check(row)
+	if r.strangers++; !may {
+		r.strangers = 0
+	}
+	if is || r.strangers > mostStrangers {
+		return refusal
+	}
+	return nil
+}
+
+var (
+	// labels matches what follows the first separator of a row, if that has a word or a date, and otherwise only numbers.
+	labels = regexp.MustCompile(`^(\d*[,;|])*(\pL+|\d{4}-\d\d-\d\d)([,;|][\pL\d-]*)*$`)
+	dated  = regexp.MustCompile(`\pL[,;|]\d{4}-\d\d-\d\d([,;|]|$)`)
+)
+
+// mayBeOfTable is for a line of a list.
+func mayBeOfTable(row row) (may, is bool) {
+	line := trim(row.cells[0])
+	end := strings.IndexAny(line, ",;|")
+	if end < 0 || unquote(line) != line || strayColumns.MatchString(line) || !isSeed(line[:end]) || strings.ContainsAny(line[:end], "# ") {
+		return false, false
+	}
+	rest := line[end+1:]
+	may = labels.MatchString(rest) && (!strings.Contains(line, "?") || dated.MatchString(rest))
+	return may, may && dated.MatchString(rest)
+}
+
+// mayBeOfList is for a row of a table.
+func (l layout) mayBeOfList(row row) (may, is bool) {
+	cells := row.cells
+	if l.column > 0 {
+		return false, len(cells) < l.width && cellAt(cells, l.column) == "" && hasScheme(trim(cells[0]))
+	}
+	if l.separator == '\t' || row.isQuoted || !mayBeOneURL(cells) {
+		return false, false
+	}
+	return len(cells) < l.width || l.isPlain && hasTail(cells), !l.hasTails && hasTail(cells)
+}
+
+// mayBeOneURL reports whether the cells could be the pieces of a seed.
+func mayBeOneURL(cells []string) bool {
+	return hasColumns(cells) && isSeed(cells[0]) && !isWhole(trim(cells[0])) &&
+		!slices.ContainsFunc(cells, func(cell string) bool { return cell == "" || strings.ContainsFunc(trim(cell), unicode.IsSpace) }) &&
+		!unicode.IsSpace(rune(cells[1][0]))
+}
+
+// hasTail reports whether the last of several cells looks like the end of a URL.
+func hasTail(cells []string) bool {
+	last := trim(cells[len(cells)-1])
+	return hasColumns(cells) && urlTail.MatchString(last) && !hasScheme(last) && !strings.Contains(last, "@")
+}
