@@ -75,6 +75,7 @@ const (
 	FailExcluded  Skip = "excluded_while_queued"
 	FailRefused   Skip = "address_refused"
 	FailFetch     Skip = "fetch_failed"
+	FailScheme    Skip = "other_scheme" // A bare name was saved by the other one.
 	FailHost      Skip = "host_given_up"
 	FailEmbedWait Skip = "embeds_given_up"
 	FailHostPages Skip = "max_pages_per_host"

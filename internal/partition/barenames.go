@@ -23,19 +23,22 @@ func otherScheme(e crawl.Entry) string {
 }
 
 func (p *Partition) tryByHTTP(t *task, f *wire.Failure) {
-	twin := otherScheme(t.item.Entry)
-	if !strings.HasPrefix(twin, "http:") || p.history.hasAnswered(weburl.Origin(t.item.URL)) {
-		return
+	if f.Status == 0 && f.Kind != wire.Failure_NO_SUCH_NAME && !p.history.hasAnswered(weburl.Origin(t.item.URL)) {
+		p.addTwin(t)
 	}
-	if f.Status == 0 && f.Kind != wire.Failure_NO_SUCH_NAME {
+}
+
+// addTwin does nothing unless the task is a bare name's by https.
+func (p *Partition) addTwin(t *task) {
+	if twin := otherScheme(t.item.Entry); strings.HasPrefix(twin, "http:") {
 		var links crawl.LinksBuilder
 		links.AddLink(crawl.Link{URL: []byte(twin), Hop: crawl.HopRedirect, Details: t.item.Details})
 		p.frontier.Add(t.item.Entry, links.Links())
 	}
 }
 
-// servedByOtherScheme reports whether nothing is missing for the failure of this entry.
+// servedByOtherScheme reports whether only the origin of a bare name's twin has served a seed. That is never true of both twins in turn.
 func (p *Partition) servedByOtherScheme(e crawl.Entry) bool {
 	twin := otherScheme(e)
-	return twin != "" && p.history.hasAnswered(seedKey(weburl.Origin(twin)))
+	return twin != "" && p.history.hasAnswered(seedKey(weburl.Origin(twin))) && !p.history.hasAnswered(seedKey(weburl.Origin(e.URL)))
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -50,5 +51,42 @@ func TestABareNameIsTriedByHTTPSAndThenByHTTP(t *testing.T) {
 				t.Errorf("the warnings are %v", w.warnings())
 			}
 		})
+	}
+}
+
+func TestEveryBareNameOfASiteWithOnlyHTTPIsSaved(t *testing.T) {
+	for _, https := range []int{reset, timeOut} {
+		var seeds []string
+		for i := range 40 {
+			seeds = append(seeds, fmt.Sprint("h0.test/", i))
+		}
+		w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) { s.Seeds = seeds })
+		w.status = func(url string, _ time.Duration) int { return statusIf(strings.HasPrefix(url, "https:"), https) }
+		w.site = func(*wire.Task) *wire.Result { return &wire.Result{} }
+		w.crawl(time.Hour)
+		if archived := w.archived(); len(archived) != len(seeds) || len(w.warnings()) > 0 {
+			t.Errorf("%d of %d are saved, with the warnings %v", len(archived), len(seeds), w.warnings())
+		}
+	}
+}
+
+func TestNoBareNameIsLostWhileHTTPSComesBack(t *testing.T) {
+	for back := range 30 {
+		var seeds []string
+		for i := range 12 {
+			seeds = append(seeds, fmt.Sprint("h0.test/", i))
+		}
+		w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) { s.Seeds = seeds })
+		w.status = func(url string, at time.Duration) int {
+			return statusIf(strings.HasPrefix(url, "https:") && at < time.Duration(back)*time.Second, reset)
+		}
+		w.site = func(*wire.Task) *wire.Result { return &wire.Result{} }
+		w.crawl(time.Hour)
+		archived := w.archived()
+		for _, seed := range seeds {
+			if archived["http://"+seed]+archived["https://"+seed] == 0 {
+				t.Errorf("with https back after %d s, %s is lost", back, seed)
+			}
+		}
 	}
 }

@@ -134,7 +134,7 @@ func (e *Entry) isOwnFrame() bool {
 
 // NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or refused in a way that may pass.
 func (e *Entry) NeedsRetry() bool {
-	if e.Detail == DetailLive {
+	if e.Detail == DetailLive || e.Failure == string(crawl.FailScheme) {
 		return false
 	}
 	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Worth() == Refused)
