@@ -1,7 +1,6 @@
 # 912. Forms change what the user did not touch
 
-Status: partly mended
-Still wrong: *Crawl again…* and *Schedule* can still put `https://` before a seed without a scheme if it lay in a seed list or was added later.
+Status: mended
 
 **Found by** an independent check of the dashboard.
 
@@ -9,8 +8,8 @@ Still wrong: *Crawl again…* and *Schedule* can still put `https://` before a s
 
 **Cause.** The API showed seeds with `https://` added, and forms sent that back. Metadata and lists are replaced as a whole, and nothing noticed a change in between. A delay that is sent alone sets both rests. The form knew only its own spelling of cron lines.
 
-**Fix.** Seeds are shown as given. Forms and commands send what they read, as `metadata_was` or `crawl_was`; on 409 a form says so, and a command begins again. Forms send the rests that they show, and read shorthands and numbered days in cron lines.
+**Fix.** Seeds are shown as given. Forms and commands send what they read, as `metadata_was` or `crawl_was`; on 409 a form says so, and a command begins again. Forms send the rests that they show, and read shorthands and numbered days in cron lines. A seed that is recovered from a report, since it lay in a list or was added, loses its `https://` again if it went by http.
 
-**Cost.** A program that reads `seeds` may meet one without a scheme. Two edits of different elements conflict in the dashboard.
+**Cost.** A program that reads `seeds` may meet one without a scheme. Two edits of different elements conflict in the dashboard. A listed seed without a scheme that did not go by http is repeated with `https://`.
 
-**Test.** Those of `untouched_test.go` in `internal/coordinator/dashboard`, and `TestMetadataThatHasChangedSinceItWasReadIsNotReplaced` in `internal/coordinator/server`.
+**Test.** Those of `untouched_test.go` in `internal/coordinator/dashboard`, and `TestMetadataThatHasChangedSinceItWasReadIsNotReplaced` in `internal/coordinator/server`. `TestAListedSeedWithoutASchemeIsNoFailureAndStaysBare` has a list.

@@ -229,7 +229,7 @@ func TestTheLatestAndTheNearestCaptureAreFound(t *testing.T) {
 
 func TestASearchFindsEveryPageWithItsWordsOnSomePartOfTheAnswer(t *testing.T) {
 	someShelves(t, func(t *testing.T, s *shelf, r *Reader) {
-		for words, title := range map[string]string{"warning sport flood": "Flood WARNING", "SPORT éLECTION": "Élection"} {
+		for words, title := range map[string]string{"warning sport flood": "Flood WARNING", "SPORT éLECTION": "Élection", "https://www.sport élection": "Élection"} {
 			want, got := map[string]bool{}, map[string]bool{}
 			for _, c := range s.captures {
 				if !c.Secret && c.Status == 200 && c.Title == title && strings.Contains(c.URL, "sport") {

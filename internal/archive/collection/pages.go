@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +34,9 @@ func (r *Reader) Pages(ctx context.Context, q PageQuery, filter Filter) (found [
 		return nil, "", ErrCursor
 	}
 	words, s := strings.Fields(strings.ToLower(q.Words)), allOf(pages)
+	for i, word := range words {
+		words[i] = beforeSite.ReplaceAllString(word, "$1")
+	}
 	s.from += string(cursor)
 	err = r.read(ctx, func(parts []indexPart) error {
 		found, next = nil, ""
@@ -58,6 +62,9 @@ func (r *Reader) Pages(ctx context.Context, q PageQuery, filter Filter) (found [
 	slices.SortStableFunc(found, func(a, b Capture) int { return b.Time.Compare(a.Time) })
 	return found, next, err
 }
+
+// beforeSite matches what people put before a site's name, whether or not the site did.
+var beforeSite = regexp.MustCompile(`^(?:https?://)?(?:www\.)?(.+)`)
 
 func hasWords(c *Capture, words []string) bool {
 	if len(words) == 0 {

@@ -246,6 +246,16 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 		shown, _ := chromedp.Run(reader.ctx, chromedp.Evaluate[bool](cited+`.images[0].naturalWidth > 0`))
 		return shown // There is an error until the frames are there.
 	})
+	must(fmt.Fprintln(term.input, "fairshare block create --cluster practice/cluster gazette.test/court.html"))
+	localtest.Eventually(t, "the block is in force", func() bool {
+		reader.js(`void fetch(location.href + "court.html", { method: "HEAD" }).then(({ status }) => { window.blocked ||= status === 451 })`)
+		return reader.js(`window.blocked`) == "true"
+	})
+	for _, step := range [][2]string{{"/never-saved.html", "is not in this collection"}, {"/", "as archived on"}, {"/court.html", "has been taken down"}} {
+		reader.js(`frames[0].frames[0].location.href = frames[0].frames[0].location.href.replace(/gazette\.test\/.*/, "gazette.test%s")`, step[0])
+		reader.sees("gazette.test" + step[0])
+		reader.sees(step[1])
+	}
 	term.next()
 	if len(term.blocks) > 0 {
 		t.Errorf("these commands were not tried: %q", term.blocks)

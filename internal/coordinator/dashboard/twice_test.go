@@ -34,12 +34,15 @@ func (b *tab) pointAt(label string) (click func(count int64)) {
 }
 
 // recordChanges has the page keep the paths of its calls that change something, in the order in which they begin.
+// A slow one is repeated under its key, which is no second call.
 func (b *tab) recordChanges() {
 	b.js(`window.changes = [];
-		window.fetch = ((real) => (path, call) => {
-			if (call.method !== "GET") changes.push(path);
+		window.fetch = ((real, keys) => (path, call) => {
+			const key = call.headers["Idempotency-Key"];
+			if (call.method !== "GET" && !keys.has(key)) changes.push(path);
+			if (key) keys.add(key);
 			return real(path, call);
-		})(fetch); 0`)
+		})(fetch, new Set()); 0`)
 }
 
 // loseAnswer lets the next change take effect, but not be answered.

@@ -41,7 +41,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 }).Parse(static("pages.html")))
 
 // policy names our scripts by their digests, since this origin serves archived ones too.
-var policy = fmt.Sprintf("default-src 'none'; script-src %s %s; style-src %s; img-src data:; frame-src *; worker-src 'self'; form-action 'self'; base-uri 'none'",
+var policy = fmt.Sprintf("default-src 'none'; script-src %s %s; style-src %s; img-src data:; connect-src 'self'; frame-src *; worker-src 'self'; form-action 'self'; base-uri 'none'",
 	digestOf("frame.js"), digestOf("loader.js"), digestOf("style.css"))
 
 func digestOf(name string) string {

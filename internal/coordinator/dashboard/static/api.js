@@ -16,13 +16,40 @@ export class Problem extends Error {
     super(document.detail ?? `The server answered ${status}.`);
     this.status = status;
     this.unconfirmed = document.type === "urn:fairshare:problem:unconfirmed"; // The change is in force, but not yet safe.
+    this.result = document.result;
     this.fields = document.errors ?? [];
   }
 
   get passing() { return this.status === 0 || this.status === 429 || this.status >= 500; }
 }
 
-export async function call(method, path, { body, headers, signal, token = session.token, tenant = session.actingFor, timeoutMs = 15_000 } = {}) {
+const usualTimeoutMs = 15_000;
+
+// call makes a request, and makes it again beside the first while that is silent: a balancer then asks another
+// coordinator. The first success counts. A failure waits for the others, since it may be due to one of them.
+export function call(method, path, { signal, ...options } = {}) {
+  const most = options.body instanceof Blob ? 1 : 3; // Sending it may be what takes the time.
+  const silenceMs = options.timeoutMs > usualTimeoutMs ? 5000 : 500;
+  const settled = new AbortController();
+  const ended = signal ? AbortSignal.any([signal, settled.signal]) : settled.signal;
+  const weight = (problem) => (problem.unconfirmed ? 2 : Number(!problem.passing));
+  const problems = [];
+  let begun = 0, timer;
+  return new Promise((resolve, reject) => {
+    (function begin() {
+      if (++begun < most) timer = setTimeout(begin, silenceMs);
+      ask(method, path, { ...options, signal: ended }).then(resolve, (problem) => {
+        clearTimeout(timer);
+        if (problems.push(problem) === begun || (method === "GET" && !problem.passing)) reject(problems.sort((a, b) => weight(b) - weight(a))[0]);
+      });
+    })();
+  }).finally(() => {
+    clearTimeout(timer);
+    settled.abort();
+  });
+}
+
+async function ask(method, path, { body, headers, signal, token = session.token, tenant = session.actingFor, timeoutMs = usualTimeoutMs }) {
   if (tenant) headers = { ...headers, "Fairshare-Tenant": encodeURIComponent(tenant) };
   const timeout = AbortSignal.timeout(timeoutMs);
   let response, text;
@@ -31,7 +58,8 @@ export async function call(method, path, { body, headers, signal, token = sessio
       method,
       headers: { Authorization: `Bearer ${token}`, "Content-Type": body instanceof Blob ? "text/plain" : "application/json", ...headers },
       body: body instanceof Blob ? body : body && JSON.stringify(body),
-      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+      signal: AbortSignal.any([signal, timeout]),
+      cache: "no-store", // or a GET would wait for its like
     });
     text = await response.text();
   } catch {
@@ -45,23 +73,50 @@ export async function call(method, path, { body, headers, signal, token = sessio
 
 const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
-// order makes a change that a later one can undo. It repeats it under one key until it is
-// answered, for up to half a minute, since a try that got no answer may still arrive.
+// unanswered has, for each dialog, its last order if that may have taken effect.
+const unanswered = new WeakMap();
+
+// order makes a change that a later one can undo. It repeats it under one key until it is answered, for up to half a minute,
+// since a try that got no answer may still arrive. The same order from the same dialog goes on with that key, and closing the dialog ends it.
 export async function order(method, path, options) {
-  const headers = { ...options?.headers, "Idempotency-Key": newKey() };
-  let repeated = false;
+  const dialog = [...document.querySelectorAll("dialog[open]")].at(-1) ?? new EventTarget();
+  const [request, last] = [digest(JSON.stringify([method, path, options])), unanswered.get(dialog)];
+  const key = last?.request === request ? last.key : newKey();
+  const closed = new AbortController();
+  dialog.addEventListener("close", () => closed.abort());
+  unanswered.delete(dialog);
+  let inForce; // the answer that has said so
   for (const deadline = Date.now() + 30_000; ; await new Promise((wake) => setTimeout(wake, 500))) {
     try {
-      return await call(method, path, { ...options, headers });
+      const result = await call(method, path, { ...options, headers: { ...options?.headers, "Idempotency-Key": key }, signal: closed.signal });
+      reportDoubt("");
+      return result;
     } catch (problem) {
-      if (!problem.passing || problem.status === 429 || (repeated && problem.unconfirmed) || Date.now() > deadline) throw problem;
-      repeated = true;
+      if (inForce && problem.passing) {
+        reportDoubt("Your last change is in force, but not yet safe: the cluster’s store is away. Check later that it still holds, and tell the operator.");
+        return inForce.result;
+      }
+      if (problem.unconfirmed) {
+        inForce = problem;
+        continue;
+      }
+      if (closed.signal.aborted) reportDoubt("Your last change got no answer, and is not sent again. It may have been made all the same.");
+      if (!problem.passing || problem.status === 429 || closed.signal.aborted || Date.now() > deadline) {
+        if (problem.passing) unanswered.set(dialog, { request, key });
+        if (problem.status === 0) problem.message += " The change may have been made all the same.";
+        throw problem;
+      }
     }
   }
 }
 
+// reportDoubt shows what is unsure about the last order, until another is confirmed.
+function reportDoubt(text) {
+  Object.assign(document.getElementById("doubt"), { textContent: text, hidden: !text });
+}
+
 // digest tells requests apart without keeping them, since they may hold secrets.
-function digest(text) {
+export function digest(text) {
   let sum = 0;
   for (let i = 0; i < text.length; i++) sum = (sum * 131 + text.charCodeAt(i)) % (2 ** 45 - 55);
   return sum;
@@ -80,7 +135,8 @@ export async function create(path, options = {}) {
     return made;
   } catch (problem) {
     if (!problem.passing) sessionStorage.removeItem(path);
-    if (problem.status === 0) problem.message += " Send this again as it is: that cannot make a second one.";
+    if (problem.unconfirmed) problem.message += ".";
+    if (problem.status === 0 || problem.unconfirmed) problem.message += " Send this again as it is: that cannot make a second one.";
     throw problem;
   }
 }

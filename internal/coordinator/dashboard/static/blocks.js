@@ -1,7 +1,7 @@
 // Blocks: takedowns from all of a tenant's published collections.
 
 import { create, may, order, ownerOf, path } from "./api.js";
-import { withScheme } from "./captures.js";
+import { blocksNear, withScheme } from "./captures.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, field, row, select } from "./forms.js";
@@ -12,11 +12,12 @@ const day = (text) => text.replace(/^(\d{4})(\d\d)(\d\d)(000000|235959)?$/, "$1-
 const period = ({ from, to }) => [from && `from ${day(from)}`, to && `up to ${day(to)}`].filter(Boolean).join(" ") || "all";
 
 export function blocksPage(main, { me, signal }) {
+  let all = [];
   const refresh = directory(main, {
     title: "Blocks",
     add: may(me, "admin") && { label: "Add block", open: () => addBlock({}, refresh) },
     url: "/v1/blocks", signal,
-    rowsOf: (body) => body.blocks.reverse(),
+    rowsOf: (body) => (all = body.blocks.reverse()),
     nameOf: (block) => `${block.url} ${block.reason} ${block.id}`,
     whenEmpty: () => empty("Nothing is blocked", h("p", {}, "A block takes pages out of all your published collections, and leaves them in the archive.")),
     columns: [
@@ -24,7 +25,7 @@ export function blocksPage(main, { me, signal }) {
       me.operator && { label: "Tenant", class: "tenant", cell: (block) => block.tenant },
       { label: "Captures", class: "wraps", cell: period },
       { label: "Reason", class: "wraps", cell: (block) => [block.reason, h("small", {}, `${block.created_by}, ${format.day(block.created_at)}`)] },
-      may(me, "admin") && { label: "Actions", class: "tools", cell: (block) => rowAction("Lift", block.url, () => liftBlock(block, me, refresh)) },
+      may(me, "admin") && { label: "Actions", class: "tools", cell: (block) => rowAction("Lift", block.url, () => liftBlock(block, all, me, refresh)) },
     ],
   });
 }
@@ -43,7 +44,9 @@ export function addBlock({ url, tenant }, changed = () => { location.hash = "/bl
     field("Reason", h("input", { name: "reason", maxlength: 1000 }), "For your own records. The public is not shown it."));
 }
 
-function liftBlock(block, me, changed) {
+function liftBlock(block, all, me, changed) {
+  const others = blocksNear(block.url, all.filter(({ id, tenant }) => id !== block.id && tenant === block.tenant));
   const submit = () => order("DELETE", path`/v1/blocks/${block.id}`, { tenant: ownerOf(block, me) }).then(changed);
-  dialog({ title: "Lift this block?", verb: "Lift block", danger: true, submit }, h("p", {}, `${block.url} becomes public again.`));
+  dialog({ title: "Lift this block?", verb: "Lift block", danger: true, submit },
+    h("p", {}, others ? `Whatever another block covers of ${block.url} stays hidden. These remain at that site:` : `${block.url} becomes public again.`), others);
 }

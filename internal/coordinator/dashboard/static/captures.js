@@ -31,6 +31,21 @@ export const view = async (me, id, capture) => openElsewhere((await replayLink(m
 const citation = ({ public_url }, { timestamp, url }) => `${public_url}/${timestamp}/${url.replace(/^[^?]*/, (start) => start.replace(/%(?![\da-f]{2})/gi, "%25"))}`; // as api.InLink
 const citationField = (collection, capture) => copyField("Link to cite", citation(collection, capture), "Anyone can open it, for as long as the collection is published and the page is not blocked.");
 
+const siteOf = (url) => `.${URL.parse(withScheme(url.replace(/^\*\.|\*$/g, "")))?.hostname.replace(/^www\d*\.|\.$/g, "")}`;
+
+// blocksNear lists those at a URL's host, or at a domain above or below it, if there are any. Only the cluster knows exactly what one covers.
+export function blocksNear(url, blocks) {
+  const site = siteOf(url);
+  const near = blocks.filter((block) => site.endsWith(siteOf(block.url)) || siteOf(block.url).endsWith(site));
+  return near.length > 0 && h("ul", { class: "patterns scrolls" }, near.map((block) => h("li", {}, h("code", {}, block.url), h("small", {}, block.match))));
+}
+
+async function blockNotice({ tenant }, { url }) {
+  const { blocks } = await call("GET", "/v1/blocks");
+  const near = blocksNear(url, blocks.filter((block) => block.tenant === tenant));
+  return near && [h("p", { class: "notice" }, "This site has blocks. If one covers the capture, the link says that it was taken down, so try it first."), near];
+}
+
 // captureActions views a capture, and cites it if its collection is published.
 export function captureActions(me, collection, capture) {
   const button = (label, action) => h("button", {
@@ -46,7 +61,7 @@ export function captureActions(me, collection, capture) {
   }
   const cite = async () => dialog({ title: "Cite this capture", verb: "Done" },
     (await crawl()).withheld && h("p", { class: "notice" }, "Its crawl was signed in, so the link shows this capture only once an admin has released that."),
-    citationField(collection, capture));
+    await blockNotice(collection, capture), citationField(collection, capture));
   return [me.replay_url && button("View page", show), collection?.public_url && button("Cite…", cite)];
 }
 
@@ -110,7 +125,7 @@ export async function share(me, crawl, collection) {
   const replay = me.replay_url && await replayLink(me, crawl.id, { url: await frontPage(crawl) }).catch(() => null);
   const passing = replay || await call("POST", path`/v1/crawls/${crawl.id}/download-link?format=wacz&originals=true`);
   dialog({ title: "Share this crawl", verb: "Done" },
-    why ? h("p", {}, why) : [seed && citationField(collection, seed), h("p", { class: "hint" }, "“Find a URL” has such a link for each of its pages.")],
+    why ? h("p", {}, why) : [seed && [await blockNotice(collection, seed), citationField(collection, seed)], h("p", { class: "hint" }, "“Find a URL” has such a link for each of its pages.")],
     copyField(replay ? "Link to its replay" : "Link to its WACZ", new URL(passing.url, location).href,
       `Anyone who has it can read all of this crawl until ${format.date(passing.expires_at)}.`));
 }

@@ -55,7 +55,7 @@ export function collectionPage(main, { me, id: name, query, signal }) {
       collection = latest;
       const own = { collection: name, tenant: latest.tenant };
       if (!before) main.replaceChildren(head, about, h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
-      if (before?.public_url !== latest.public_url || !before.last !== !latest.last) search();
+      if (!before || ["public_url", "crawls", "last"].some((key) => before[key] !== latest[key])) search();
       document.title = `${latest.title || name} · fairshare`;
       render(head, header(latest, { me, tenant }, refresh));
       render(about, h("section", { class: "card", "aria-label": "About" },

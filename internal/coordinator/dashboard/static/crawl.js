@@ -15,7 +15,7 @@ import { inWords } from "./settings.js";
 import { describeCrawl, editCrawl, retryCrawl } from "./submit.js";
 import { seedCard, settingFacts } from "./summary.js";
 import {
-  card, chart, collectionLink, crawlLink, excluded, facts, failure, goal, hasEnded, progressBar, shareSeries, speedSeries, stateBadge, stats, titleOf,
+  card, chart, collectionLink, crawlLink, excluded, facts, failure, failures, goal, hasEnded, progressBar, shareSeries, speedSeries, stateBadge, stats, titleOf,
 } from "./widgets.js";
 
 // Counts move in steps, one for each commit, so a rate needs several of them.
@@ -62,7 +62,7 @@ export function crawlPage(main, { me, id, signal }) {
       h("p", {}, "What it has saved stays, but it can never be resumed. To stop it only for a while, suspend it.")),
     remove: () => dialog(
       { title: "Delete this crawl?", verb: "Delete for good", danger: true, submit: () => order("DELETE", crawl.import ? path`/v1/imports/${id}` : url).then(() => { location.hash = "/"; }) },
-      h("p", {}, whatGoes(crawl))),
+      h("p", {}, whatGoes(crawl), collection && collection.access !== "private" && ` ${citedLinksEnd}`)),
   };
 
   const [find] = findCard({
@@ -74,9 +74,10 @@ export function crawlPage(main, { me, id, signal }) {
   // offered has the actions that suit the crawl's state, and that the token's role allows.
   function offered() {
     const [ended, curates, admin, adds] = [hasEnded(crawl), may(me, "curator"), may(me, "admin"), mayAddTo(collection, me)];
+    const hasPages = crawl.progress.saved > 0 || crawl.retry;
     const conditions = {
       suspend: curates && !ended && !isStopped(crawl), resume: adds && isStopped(crawl), cancel: adds && !ended, remove: admin && ended,
-      download: true, view: me.replay_url && crawl.progress.saved > 0, share: crawl.progress.saved > 0, verify: curates && crawl.progress.saved > 0 && !crawl.fixity.verifying,
+      download: true, view: me.replay_url && hasPages, share: hasPages, verify: curates && crawl.progress.saved > 0 && !crawl.fixity.verifying,
       schedule: curates, describe: curates, edit: adds && !ended, retry: adds && ended && needsRetry(crawl, () => reportAt(`${url}/report?top=100`)),
       release: admin && crawl.withheld, withhold: admin && !crawl.withheld && (crawl.session || crawl.headers),
     };
@@ -111,16 +112,19 @@ export function crawlPage(main, { me, id, signal }) {
   poll({ url: () => `${url}/history`, everyMs: 2000, signal, fail() {}, show({ points }) { history = points; } });
 }
 
+const citedLinksEnd = "Links to its pages that anyone has cited stop working, or lead to a capture of another date.";
+
 function whatGoes({ progress, retry, retries, files }) {
   if (files) return "Its files and captures are deleted too. Revisits in other imports then no longer replay, if only this one has their originals. Download the files first if you need them.";
   const pages = format.plural(progress.saved, "page");
   if (retries) return `Its archive of ${pages} stays as a part of its retry’s, and takes room until you delete that too.`;
-  return `Its archive of ${pages} is deleted too${retry ? ", with those of earlier crawls that were kept only for this retry" : ""}, once no later crawl needs its pages. Download it first if you need it.`;
+  if (retry) return `Besides its own ${pages}, it holds all those of the crawls that it retries. If they have been deleted, this is the only copy, and it goes too. Download it first if you need it.`;
+  return `Its archive of ${pages} is deleted too, once no later crawl needs its pages. Download it first if you need it.`;
 }
 
 // needsRetry reports whether a retry would have a URL to fetch. Only the report has the statuses that may pass.
 function needsRetry(crawl, report) {
-  if (crawl.progress.failed > excluded(crawl) || crawl.warnings.some(({ code }) => code === "truncated")) return true;
+  if (failures(crawl) > 0 || crawl.warnings.some(({ code }) => code === "truncated")) return true;
   return crawl.warnings.length > 0 && report()?.statuses.some(({ name, saved }) => saved > 0 && /^(403|408|425|429|5\d\d)$/.test(name));
 }
 
@@ -168,13 +172,13 @@ function timeLeft(crawl, { done, found }) {
 }
 
 function overview(crawl, rates, can) {
-  const { saved, failed, bytes } = crawl.progress;
+  const { saved, bytes } = crawl.progress;
   const running = crawl.state === "running";
   const took = crawl.started_at && crawl.finished_at && (new Date(crawl.finished_at) - new Date(crawl.started_at)) / 1000;
   return h("section", { class: "card", "aria-label": "Progress" },
     crawl.files ? stats(["Files", filesDone(crawl)], ["Captures", format.count(saved)], ["Size", format.bytes(crawl.files.bytes)]) : stats(
       ["Saved", format.count(saved)],
-      ["Failed", format.count(failed - excluded(crawl))],
+      ["Failed", format.count(failures(crawl))],
       excluded(crawl) > 0 && ["Excluded", format.count(excluded(crawl))],
       [hasEnded(crawl) ? "Not fetched" : "Pending", format.count(crawl.pending)],
       ["Size", format.bytes(bytes)],

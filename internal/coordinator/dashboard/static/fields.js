@@ -1,6 +1,6 @@
 // The fields for a crawl's settings, from which every form that makes or changes a crawl is put together.
 
-import { call, create, mayAddTo } from "./api.js";
+import { call, create, digest, mayAddTo } from "./api.js";
 import { h } from "./dom.js";
 import { field, more, row, select, textarea, wrong } from "./forms.js";
 import { fromPattern, toPattern } from "./patterns.js";
@@ -8,8 +8,12 @@ import { scaled, settings, valueOf } from "./settings.js";
 
 const linesOf = (control) => control.value.split("\n").map((line) => line.trim()).filter(Boolean);
 
-// nameFor suggests the name that a collection's links will contain.
-export const nameFor = (title) => title.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase().match(/[a-z\d]+/g)?.join("-").slice(0, 100) ?? "";
+// nameFor suggests the name that a collection's links will contain. A digest stands for the letters that a name cannot have.
+export function nameFor(title) {
+  const plain = title.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+  const lost = plain.match(/(?![a-z\d])[\p{L}\p{N}]/gu)?.join("");
+  return [plain.match(/[a-z\d]+/g)?.join("-").slice(0, 90).replace(/-$/, ""), lost && digest(lost).toString(36)].filter(Boolean).join("-");
+}
 
 // Each kind of setting makes a control that shows a value, and reads one from it.
 const kinds = {

@@ -69,6 +69,7 @@ const skips = {
   headers_not_sent: "Pages fetched without your headers",
   session_not_sent: "Pages fetched without your session",
   certificate_invalid: "URLs whose certificate is not valid",
+  other_scheme: "Not needed: the site answers by the other of http and https",
   fetch_failed: "Failed: no response",
   max_pages_per_host: "Failed: its host had reached the limit of pages",
   max_bytes_per_host: "Failed: its host had reached the limit of size",

@@ -126,7 +126,7 @@ function editHost(policy, changed) {
     changed();
   }
   dialog({ title: policy ? `Politeness at ${policy.host}` : "Add a host", verb: "Save", submit },
-    !policy && field("Host", h("input", { name: "host", required: true, placeholder: "example.org" })),
+    !policy && field("Host", h("input", { name: "host", required: true, placeholder: "example.org" }), "Only that very name: www.example.org is another host."),
     h("div", { class: "row" },
       field("Connections", numberInput("connections", policy?.connections ?? 1, { min: 1, max: 4096, required: true })),
       field("Rest between requests, in ms", numberInput("delay_ms", policy?.delay_ms ?? 5000, { min: 0, required: true }))),

@@ -5,7 +5,8 @@ import { call, path, poll } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, field } from "./forms.js";
-import { card, excluded, facts, failure, heading, stats, table } from "./widgets.js";
+import { wentByHTTP } from "./seeds.js";
+import { card, excluded, facts, failure, failures, heading, stats, table } from "./widgets.js";
 
 const activityRows = 8;
 const reportRows = 25;
@@ -90,7 +91,7 @@ export function reportPage(main, { id, signal }) {
       heading("Report", h("a", { class: "button", href: `#${path`/crawls/${id}`}` }, "Back to the crawl"),
         h("button", { onclick: () => chooseDownload(id, report.total.revisits > 0) }, "Download…")),
       totals(report),
-      countTable("Seed", report.seeds, { label: "Status", class: "number", cell: (seed) => (seed.status < 0 ? "failed" : String(seed.status || "–")) }),
+      countTable("Seed", report.seeds, { label: "Status", class: "number", cell: (seed) => (wentByHTTP(seed) && seed.saved > 0 ? "by http" : seed.status < 0 ? "failed" : String(seed.status || "–")) }),
       countTable("Domain", report.domains),
       countTable("Host", report.hosts),
       countTable("Status", report.statuses),
@@ -103,7 +104,7 @@ function totals({ total, skips, version, read_bytes: read, approximate }) {
   return h("section", { class: "card", "aria-label": "Totals" },
     stats(["Saved", format.count(total.saved)], ["Of those, errors", format.count(total.errors)],
       total.revisits > 0 && ["Unchanged", format.count(total.revisits)],
-      ["Failed", format.count(total.failed - excluded({ skips }))], excluded({ skips }) > 0 && ["Excluded", format.count(excluded({ skips }))],
+      ["Failed", format.count(failures({ total, skips }))], excluded({ skips }) > 0 && ["Excluded", format.count(excluded({ skips }))],
       ["Content", format.bytes(total.bytes)]),
     h("p", { class: read < version ? "notice" : "hint" },
       read < version && `Still counting: ${format.bytes(read)} of ${format.bytes(version)} read. `,

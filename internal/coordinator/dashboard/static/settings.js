@@ -87,7 +87,10 @@ export function scaled(value, { unit }) {
 export const optionInWords = ({ options, off }, value) => (options ? options[value] ?? value : String(value) === String(off) ? "No" : "Yes");
 
 const named = (name) => settings[name] ?? Object.values(settings).find(({ path }) => path.endsWith(`.${name}`));
-const otherNames = { "your max_bytes": "your limit of storage", total_weight: "total weight", outside_hosts: "“Hosts out of scope”", skip_damaged: "only the “Sound records”" };
+const otherNames = {
+  "your max_bytes": "your limit of storage", "its max_bytes": "its limit of storage, in bytes,", "tenant's max_bytes": "tenant's limit of storage",
+  total_weight: "total weight", outside_hosts: "“Hosts out of scope”", skip_damaged: "only the “Sound records”",
+};
 
 // inWords replaces the API's names in a sentence of the API's by the labels of their fields.
 export const inWords = (text) => text
@@ -98,11 +101,13 @@ export const inWords = (text) => text
     if (setting.kind === "check") return first ? `${option === "No" ? "untick" : "tick"} “${setting.label}”` : `“${setting.label}” ${option === "No" ? "unticked" : "ticked"}`;
     return first ? `set “${setting.label}” to “${option}”` : `“${setting.label}” set to “${option}”`;
   })
-  .replace(/your max_bytes|(?<=^|\s)[a-z]+(?:[._][a-z]+)+\b/g, (name) => otherNames[name] ?? (named(name) ? `“${named(name).label}”` : name));
+  .replace(/, or remove them with \{\} and null/, "")
+  .replace(/(?:your|its|tenant's) max_bytes|(?<=^|\s)[a-z]+(?:[._][a-z]+)+\b/g, (name) => otherNames[name] ?? (named(name) ? `“${named(name).label}”` : name));
 
 // complaintAbout puts the API's complaint about a field into that field's words, and into its unit.
 export function complaintAbout(path, text) {
   const { unit, kind } = settings[path] ?? {};
+  if (unit?.size > 1) text = text.replace(/expected number >= 1$/, "expected number > 0"); // That is one byte, or one millisecond.
   if (kind === "number") text = text.replace(/\b(\d[\d.]*(?:e\+\d+)?)\b(?: ms)?/g, (_, n) => `${format.exactly(n / (unit?.size ?? 1))}${unit ? ` ${unit.name}` : ""}`);
-  return inWords(text).replace("expected number <=", "it can be at most").replace("expected number >=", "it must be at least");
+  return inWords(text).replace("expected number <=", "it can be at most").replace("expected number >=", "it must be at least").replace("expected number >", "it must be above");
 }

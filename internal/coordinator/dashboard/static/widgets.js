@@ -42,11 +42,15 @@ export const outcome = (crawl) =>
 // The API counts the URLs that were excluded while queued as failed. To a user, nothing went wrong with them.
 export const excluded = ({ skips }) => skips.excluded_while_queued ?? 0;
 
+// Nor did it with a seed without a scheme that one scheme has served.
+const harmless = (crawl) => excluded(crawl) + (crawl.skips.other_scheme ?? 0);
+export const failures = (crawl) => (crawl.progress ?? crawl.total).failed - harmless(crawl);
+
 // goal is how many URLs will be dealt with, as far as anyone knows yet.
 export const goal = ({ progress, limits }) => Math.min(progress.discovered, (limits.max_pages ?? Infinity) + progress.failed);
 
 export function progressBar(crawl) {
-  const [saved, failed, all] = crawl.files ? [crawl.files.done, 0, crawl.files.total] : [crawl.progress.saved, crawl.progress.failed - excluded(crawl), goal(crawl) - excluded(crawl)];
+  const [saved, failed, all] = crawl.files ? [crawl.files.done, 0, crawl.files.total] : [crawl.progress.saved, failures(crawl), goal(crawl) - harmless(crawl)];
   const percent = (n) => `${(100 * n) / Math.max(all, 1)}%`;
   const label = `${format.count(saved)} saved and ${format.count(failed)} failed of ${format.count(all)}`;
   return svg("svg", { class: `bar ${crawl.state}`, role: "img", "aria-label": label },

@@ -18,6 +18,21 @@ function follow({ url, stamp, title }) {
   document.querySelector("#url").textContent = url;
   document.querySelector("time").textContent = `${time.slice(0, 3).join("-")} ${time.slice(3).join(":")} UTC`;
   document.querySelector("#dates").href = `${home}/*/${url}`;
+  check(link);
+}
+
+// The viewer reports a page with some date even if there is no capture of it, or if that is blocked.
+let latest;
+async function check(link) {
+  latest = link;
+  const answer = await fetch(link, { method: "HEAD", headers: { Accept: "text/html" } }).catch(() => null);
+  if (latest !== link) return;
+  const captured = answer?.headers.get("Memento-Datetime");
+  if (captured && answer.redirected) document.querySelector("time").textContent = new Date(captured).toISOString().replace(/T(.{8}).*/, " $1 UTC");
+  frame.style.visibility = !captured && answer?.status === 451 ? "hidden" : "";
+  const lacking = !captured && { 404: "is not in this collection", 451: "has been taken down" }[answer?.status];
+  document.querySelector("#archived").style.display = lacking ? "none" : "";
+  Object.assign(document.querySelector("#lacking"), { textContent: lacking || "", hidden: !lacking });
 }
 
 // Names below one domain share cookies. A frame that is apart has a jar of its own, which ends with it.

@@ -24,6 +24,11 @@ addEventListener("message", ({ source, data }) => {
     tell({ url: data.url, stamp: data.ts, title: data.title });
   }
 });
+// What the viewer has not rewritten, such as its own word for a blocked page, does not report itself.
+page.addEventListener("load", () => {
+  const [, stamp, url] = page.contentDocument?.URL.match(/\/\.w\/[^/]+\/(\d{14})[a-z_]*\/(.*)/) ?? [];
+  if (url && !page.contentWindow.wbinfo) tell({ url, stamp });
+});
 tell({ alive: true });
 start().catch((error) => {
   console.error(error);
