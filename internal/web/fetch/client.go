@@ -94,6 +94,7 @@ type Request struct {
 	// MaySend, unless nil, is asked last of all, since connecting can take long. If it says no, Do returns ErrWithheld.
 	MaySend func() bool
 	// Stuck, unless nil, is called if a connection has had no reply for StuckAfter, and no other has had one either.
+	// So it is if a request on a kept connection has not even been acknowledged.
 	Stuck func()
 
 	forwarded bool // by a proxy, which may have a cache
@@ -223,7 +224,9 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 	if req.Disk != nil {
 		x.wire.reserve = reader.metered(ctx, req.Disk)
 	}
+	endWatch := watchKept(conn, req.Stuck)
 	reusable, err := converse(conn, reader, cmp.Or(req.MaxBodyBytes, math.MaxInt64), x)
+	endWatch()
 	if err == nil && c.mayBeSurplus(conn, x) {
 		reusable, err = false, c.checkStep(conn)
 	}

@@ -31,3 +31,15 @@ func (w *dialWatch) watch(ctx context.Context) (end func()) {
 		}
 	}
 }
+
+// watchKept does the same for a connection that needs no dial. A site that is only slow has acknowledged the request.
+func watchKept(conn *conn, stuck func()) (end func() bool) {
+	if stuck == nil || !conn.reused {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(2*StuckAfter, func() {
+		if conn.hasUnacknowledged() {
+			stuck()
+		}
+	}).Stop
+}

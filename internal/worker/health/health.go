@@ -44,6 +44,7 @@ type Monitor struct {
 	dir          string
 	log          *slog.Logger
 	disk, leader streak
+	stalls       stalls
 	outOfTouch   atomic.Bool
 	outageAt     atomic.Pointer[time.Time] // when the store was last failing others too
 }
@@ -61,6 +62,7 @@ func (m *Monitor) Run(ctx context.Context, newName func() string) {
 	defer probes.Wait()
 	probes.Go(func() { m.Web.run(ctx) })
 	probes.Go(func() { m.probeDisk(ctx) })
+	probes.Go(func() { m.stalls.run(ctx) })
 	m.Store.run(ctx, newName, m.log)
 }
 

@@ -35,10 +35,9 @@ func symptomsOf(err error) symptoms {
 }
 
 func (w *Web) isOutage(d *doubt) bool {
-	if len(d.hosts) < 2 {
-		return false
-	}
 	switch known, age := w.knownDomains(), time.Since(d.first); {
+	case len(d.hosts) < 2:
+		return known > 0 && d.noNetwork && age < fewSitesOutage
 	case known == 0:
 		return d.severalDomains && d.noWay && age < noSiteOutage
 	case d.noNetwork:

@@ -221,6 +221,8 @@ func TestOneSiteUnderSeveralNamesIsNoOutage(t *testing.T) {
 		{"www.site.test", syscall.ETIMEDOUT, false},
 		{"new-name.test", syscall.ECONNREFUSED, false},
 		{"www.site.test", syscall.ENETUNREACH, true},
+		{"site.test", syscall.ENETUNREACH, true},
+		{"site.test", syscall.ETIMEDOUT, false},
 	} {
 		withWeb(t, func(b *bench) {
 			for _, host := range []string{"site.test", c.other} {
@@ -275,4 +277,14 @@ func TestADeniedNameIsBelievedUnlessTheResolverDeniesKnownSitesToo(t *testing.T)
 		ask("http://blog.test/", fetch.ResolverFailed)
 		b.want(true, true)
 	})
+}
+
+func TestAStallIsCountedOnceByWhoeverLooksFirst(t *testing.T) {
+	began := time.Unix(1e9, 0)
+	s := stalls{seen: began}
+	for _, c := range [][2]time.Duration{{time.Second, 0}, {61 * time.Second, time.Minute}, {60 * time.Second, time.Minute}, {62 * time.Second, time.Minute}} {
+		if got := s.look(began.Add(c[0])); got != c[1] {
+			t.Errorf("after %v it has stalled for %v", c[0], got)
+		}
+	}
 }
