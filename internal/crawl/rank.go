@@ -15,6 +15,7 @@ const (
 	RankSeed    Rank = 2
 	RankTooDeep Rank = math.MaxUint16  // of a URL that max_depth has left out. Every other covers it
 	RankDropped Rank = RankTooDeep - 1 // is no way, but marks a link that left the queue unfetched
+	RankPutOff  Rank = RankTooDeep - 3 // likewise, for one that may return
 )
 
 const (
@@ -77,13 +78,16 @@ func (r Rank) IsPage() bool { return r&rankEmbed == 0 }
 // IsEmbed reports whether the rank is that of an embed.
 func (r Rank) IsEmbed() bool { return !r.IsPage() && r != RankTooDeep }
 
+// IsMark reports whether the rank only says that a link has left the queue.
+func (r Rank) IsMark() bool { return r == RankDropped || r == RankPutOff }
+
 // Covers reports whether a URL of this rank leads to all that it would with the other. Of a shallow embed and a deep
 // page neither covers the other: the links of the first reach further, but only the second has its scripts run.
 func (r Rank) Covers(other Rank) bool { return r <= other && (r.IsPage() || !other.IsPage()) }
 
 // Role returns the rank without its depth.
 func (r Rank) Role() Rank {
-	if r >= RankDropped {
+	if r >= RankPutOff {
 		return r
 	}
 	return min(r, rankPage+r&rankEmbed)

@@ -40,7 +40,7 @@ const (
 	Forbidden     Detail = 9  // robots.txt forbids the link, and it has another key. Only format 7 set this
 	SavedBody     Detail = 10 // in place of the Body of a POST that is only read again: its digest, a space, and what an index keeps of it
 	PutOff        Detail = 20 // how often the request has left the frontier unsaved, to come back later. Each time it has another key
-	Spared        Detail = 21 // an embed whose URL was first queued as a link, and dropped. It has another key
+	Spared        Detail = 21 // likewise, if it is counted anew: an embed whose link was dropped, or a seed that was added again
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
 	NoSignOn      Detail = 40 // it answered its user with what may be an account, and so is neither a sign-on service nor a file
 	Counted       Detail = 41 // the site seems to count what the visitor from the seed has read, so it is asked as by a new one. It has the size of the first answer

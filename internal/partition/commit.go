@@ -126,6 +126,8 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Outside:       cloneEach(p.counts.Outside),
 		CountsLate:    p.frontier.Stats().Spilled,
 		Needs:         p.counts.Needs,
+		TooDeepAtEnd:  p.counts.TooDeepAtEnd,
+		StoppedAtEnd:  p.counts.StoppedAtEnd,
 		Shallower:     maps.Clone(p.counts.Shallower),
 		Mends:         p.counts.Mends,
 		NoSeedSaved:   p.counts.NoSeedSaved,

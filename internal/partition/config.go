@@ -28,15 +28,7 @@ type Config struct {
 	// that were loaded, and then with each commit those from before it and after it. A checkpoint has its bytes only once.
 	Logged func([]*wire.LogPiece)
 
-	// Halted reports whether the holder knows that it lacks its lease, the leader, the store or its disk.
-	// That time uses up no limit and no patience. Nil means never.
-	Halted func() bool
-	// WebDown reports whether the holder has reason to think that it, or the whole cluster,
-	// reaches no site. Meanwhile failures are not held against URLs or hosts. Nil means never.
-	WebDown func() bool
-	// WebReachedSince reports whether the holder has proof that it has reached the web since then. If
-	// not, it sets out to get some. No host is given up without it. Nil means always.
-	WebReachedSince func(then time.Time, host string) bool
+	Outages
 
 	// ChargeRecords is told of the records of failures, which stay in memory until they are committed.
 	// HasMemory reports whether there is room for more, and otherwise has Wake called once there is. Both may be nil.
@@ -49,4 +41,19 @@ type Config struct {
 	// Renderers returns the addresses of those that are live. If there is none, it reports
 	// whether the cluster may have some all the same. Nil means that it has none.
 	Renderers func() (live []string, expected bool)
+}
+
+// Outages is what the worker knows of its own trouble.
+type Outages struct {
+	// Halted reports whether the holder knows that it lacks its lease, the leader, the store or its disk.
+	// That time uses up no limit and no patience. Nil means never.
+	Halted func() bool
+	// Stalled, unless nil, returns for how long the worker has stood still since it started.
+	Stalled func() time.Duration
+	// WebDown reports whether the holder has reason to think that it, or the whole cluster,
+	// reaches no site. Meanwhile failures are not held against URLs or hosts. Nil means never.
+	WebDown func() bool
+	// WebReachedSince reports whether the holder has proof that it has reached the web since then. If
+	// not, it sets out to get some. No host is given up without it. Nil means always.
+	WebReachedSince func(then time.Time, host string) bool
 }

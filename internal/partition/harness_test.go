@@ -47,6 +47,7 @@ type bench struct {
 	site    func(*wire.Task) *wire.Result
 	webDown bool
 	halted  bool
+	stalled time.Duration
 	cut     func() bool // of the route, whether or not it has been noticed
 	// renderer answers a job, or returns nil as if the call had failed. Without it the cluster has none.
 	renderer      func(*wire.RenderJob) *wire.RenderReply
@@ -103,6 +104,7 @@ func (b *bench) open() (*Partition, error) {
 		NewName: b.newName, Wake: func() { b.woken.Store(true) }, RequestCommit: func() {}}
 	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
 	cfg.Halted = func() bool { return b.halted }
+	cfg.Stalled = func() time.Duration { return b.stalled }
 	cfg.WebDown = func() bool { return b.webDown }
 	cfg.Renderers = func() (live []string, expected bool) {
 		if b.renderer != nil {

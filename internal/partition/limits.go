@@ -35,6 +35,7 @@ type limits struct {
 	example   string // the first link that it has stopped under this holder
 
 	linksPerPage float64 // the most that may be new, lately
+	returnSlowly bool    // among its links, this holder has put off pages that lacked room for their redirects
 }
 
 func newLimits(now time.Time, position *wire.Position) limits {
@@ -52,7 +53,7 @@ func (l *limits) commit(now time.Time) time.Duration {
 // chargeLimits counts a page that is being saved, and has so many links that may be new.
 func (p *Partition) chargeLimits(t *task, result *wire.Result, links int64) {
 	used := frontier.Usage{Bytes: result.RecordBytes}
-	if !t.item.IsEmbed() {
+	if !p.isEmbed(t.item.Entry) {
 		used.Pages = 1
 		p.queue.reserve.pages++
 	}
@@ -112,9 +113,27 @@ func (p *Partition) countStopped() {
 	skips := p.counts.Skips
 	if n := p.frontier.CountPutOff() - skips[string(crawl.StopBytes)] - skips[string(crawl.StopSeconds)]; n > 0 && p.limits.reached != "" {
 		skips[string(p.limits.reached)] += n
+		p.counts.StoppedAtEnd = n
 		p.warn(crawl.WarnCrawlLimit, n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
 		p.changes.results++
 	}
+}
+
+// reopen takes back what was counted for an end that a user's change has overtaken.
+func (p *Partition) reopen(position *wire.Position) {
+	stopped := position.GetStoppedAtEnd()
+	for _, why := range []crawl.Skip{crawl.StopBytes, crawl.StopSeconds} {
+		if n := p.counts.Skips[string(why)]; stopped > 0 && n >= stopped {
+			if p.counts.Skips[string(why)] -= stopped; n == stopped {
+				delete(p.counts.Skips, string(why))
+			}
+			p.warn(crawl.WarnCrawlLimit, -stopped, "")
+			break
+		}
+	}
+	p.counts.Warnings = slices.DeleteFunc(p.counts.Warnings, func(w *wire.Warning) bool {
+		return w.Code == string(crawl.WarnCrawlLimit) && w.Count <= 0 || w.Code == string(crawl.WarnDepthLimit) && position.GetTooDeepAtEnd()
+	})
 }
 
 // finishReason is why a crawl that has nothing left has finished early, or "".
@@ -176,7 +195,7 @@ func (b budget) room(used frontier.Usage, held heldPages, lent int, maxBodyBytes
 func (p *Partition) checkLimits(t *task, chosen int) verdict {
 	room, reached := p.roomAt(t.host)
 	switch {
-	case room > int64(chosen) || t.item.IsEmbed():
+	case room > int64(chosen) || p.isEmbed(t.item.Entry):
 		return allowed
 	case reached == "":
 		return postponed
@@ -188,7 +207,7 @@ func (p *Partition) checkLimits(t *task, chosen int) verdict {
 // hasLinksToDrop reports whether dropLinks has work at a host.
 func (p *Partition) hasLinksToDrop(h *host) bool {
 	hasLink := func(tasks []*task) bool {
-		return slices.ContainsFunc(tasks, func(t *task) bool { return !t.item.IsEmbed() })
+		return slices.ContainsFunc(tasks, func(t *task) bool { return !p.isEmbed(t.item.Entry) })
 	}
 	return h.limit != "" && (h.ready > 0 && len(h.pages) == 0 && p.queue.tasks < maxTasks ||
 		hasLink(h.pages) || hasLink(h.holderOnly) || hasLink(h.trouble.Retries))
@@ -202,10 +221,10 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 	before := h.tasks
 	for _, list := range h.lists() {
 		*list = slices.DeleteFunc(*list, func(t *task) bool {
-			if !t.item.IsEmbed() {
+			if !p.isEmbed(t.item.Entry) {
 				p.dropLink(t, h.limit)
 			}
-			return !t.item.IsEmbed()
+			return !p.isEmbed(t.item.Entry)
 		})
 	}
 	return before - h.tasks
@@ -215,8 +234,7 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
 	p.redirects.stopAt(cmp.Or(t.checkKey, digest(t.item.URL)), why)
 	if why == p.limits.reached && t.checkKey == 0 {
-		p.frontier.PutOff(t.item)
-		p.spareAsEmbed(t.item.Entry)
+		p.frontier.Stop(t.item)
 		p.limits.example = cmp.Or(p.limits.example, t.item.URL)
 	}
 	if p.settle(t); t.checkKey != 0 || why == p.limits.reached {

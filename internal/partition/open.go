@@ -35,10 +35,11 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	}
 	p.embedWait.waited = time.Duration(position.GetEmbedWaitMs()) * time.Millisecond
 	p.embedWait.committed = p.embedWait.waited
-	p.limits = newLimits(clock(), position)
+	p.limits, p.outages.stalled = newLimits(clock(), position), p.stalled()
 	p.counts.Shallower = maps.Clone(position.GetShallower())
 	p.countSkips(position.GetSkips())
 	p.counts.Warnings, p.counts.Outside = cloneEach(position.GetWarnings()), cloneEach(position.GetOutside())
+	p.reopen(position)
 	p.counts.NoSeedSaved = position.GetNoSeedSaved() || position.GetSaved() == 0
 	stored, err := pack.ReadLog(ctx, cfg.Store, position)
 	if err != nil {

@@ -2,12 +2,24 @@ package partition
 
 // This file keeps the time of our own outages out of max_seconds, embed_wait_s and the patience with hosts.
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // outages is what the partition last saw of them. The times are zero if all was well.
 type outages struct {
 	haltedAt time.Time // when the halt began
 	anyAt    time.Time // up to when the outage has been taken off the running time
+
+	stalled time.Duration // likewise, of Config.Stalled
+}
+
+func (p *Partition) stalled() time.Duration {
+	if p.cfg.Stalled == nil {
+		return 0
+	}
+	return p.cfg.Stalled()
 }
 
 func (p *Partition) halted() bool { return p.cfg.Halted != nil && p.cfg.Halted() }
@@ -20,9 +32,15 @@ func (p *Partition) inOutage() bool { return p.halted() || p.webDown() }
 // discountOutages must come before any look at the crawl's running time.
 func (p *Partition) discountOutages(now time.Time) {
 	o := &p.outages
-	if !o.anyAt.IsZero() {
-		p.limits.began, o.anyAt = p.limits.began.Add(now.Sub(o.anyAt)), time.Time{}
+	lost := p.stalled() - o.stalled
+	if o.stalled += lost; lost > 0 && o.haltedAt.IsZero() {
+		o.haltedAt = now.Add(-lost)
+		p.embedWait.waited -= min(lost, p.embedWait.waited+now.Sub(cmp.Or(p.embedWait.since, now)))
 	}
+	if !o.anyAt.IsZero() {
+		lost, o.anyAt = now.Sub(o.anyAt), time.Time{}
+	}
+	p.limits.began = p.limits.began.Add(lost)
 	if p.inOutage() {
 		o.anyAt = now
 	}

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -162,4 +164,116 @@ func TestARefusedAddressCostsNoPageOfASiteThatHasAnswered(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPausedMachineUsesUpNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS, s.Limits.MaxSeconds = 1000, new(int64(300)) })
+		b.site = index(crawl.HopLink, numbered("http://h0.test/a%d", 60)...)
+		b.stepUntil(func() bool { return b.p.counts.Saved > 2 })
+		b.stalled = 10 * time.Minute
+		b.advance(b.stalled)
+		if b.stepUntil(b.hasEnded); len(b.archived()) != 61 || b.ending.Reason != "" {
+			t.Errorf("it ended at %v", b.head.Position)
+		}
+	})
+}
+
+// The limit is reached and lifted at random times, in a site whose pages link to and embed the same URLs.
+func TestALimitThatComesAndGoesChangesNothingOfTheArchive(t *testing.T) {
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			random, pages := rand.New(rand.NewPCG(seed, 604)), map[string]string{}
+			for i := range 30 {
+				pages[fmt.Sprint("/", i)] = fmt.Sprintf("/%d /p%d /p%d +/p%d +/p%d", (i+1)%30, i, random.IntN(30), random.IntN(30), random.IntN(30))
+			}
+			b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS, s.Scope.MaxDepth = 200, nil })
+			if b.site = gallery(pages); seed%2 == 0 {
+				b.p.frontier.KeepScope() // That has it spill.
+			}
+			for range 8 {
+				steps := random.IntN(30)
+				b.change(func(s *crawl.Spec) {
+					s.Limits.MaxSeconds = map[bool]*int64{true: new(int64(1))}[s.Limits.MaxSeconds == nil]
+				})
+				b.stepUntil(func() bool { steps--; return steps < 0 || b.hasEnded() })
+				if b.hasEnded() || random.IntN(4) == 0 { // The next change has overtaken its end.
+					b.ending = nil
+					b.takeOver()
+				}
+			}
+			b.stepUntil(b.hasEnded)
+			saved, end := b.archived(), b.head.Position
+			if len(saved) != 60 || end.Saved != 60 || end.Discovered != 60 || b.ending.Reason != "" || len(end.Warnings) > 0 {
+				t.Errorf("seed %d: it saved %v, and ended at %v", seed, saved, b.ending)
+			}
+		})
+	}
+}
+
+func TestAWarningOfDepthGoesIfTheDepthIsRaisedAtTheLastMoment(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Scope.MaxDepth = new(0) })
+	b.site = func(task *wire.Task) *wire.Result {
+		result := index(crawl.HopLink, "http://h0.test/deep")(task)
+		if result.Status = 200; b.spec.Scope.MaxDepth != nil {
+			result.Links, result.TooDeep = nil, result.Links
+		}
+		return result
+	}
+	b.runToEnd()
+	b.spec.Scope.MaxDepth, b.ending = nil, nil
+	b.takeOver()
+	if b.runToEnd(); len(b.archived()) != 2 || len(b.head.Position.Warnings) > 0 {
+		t.Errorf("it ended at %v", b.head.Position)
+	}
+}
+
+func TestAQueueReturnsAtOnceWhenItsLimitIsLifted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const links = 3000
+		b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxSeconds, s.Limits.EmbedWaitS = new(int64(60)), nil })
+		b.site = index(crawl.HopLink, numbered("http://h0.test/a%d", links)...)
+		b.stepUntil(func() bool { return b.p.counts.Saved > 0 })
+		for b.p.frontier.Stats().Pending > 0 {
+			b.advance(time.Minute)
+		}
+		b.change(func(s *crawl.Spec) { s.Limits.MaxSeconds = nil })
+		for range 10 {
+			b.advance(time.Millisecond)
+		}
+		if left := b.p.frontier.CountPutOff(); left > 0 {
+			t.Errorf("%d of %d links have yet to return", left, links)
+		}
+	})
+}
+
+func TestARetrySparesWhatWereEmbeds(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) {
+		s.Seeds, s.Politeness.Robots, s.Limits.MaxPagesPerHost = numbered("http://h0.test/x%d", 6), crawl.RobotsLinks, new(int64(2))
+		s.Retry = crawl.Retry{Of: []string{"old"}, Seeds: []string{"http://h0.test/0"}, Guests: 5, Links: 1, Scoped: 6}
+	})
+	b.site = gallery(nil)
+	if b.runToEnd(); len(b.archived()) != 5 || b.head.Position.Failed != 1 {
+		t.Errorf("it saved %v", b.archived())
+	}
+}
+
+func TestASeedThatIsAddedTwiceIsFetchedAgainOnce(t *testing.T) {
+	const failed, excluded = "http://h1.test/failed", "http://h1.test/excluded"
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) {
+			s.Seeds, s.Scope.Exclude = append(s.Seeds, failed, excluded), []string{"excluded"}
+		})
+		b.wentWrong = map[string]int64{failed: 1}
+		outcomes := map[string]wire.Outcome{failed: wire.Outcome_UNREADABLE, "http://h0.test/0": wire.Outcome_UNSENT}
+		b.site = func(task *wire.Task) *wire.Result { return &wire.Result{Outcome: outcomes[task.Url]} }
+		b.stepUntil(func() bool { return b.p.counts.Failed == 2 })
+		b.addSeeds(failed, excluded)
+		b.addSeeds(failed, excluded)
+		b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })
+		clear(outcomes)
+		if b.stepUntil(b.hasEnded); b.archived()[failed] != 1 || b.archived()[excluded] != 1 {
+			t.Errorf("it has saved %v", b.archived())
+		}
+	})
 }

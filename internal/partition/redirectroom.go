@@ -50,10 +50,10 @@ func (p *Partition) lacksRoom(t *task, r *heldRedirect) bool {
 	if limits.MaxPages != nil { // The crawl ends there, and what it has not saved stays pending.
 		check(limits.MaxPages, p.counts.Saved, p.redirects.pages(), p.reserved, "")
 	}
-	if limits.MaxPagesPerHost != nil && !t.item.IsEmbed() {
+	if limits.MaxPagesPerHost != nil && !p.isEmbed(t.item.Entry) {
 		check(limits.MaxPagesPerHost, p.frontier.Used(h.name).Pages, p.redirects.pagesAt[h.name], int64(h.lent), crawl.FailHostPages)
 	}
-	if limits.MaxPagesPerDomain != nil && !t.item.IsEmbed() {
+	if limits.MaxPagesPerDomain != nil && !p.isEmbed(t.item.Entry) {
 		d := p.domainOf(h)
 		used, _ := p.frontier.UsedBy(d.usage)
 		check(limits.MaxPagesPerDomain, used.Pages, p.redirects.pagesIn[d.name], int64(d.lent), crawl.FailDomainPages)

@@ -88,6 +88,7 @@ func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool
 	needsRoom := !p.redirects.reclaim(now, to) && !r.unlikely && len(result.Redirect.Records) > 0 && len(result.Links) > 0
 	if len(chain.Earlier) == 1 && needsRoom && p.redirects.isFull(p.cfg.Memory.OverBudget()) {
 		p.frontier.PutOff(t.item)
+		p.limits.returnSlowly = true
 		p.drop(t)
 		return true
 	}

@@ -19,6 +19,8 @@ func (p *Partition) reviewRedirects(now time.Time) {
 		all.reviewed = now
 		p.expireTargets(now)
 		p.bringBack()
+	} else if !p.limits.returnSlowly {
+		p.bringBackStopped()
 	}
 	p.releaseChecks(now)
 	if all.behind = p.checksAwaitSieve(now); len(all.awaited)+len(all.held)+len(all.parked) == 0 {
@@ -115,6 +117,16 @@ func (p *Partition) bringBack() {
 	if room := all.room(p.cfg.Memory.OverBudget()); room > len(all.awaited) && p.limits.reached == "" && p.frontier.CountPutOff() > 0 {
 		p.frontier.BringBack(room / 4)
 		p.cfg.Wake()
+	}
+}
+
+// bringBackStopped keeps a crawl whose limit was lifted supplied between those rounds.
+func (p *Partition) bringBackStopped() {
+	if p.limits.reached != "" || p.frontier.CountPutOff() == 0 {
+		return
+	}
+	if stats := p.frontier.Stats(); stats.Pending+stats.Unsieved < maxTasks {
+		p.frontier.BringBack(maxAwaited)
 	}
 }
 

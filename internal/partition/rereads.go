@@ -3,6 +3,7 @@ package partition
 // This file joins the partition to its reread.Queue.
 
 import (
+	"strconv"
 	"time"
 
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
@@ -70,7 +71,7 @@ func (r *Rereading) WentWrong(page int, seed int64) bool {
 	}
 	r.locked(func(p *Partition) {
 		if p.rereads.Found(page) != 0 {
-			p.frontier.FetchAgain(r.Pages[page])
+			p.frontier.FetchAgain(r.Pages[page], strconv.FormatInt(seed, 10))
 		}
 	})
 	return true
@@ -178,6 +179,7 @@ func (p *Partition) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
 func (p *Partition) warnOfDepth() {
 	if count, example := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
 		p.warn(crawl.WarnDepthLimit, 0, example).Count = count // An earlier holder may have come to the end too.
+		p.counts.TooDeepAtEnd = true
 		p.changes.results++
 	}
 }

@@ -41,7 +41,7 @@ func (p *Partition) obeysRobots() bool { return p.spec.Politeness.ReadsRobots() 
 
 // robotsBind reports whether robots.txt decides on a URL.
 func (p *Partition) robotsBind(page crawl.Entry) bool {
-	return p.obeysRobots() && (p.spec.Politeness.Robots == crawl.RobotsObey || !page.IsEmbed())
+	return p.obeysRobots() && (p.spec.Politeness.Robots == crawl.RobotsObey || !p.isEmbed(page))
 }
 
 // ignoreRobots ends all that robots.txt has set going: its lookups, its delays, and trouble that was the file's alone.

@@ -9,6 +9,12 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
+// isEmbed reports whether those rules spare a URL. A retry's guests were embeds, unless a pattern may have let them in.
+func (p *Partition) isEmbed(e crawl.Entry) bool {
+	r := &p.spec.Retry
+	return e.IsEmbed() || r.WasEmbed(e) && (r.Scoped > 0 || len(p.spec.Scope.Include) == 0)
+}
+
 // spareAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it. That costs a key.
 func (p *Partition) spareAsEmbed(e crawl.Entry) {
 	if !e.IsEmbed() {

@@ -123,7 +123,7 @@ func (f *Frontier) NoteFetched(page crawl.Entry, url string) {
 // readings returns one for each of a page's ranks that no other covers. There are two at most.
 func readings(page crawl.Entry, has []crawl.Rank, mindDepth bool) (all []admission) {
 	slices.Sort(has)
-	if i := slices.IndexFunc(has, crawl.Rank.IsPage); i > 0 && has[i] != crawl.RankDropped {
+	if i := slices.IndexFunc(has, crawl.Rank.IsPage); i > 0 && !has[i].IsMark() {
 		all = append(all, admission{item: againItem(page.AtRank(has[i]), WiderScope)})
 	}
 	if len(has) > 0 && (all == nil || mindDepth) {

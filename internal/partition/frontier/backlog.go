@@ -247,6 +247,7 @@ const (
 	requeued              // see Requeue. The item's Reason is added to this
 
 	dropped linkKind = 128 // see Dropped
+	stopped linkKind = 129 // see Stop
 )
 
 func (k linkKind) isRequeued() bool { return requeued < k && k < dropped }
@@ -268,6 +269,8 @@ func (l link) rank() crawl.Rank {
 	switch {
 	case l.kind == dropped:
 		return crawl.RankDropped
+	case l.kind == stopped:
+		return crawl.RankPutOff
 	case l.kind >= toReadAgain:
 		return crawl.RankUnknown
 	case l.own && l.kind != tooDeep:

@@ -65,6 +65,7 @@ const (
 	wasPage                         // as a seed or a link
 	wasEmbedded                     // by some page
 	wasDropped                      // as a link
+	wasStopped                      // likewise, but it may return
 	hadRole                         // in a role as good as this link's
 	covered                         // by a way that leaves this one nothing to add
 	outOfScope                      // no seed covers it
@@ -78,6 +79,8 @@ func (v verdict) with(has, would crawl.Rank, mindDepth bool) verdict {
 		v |= wasTooDeep
 	case has == crawl.RankDropped:
 		v |= wasDropped
+	case has == crawl.RankPutOff:
+		v |= wasStopped
 	case has.IsPage():
 		v |= wasAdmitted | wasPage
 	default:
@@ -98,7 +101,7 @@ func (v verdict) settles(r crawl.Rank) bool {
 }
 
 func covers(has, would crawl.Rank, mindDepth bool) bool {
-	if has == crawl.RankDropped || would == crawl.RankDropped {
+	if has.IsMark() || would.IsMark() {
 		return has == would
 	}
 	if mindDepth {
@@ -123,12 +126,12 @@ func (v verdict) reason(r crawl.Rank) (why Reason) {
 
 // An admission is what one link adds to a frontier.
 type admission struct {
-	key      key    // zero for none
-	mark     key    // a further one, likewise
-	item     *Item  // nil for none
-	tooDeep  string // the URL, if max_depth leaves it out
-	regained bool   // max_depth had left it out
-	widens   bool   // key is one of the scope
+	key      key          // zero for none
+	onward   *crawl.Entry // an embed that is to be added under its URL's next key
+	item     *Item        // nil for none
+	tooDeep  string       // the URL, if max_depth leaves it out
+	regained bool         // max_depth had left it out
+	widens   bool         // key is one of the scope
 }
 
 // decide returns what a link adds to the frontier, if anything. It needs no lock.
@@ -139,13 +142,15 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 			rank = crawl.RankDeepestEmbed
 		}
 		a.key = h.fingerprintOf(l).ranked(rank)
-	} else if !asksMore || l.kind == dropped {
+	} else if !asksMore || rank.IsMark() {
 		return a, false
 	}
 	switch {
-	case l.kind == dropped && v&wasEmbedded != 0, rank.IsEmbed() && v&(wasDropped|wasEmbedded) == wasDropped:
-		a = h.spare(l)
-	case l.kind == dropped, v&covered != 0 && !asksMore:
+	case rank.IsMark() && v&wasEmbedded != 0: // The seen-set does not say which page embeds it.
+		a.onward = new(nextKey(l.entry().AtRank(l.from.RankOf(crawl.HopEmbed)), l.kind == dropped))
+	case rank.IsEmbed() && v&(wasDropped|wasStopped) != 0 && v&wasEmbedded == 0:
+		a.onward = new(nextKey(l.entry(), v&wasDropped != 0))
+	case rank.IsMark(), v&covered != 0 && !asksMore:
 	case l.kind == scopeKey:
 		a.widens = true
 	case l.kind == tooDeep:
@@ -185,9 +190,6 @@ func (f *Frontier) admitNow(l link) {
 func (f *Frontier) admit(a admission) {
 	f.ranks.leftOut.note(a)
 	f.delta.widened = f.delta.widened || a.widens
-	if a.mark != (key{}) {
-		f.number(a.mark, nil)
-	}
 	if a.item != nil && a.item.Again == 0 {
 		f.number(a.key, a.item)
 		return
@@ -197,6 +199,9 @@ func (f *Frontier) admit(a admission) {
 	}
 	if a.item != nil {
 		f.number(key{}, a.item)
+	}
+	if a.onward != nil {
+		f.addOwn(toFollow, *a.onward)
 	}
 }
 

@@ -4,7 +4,9 @@ package frontier
 // returns under another key (crawl.PutOff, crawl.Spared), so that it is stored like any new URL.
 
 import (
+	"cmp"
 	"strconv"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -39,25 +41,38 @@ func (f *Frontier) BringBack(n int) {
 	f.locked(func() {
 		items, _ := f.takeFrom(f.hosts[putOffQueue], n)
 		for _, item := range items {
-			e := item.Entry
-			times, _ := strconv.Atoi(e.Details.Get(crawl.PutOff))
-			e.Details = e.Details.With(crawl.PutOff, strconv.Itoa(times+1))
-			f.addOwn(toFollow, e)
+			f.addOwn(toFollow, nextKey(item.Entry, false))
 			f.done(item)
 		}
 	})
 }
 
-// Dropped notes a link that a rule has stopped which spares embeds. Its URL is queued again as an embed,
+// Dropped notes a link that a rule has failed which spares embeds. Its URL is queued again as an embed,
 // once, if any page has embedded it or ever does.
-func (f *Frontier) Dropped(e crawl.Entry) {
-	e.Details = e.Details.With(crawl.PutOff, "")
-	f.locked(func() { f.addOwn(dropped, e) })
+func (f *Frontier) Dropped(e crawl.Entry) { f.locked(func() { f.mark(dropped, e) }) }
+
+// Stop is PutOff for a link whose URL is to be fetched meanwhile if any page embeds it. The link then has it read again as a page.
+func (f *Frontier) Stop(item Item) {
+	f.locked(func() {
+		f.queueAgain(item.Entry, putOff)
+		f.mark(stopped, item.Entry)
+		f.done(item)
+	})
 }
 
-// FetchAgain queues a seed with the reason AddedAgain, whose URL has gone wrong. It does so once for all that were added together.
-func (f *Frontier) FetchAgain(e crawl.Entry) {
-	e.Details = e.Details.With(crawl.Spared, "seed "+e.Details.Get(crawl.AddedAt)).With(crawl.AddedAt, "")
+// mark sends an embed on from each of the keys that a link has had.
+func (f *Frontier) mark(kind linkKind, e crawl.Entry) {
+	for n := range keyNumber(e) + 1 {
+		f.addOwn(kind, underKey(e, n, false))
+	}
+}
+
+const fetchedAgain = "seed "
+
+// FetchAgain queues a seed with the reason AddedAgain, whose URL has gone wrong.
+// It does so once for each name of a failure, however often the URL is added.
+func (f *Frontier) FetchAgain(e crawl.Entry, failure string) {
+	e.Details = e.Details.With(crawl.Spared, fetchedAgain+failure).With(crawl.AddedAt, "")
 	f.locked(func() { f.addOwn(toFollow, e) })
 }
 
@@ -70,15 +85,27 @@ func (f *Frontier) addOwn(kind linkKind, e crawl.Entry) {
 	}
 }
 
-// spare returns the admission of a URL that is both dropped and embedded, by the second of the two.
-func (h *hasher) spare(l link) admission {
-	e := l.entry()
-	if l.kind == dropped { // The seen-set does not say which page embeds it.
-		e = e.AtRank(e.RankOf(crawl.HopEmbed))
+// nextKey returns an entry that has left the queue as it comes back. A link that returns and an embed of its URL meet under that key.
+func nextKey(e crawl.Entry, countsAnew bool) crawl.Entry {
+	return underKey(e, keyNumber(e)+1, countsAnew)
+}
+
+// keyNumber returns how often an entry has come back.
+func keyNumber(e crawl.Entry) int {
+	n, _ := strconv.Atoi(cmp.Or(e.Details.Get(crawl.PutOff), e.Details.Get(crawl.Spared))) // Zero stands for none.
+	return n
+}
+
+func underKey(e crawl.Entry, n int, countsAnew bool) crawl.Entry {
+	if e.Details = e.Details.With(crawl.PutOff, ""); !strings.HasPrefix(e.Details.Get(crawl.Spared), fetchedAgain) {
+		e.Details = e.Details.With(crawl.Spared, "")
 	}
-	e.Details = e.Details.With(crawl.Spared, "1")
-	return admission{
-		mark: h.fingerprintOf(l).ranked(l.rank()),
-		key:  h.fingerprint([]byte(e.Key())).ranked(e.Rank()), item: &Item{Entry: e, host: h.hostOf(l.URL)},
+	switch {
+	case n == 0:
+	case countsAnew && e.Details.Get(crawl.Spared) == "":
+		e.Details = e.Details.With(crawl.Spared, strconv.Itoa(n))
+	default:
+		e.Details = e.Details.With(crawl.PutOff, strconv.Itoa(n))
 	}
+	return e
 }

@@ -156,11 +156,13 @@ func (q *Queue) End(now time.Time, whole bool) {
 	}
 	q.restEnds = now.Add(q.rest)
 	othersWait := q.queued(q.frontier.Stats()) > maxInHand
+	fetched := map[string]bool{}
 	for _, item := range job.items {
 		switch {
 		case job.final && q.release(item):
-			if item.Again&frontier.AddedAgain != 0 {
-				q.frontier.FetchAgain(item.Entry)
+			if item.Again&frontier.AddedAgain != 0 && !fetched[item.URL] {
+				fetched[item.URL] = true
+				q.frontier.FetchAgain(item.Entry, "before "+item.Details.Get(crawl.AddedAt))
 			}
 			q.frontier.Done(*item)
 		case othersWait && q.release(item):
