@@ -46,6 +46,7 @@ type address struct {
 
 	fairQueue[guest]
 	guests        map[string]*guest // by crawl
+	stayers       []*guest          // those whose requests have lately overstayed
 	favoured      *guest            // see favour
 	favouredUntil instant
 	meanHeld      time.Duration // for how long an embed lately held a connection
@@ -69,6 +70,7 @@ func (m *turnMix) addTurn() {
 type location struct {
 	address   *address
 	tenant    *team[guest] // that was the last to ask for it
+	parts     []part       // of occupied
 	inWidest  place[host]
 	inLine    place[host]
 	awaitedBy *guest // in whose line it is
@@ -80,6 +82,28 @@ type location struct {
 	usual                mean // see width.observe
 	sampledAt, refusedAt instant
 	serving              bool // as counted at the address
+}
+
+// A part is the connections of a host that count to one tenant at its address.
+type part struct {
+	tenant      *team[guest]
+	connections int
+}
+
+// occupy counts connections of the host to a tenant.
+func (h *host) occupy(now instant, tenant string, connections int) {
+	if connections > 0 {
+		t := h.address.joinTeam(now, tenant)
+		t.occupied, h.occupied, h.parts = t.occupied+connections, h.occupied+connections, append(h.parts, part{t, connections})
+	}
+}
+
+func (h *host) vacate() {
+	for _, p := range h.parts {
+		p.tenant.occupied -= p.connections
+		p.tenant.leave()
+	}
+	h.occupied, h.parts = 0, h.parts[:0]
 }
 
 // hearAddress places a host at the address that a crawl has looked up. The first one stays for
@@ -113,16 +137,14 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 	}
 }
 
-// countTo makes the connections that a host occupies at its address a tenant's.
+// countTo makes a host's rests and refusals at its address a tenant's. An open request counts to the tenant that made it.
 func (g *Gate) countTo(h *host, tenant string) {
 	old := h.tenant
 	if old != nil && old.tenant == tenant {
 		return
 	}
 	h.tenant = h.address.joinTeam(g.now, tenant)
-	h.tenant.occupied += h.occupied
 	if old != nil {
-		old.occupied -= h.occupied
 		old.leave()
 	}
 }
@@ -131,7 +153,7 @@ func (g *Gate) leaveAddress(h *host) {
 	if h.location == nil {
 		return
 	}
-	h.tenant.occupied -= h.occupied
+	h.vacate()
 	h.tenant.leave()
 	h.setServing(false)
 	if a := h.address; a.present == 0 {
@@ -180,21 +202,21 @@ func (g *Gate) countAtAddress(h *host) instant {
 	}
 	a, l := h.address, g.limits(h)
 	a.inUse, a.asked, a.occupied = a.inUse-min(h.asked, 1), a.asked-h.asked, a.occupied-h.occupied
-	h.tenant.occupied -= h.occupied
+	h.vacate()
 	a.exclusive = without(a.exclusive, h)
 	g.countQuickUse(h, l)
 
-	next := never
-	h.occupied = 0
+	next, resting := never, 0
 	for _, r := range h.rests {
 		if over := min(r.overAtWidth(l, 0), r.at+maxAddressRest); over > g.now {
-			h.occupied, next = h.occupied+r.count, min(next, over)
+			resting, next = resting+r.count, min(next, over)
 		}
 	}
+	h.occupy(g.now, h.tenant.tenant, resting)
 	for _, c := range h.busy {
-		h.occupied += c.out()
+		h.occupy(g.now, c.tenant(), c.out())
 		if c.granted || c.exclusive {
-			h.occupied = max(h.occupied, c.limits.connections)
+			h.occupy(g.now, c.tenant(), c.limits.connections-h.occupied)
 		}
 	}
 	h.asked = h.occupied
@@ -207,7 +229,6 @@ func (g *Gate) countAtAddress(h *host) instant {
 	}
 
 	a.inUse, a.asked, a.occupied = a.inUse+min(h.asked, 1), a.asked+h.asked, a.occupied+h.occupied
-	h.tenant.occupied += h.occupied
 	if slices.ContainsFunc(h.busy, func(c *claim) bool { return c.granted }) {
 		a.exclusive = append(a.exclusive, h)
 	}

@@ -80,7 +80,7 @@ func (h *host) divide(now instant) {
 		users = append(users, user{c, c.effectiveWeight(), c.usable() / c.effectiveWeight()})
 	}
 	slices.SortFunc(users, func(a, b user) int { return cmp.Compare(a.perWeight, b.perWeight) })
-	old, left, weight := r.level, float64(r.limits.connections), float64(h.weight)
+	old, left, weight := r.level, r.capacity(), float64(h.weight)
 	for _, u := range users {
 		r.level = min(u.perWeight, left/max(weight, u.weight))
 		left, weight = left-r.level*u.weight, weight-u.weight

@@ -122,6 +122,9 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 		c.ends = append(c.ends, decodeEnd(g.now, e))
 	}
 	h.replaceRests(c)
+	if closed > 0 {
+		g.meter(c, requests)
+	}
 	if c.guest != nil {
 		c.guest.requests += requests
 	}

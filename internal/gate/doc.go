@@ -14,7 +14,8 @@
 // pages than that open, or ended within the delay (rests.go). The rule applies at three levels:
 //
 //   - A crawl keeps to its own connections and delays at each host.
-//   - A host gets the most connections and the shortest delays among the crawls that want it.
+//   - A host gets the most connections and the shortest delays among the crawls that want it,
+//     but no more requests than the fastest of them would make (rate.go).
 //     If many sites embed its files, it may get more connections, and so may a crawl of many sites (evidence.go).
 //     Crawl-delay and the operator's settings cap the result.
 //   - The hosts on one address share a bound (address.go).
@@ -29,7 +30,7 @@
 // host, or its address becomes crowded, the gate recalls the grant. The table reports its
 // open turns and its rests, and from then on the gate applies the rule by giving one ticket
 // for each turn (tickets.go), in the order of a fair queue (fair.go, choose.go). A crowded address has one too (guest.go).
-// A request that keeps another tenant waiting for long is cut short, and made again later (overstay.go).
+// A request that keeps another crawl waiting for long is cut short, and made again later (overstay.go).
 // After a Retry-After, the tenant that got it lets the others have the host for as long (notes.go).
 //
 // # Messages

@@ -16,6 +16,9 @@ type guest struct {
 	line    queue[host] // those that wait for a connection on its account, oldest first
 	out     int         // the sum over its claims
 
+	overstayedAt instant
+	heldBack     bool // see holdBackStayers
+
 	// These are of the last claim that got in line.
 	length        time.Duration
 	completesPage bool
@@ -25,7 +28,7 @@ func (v *guest) bid() bid { return bid{length: v.length, share: v.fullShare(), o
 
 // requeue follows every change to the guest.
 func (v *guest) requeue() {
-	if len(v.line) == 0 {
+	if len(v.line) == 0 || v.heldBack {
 		v.stopWaiting()
 		return
 	}
@@ -63,7 +66,9 @@ func (c *claim) leaveGuest() {
 	}
 	if v.claims--; v.claims == 0 {
 		v.leave()
-		delete(c.host.address.guests, c.table.crawl)
+		a := c.host.address
+		delete(a.guests, c.table.crawl)
+		a.stayers = without(a.stayers, v)
 	}
 }
 
@@ -141,7 +146,7 @@ func (g *Gate) settleAddress(a *address) {
 		return wants(t) && (!g.crowded(a) || a.present == 1 || t.occupied < largestPart(g.bound(a)))
 	}
 	next := never
-	for len(a.ready) > 0 && (!g.crowded(a) || a.occupied < g.bound(a)) {
+	for g.holdBackStayers(a); len(a.ready) > 0 && (!g.crowded(a) || a.occupied < g.bound(a)); g.holdBackStayers(a) {
 		f, jumps := a.next(g.now, hasRoom)
 		if f == nil {
 			break

@@ -1,7 +1,7 @@
 package gate
 
 // A recall lets an open request finish, which can take a day. This file cuts such a request
-// short when another tenant waits for its connection, since politeness allows no further one.
+// short when another crawl waits for its connection, since politeness allows no further one.
 // The crawl tries the URL again in a later turn that may last twice as long, so it gets it in the end.
 
 import (
@@ -9,10 +9,14 @@ import (
 	"time"
 )
 
-// shortestStay is for how long any turn is safe from being cut.
-const shortestStay = 30 * time.Second
+const (
+	// shortestStay is for how long any turn is safe from being cut.
+	shortestStay = 30 * time.Second
+	// stayMemory is for how long an address remembers that a crawl has overstayed.
+	stayMemory = 10 * time.Minute
+)
 
-// largestPart is how many of a server's connections may be kept from a tenant that wants one: three quarters.
+// largestPart is how many of a server's connections may be kept from a crawl or tenant that wants one: three quarters.
 func largestPart(connections int) int { return connections - (connections+2)/4 }
 
 // Prolong doubles the time for which a turn is safe, once for each time that its URL has been cut.
@@ -59,9 +63,13 @@ func (e *entry) cut(at instant) {
 	}
 }
 
-// hearOverstays has one of a claim's turns cut, if turns that overstay keep another tenant waiting.
+// hearOverstays has one of a claim's turns cut, if turns that overstay keep another crawl waiting.
 func (g *Gate) hearOverstays(c *claim, turns int) {
 	c.setOverstays(turns)
+	if h := c.host; turns > 0 && h.location != nil && h.rotation != nil && g.crowded(h.address) {
+		v := g.guestOf(c)
+		v.overstayedAt, h.address.stayers = g.now, append(without(h.address.stayers, v), v)
+	}
 	c.cut = turns > 0 && (g.blocksHost(c) || g.blocksAddress(c))
 	if c.cut {
 		c.setOverstays(turns - 1) // at once, so that no more turns are cut than need be
@@ -86,12 +94,46 @@ func (g *Gate) blocksHost(c *claim) bool {
 	if !leavesTooFew(h.overstays, g.limits(h).connections) {
 		return false
 	}
-	rested := h.resting.firstWhere(func(other *claim) bool { return other.team != c.team })
-	return rested != nil && rested.key <= g.now || h.first(func(t *team[claim]) bool { return t != c.team }) != nil
+	isOther := func(other *claim) bool { return other.kin != c.kin }
+	rested := h.resting.firstWhere(isOther)
+	return rested != nil && rested.key <= g.now || h.isAwaitedBy(isOther)
 }
 
 func (g *Gate) blocksAddress(c *claim) bool {
 	h := c.host
 	return h.location != nil && leavesTooFew(h.address.overstays, g.bound(h.address)) &&
-		h.address.first(func(t *team[guest]) bool { return t.tenant != c.tenant() }) != nil
+		h.address.isAwaitedBy(func(v *guest) bool { return v != h.address.guests[c.table.crawl] })
+}
+
+// isAwaitedBy reports whether a crawl that passes a test waits for a turn.
+func (q *fairQueue[T]) isAwaitedBy(passes func(*T) bool) bool {
+	return q.first(func(t *team[T]) bool {
+		return t.ready.firstWhere(func(f *flow[T]) bool { return passes(f.owner) }) != nil
+	}) != nil
+}
+
+// holdBackStayers keeps the crawls that have lately overstayed to the largest part of an address while others are there.
+// They would otherwise take back each connection that a cut has freed, and for twice as long.
+func (g *Gate) holdBackStayers(a *address) {
+	a.stayers = slices.DeleteFunc(a.stayers, func(v *guest) bool {
+		forgotten := v.overstayedAt+stayMemory <= g.now
+		if forgotten {
+			v.holdBack(false)
+		}
+		return forgotten
+	})
+	out := 0
+	for _, v := range a.stayers {
+		out += v.out
+	}
+	for _, v := range a.stayers {
+		v.holdBack(v.out > 0 && out >= largestPart(g.bound(a)) && len(a.guests) > 1 && g.crowded(a))
+	}
+}
+
+func (v *guest) holdBack(held bool) {
+	if v.heldBack != held {
+		v.heldBack = held
+		v.requeue()
+	}
 }

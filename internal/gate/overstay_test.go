@@ -11,8 +11,8 @@ import (
 
 func tenant(name string) *wire.Owner { return &wire.Owner{Tenant: name, TotalWeight: 10} }
 
-func TestLongDownloadGivesWayToAnotherTenantAndStillCompletes(t *testing.T) {
-	for _, owner := range []*wire.Owner{tenant("archive"), {Tenant: "without a total weight"}} {
+func TestLongDownloadGivesWayToAnotherCrawlAndStillCompletes(t *testing.T) {
+	for _, owner := range []*wire.Owner{tenant("archive"), {Tenant: "without a total weight"}, tenant("small")} {
 		s := oneSite(t, simConfig{}, site{})
 		s.addSite("host", site{latency: 200 * ms})
 		download := s.add(simCrawl{Policy: polite, hosts: []string{"host"}, pages: 1, owner: owner, hangs: 20 * time.Minute})
@@ -34,10 +34,10 @@ func TestLongDownloadGivesWayToAnotherTenantAndStillCompletes(t *testing.T) {
 	}
 }
 
-func TestLongDownloadIsNotCutWhileItHarmsNoOtherTenant(t *testing.T) {
+func TestLongDownloadIsNotCutWhileItHarmsNoOtherCrawl(t *testing.T) {
 	for name, other := range map[string]simCrawl{
-		"its own tenant waits":       {Policy: polite, owner: tenant("archive")},
-		"a second connection serves": {Policy: Policy{1, 2, second}, owner: tenant("other")},
+		"its tenant has a second connection": {Policy: Policy{1, 2, second}, owner: tenant("archive")},
+		"a second connection serves":         {Policy: Policy{1, 2, second}, owner: tenant("other")},
 	} {
 		s := oneSite(t, simConfig{}, site{})
 		s.addSite("host", site{latency: 200 * ms})
@@ -68,6 +68,38 @@ func TestLongDownloadsLeavePartOfAnAddressToOtherTenants(t *testing.T) {
 					t.Error("too few, or too many")
 				}
 			})
+		}
+	}
+}
+
+func TestLongDownloadsLeavePartOfAnAddressToTheirTenantsOtherCrawls(t *testing.T) {
+	for _, crawls := range []int{1, 2, 4} {
+		s, names := oneAddress(t, 9, site{latency: 200 * ms})
+		s.leader().gate.MaxWidth = addressWidth
+		for hosts := range slices.Chunk(names[1:], 8/crawls) {
+			s.add(simCrawl{Policy: polite, hosts: hosts, pages: endless, owner: tenant("library"), hangs: time.Hour})
+		}
+		s.run(time.Minute)
+		news := s.add(simCrawl{Policy: polite, hosts: names[:1], pages: endless, owner: tenant("library")})
+		s.run(4 * window)
+		if got, alone := s.requests(news, 0, s.now), float64(4*window)/float64(200*ms+polite.Delay); got < 0.9*alone {
+			t.Errorf("beside %d crawls of downloads it made %.0f of %.0f requests", crawls, got, alone)
+		}
+	}
+}
+
+func TestATenantThatAsksForAHostIsNotChargedWithAnothersDownloads(t *testing.T) {
+	s, names := oneAddress(t, 2, site{latency: 200 * ms})
+	s.leader().gate.MaxWidth = addressWidth
+	news := s.add(simCrawl{Policy: polite, hosts: names[:1], pages: endless, owner: tenant("newsroom")})
+	s.run(2 * second)
+	s.add(simCrawl{Policy: Policy{1, 8, second}, hosts: names[1:], pages: 6, seeded: true, owner: tenant("archive"), hangs: time.Hour})
+	s.run(10 * second)
+	films := s.add(simCrawl{Policy: polite, hosts: names[1:], pages: endless, owner: tenant("newsroom")})
+	s.run(window)
+	for _, c := range []*simCrawl{news, films} {
+		if got, alone := s.requests(c, films.arrived, s.now), float64(window)/float64(200*ms+polite.Delay); got < 0.9*alone {
+			t.Errorf("%s made %.0f of %.0f requests", c.name, got, alone)
 		}
 	}
 }

@@ -25,7 +25,7 @@ type tally struct {
 }
 
 // tallies divides the host as the promise does: by weight, no crawl getting more than
-// its own limits allow, and all together what the boldest limits do.
+// its own limits allow, and all together what the boldest one does.
 func (s *sim) tallies() []*tally {
 	var all []*tally
 	byName := map[string]*tally{}
@@ -49,18 +49,17 @@ func (s *sim) tallies() []*tally {
 	})
 	for t := grain / 2; t < s.now; t += grain {
 		var living []*tally
-		host := Policy{Delay: maxDelay}
+		left, weight := 0.0, 0
 		for _, a := range all {
 			if a.from <= t && t < a.to {
 				living = append(living, a)
-				host = Policy{host.Weight + a.Weight, max(host.Connections, a.Connections), min(host.Delay, a.Delay)}
+				left, weight = max(left, most(a.Policy)), weight+a.Weight
 			}
 		}
-		left := most(host)
 		for _, a := range living {
-			part := min(most(a.Policy), left*float64(a.Weight)/float64(host.Weight))
+			part := min(most(a.Policy), left*float64(a.Weight)/float64(weight))
 			a.owed[t/step] += part
-			left, host.Weight = left-part, host.Weight-a.Weight
+			left, weight = left-part, weight-a.Weight
 		}
 	}
 	return all

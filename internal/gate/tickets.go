@@ -31,6 +31,7 @@ type rotation struct {
 	waitersAt instant // when reviewWaiters is next due
 	level     float64 // the connections that a unit of weight is due
 	divideAt  instant
+	rates
 }
 
 // waiting returns the claims that want a ticket.
@@ -69,6 +70,7 @@ func (g *Gate) rotate(h *host) instant {
 			g.recall(c)
 		}
 	}
+	g.reviewRates(h, r.limits != old)
 	h.divide(g.now)
 	next := min(waitersAt, g.offerTickets(h))
 	for _, c := range h.busy {
@@ -206,7 +208,7 @@ func (g *Gate) nextConnection(h *host, l limits) instant {
 	if h.rotation.widened {
 		over = rest.overAtWidth
 	}
-	return max(g.earliest(h, l.delay), h.nthLatestRest(spare, func(r rest) instant { return over(r, l, floor) }))
+	return max(g.earliest(h, l.delay), h.rotation.requests.free(spare), h.nthLatestRest(spare, func(r rest) instant { return over(r, l, floor) }))
 }
 
 // nextPage is to nextConnection what ends.freeForPage is to ends.free.
@@ -215,12 +217,12 @@ func (g *Gate) nextPage(h *host, l limits) instant {
 	for _, c := range h.busy {
 		spare -= c.open.plus(c.offers...).pages
 	}
-	return h.nthLatestRest(spare, func(r rest) instant {
+	return max(h.rotation.pages.free(spare), h.nthLatestRest(spare, func(r rest) instant {
 		if !r.page {
 			return 0
 		}
 		return r.overInFull(l, floor)
-	})
+	}))
 }
 
 // reviewPages finds out until when the claims that want pages must let embeds pass.
