@@ -93,7 +93,9 @@ func TestATenantThatAsksForAHostIsNotChargedWithAnothersDownloads(t *testing.T) 
 	s.leader().gate.MaxWidth = addressWidth
 	news := s.add(simCrawl{Policy: polite, hosts: names[:1], pages: endless, owner: tenant("newsroom")})
 	s.run(2 * second)
-	s.add(simCrawl{Policy: Policy{1, 8, second}, hosts: names[1:], pages: 6, seeded: true, owner: tenant("archive"), hangs: time.Hour})
+	archive := s.add(simCrawl{Policy: Policy{1, 8, second}, hosts: names[1:], pages: 7, owner: tenant("archive")})
+	s.run(100 * ms)
+	archive.hangs = time.Hour // All but robots.txt.
 	s.run(10 * second)
 	films := s.add(simCrawl{Policy: polite, hosts: names[1:], pages: endless, owner: tenant("newsroom")})
 	s.run(window)

@@ -21,7 +21,7 @@ type visit struct {
 	fetching bool      // it began while its host was well
 	inOutage bool      // it began while the web was down
 	recalled bool
-	cut      bool // by the gate, for another tenant's sake
+	cut      bool // by the gate, for another crawl's sake
 }
 
 func (v *visit) recall() {
