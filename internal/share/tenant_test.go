@@ -99,3 +99,22 @@ func TestCrawlsThatUnderstateTheirDemandLeaveANeighbourItsBooking(t *testing.T) 
 		t.Errorf("it got %.1f of the 16 slots that are booked for it", got)
 	}
 }
+
+func TestOneCrawlsDownloadsDoNotStopItsTenantsOtherCrawls(t *testing.T) {
+	for _, connections := range []int{2, 3} {
+		t.Run(fmt.Sprint(connections), func(t *testing.T) {
+			simulate(t, simConfig{workers: 1, slots: 64}, func(t *testing.T, s *sim) {
+				library := &wire.Owner{Tenant: "library", TotalWeight: 10}
+				films := s.add(crawlSpec{weight: 1, connections: connections, latency: 400, owner: library})
+				s.run(1)
+				news := s.add(crawlSpec{weight: 1, connections: 1, latency: 0.02, delay: 1, owner: library})
+				s.run(10)
+				s.add(giant(1000, 0.5))
+				s.run(1000)
+				if news.done < 900 || films.done == 0 {
+					t.Errorf("beside %d downloads a crawl saved %d pages of 990, and %d of those ended", connections, news.done, films.done)
+				}
+			})
+		})
+	}
+}
