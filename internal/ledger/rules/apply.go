@@ -71,7 +71,10 @@ func (s *State) applyOne(now time.Time, c *change) {
 	switch c.kind {
 	case keyRenewal:
 		if l := s.leases[c.name]; l != nil {
-			l.hear(now, s.stamps[keyPulse].version)
+			wasNew := l.isNew()
+			if l.hear(now, s.stamps[keyPulse].version); wasNew && !l.isNew() {
+				s.orphansChanged.Fire()
+			}
 		}
 	case keyHead:
 		entry := s.crawlEntry(c.name)
@@ -330,7 +333,7 @@ func (s *State) setLease(now time.Time, id string, revision int64, record *wire.
 		}
 		delete(s.leases, id)
 	case l == nil:
-		s.leases[id] = &leaseState{LeaseRecord: record, begun: revision, strainedAt: revision, starvedAt: revision, heard: now}
+		s.leases[id] = &leaseState{LeaseRecord: record, begun: revision, strainedAt: revision, starvedAt: revision, heard: now, joined: now}
 	default:
 		if record.Lease.Strained != l.Lease.Strained {
 			l.strainedAt = revision

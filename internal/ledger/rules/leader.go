@@ -223,7 +223,7 @@ func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
 	c := t.crawl(orphan.id)
 	var next *leaseState
 	if c.state() == crawl.Running && t.slots > 0 {
-		next = t.orStandby(c.head, t.placeAnywhere(c.head))
+		next = t.placeOrphan(c.head)
 	}
 	if next == nil && c.head.Holder == "" {
 		return

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"math"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -17,6 +18,8 @@ const (
 	giantChoices = 32
 	// ailingCost puts a worker that cannot work behind all that can.
 	ailingCost = 1e6
+	// joinTime is within how long of each other workers that are started together have joined.
+	joinTime = 10 * time.Second
 )
 
 // placed is what one decision has added to a worker.
@@ -33,13 +36,26 @@ func (t *Tx) responsive(l *leaseState) bool {
 	return l.usable() && t.env.Now.Sub(l.heard) < timing.SilentAfter
 }
 
+func (l *leaseState) isNew() bool { return l.heard.Sub(l.joined) < joinTime }
+
+// placeOrphan gives a worker that has just joined no more than it adds to max_running. Others are probably about to join,
+// and a crawl that waits for them loses less than it does on a swamped worker, from which it is slow to move.
+func (t *Tx) placeOrphan(head *wire.Head) *leaseState {
+	hasRoom := func(l *leaseState) bool { return !l.isNew() || t.heldBy(l) < roomOf(l.Lease) }
+	return t.orStandby(head, t.placeAmong(head, hasRoom))
+}
+
 // placeAnywhere settles for a silent worker if all are. It returns nil if there
 // is no usable worker with room.
 func (t *Tx) placeAnywhere(head *wire.Head) *leaseState {
-	if lease := t.place(head, t.responsive); lease != nil {
+	return t.placeAmong(head, func(*leaseState) bool { return true })
+}
+
+func (t *Tx) placeAmong(head *wire.Head, eligible func(*leaseState) bool) *leaseState {
+	if lease := t.place(head, func(l *leaseState) bool { return t.responsive(l) && eligible(l) }); lease != nil {
 		return lease
 	}
-	return t.place(head, (*leaseState).usable)
+	return t.place(head, func(l *leaseState) bool { return l.usable() && eligible(l) })
 }
 
 // place chooses a partition's holder among the eligible workers, or nil.
@@ -89,13 +105,18 @@ func (t *Tx) choose(head *wire.Head, eligible func(*leaseState) bool) *leaseStat
 // hasRoom reports whether a worker may take another partition. To stand in for lost workers it takes more than it adds to
 // max_running, but not whatever comes: the first to join after a restart would get every crawl, and die or starve them.
 func (t *Tx) hasRoom(l *leaseState) bool {
+	held := t.heldBy(l)
+	hasMemory := held < mostHeldBy(l.Lease)
+	hasSlots := t.config.MaxRunning > 0 || held < 2*int(l.Lease.Slots)*crawlsPerSlot // An operator may want more crawls to a slot.
+	return hasMemory && hasSlots
+}
+
+func (t *Tx) heldBy(l *leaseState) int {
 	held := t.placed[l].partitions
 	if h := t.holdings[l.Lease.Id]; h != nil {
 		held += len(h.crawls)
 	}
-	hasMemory := held < mostHeldBy(l.Lease)
-	hasSlots := t.config.MaxRunning > 0 || held < 2*int(l.Lease.Slots)*crawlsPerSlot // An operator may want more crawls to a slot.
-	return hasMemory && hasSlots
+	return held
 }
 
 // mostHeldBy is how many partitions a worker's memory allows.

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestTheFirstWorkerToReturnTakesOnlyWhatItHasRoomFor(t *testing.T) {
-	const crawls, room = 300, 256
+	const crawls, room = 300, 128
 	b := newBook(t, 0)
 	for i := range 3 {
 		b.do(b.renewal(fmt.Sprint("old", i)))
@@ -21,12 +22,22 @@ func TestTheFirstWorkerToReturnTakesOnlyWhatItHasRoomFor(t *testing.T) {
 	began := b.env.Now
 	b.env.Now = began.Add(time.Minute)
 	b.do(func(t *rules.Tx) { t.ExpireLeases(began, b.env.Now, nil) })
-	for i, want := range []int{crawls - room, 0} {
-		b.do(b.renewal(fmt.Sprint("new", i)))
+	wantWaiting := func(when string, want int) {
 		if b.adoptOrphans(); len(b.Orphans()) != want {
-			t.Errorf("%d crawls wait beside %d workers, want %d", len(b.Orphans()), i+1, want)
+			t.Errorf("%d crawls wait %s, want %d", len(b.Orphans()), when, want)
 		}
 	}
+	b.do(b.renewal("first"))
+	wantWaiting("while others may be about to join", crawls-room)
+	changed := b.OrphansChanged()
+	b.env.Now = b.env.Now.Add(10 * time.Second)
+	b.do(b.renewal("first"))
+	if !wait.Closed(changed) {
+		t.Error("the leader is not told that the worker has more room")
+	}
+	wantWaiting("when none has", crawls-2*room)
+	b.do(b.renewal("second"))
+	wantWaiting("beside two workers", 0)
 }
 
 func TestNoCrawlIsAdmittedThatNoWorkerHasTheMemoryFor(t *testing.T) {

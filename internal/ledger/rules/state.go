@@ -141,6 +141,7 @@ type leaseState struct {
 	strainedAt int64          // likewise for its present count of Strained
 	starvedAt  int64          // and of Starved
 	heard      time.Time      // when this State saw the last renewal, which is after it was sent
+	joined     time.Time      // when this State first saw it
 	back       time.Time      // when it last renewed after a silence
 	pulse      int64          // the leader's latest at that moment; zero before the first
 	patience   time.Duration  // for its silence, if that is more than timing.LeaseTTL

@@ -56,15 +56,21 @@ func (a *Admission) overtakeRun(acc *account) *crawlState {
 	return nil
 }
 
-// sendBack puts a crawl that is running or queued at the end of the queue.
+// sendBack puts a crawl that is running or queued at the end of the queue, but a person's before its tenant's runs.
 func (a *Admission) sendBack(id string) {
 	c := a.crawl(id)
-	if acc := a.account(c.record.Tenant); c.state() == crawl.Running {
+	acc := a.account(c.record.Tenant)
+	if c.state() == crawl.Running {
 		a.room++
 		acc.room++
 	} else {
 		acc.queued--
 	}
 	a.moved[id] = true
-	a.queue(id, proto.CloneOf(c.record), c.head, nil)
+	var overtaken *crawlState
+	if !c.isRun() {
+		acc.waiting++
+		overtaken = a.overtakeRun(acc)
+	}
+	a.queue(id, proto.CloneOf(c.record), c.head, overtaken)
 }

@@ -113,3 +113,20 @@ func TestARunThatSavedAlmostNothingIsNoBaseUnlessTheSiteStaysSmall(t *testing.T)
 		}
 	}
 }
+
+func TestACrawlThatGivesWayToAnotherTenantWaitsBeforeItsOwnTenantsRuns(t *testing.T) {
+	b := newBookOfTenants(t, rules.SafeRunning+1, map[string]*wire.TenantLimits{"library": {}, "museum": {}})
+	var newest string
+	for range rules.SafeRunning + 1 {
+		newest = b.submit("library")
+	}
+	runs, other := b.fillWithRuns(3), b.submit("museum")
+	b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
+	b.wantState(other, crawl.Running, "")
+	b.wantState(newest, crawl.Queued, "")
+	for _, run := range runs {
+		if first, later := b.crawl(newest).QueuePosition, b.crawl(run).QueuePosition; first > later {
+			t.Errorf("a person's crawl is at %d in the queue, and a run at %d", first, later)
+		}
+	}
+}
