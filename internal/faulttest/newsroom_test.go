@@ -60,6 +60,7 @@ type outlet struct {
 	closed            bool                 // every page is a notice of maintenance
 	asked             map[string]int       // by path
 	askers            map[string]bool      // the workers
+	began             []time.Time          // its requests
 }
 
 func (o *outlet) url(path string) string { return "http://" + o.host + path }
@@ -268,7 +269,7 @@ func (n *newsroom) serve(node string, conn net.Conn) {
 		} else {
 			o.asked[path]++
 		}
-		o.askers[node] = true
+		o.askers[node], o.began = true, append(o.began, time.Now())
 		n.mu.Unlock()
 		time.Sleep(cmp.Or(o.latency, 10*ms))
 		fmt.Fprint(conn, head+body)

@@ -66,3 +66,11 @@ func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, 
 func (d *Dialer) Refuses(ctx context.Context, url string, deadline time.Time) bool {
 	return errors.Is(d.dialer.locate(ctx, weburl.Origin(url), deadline), ErrRefused)
 }
+
+// Locate returns the address by which a normalised URL's host is known at the gate, or "" if it needs none or has none.
+func (d *Dialer) Locate(ctx context.Context, url string) string {
+	if at, ok := errors.AsType[Located](d.dialer.locate(ctx, weburl.Origin(url), time.Now().Add(ConnectTimeout))); ok {
+		return at.Address.String()
+	}
+	return ""
+}

@@ -62,7 +62,7 @@ func (j *job) commit(ctx context.Context, c change) error {
 		span.Start, size = p.ArchiveBytes, size+int64(len(span.LooseEntries))
 		p.Spans, p.ArchiveBytes, p.EntryBytes = p.Spans+1, p.ArchiveBytes+span.Ref.Length, p.EntryBytes+int64(len(span.LooseEntries))
 	}
-	result, err := j.shipper.Ship(ctx, j.Crawl, size, func(w *pack.Writer) *wire.Commit {
+	result, err := j.lease.Shipper.Ship(ctx, j.Crawl, size, func(w *pack.Writer) *wire.Commit {
 		commit := j.newCommit(c.ending, c.reason)
 		commit.Position, commit.Generation = p, j.writeLog(w, p, c.spans)
 		return commit
@@ -120,7 +120,7 @@ func (j *job) awaitSealing(ctx context.Context) error {
 			return nil
 		}
 		wait.Sleep(ctx, sealingPoll)
-		result, err := j.shipper.Commit(ctx, j.newCommit(wire.Ending_KEEP, ""))
+		result, err := j.lease.Shipper.Commit(ctx, j.newCommit(wire.Ending_KEEP, ""))
 		if err := j.accept(j.head.Load().Position, result, err); err != nil {
 			return err
 		}

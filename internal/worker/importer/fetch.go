@@ -13,6 +13,7 @@ import (
 	"hash"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/imported"
@@ -27,7 +28,8 @@ func (j *job) fetchAll(ctx context.Context, index func(*wire.ImportFile) error) 
 	} else if spec.Encrypted != "" {
 		return pause{errors.New("its password is encrypted with an earlier secret of the cluster"), crawl.ReasonSecret}
 	}
-	s := newSource(&spec, j.Dialer, j.UserAgent(j.Crawl), j.CPU.Seat(&j.tenant.queue), j.tenant.large)
+	s := j.newSource(&spec)
+	defer func() { s.turns.table.Close(time.Now()) }()
 	earlier, err := j.readHoldings(ctx, spec.Import.After)
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -70,12 +71,19 @@ func New(cfg Config) *Importer {
 	return &Importer{Config: cfg, lanes: semaphore.NewWeighted(max(1, min(cfg.MemoryBytes/laneBytes, int64(2*runtime.GOMAXPROCS(0)))))}
 }
 
+// A Lease is what the imports under one lease have of it.
+type Lease struct {
+	Shipper *ship.Shipper
+	Agent   *gate.Agent
+	Permit  Permit
+}
+
 // A job is one import under one token.
 type job struct {
 	*Importer
 	*wire.Assignment
 	tenant   *tenant
-	shipper  *ship.Shipper
+	lease    Lease
 	head     atomic.Pointer[wire.Head] // as far as commits tell
 	attempts int                       // at fetching files
 
@@ -91,10 +99,10 @@ type pause struct {
 }
 
 // Hold works on an import until it ends or wanted does, and then lets go of it for as long as the lease lasts.
-func (i *Importer) Hold(lease, wanted context.Context, shipper *ship.Shipper, a *wire.Assignment) {
+func (i *Importer) Hold(lease, wanted context.Context, under Lease, a *wire.Assignment) {
 	name := a.Owner.GetTenant()
 	t, _ := i.tenants.LoadOrStore(name, &tenant{queue: bulkhead.Queue{Tenant: name}, files: semaphore.NewWeighted(openFiles), large: semaphore.NewWeighted(1)})
-	j := &job{Importer: i, Assignment: a, tenant: t.(*tenant), shipper: shipper, committing: semaphore.NewWeighted(1)}
+	j := &job{Importer: i, Assignment: a, tenant: t.(*tenant), lease: under, committing: semaphore.NewWeighted(1)}
 	j.head.Store(a.Head)
 	last := j.newCommit(wire.Ending_RELEASE, "")
 	if a.Run && !a.Inherited { // A token has only one series of commits, and the ledger may have lost the end of that.
@@ -114,8 +122,8 @@ func (i *Importer) Hold(lease, wanted context.Context, shipper *ship.Shipper, a 
 			wait.Sleep(wanted, failureRest)
 		}
 	}
-	if result, err := shipper.Commit(lease, last); err == nil && result.Convened {
-		_, _ = shipper.Commit(lease, j.newCommit(wire.Ending_RELEASE, "")) // If that is rejected, the head has another token already.
+	if result, err := under.Shipper.Commit(lease, last); err == nil && result.Convened {
+		_, _ = under.Shipper.Commit(lease, j.newCommit(wire.Ending_RELEASE, "")) // If that is rejected, the head has another token already.
 	}
 }
 

@@ -82,7 +82,7 @@ func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
 	}
 	x := &indexer{job: j, ctx: ctx, fail: fail, seat: j.CPU.Seat(&j.tenant.queue), file: proto.CloneOf(file), original: original}
 	x.copies = imported.NewWriter(ctx, j.Store, func(int) string {
-		return pack.OfImport(j.shipper.Names.Extent(j.Crawl, time.Hour+ship.TransferTime(file.Size)))
+		return pack.OfImport(j.lease.Shipper.Names.Extent(j.Crawl, time.Hour+ship.TransferTime(file.Size)))
 	})
 	x.buffer = bufio.NewWriterSize(x, bufferBytes)
 	defer func() { x.rest(); _ = x.copies.Flush() }()

@@ -24,6 +24,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -61,6 +62,7 @@ type source struct {
 	headers         crawl.Headers // see RoundTrip
 	delay           time.Duration
 	transport       http.RoundTripper
+	turns           turns // the transport
 	notBefore       time.Time
 
 	settings crawl.Import
@@ -72,15 +74,21 @@ type source struct {
 	fresh map[identity][]string // the locations on the page that was last read again
 }
 
-func newSource(spec *crawl.Spec, dialer *fetch.Dialer, userAgent string, seat *bulkhead.Seat, large *semaphore.Weighted) *source {
-	return &source{
-		settings: spec.Import, seat: seat, large: large,
-		list: spec.Seeds[0], userAgent: userAgent, headers: spec.Headers.At(weburl.Host(spec.Seeds[0])), delay: spec.Politeness.Delay(),
-		transport: strict.Transport(&http.Transport{
-			Proxy: dialer.Proxy, DialContext: dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,
-			DisableCompression: true, DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10,
-		}),
+// newSource returns a source whose table the caller must close.
+func (j *job) newSource(spec *crawl.Spec) *source {
+	s := &source{
+		settings: spec.Import, seat: j.CPU.Seat(&j.tenant.queue), large: j.tenant.large,
+		list: spec.Seeds[0], userAgent: j.UserAgent(j.Crawl), headers: spec.Headers.At(weburl.Host(spec.Seeds[0])), delay: spec.Politeness.Delay(),
 	}
+	s.turns = turns{wake: wait.NewSignal(), permit: j.lease.Permit, locate: j.Dialer.Locate, next: strict.Transport(&http.Transport{
+		Proxy: j.Dialer.Proxy, DialContext: j.Dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,
+		DisableCompression: true, DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10,
+	})}
+	// Each part of a list has a connection, so together they ask for that many.
+	policy := gate.Policy{Weight: spec.Weight, Connections: max(spec.Import.Parts, 1), Delay: s.delay}
+	s.transport, s.turns.table = &s.turns, j.lease.Agent.Open(j.Crawl, j.Head.Token, policy, s.turns.wake.Raise)
+	s.turns.table.SetOwner(j.Owner)
+	return s
 }
 
 // RoundTrip sees each redirect too, so that no stranger gets the password.
@@ -107,14 +115,18 @@ func (s *source) get(ctx context.Context, url string, use func(body io.Reader) e
 }
 
 func (s *source) getWithin(ctx context.Context, tries int, url string, use func(body io.Reader) error) (err error) {
-	for try := range tries {
+	s.turns.cuts = 0
+	for try := 0; try < tries; try++ {
 		if !wait.Sleep(ctx, time.Until(s.notBefore)) {
 			break
 		}
 		var rest time.Duration
 		rest, err = s.try(ctx, url, use)
 		failure, failed := errors.AsType[sourceError](err)
-		if s.notBefore = time.Now().Add(max(s.delay, rest)); !failed || try+1 >= failure.tries {
+		if s.notBefore = time.Now().Add(max(s.delay, rest)); failed && errors.Is(failure.error, errCut) {
+			try--
+			continue
+		} else if !failed || try+1 >= failure.tries {
 			break
 		}
 		s.notBefore = s.notBefore.Add(wait.Backoff(try, firstPause, longestPause))
@@ -122,11 +134,7 @@ func (s *source) getWithin(ctx context.Context, tries int, url string, use func(
 	return cmp.Or(ctx.Err(), err)
 }
 
-func (s *source) try(ctx context.Context, address string, use func(io.Reader) error) (retryAfter time.Duration, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(stallTimeout, func() { cancel(errors.New("the server stopped sending")) })
-	defer watchdog.Stop()
+func (s *source) try(ctx context.Context, address string, use func(io.Reader) error) (rest time.Duration, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return 0, blameSource("its URL is not valid")
@@ -137,15 +145,23 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 	}
 	defer response.Body.Close()
 	if status := response.StatusCode; status != http.StatusOK {
-		seconds, _ := strconv.ParseInt(response.Header.Get("Retry-After"), 10, 32)
-		return min(time.Duration(seconds)*time.Second, longestPause),
+		return retryAfter(response),
 			troubleUnless(status < 500 && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout, fmt.Errorf("the server answered %d %s", status, http.StatusText(status)))
 	}
-	body := &counter{Reader: response.Body, count: func(int) error { watchdog.Reset(stallTimeout); return nil }}
+	body := &counter{Reader: response.Body}
 	if err = use(body); err != nil && unlessEOF(body.err) != nil {
 		err = sourceError{fmt.Errorf("it broke off after %d bytes: %w", body.n, body.err), troubleTries}
 	}
 	return 0, err
+}
+
+// retryAfter is for how long a refusal asks us to stay away.
+func retryAfter(r *http.Response) time.Duration {
+	if r.StatusCode < http.StatusBadRequest {
+		return 0
+	}
+	seconds, _ := strconv.ParseInt(r.Header.Get("Retry-After"), 10, 32)
+	return min(time.Duration(seconds)*time.Second, longestPause)
 }
 
 // checksumsOf takes {"md5": "HEX"}, as Archive-It writes them, and also "md5:HEX; sha1:HEX" or a list of such.
