@@ -116,6 +116,9 @@ type Worker struct {
 	maxCrawls int
 	cells     *semaphore.Weighted // those that are running
 
+	stopping   sync.WaitGroup // the crawls of ended leases
+	stragglers atomic.Int32   // how many leases those are
+
 	lender *lender
 	grants atomic.Pointer[wire.Grants]
 }
@@ -182,6 +185,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 // over and returns. When ctx ends it stops dead, as if it had crashed.
 func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 	defer w.frontiers.Close()
+	defer w.stopping.Wait()
 	var forwarder sync.WaitGroup
 	defer forwarder.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -189,8 +193,8 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 	forwarder.Go(func() { w.coordinators.ForwardRetryAfters(ctx) })
 	for ctx.Err() == nil && !wait.Closed(drain) {
 		w.runSession(ctx, drain)
-		// All work has stopped, so anything but zero is a defect, which the fault tests look for.
-		if used := w.resources.Memory.Used(); used != 0 {
+		// Once all work has stopped, anything but zero is a defect, which the fault tests look for.
+		if used := w.resources.Memory.Used(); used != 0 && w.stragglers.Load() == 0 {
 			w.cfg.Log.Error("the memory budget has drifted", "bytes", used)
 		}
 		if w.cfg.Cell != nil {
@@ -200,7 +204,7 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 	}
 }
 
-// runSession returns when one lease has expired or been given back, and all work under it has stopped.
+// runSession returns when one lease has expired or been given back, and the work under it has stopped or been left behind.
 func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	s := w.newSession(ctx)
 	ctx = s.Context()
@@ -215,7 +219,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	w.lender.crawls.Store(crawls)
 
 	var loops sync.WaitGroup
-	defer crawls.Wait()
+	defer w.awaitStop(crawls.Wait)
 	defer loops.Wait()
 	defer s.End()
 	if w.succession.Note != nil {
@@ -281,7 +285,7 @@ func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper 
 			wanted, stop := context.WithCancel(wanted)
 			defer stop()
 			defer context.AfterFunc(serving, stop)()
-			w.imports.Hold(s.Context(), wanted, shipper, a)
+			w.imports.Hold(s.Context(), wanted, importer.Lease{Shipper: shipper, Agent: s.Agent(), Permit: s.Permit()}, a)
 		},
 	}
 	if w.cfg.Cell != nil {

@@ -1,7 +1,6 @@
 # 704. A session's file wedges workers
 
-Status: partly mended
-Still wrong: A large session's stand-ins are in no memory account, and a worker waits without a bound for work that does not stop.
+Status: mended
 
 **Found by** an independent check of the isolation between tenants.
 
@@ -9,8 +8,8 @@ Still wrong: A large session's stand-ins are in no memory account, and a worker 
 
 **Cause.** Stand-ins took quadratic time outside any turn, and their tries 9 MiB.
 
-**Fix.** They take linear time, one at a time for each tenant, and lie in sorted lists.
+**Fix.** They take linear time, one at a time for each tenant, and lie in sorted lists. They are charged to their crawl, which frees large ones between its visits while it is over its part of a full worker. The secrets of headers are kept once, and not for each seed's site. A worker takes its next lease after 10 s even if work of the last has not stopped. Ending the process was rejected, since nothing may be there to start it again.
 
-**Cost.** Stand-ins of base64 change after its sixteenth short piece.
+**Cost.** Stand-ins of base64 change after its sixteenth short piece. Dozens of a tenant's crawls with the largest sessions, on one small worker, make theirs again for each visit and wait for each other.
 
-**Test.** `TestAStandInTakesWorkInProportionToItsSecret` in `internal/web/signin`.
+**Test.** `TestAStandInTakesWorkInProportionToItsSecret` and `TestHeadersSecretsAreKeptOnceForAllSeeds` in `internal/web/signin`, `TestLargeSessionsStandInsKeepWithinTheWorkersMemory` in `internal/worker/pipeline`, and `TestWorkThatDoesNotStopKeepsNoWorkerFromItsNextLease` in `internal/worker`.

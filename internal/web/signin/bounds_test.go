@@ -1,12 +1,15 @@
 package signin
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/growth"
 )
 
@@ -39,5 +42,28 @@ func TestAReplacerDoesWhatTheLibrarysDoes(t *testing.T) {
 		if got, want := newReplacer(words).Replace(text), strings.NewReplacer(pairs...).Replace(text); got != want {
 			t.Fatalf("%v in %s: got %s, want %s", words, text, got, want)
 		}
+	}
+}
+
+func TestHeadersSecretsAreKeptOnceForAllSeeds(t *testing.T) {
+	size := func(n int) int64 {
+		spec, cookie := &crawl.Spec{}, ""
+		for i := range n {
+			spec.Seeds = append(spec.Seeds, fmt.Sprintf("https://site%d.test/", i))
+			cookie += fmt.Sprintf("session%d=%x; ", i, sha256.Sum256([]byte{byte(i)}))
+		}
+		spec.Headers = crawl.Headers{"Cookie": cookie}
+		s := New(spec, crawl.NewTrust(spec.Scope, spec.Seeds))
+		secret := fmt.Sprintf("%x", sha256.Sum256([]byte{0}))
+		if reveal := s.standIns().revealAt(spec.Seeds[n-1]); reveal == nil || reveal(s.Hide(secret)) != secret || s.Hide(secret) == secret {
+			t.Error("a seed's site does not get the secret for its stand-in")
+		}
+		if s.standIns().revealAt("https://stranger.test/") != nil {
+			t.Error("a stranger gets secrets")
+		}
+		return s.Prepare()
+	}
+	if small, large := size(20), size(80); large > 6*small {
+		t.Errorf("%d bytes, and %d for four times the seeds and secrets", small, large)
 	}
 }

@@ -10,8 +10,9 @@ import (
 // A replacer exchanges words for others, and prefers the longer of
 // two that begin alike. It takes little more memory than the words, where a strings.Replacer takes twenty times that.
 type replacer struct {
-	text  string // each word, and then its replacement
-	words []span // in their order
+	text  string    // each word, and then its replacement
+	words []span    // in their order
+	also  *replacer // whose words count too, unless it is nil
 }
 
 type span struct{ start, end, replacementEnd int32 }
@@ -27,11 +28,18 @@ func newReplacer(words map[string]string) *replacer {
 	return r
 }
 
+func (r *replacer) size() int { return len(r.text) + 12*len(r.words) }
+
 // Replace returns the text with all its words exchanged.
 func (r *replacer) Replace(text string) string {
 	replaced := make([]byte, 0, len(text))
 	for at := 0; at < len(text); {
 		length, replacement := r.replacementAt(text[at:])
+		if r.also != nil {
+			if n, other := r.also.replacementAt(text[at:]); n > length {
+				length, replacement = n, other
+			}
+		}
 		at, replaced = at+length, append(replaced, replacement...)
 	}
 	return string(replaced)

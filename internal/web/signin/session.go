@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -33,7 +34,8 @@ type Session struct {
 	signsIn bool
 	isOfUse bool // to the site of some seed, or to what that may embed
 
-	standIns func() *standIns
+	making sync.Mutex
+	made   atomic.Pointer[standIns] // nil until they are needed
 }
 
 // A site is one that has a part of the session.
@@ -54,7 +56,7 @@ func New(spec *crawl.Spec, trust *crawl.Trust) *Session {
 		Headers crawl.Headers  `json:"headers,omitempty"`
 	}{spec.Session, spec.Headers}) // They came as JSON.
 	s := &Session{given: *cmp.Or(spec.Session, new(crawl.Session)), trust: trust, headers: spec.Headers, key: sha512.Sum512(secrets), sites: map[string]*site{}}
-	s.seal, s.standIns = cookies.NewSeal(s.key), sync.OnceValue(s.makeStandIns)
+	s.seal = cookies.NewSeal(s.key)
 	s.signsIn = spec.HasSession()
 	for name := range spec.Headers {
 		name, _, _ = strings.Cut(strings.ToLower(name), "@") // It may be for one host.

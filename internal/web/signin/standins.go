@@ -17,6 +17,7 @@ type standIns struct {
 	words       map[string]string // for what findWords finds
 	credentials *replacer         // for what findCredentials finds
 	reveal      map[destination]*replacer
+	headers     *replacer         // reveals their secrets. All the seeds' sites share it, since they may be thousands
 	stored      map[string]string // by origin: see Storage
 }
 
@@ -28,7 +29,7 @@ type destination struct {
 func (s *Session) makeStandIns() *standIns {
 	made := &standIns{words: map[string]string{}, reveal: map[destination]*replacer{}, stored: map[string]string{}}
 	secrets, credentials, revealed := map[string]string{}, map[string]string{}, map[destination]map[string]string{}
-	public := s.publicWords()
+	public, anySeed := s.publicWords(), destination{site: "*"}
 	note := func(to []destination, name, value string, isCookie bool) {
 		into := func(hidden map[string]string) func(string) {
 			return func(secret string) {
@@ -65,10 +66,7 @@ func (s *Session) makeStandIns() *standIns {
 			note(destinations(weburl.Host(o.Origin+"/"), strings.HasPrefix(o.Origin, "http:")), item.Name, item.Value, false)
 		}
 	}
-	var seeds []destination
-	for host, isPlain := range s.trust.Hosts() {
-		seeds = append(seeds, destinations(host, isPlain)...)
-	}
+	seeds := []destination{anySeed}
 	for name, value := range s.headers {
 		if name, _, _ = strings.Cut(name, "@"); strings.EqualFold(name, "Cookie") {
 			for _, c := range cookies.ParsePairs(value) {
@@ -79,8 +77,22 @@ func (s *Session) makeStandIns() *standIns {
 		}
 	}
 	made.hide, made.credentials = newReplacer(secrets), newReplacer(credentials)
+	made.headers = newReplacer(revealed[anySeed])
+	delete(revealed, anySeed)
 	for d, secrets := range revealed {
 		made.reveal[d] = newReplacer(secrets)
+	}
+	if len(made.headers.words) == 0 {
+		return made
+	}
+	for host, isPlain := range s.trust.Hosts() {
+		for _, d := range destinations(host, isPlain) {
+			if revealed[d] == nil {
+				made.reveal[d] = made.headers
+			} else {
+				made.reveal[d].also = made.headers
+			}
+		}
 	}
 	return made
 }
@@ -198,5 +210,36 @@ func (s *Session) ForPages() (shown crawl.Session) {
 	return shown
 }
 
-// Prepare makes the stand-ins, which their first use would otherwise do. For the largest sessions that takes some tenths of a second.
-func (s *Session) Prepare() { s.standIns() }
+func (s *Session) standIns() *standIns {
+	s.making.Lock()
+	defer s.making.Unlock()
+	made := s.made.Load()
+	if made == nil {
+		made = s.makeStandIns()
+		s.made.Store(made)
+	}
+	return made
+}
+
+// Prepare makes the stand-ins, which their first use would otherwise do, and returns the memory that they take.
+// For the largest sessions that takes some tenths of a second.
+func (s *Session) Prepare() (bytes int64) { return int64(s.standIns().size()) }
+
+// Forget frees the stand-ins. They come out the same when they are made again.
+func (s *Session) Forget() { s.made.Store(nil) }
+
+func (s *standIns) size() int {
+	const entryBytes = 96
+	bytes := s.hide.size() + s.credentials.size() + s.headers.size()
+	for _, texts := range []map[string]string{s.words, s.stored} {
+		for key, text := range texts {
+			bytes += entryBytes + len(key) + len(text)
+		}
+	}
+	for _, r := range s.reveal {
+		if bytes += entryBytes; r != s.headers {
+			bytes += r.size()
+		}
+	}
+	return bytes
+}

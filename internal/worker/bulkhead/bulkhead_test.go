@@ -1,6 +1,7 @@
 package bulkhead
 
 import (
+	"context"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -46,7 +47,7 @@ func TestStepThatNeverYieldsHoldsUpOnlyItsCrawl(t *testing.T) {
 func TestLargeResponsesAllFinishOnASmallDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, size, crawls, each = 400 << 20, 300 << 20, 8, 8
-		d := NewDisk(limit, nil)
+		d := NewDisk(limit, func() int64 { return 0 }, nil)
 		var responses sync.WaitGroup
 		for i := range crawls * each {
 			responses.Go(func() {
@@ -87,7 +88,7 @@ func TestDownloadsThatNeverEndKeepNoOtherTenantsWaiting(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				d := NewDisk(limit, nil)
+				d := NewDisk(limit, func() int64 { return 0 }, nil)
 				download := func(a *Allocation, size int64) {
 					for range size >> 22 {
 						time.Sleep(time.Millisecond)
@@ -115,6 +116,34 @@ func TestDownloadsThatNeverEndKeepNoOtherTenantsWaiting(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFurtherTenantsBorrowWhatTheFileSystemHasToSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, step, room = 400 << 20, 4 << 20, 4000 << 20
+		var written atomic.Int64
+		d := NewDisk(limit, func() int64 { return room - written.Load() }, nil)
+		download := func(tenant string, size int64) (a *Allocation, got int64) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for a = d.Allocate(tenant, tenant); got < size && a.Grow(ctx, step) == nil; got += step {
+				written.Add(step)
+			}
+			return a, got
+		}
+		first, _ := download("first", limit)
+		download("second", limit)
+		if _, got := download("third", 2*limit); got < 2*limit {
+			t.Errorf("beside two overdrafts a response stopped at %d MiB", got>>20)
+		}
+		last, _ := download("fourth", room)
+		if left := room - written.Load(); left < limit {
+			t.Errorf("loans have left %d MiB", left>>20)
+		}
+		if first.Release(); last.Grow(t.Context(), step) != nil || !last.overdrawn() || last.borrows() {
+			t.Error("a loan that had run out did not become an overdraft")
+		}
+	})
 }
 
 func TestATenantsCrawlsShareOnePartOfTheCPU(t *testing.T) {

@@ -23,8 +23,10 @@ const (
 // Nothing is freed before a response is whole, so all could wait for ever. Hence
 // a few, of different tenants, get an overdraft: they may grow to their crawl's
 // max_body_bytes, and so make room for the next. Overdrafts take no room from the others.
+// Since those may last for days, any other tenant may borrow for one response what the file system has to spare.
 type Disk struct {
 	limit  int64
+	free   func() int64 // what the file system has
 	poller *wait.Poller
 
 	mu         sync.Mutex
@@ -32,6 +34,7 @@ type Disk struct {
 	tenants    map[string]map[string]*diskUse // by crawl
 	waiting    map[string]int                 // responses, by crawl
 	overdrafts map[string]*Allocation         // by tenant
+	loans      map[string]*Allocation         // likewise
 	freed      wait.Broadcast
 }
 
@@ -45,14 +48,17 @@ type diskUse struct {
 type Allocation struct {
 	disk          *Disk
 	tenant, crawl string
-	size          int64 // zero once it has an overdraft
+	size          int64 // zero once it has an overdraft or a loan
 	grown         bool
 }
 
 // NewDisk returns a disk of limit bytes. A response that grows yields to poller, since
 // a site that sends faster than we read never makes its reader wait.
-func NewDisk(limit int64, poller *wait.Poller) *Disk {
-	return &Disk{limit: limit, poller: poller, tenants: map[string]map[string]*diskUse{}, waiting: map[string]int{}, overdrafts: map[string]*Allocation{}}
+func NewDisk(limit int64, free func() int64, poller *wait.Poller) *Disk {
+	return &Disk{
+		limit: limit, free: free, poller: poller, tenants: map[string]map[string]*diskUse{}, waiting: map[string]int{},
+		overdrafts: map[string]*Allocation{}, loans: map[string]*Allocation{},
+	}
 }
 
 // Allocate returns an empty allocation for a response of the crawl. A crawl without a tenant counts as one.
@@ -72,13 +78,15 @@ func (a *Allocation) Grow(ctx context.Context, size int64) error {
 			return err
 		}
 	}
-	if !a.overdrawn() {
+	if !a.overdrawn() && !a.borrows() {
 		a.count(size)
 	}
 	return nil
 }
 
 func (a *Allocation) overdrawn() bool { return a.disk.overdrafts[a.tenant] == a }
+
+func (a *Allocation) borrows() bool { return a.disk.loans[a.tenant] == a }
 
 // count adds bytes to the allocation and to the sums that it is in.
 func (a *Allocation) count(bytes int64) {
@@ -105,9 +113,29 @@ func (a *Allocation) count(bytes int64) {
 
 func (a *Allocation) mayGrow(size int64) bool {
 	d := a.disk
-	if a.size+size <= freeBytes || a.overdrawn() {
+	switch {
+	case a.overdrawn() || !a.borrows() && a.fits(size):
 		return true
+	case d.overdrafts[a.tenant] != nil || d.loans[a.tenant] != nil && !a.borrows():
+		return false
+	case len(d.overdrafts) < maxOverdrafts:
+		delete(d.loans, a.tenant)
+		d.overdrafts[a.tenant] = a
+	case d.free()-size < 2*d.limit: // The other responses may need the limit, and the overdrafts and caches grow too.
+		return false
+	case a.borrows():
+		return true
+	default:
+		d.loans[a.tenant] = a
 	}
+	a.count(-a.size)
+	d.freed.Fire()
+	return true
+}
+
+// fits reports whether the response may grow within the limit.
+func (a *Allocation) fits(size int64) bool {
+	d := a.disk
 	crawls := d.tenants[a.tenant]
 	use := cmp.Or(crawls[a.crawl], &diskUse{})
 	held := use.bytes
@@ -115,16 +143,7 @@ func (a *Allocation) mayGrow(size int64) bool {
 		held = a.size - freeBytes // The default max_body_bytes is a quarter, without the response's head.
 	}
 	equalPart := d.limit / 2 / int64(max(len(d.tenants)*len(crawls), 1))
-	if held+size <= d.limit/4 && (d.used+size <= d.limit || use.bytes+size <= equalPart) {
-		return true
-	}
-	if d.overdrafts[a.tenant] != nil || len(d.overdrafts) == maxOverdrafts {
-		return false
-	}
-	d.overdrafts[a.tenant] = a
-	a.count(-a.size)
-	d.freed.Fire()
-	return true
+	return a.size+size <= freeBytes || held+size <= d.limit/4 && (d.used+size <= d.limit || use.bytes+size <= equalPart)
 }
 
 // awaitFreed gives up the lock meanwhile.
@@ -154,6 +173,8 @@ func (a *Allocation) Release() {
 	defer d.mu.Unlock()
 	if a.overdrawn() {
 		delete(d.overdrafts, a.tenant)
+	} else if a.borrows() {
+		delete(d.loans, a.tenant)
 	}
 	a.count(-a.size)
 	a.grown = false

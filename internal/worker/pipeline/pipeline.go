@@ -107,6 +107,7 @@ type Pipeline struct {
 	matching  bulkhead.Queue
 	workspace [sizeClasses]bulkhead.Queue
 	prepared  atomic.Pointer[signin.Session]
+	standIns  *memory.Charge // for those of prepared
 
 	backlog      backlog
 	searching    chan struct{} // holds a token for each slow page that is searched for links
@@ -119,8 +120,9 @@ type Pipeline struct {
 	idle         wait.Signal    // work has fallen to zero
 	resumed      wait.Broadcast // the crawl may fetch again
 
-	mu     sync.Mutex
-	visits map[int64]*visit
+	mu           sync.Mutex
+	visits       map[int64]*visit
+	standInBytes int64
 }
 
 // New returns a pipeline without visits, which the caller must close. Once ctx has ended,
@@ -141,6 +143,7 @@ func New(ctx context.Context, shared *Resources, opts Options) *Pipeline {
 		p.workspace[class].Tenant = opts.Tenant
 	}
 	p.memory = shared.Memory.Open(opts.Tenant, p.resume)
+	p.standIns = p.memory.Charge(memory.State, 0)
 	return p
 }
 
@@ -217,6 +220,7 @@ func (p *Pipeline) Idle() bool { return p.work.Load() == 0 }
 
 func (p *Pipeline) finishWork() {
 	if p.work.Add(-1) == 0 {
+		p.shedStandIns()
 		p.idle.Raise()
 		p.opts.Wake()
 	}

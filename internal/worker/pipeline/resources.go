@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/sys/aside"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -76,7 +77,7 @@ func NewResources(cfg Config) *Resources {
 		Memory:     cfg.Memory,
 		Patterns:   cfg.Patterns,
 		cfg:        cfg,
-		disk:       bulkhead.NewDisk(spoolBytes, cfg.Poller),
+		disk:       bulkhead.NewDisk(spoolBytes, func() int64 { free, _, _ := aside.Room(cfg.SpoolDir); return free }, cfg.Poller),
 		workspaces: newWorkspaces(cfg.WorkerBytes, cores),
 		searches:   searchesAtOnce(cfg.WorkerBytes, cores),
 	}

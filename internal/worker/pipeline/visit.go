@@ -67,7 +67,7 @@ func (p *Pipeline) run(v *visit) {
 	defer crash.Recover(p.opts.Sink.Crashed)
 	defer p.endVisit(v)
 	bulkhead.GrowStack()
-	if p.prepare(v.terms.Session) != nil {
+	if p.prepare(v.ctx, v.terms.Session) != nil {
 		return
 	}
 	for i, task := range v.lent.Tasks {
