@@ -1,14 +1,10 @@
 package faulttest
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -29,8 +25,6 @@ func TestOldDisksGiveAwayNoHostThatAStarvedWorkerIsAsking(t *testing.T) {
 			u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 0
 		}
 	}
-	var breach atomic.Pointer[error]
-	t.Cleanup(func() { knownbug.MayShow(t, "P4", *cmp.Or(breach.Load(), new(error))) })
 	forSeeds(t, 3, twoCrawlsOfOneHost, func(r *run, _ *dice) {
 		r.nap = func(_ context.Context, d time.Duration) (wait time.Duration) {
 			if now := r.now(); now > 10*second && now < stopped {
@@ -67,11 +61,10 @@ func TestOldDisksGiveAwayNoHostThatAStarvedWorkerIsAsking(t *testing.T) {
 			r.sleep(15 * second)
 		})
 		r.awaitCrawls()
-		r.finished = nil // The judge of politeness would see the same.
 		log := r.web.requests()
 		for i := 1; i < len(log); i++ {
 			if log[i].start < log[i-1].end {
-				breach.Store(new(fmt.Errorf("%s began at %v, while %s had a request open until %v", log[i].from, log[i].start, log[i-1].from, log[i-1].end)))
+				t.Errorf("%s began at %v, while %s had a request open until %v", log[i].from, log[i].start, log[i-1].from, log[i-1].end)
 			}
 		}
 	})

@@ -46,9 +46,9 @@ type gatekeeper struct {
 
 // newGatekeeper must be given leases that were read after the term began.
 func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseRecord, maxWidth int) *gatekeeper {
-	ids := make([]string, len(leases))
+	ids, starved := make([]string, len(leases)), false
 	for i, record := range leases {
-		ids[i] = record.Lease.Id
+		ids[i], starved = record.Lease.Id, starved || record.Lease.Starved%2 == 1
 	}
 	k := &gatekeeper{
 		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
@@ -57,10 +57,11 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
 	k.gate.FrozenUntil = l.FrozenUntil
-	if hosts, ok := term.Inherited(); ok && term.IsFirst() {
-		k.gate.InheritAcrossRestart(hosts)
-	} else if ok {
+	switch hosts, ok := term.Inherited(); {
+	case ok && !term.IsFirst():
 		k.gate.Inherit(hosts)
+	case ok && !starved: // Otherwise every host waits for every lease.
+		k.gate.InheritAcrossRestart(hosts)
 	}
 	k.gate.Doubt(l.Reloaded())
 	k.updatePolicies()

@@ -291,8 +291,7 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 		return false, errOutOfStep
 	}
 	reusable, err = x.readBody(reader, reader.beginSample(x, maxBodyBytes))
-	elapsed := time.Since(sending)
-	x.Took = min(max(elapsed+elapsed/50-conn.roundTrip(), 0), elapsed) // This round trip may have been shorter than the few that are known.
+	x.Took = serverTime(time.Since(sending), conn.roundTrip(), conn.reused)
 	x.endedByClose = x.framing.left == untilClose && !x.byHTTP2
 	x.closedByProxy = conn.proxied && x.endedByClose && (conn.records == nil || conn.records.ended)
 	x.Live = reader.tookSample(x)
@@ -303,6 +302,15 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 		return err == nil && x.Truncated == "", err
 	}
 	return reusable && !x.forwarded, err // See proxy.go.
+}
+
+// serverTime takes the way there and back off a request's time. To take off too much would shorten the server's rest, and this
+// round trip may have been shorter than those that are known. A new connection knows only its handshake's, which may be far off.
+func serverTime(elapsed, roundTrip time.Duration, reused bool) time.Duration {
+	if !reused {
+		return elapsed
+	}
+	return min(max(elapsed+elapsed/50-roundTrip, 0), elapsed)
 }
 
 func isTimeout(err error) bool {

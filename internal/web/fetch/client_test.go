@@ -374,3 +374,13 @@ func BenchmarkFetch(b *testing.B) {
 		}
 	})
 }
+
+func TestASlowHandshakeShortensNoRest(t *testing.T) {
+	const server, way, handshake = 300 * time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond
+	if took := serverTime(server+way, handshake, false); took < server {
+		t.Errorf("a first request counts as %v of the server's %v", took, server)
+	}
+	if took := serverTime(server+way, way, true); took < server || took >= server+way {
+		t.Errorf("a later one counts as %v", took)
+	}
+}
