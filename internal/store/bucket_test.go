@@ -74,7 +74,7 @@ func TestAFullBucketHasRoomForTheLedgerAndNothingElse(t *testing.T) {
 			}
 		}
 		for range 3 {
-			if time.Sleep(time.Minute); !errors.Is(put(worker, "data/more"), store.ErrFull) {
+			if time.Sleep(time.Minute); !errors.Is(put(worker, "data/more"), store.ErrFull) || !errors.Is(put(boundTo(t, bucket), "data/more"), store.ErrFull) {
 				t.Error("a page takes the ledger's room")
 			}
 		}

@@ -1,7 +1,7 @@
 package store
 
 // A bucket keeps room for the ledger's copy as a folder does (reserve.go), in objects of noise. They are deleted when
-// the bucket refuses that copy, and an empty one says so. A node that has been refused then stores nothing else until it has put one back.
+// the bucket refuses that copy, and an empty one says so. A node that is new, or has been refused, then stores nothing else until it has put one back.
 
 import (
 	"bytes"
@@ -30,9 +30,9 @@ func pieceName(i int64) string { return fmt.Sprintf("%s%03d", ReservePrefix, i) 
 
 // A bucketReserve is what one process knows of it.
 type bucketReserve struct {
-	refused atomic.Bool               // an object that may not use it
-	needed  atomic.Pointer[time.Time] // since when all that may use it has been refused
-	pieces  atomic.Int64              // that are known to be there
+	intact atomic.Bool               // it has been found unspent, and no upload has been refused since
+	needed atomic.Pointer[time.Time] // since when all that may use it has been refused
+	pieces atomic.Int64              // that are known to be there
 
 	busy    sync.Mutex // held to spend it, or to put it back
 	triedAt time.Time
@@ -44,14 +44,15 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	} else if mayUseReserve(name) {
 		return s.putWithReserve(ctx, name, data, size)
 	}
-	if s.reserve.refused.Load() {
+	if !s.reserve.intact.Load() {
 		if err := s.awaitReserve(ctx); err != nil {
 			return fmt.Errorf("put %s: %w", name, err)
 		}
+		s.reserve.intact.Store(true)
 	}
 	err := s.put(ctx, name, data, size)
-	if err == nil || errors.Is(err, ErrFull) {
-		s.reserve.refused.Store(err != nil)
+	if errors.Is(err, ErrFull) {
+		s.reserve.intact.Store(false)
 	}
 	return err
 }
@@ -83,6 +84,7 @@ func (s *s3) spendReserve(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refillTimeout) // The refusal of another upload may end ctx.
 	defer cancel()
 	r.pieces.Store(0)
+	r.intact.Store(false)
 	for piece, err := range s.List(ctx, ReservePrefix, "") {
 		if err == nil && piece.Name != spentMarker {
 			err = s.Delete(ctx, piece.Name)

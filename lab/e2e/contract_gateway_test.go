@@ -171,6 +171,17 @@ func (q *quota) leave(room int64) (used int64) {
 	return q.used
 }
 
+func (q *quota) usedBesideReserve() (used int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for path, size := range q.sizes {
+		if !strings.Contains(path, "/reserve/") {
+			used += size
+		}
+	}
+	return used
+}
+
 // fullStore makes room in both of the guide's ways, after every node has been restarted on the full store.
 func fullStore(s shell) {
 	q := &quota{sizes: map[string]int64{}, limit: 1 << 40}
@@ -178,7 +189,7 @@ func fullStore(s shell) {
 	u := s.eager("--keep-ended", "1s", "--store", s.gateways(q.serve), "--ledger-store", unlimited)
 	hog := u.submit(s.web.site("hog.test", routes{"/": linksTo(numbered("/%d", 20)), "*": noise(1 << 20)}), hasty)
 	hog.until("finished")
-	eventually(s.T, "the store holds it once", func() bool { return len(hog.sealed()) == 21 && q.leave(1<<40) < 22<<20 })
+	eventually(s.T, "the store holds it once", func() bool { return len(hog.sealed()) == 21 && q.usedBesideReserve() < 22<<20 })
 	for i, makeRoom := range []func(){
 		func() { q.leave(1 << 40) },
 		func() { u.call(204, "DELETE", "/v1/crawls/"+hog.id, "") },

@@ -75,7 +75,7 @@ func ledgerStoreIsAdded(in *installation) {
 	q := in.openWithQuota()
 	hog := in.submit(in.web.site("hog.test", routes{"/": linksTo(numbered("/%d", 20)), "*": noise(1 << 20)}), hasty)
 	hog.until("finished")
-	eventually(in.T, "the store holds it once", func() bool { return len(hog.sealed()) == 21 && q.leave(1<<40) < 22<<20 })
+	eventually(in.T, "the store holds it once", func() bool { return len(hog.sealed()) == 21 && q.usedBesideReserve() < 22<<20 })
 	_, finish := in.lasting("cramped.test")
 	in.copyDisks()
 	q.leave(-4 << 20)

@@ -223,7 +223,8 @@ const (
 
 // IsCrawlData tells crawls' objects in the store from the cluster's own.
 func IsCrawlData(name string) bool {
-	return !strings.HasPrefix(name, "ledger/") && !strings.HasPrefix(name, "cluster/") && !strings.HasPrefix(name, ".")
+	folder, _, _ := strings.Cut(name, "/")
+	return folder != "ledger" && folder != "cluster" && folder != "mark" && folder != "reserve" && !strings.HasPrefix(name, ".")
 }
 
 // A Process is the cost of a node over all its lives, or of a part of the store.
