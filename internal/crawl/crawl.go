@@ -39,7 +39,7 @@ const (
 type Progress struct {
 	Saved      int64 `json:"saved" doc:"URLs with a final response, of any status."`
 	Failed     int64 `json:"failed" doc:"URLs that were given up without one."`
-	Discovered int64 `json:"discovered" doc:"Distinct URLs in scope. Once a crawl has run to its end, it is saved plus failed. If it ends before it has read its seeds, it is at least their number."`
+	Discovered int64 `json:"discovered" doc:"Distinct URLs in scope. Once a crawl has run to its end, it is saved plus failed."`
 	Bytes      int64 `json:"bytes" doc:"The size of its records, compressed."`
 }
 

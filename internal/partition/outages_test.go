@@ -238,7 +238,7 @@ func TestAQueueReturnsAtOnceWhenItsLimitIsLifted(t *testing.T) {
 			b.advance(time.Minute)
 		}
 		b.change(func(s *crawl.Spec) { s.Limits.MaxSeconds = nil })
-		for range 10 {
+		for b.woken.Swap(false) { // as a holder does, which sleeps unless it is woken
 			b.advance(time.Millisecond)
 		}
 		if left := b.p.frontier.CountPutOff(); left > 0 {

@@ -127,6 +127,7 @@ func (p *Partition) bringBackStopped() {
 	}
 	if stats := p.frontier.Stats(); stats.Pending+stats.Unsieved < maxTasks {
 		p.frontier.BringBack(maxAwaited)
+		p.cfg.Wake()
 	}
 }
 

@@ -1,7 +1,7 @@
 # 113. A cancelled crawl's archive and counts are not final
 
 Status: partly mended
-Still wrong: `discovered` stays too low if a large crawl is cancelled while its worker is frozen. If a crawl ends before it has read its seed list, that count is only an estimate.
+Still wrong: `discovered` stays too low if a large crawl is cancelled while its worker is frozen, or ends before its seed list is read.
 
 **Found by** an independent check that recorded clients' calls among faults.
 
@@ -9,10 +9,10 @@ Still wrong: `discovered` stays too low if a large crawl is cancelled while its 
 
 **Cause.** The state was shown at once, and the head only once it was witnessed. Nobody counts a fenced holder's late links, and nobody counted unread seeds.
 
-**Fix.** Such a crawl's outputs and its retry get 503 until the store has its last head. A crawl that has ended with unread seeds shows at least the number of its seeds. Adding the unread ones counted 3,583 twice, since a commit can fall into a batch. To read them all would delay the end of a crawl of three pages by minutes.
+**Fix.** Such a crawl's outputs and its retry get 503 until the store has its last head. Showing at least the number of its seeds was built and undone: repeated seeds make that too high, and `TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults` rightly failed. Adding the unread ones counted 3,583 twice, since a commit can fall into a batch. To read them all would delay the end of a crawl of three pages by minutes.
 
 The late links were not attempted. Only a holder can count them, so either the cancel would not end while no worker is left, or a count that users take for final would grow later.
 
 **Cost.** No download of a crawl that was cancelled in an outage, until that ends.
 
-**Test.** `TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages` in `internal/ledger/witness`, and `TestTheSeedsThatACrawlNeverReadCountAsDiscoveredOnceItHasEnded` in `internal/ledger/rules`. Its script in `lab/bugs` is expected to fail.
+**Test.** `TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages` in `internal/ledger/witness`. Its script in `lab/bugs` is expected to fail.

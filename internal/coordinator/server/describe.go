@@ -29,10 +29,10 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		State: crawl.State(record.State), Reason: optional(record.Reason), QueuePosition: optional(c.QueuePosition),
 		CreatedBy: cmp.Or(record.CreatedBy, record.Tenant), CreatedAt: timeOf(record.Created), StartedAt: optionalTime(record.Started), FinishedAt: optionalTime(record.Finished),
 		Progress: crawl.Progress{
-			Saved: position.GetSaved(), Failed: position.GetFailed(), Discovered: c.Discovered(), Bytes: position.GetArchiveBytes(),
+			Saved: position.GetSaved(), Failed: position.GetFailed(), Discovered: position.GetDiscovered(), Bytes: position.GetArchiveBytes(),
 		},
 		Files:     importProgress(position.GetImport()),
-		Pending:   c.Discovered() - position.GetSaved() - position.GetFailed(),
+		Pending:   position.GetDiscovered() - position.GetSaved() - position.GetFailed(),
 		SeedSaved: position.GetSaved() > 0 && !position.GetNoSeedSaved(),
 		Fixity:    s.fixityOf(c), // before the warnings, which a check leaves before it ends
 		Skips:     skipsOf(c), Warnings: append(warningsOf(c), s.damageWarning(c)...), Standing: s.cfg.Observer.Standing(c),

@@ -47,16 +47,6 @@ type Crawl struct {
 // SeedCount is how many seeds the crawl has been given, repeats included.
 func (c Crawl) SeedCount() int64 { return seedCount(c.Record, c.Spec.Seeds) }
 
-// Discovered counts a crawl's URLs. One that has ended before it has read all its seeds has at least as many as it was given.
-// They cannot be added, since some may have been counted already.
-func (c Crawl) Discovered() int64 {
-	p := c.Head.GetPosition()
-	if crawl.State(c.Record.State).Ended() && len(c.Record.Lists) > 0 && p.GetSeedsRead() < c.SeedCount() {
-		return max(p.GetDiscovered(), c.SeedCount())
-	}
-	return p.GetDiscovered()
-}
-
 // HasChangeKey reports whether one of the crawl's latest changes had that idempotency key.
 func (c Crawl) HasChangeKey(key string) bool {
 	return key != "" && slices.Contains(c.Record.Orders, changeKeyDigest(key))
