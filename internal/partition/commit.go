@@ -71,8 +71,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.commit.Successor = p.successor
 		if c.commit.Ending == wire.Ending_FINISH {
 			p.renders.Abandon()
-			p.warnOfDepth()
-			p.countStopped()
+			c.commit.Conclusion = p.conclude()
 		} else {
 			p.failOpenPosts(now)
 		}
@@ -126,8 +125,6 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Outside:       cloneEach(p.counts.Outside),
 		CountsLate:    p.frontier.Stats().Spilled,
 		Needs:         p.counts.Needs,
-		TooDeepAtEnd:  p.counts.TooDeepAtEnd,
-		StoppedAtEnd:  p.counts.StoppedAtEnd,
 		Shallower:     maps.Clone(p.counts.Shallower),
 		Mends:         p.counts.Mends,
 		NoSeedSaved:   p.counts.NoSeedSaved,

@@ -33,12 +33,13 @@ type bench struct {
 	names  atomic.Int64 // the frontier takes them in the background
 	woken  atomic.Bool
 
-	spec    crawl.Spec
-	lists   []*wire.SeedListRef
-	version int64
-	head    *wire.Head
-	ending  *wire.Commit
-	p       *Partition
+	spec        crawl.Spec
+	lists       []*wire.SeedListRef
+	version     int64
+	head        *wire.Head
+	ending      *wire.Commit
+	unconcluded *wire.Position // the head's, if a change had overtaken the ending
+	p           *Partition
 
 	readAgain int              // pages
 	wentWrong map[string]int64 // the URLs whose records need a retry, and the seeds that led there
@@ -200,7 +201,8 @@ func (b *bench) commit() {
 		b.head.Position = commit.Position
 	}
 	if pending.Ends() {
-		b.ending = commit
+		b.ending, b.unconcluded = commit, b.head.Position
+		b.head.Position = b.head.Position.Concluded(commit.Conclusion)
 	}
 	b.p.Committed(b.now, pending, &wire.CommitResult{SealedBytes: b.head.SealedBytes, Gaps: b.head.Gaps})
 }

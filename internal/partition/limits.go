@@ -108,32 +108,23 @@ func (p *Partition) applyLimits(now time.Time) {
 	p.recallAll()
 }
 
-// countStopped is for the crawl's end. Until then the links that are put off may return, and no count may fall.
-func (p *Partition) countStopped() {
-	skips := p.counts.Skips
-	if n := p.frontier.CountPutOff() - skips[string(crawl.StopBytes)] - skips[string(crawl.StopSeconds)]; n > 0 && p.limits.reached != "" {
-		skips[string(p.limits.reached)] += n
-		p.counts.StoppedAtEnd = n
-		p.warn(crawl.WarnCrawlLimit, n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
-		p.changes.results++
+// conclude is for the crawl's end. Until then the links that are put off may
+// return, and a shorter way may turn up to any URL that max_depth has left out.
+func (p *Partition) conclude() *wire.Conclusion {
+	c := &wire.Conclusion{Skips: map[string]int64{}}
+	warn := func(code crawl.WarningCode, count int64, url string) {
+		c.Warnings = append(c.Warnings, &wire.Warning{Code: string(code), Count: count, Example: example(url)})
+		p.changes.results++ // Readers tell positions apart by their sequence.
 	}
-}
-
-// reopen takes back what was counted for an end that a user's change has overtaken.
-func (p *Partition) reopen(position *wire.Position) {
-	stopped := position.GetStoppedAtEnd()
-	for _, why := range []crawl.Skip{crawl.StopBytes, crawl.StopSeconds} {
-		if n := p.counts.Skips[string(why)]; stopped > 0 && n >= stopped {
-			if p.counts.Skips[string(why)] -= stopped; n == stopped {
-				delete(p.counts.Skips, string(why))
-			}
-			p.warn(crawl.WarnCrawlLimit, -stopped, "")
-			break
-		}
+	if count, url := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
+		warn(crawl.WarnDepthLimit, count, url)
 	}
-	p.counts.Warnings = slices.DeleteFunc(p.counts.Warnings, func(w *wire.Warning) bool {
-		return w.Code == string(crawl.WarnCrawlLimit) && w.Count <= 0 || w.Code == string(crawl.WarnDepthLimit) && position.GetTooDeepAtEnd()
-	})
+	if n, why := p.frontier.CountPutOff(), string(p.limits.reached); n > 0 && why != "" {
+		skips := p.counts.Skips // An earlier format has counted those that it dropped.
+		c.Skips[why] = skips[why] + n
+		warn(crawl.WarnCrawlLimit, skips[string(crawl.StopBytes)]+skips[string(crawl.StopSeconds)]+n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
+	}
+	return c
 }
 
 // finishReason is why a crawl that has nothing left has finished early, or "".

@@ -30,6 +30,12 @@ func (b *bench) stepUntil(done func() bool) {
 
 func (b *bench) hasEnded() bool { return b.ending != nil }
 
+// overtakeEnd goes on as if a user's change had reached the ledger before the last commit.
+func (b *bench) overtakeEnd() {
+	b.head.Position, b.ending = b.unconcluded, nil
+	b.takeOver()
+}
+
 // idle lets time pass without a request.
 func (b *bench) idle(d time.Duration) {
 	for range d / time.Second {
@@ -197,8 +203,9 @@ func TestALimitThatComesAndGoesChangesNothingOfTheArchive(t *testing.T) {
 					s.Limits.MaxSeconds = map[bool]*int64{true: new(int64(1))}[s.Limits.MaxSeconds == nil]
 				})
 				b.stepUntil(func() bool { steps--; return steps < 0 || b.hasEnded() })
-				if b.hasEnded() || random.IntN(4) == 0 { // The next change has overtaken its end.
-					b.ending = nil
+				if b.hasEnded() {
+					b.overtakeEnd()
+				} else if random.IntN(4) == 0 {
 					b.takeOver()
 				}
 			}
@@ -221,8 +228,8 @@ func TestAWarningOfDepthGoesIfTheDepthIsRaisedAtTheLastMoment(t *testing.T) {
 		return result
 	}
 	b.runToEnd()
-	b.spec.Scope.MaxDepth, b.ending = nil, nil
-	b.takeOver()
+	b.spec.Scope.MaxDepth = nil
+	b.overtakeEnd()
 	if b.runToEnd(); len(b.archived()) != 2 || len(b.head.Position.Warnings) > 0 {
 		t.Errorf("it ended at %v", b.head.Position)
 	}

@@ -175,15 +175,6 @@ func (p *Partition) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
 	return p.rereads.Take(c.Checkpoint)
 }
 
-// warnOfDepth is for the crawl's end. Until then, a shorter way may turn up to any URL that max_depth has left out.
-func (p *Partition) warnOfDepth() {
-	if count, example := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
-		p.warn(crawl.WarnDepthLimit, 0, example).Count = count // An earlier holder may have come to the end too.
-		p.counts.TooDeepAtEnd = true
-		p.changes.results++
-	}
-}
-
 // admitHeld admits the links that a log of format 6 kept waiting for shallower pages.
 func (p *Partition) admitHeld(log []*wire.LogEntry) {
 	var latest *wire.HeldLinks

@@ -83,8 +83,10 @@ func TestASecondEndDoesNotCountTheDepthsLinksAgain(t *testing.T) {
 		return &wire.Result{Status: 200, TooDeep: links.Links()}
 	}
 	b.runToEnd()
-	b.p.warnOfDepth() // as a holder does whose predecessor's last commit did not end the crawl
-	if w := b.p.counts.Warnings; len(w) != 1 || w[0].Count != 1 {
+	b.ending = nil
+	b.takeOver() // In format 8, a last commit that did not end the crawl has left its warning.
+	b.runToEnd()
+	if w := b.head.Position.Warnings; len(w) != 1 || w[0].Count != 1 {
 		t.Errorf("it warns %v", w)
 	}
 }

@@ -486,8 +486,6 @@ type Position struct {
 	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                                                                      // archive.Needs
 	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                                                                     // some of its embeds may belong to pages of earlier crawls
 	Shallower     map[uint64]uint32 `protobuf:"bytes,160,rep,name=shallower,proto3" json:"shallower,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.RetryKey: the depths of failures to which a better way was found later
-	StoppedAtEnd  int64             `protobuf:"varint,161,opt,name=stopped_at_end,json=stoppedAtEnd,proto3" json:"stopped_at_end,omitempty"`                                                 // links that a commit has counted as stopped by a limit, since it was to finish the crawl
-	TooDeepAtEnd  bool              `protobuf:"varint,162,opt,name=too_deep_at_end,json=tooDeepAtEnd,proto3" json:"too_deep_at_end,omitempty"`                                               // it has warned of max_depth, likewise
 	Import        *Import           `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"`                                                                                    // only in a crawl that imports files, and so fetches no page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -696,20 +694,6 @@ func (x *Position) GetShallower() map[uint64]uint32 {
 		return x.Shallower
 	}
 	return nil
-}
-
-func (x *Position) GetStoppedAtEnd() int64 {
-	if x != nil {
-		return x.StoppedAtEnd
-	}
-	return 0
-}
-
-func (x *Position) GetTooDeepAtEnd() bool {
-	if x != nil {
-		return x.TooDeepAtEnd
-	}
-	return false
 }
 
 func (x *Position) GetImport() *Import {
@@ -3572,7 +3556,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xf0\t\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xa1\t\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -3604,9 +3588,7 @@ const file_head_proto_rawDesc = "" +
 	"countsLate\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +
 	"\x05mends\x18y \x01(\bR\x05mends\x12A\n" +
-	"\tshallower\x18\xa0\x01 \x03(\v2\".fairshare.Position.ShallowerEntryR\tshallower\x12%\n" +
-	"\x0estopped_at_end\x18\xa1\x01 \x01(\x03R\fstoppedAtEnd\x12&\n" +
-	"\x0ftoo_deep_at_end\x18\xa2\x01 \x01(\bR\ftooDeepAtEnd\x12*\n" +
+	"\tshallower\x18\xa0\x01 \x03(\v2\".fairshare.Position.ShallowerEntryR\tshallower\x12*\n" +
 	"\x06import\x18\x82\x01 \x01(\v2\x11.fairshare.ImportR\x06import\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +

@@ -1135,15 +1135,16 @@ type Commit struct {
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The oldest generation among the objects that this commit newly names. It is
 	// rejected if that lies below the garbage collector's floor.
-	Generation    int64  `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Ending        Ending `protobuf:"varint,5,opt,name=ending,proto3,enum=fairshare.Ending" json:"ending,omitempty"`
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`       // for FINISH and PAUSE
-	Version       int64  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`    // FINISH and PAUSE act as RELEASE unless the assignment still has this version
-	Successor     string `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"` // the lease that should hold it next, if any. Until the RELEASE it is the standby
-	WantsStandby  bool   `protobuf:"varint,20,opt,name=wants_standby,json=wantsStandby,proto3" json:"wants_standby,omitempty"`
-	Epoch         int64  `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // of the last assignment whose head the holder has compared with its own commits
-	CatchesUp     bool   `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
-	Slow          bool   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                            // as in Head
+	Generation    int64       `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Ending        Ending      `protobuf:"varint,5,opt,name=ending,proto3,enum=fairshare.Ending" json:"ending,omitempty"`
+	Reason        string      `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`       // for FINISH and PAUSE
+	Version       int64       `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`    // FINISH and PAUSE act as RELEASE unless the assignment still has this version
+	Successor     string      `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"` // the lease that should hold it next, if any. Until the RELEASE it is the standby
+	WantsStandby  bool        `protobuf:"varint,20,opt,name=wants_standby,json=wantsStandby,proto3" json:"wants_standby,omitempty"`
+	Epoch         int64       `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // of the last assignment whose head the holder has compared with its own commits
+	CatchesUp     bool        `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
+	Slow          bool        `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                            // as in Head
+	Conclusion    *Conclusion `protobuf:"bytes,26,opt,name=conclusion,proto3" json:"conclusion,omitempty"`                 // with FINISH
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1262,6 +1263,67 @@ func (x *Commit) GetSlow() bool {
 	return false
 }
 
+func (x *Commit) GetConclusion() *Conclusion {
+	if x != nil {
+		return x.Conclusion
+	}
+	return nil
+}
+
+// A Conclusion counts the links that limits have left out. It enters the position only if
+// the crawl does finish, since a user may have lifted them meanwhile, and no count may fall.
+type Conclusion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Skips         map[string]int64       `protobuf:"bytes,1,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Warnings      []*Warning             `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conclusion) Reset() {
+	*x = Conclusion{}
+	mi := &file_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conclusion) ProtoMessage() {}
+
+func (x *Conclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conclusion.ProtoReflect.Descriptor instead.
+func (*Conclusion) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Conclusion) GetSkips() map[string]int64 {
+	if x != nil {
+		return x.Skips
+	}
+	return nil
+}
+
+func (x *Conclusion) GetWarnings() []*Warning {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*CommitResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each commit, in order
@@ -1271,7 +1333,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1345,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1358,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitReply) GetResults() []*CommitResult {
@@ -1327,7 +1389,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1401,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1414,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitResult) GetRejected() bool {
@@ -1423,7 +1485,7 @@ type Recollections struct {
 
 func (x *Recollections) Reset() {
 	*x = Recollections{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1497,7 @@ func (x *Recollections) String() string {
 func (*Recollections) ProtoMessage() {}
 
 func (x *Recollections) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1510,7 @@ func (x *Recollections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollections.ProtoReflect.Descriptor instead.
 func (*Recollections) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recollections) GetGroup() uint64 {
@@ -1486,7 +1548,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1560,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1573,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recollection) GetCrawl() string {
@@ -1657,7 +1719,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
-	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xee\x02\n" +
+	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xa5\x03\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\x12/\n" +
@@ -1674,7 +1736,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"catches_up\x18\n" +
 	" \x01(\bR\tcatchesUp\x12\x12\n" +
-	"\x04slow\x18\x19 \x01(\bR\x04slow\"@\n" +
+	"\x04slow\x18\x19 \x01(\bR\x04slow\x125\n" +
+	"\n" +
+	"conclusion\x18\x1a \x01(\v2\x15.fairshare.ConclusionR\n" +
+	"conclusion\"\xae\x01\n" +
+	"\n" +
+	"Conclusion\x126\n" +
+	"\x05skips\x18\x01 \x03(\v2 .fairshare.Conclusion.SkipsEntryR\x05skips\x12.\n" +
+	"\bwarnings\x18\x02 \x03(\v2\x12.fairshare.WarningR\bwarnings\x1a8\n" +
+	"\n" +
+	"SkipsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +
 	"\vCommitReply\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xf7\x01\n" +
 	"\fCommitResult\x12\x1a\n" +
@@ -1717,7 +1790,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
@@ -1736,45 +1809,51 @@ var file_ledger_proto_goTypes = []any{
 	(*Assignment)(nil),        // 14: fairshare.Assignment
 	(*CommitRequest)(nil),     // 15: fairshare.CommitRequest
 	(*Commit)(nil),            // 16: fairshare.Commit
-	(*CommitReply)(nil),       // 17: fairshare.CommitReply
-	(*CommitResult)(nil),      // 18: fairshare.CommitResult
-	(*Recollections)(nil),     // 19: fairshare.Recollections
-	(*Recollection)(nil),      // 20: fairshare.Recollection
-	nil,                       // 21: fairshare.RenewRequest.HeldEntry
-	nil,                       // 22: fairshare.RenewReply.NewerEntry
-	nil,                       // 23: fairshare.WatchRequest.KnownEntry
-	(*Head)(nil),              // 24: fairshare.Head
-	(*Owner)(nil),             // 25: fairshare.Owner
-	(*SeedListRef)(nil),       // 26: fairshare.SeedListRef
-	(*Position)(nil),          // 27: fairshare.Position
-	(*Gap)(nil),               // 28: fairshare.Gap
+	(*Conclusion)(nil),        // 17: fairshare.Conclusion
+	(*CommitReply)(nil),       // 18: fairshare.CommitReply
+	(*CommitResult)(nil),      // 19: fairshare.CommitResult
+	(*Recollections)(nil),     // 20: fairshare.Recollections
+	(*Recollection)(nil),      // 21: fairshare.Recollection
+	nil,                       // 22: fairshare.RenewRequest.HeldEntry
+	nil,                       // 23: fairshare.RenewReply.NewerEntry
+	nil,                       // 24: fairshare.WatchRequest.KnownEntry
+	nil,                       // 25: fairshare.Conclusion.SkipsEntry
+	(*Head)(nil),              // 26: fairshare.Head
+	(*Owner)(nil),             // 27: fairshare.Owner
+	(*SeedListRef)(nil),       // 28: fairshare.SeedListRef
+	(*Position)(nil),          // 29: fairshare.Position
+	(*Warning)(nil),           // 30: fairshare.Warning
+	(*Gap)(nil),               // 31: fairshare.Gap
 }
 var file_ledger_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
 	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	21, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
-	22, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
-	23, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	22, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
+	23, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
+	24, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
 	14, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	24, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
-	25, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
-	26, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
+	26, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
+	27, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
+	28, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
 	16, // 9: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	27, // 10: fairshare.Commit.position:type_name -> fairshare.Position
+	29, // 10: fairshare.Commit.position:type_name -> fairshare.Position
 	0,  // 11: fairshare.Commit.ending:type_name -> fairshare.Ending
-	18, // 12: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	28, // 13: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
-	20, // 14: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
-	24, // 15: fairshare.Recollection.head:type_name -> fairshare.Head
-	24, // 16: fairshare.Recollection.last:type_name -> fairshare.Head
-	24, // 17: fairshare.Recollection.at_stop:type_name -> fairshare.Head
-	12, // 18: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	12, // 19: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 12: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
+	25, // 13: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	30, // 14: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
+	19, // 15: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	31, // 16: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	21, // 17: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
+	26, // 18: fairshare.Recollection.head:type_name -> fairshare.Head
+	26, // 19: fairshare.Recollection.last:type_name -> fairshare.Head
+	26, // 20: fairshare.Recollection.at_stop:type_name -> fairshare.Head
+	12, // 21: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	12, // 22: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1789,7 +1868,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

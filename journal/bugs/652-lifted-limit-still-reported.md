@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** The ledger ignores an end that a change has overtaken, but kept what had been counted for it.
 
-**Fix.** The commit says what it has counted only for the end, and the next holder takes that back.
+**Fix.** Those counts travel beside the position, and the ledger enters them only if it takes the end. A first fix had the next holder take them back. The ledger rejects a count that falls, so that crawl fetched its pages without end, which only the script on real processes showed.
 
-**Test.** `TestALimitThatComesAndGoesChangesNothingOfTheArchive` and `TestAWarningOfDepthGoesIfTheDepthIsRaisedAtTheLastMoment` in `internal/partition`.
+**Test.** `TestALimitThatComesAndGoesChangesNothingOfTheArchive` and `TestAWarningOfDepthGoesIfTheDepthIsRaisedAtTheLastMoment` in `internal/partition`, and `TestAConclusionCountsOnlyIfTheCrawlDoesFinish` in `internal/ledger/rules`.
