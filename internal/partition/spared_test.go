@@ -108,7 +108,7 @@ func TestEveryLinkBeyondTheDepthIsCounted(t *testing.T) {
 		}
 		return &wire.Result{Status: 200, TooDeep: linking(crawl.HopLink, numbered(task.Url+"/%d", 1000)...).Links}
 	}
-	if b.runToEnd(); len(b.p.counts.Warnings) != 1 || b.p.counts.Warnings[0].Count != 30_000 {
-		t.Errorf("it warns %v", b.p.counts.Warnings)
+	if b.runToEnd(); len(b.head.Position.Warnings) != 1 || b.head.Position.Warnings[0].Count != 30_000 {
+		t.Errorf("it warns %v", b.head.Position.Warnings)
 	}
 }

@@ -10,6 +10,7 @@ import (
 func TestAConclusionCountsOnlyIfTheCrawlDoesFinish(t *testing.T) {
 	for overtaken, want := range map[int64]int64{0: 30, 1: 0} {
 		b := newBook(t, 10)
+		b.do(b.renewal("a"))
 		c := b.crawl(b.submit("library"))
 		commit := &wire.Commit{
 			Crawl: c.ID, Token: c.Head.Token, Version: c.Version - overtaken, Generation: 1, Ending: wire.Ending_FINISH, Position: &wire.Position{Sequence: 1, Saved: 1},
