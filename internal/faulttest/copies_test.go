@@ -37,7 +37,7 @@ func (s leftBehind) Get(ctx context.Context, name string, offset, length int64) 
 	return s.current().Get(ctx, name, offset, length)
 }
 
-// The coordinators stop and the store is moved, but one worker runs on with the old one. In half of the seeds the new one has no room for marks.
+// The nodes stop and the store is moved, but one worker runs on with the old one. In half of the seeds the new one has no room for marks.
 func TestNoPageIsSavedToAStoreThatTheCoordinatorsHaveLeft(t *testing.T) {
 	forSeeds(t, seeds(t)/4, onlyWatch, func(r *run, d *dice) {
 		var old atomic.Pointer[storetest.Store]
@@ -55,7 +55,8 @@ func TestNoPageIsSavedToAStoreThatTheCoordinatorsHaveLeft(t *testing.T) {
 			r.crash(d, r.nodes()...)
 			r.sleep(d.between(8*second, 12*second))
 			lift := r.impose(cutLedger(everyone))
-			for _, node := range r.coordinators {
+			moved := slices.DeleteFunc(r.nodes(), func(node string) bool { return node == victim }) // A node gets another store only by a restart.
+			for _, node := range moved {
 				r.process(node).kill()
 			}
 			copied := storetest.New()
@@ -69,7 +70,7 @@ func TestNoPageIsSavedToAStoreThatTheCoordinatorsHaveLeft(t *testing.T) {
 			r.sleep(d.between(0, 2*second))
 			r.kv.Convene(r.kv.Disk())
 			lift()
-			for _, node := range r.coordinators {
+			for _, node := range moved {
 				r.start(node)
 			}
 			r.sleep(10 * second)
