@@ -211,3 +211,13 @@ func TestLinksThatAreLeftOutAsWellKnownTrapsAreWarnedOf(t *testing.T) {
 		t.Errorf("warnings %v", b.warnings())
 	}
 }
+
+func TestAPageWithMoreLinksThanCanBeKeptIsNoTrap(t *testing.T) {
+	b := newBench(t, ignoringRobots)
+	b.site = func(*wire.Task) *wire.Result {
+		return &wire.Result{Status: 200, Skips: map[string]int64{string(crawl.SkipPageLinks): 9}}
+	}
+	if b.runToEnd(); b.warnings()[crawl.WarnSearchCutShort] == "" || b.warnings()[crawl.WarnTrapSuspected] != "" {
+		t.Errorf("it warns %v", b.warnings())
+	}
+}

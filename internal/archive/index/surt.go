@@ -111,8 +111,9 @@ func surtQuery(query string) string {
 	// By name first, so "a=2" comes before "a.b=1" although '.' is less than '='.
 	parameters := strings.Split(query, "&")
 	slices.SortFunc(parameters, func(a, b string) int {
-		nameA, _, _ := strings.Cut(a, "=")
-		nameB, _, _ := strings.Cut(b, "=")
+		decisive := min(len(a), len(b)) + 1 // One long parameter is compared with many short ones.
+		nameA, _, _ := strings.Cut(a[:min(len(a), decisive)], "=")
+		nameB, _, _ := strings.Cut(b[:min(len(b), decisive)], "=")
 		if nameA != nameB {
 			return strings.Compare(nameA, nameB)
 		}

@@ -1,4 +1,4 @@
-// Package growth lets tests see how much memory some work takes. They must not run in parallel with others.
+// Package growth lets tests see how much memory and work something takes. They must not run in parallel with others.
 package growth
 
 import "runtime"

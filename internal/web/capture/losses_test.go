@@ -47,6 +47,7 @@ func TestNoLinkIsLostWithoutAWarning(t *testing.T) {
 		"gzip and then a newline": {respond(200, small+"\n", isHTML, isGzip), 1},
 		"a large window":          {respond(200, wide.String(), isHTML, "Content-Encoding: zstd"), 20_000},
 		"a bibliography":          {respond(200, annotations.String(), "Content-Type: application/pdf"), 20_000},
+		"interstitials":           {respond(200, `{"ASSETS": [{"URI": "a.m3u8", "DURATION": 9}]}`, "Content-Type: application/json"), 1},
 		"a signed film":           {respond(200, film+"</AdaptationSet></Period></MPD>", isHTML), 28_800},
 	} {
 		found, err := Page(io.Discard, exchange(t, c.response), pageProvenance(), hostScope(t, pageURL))

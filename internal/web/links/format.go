@@ -56,8 +56,12 @@ func Sniff(contentType string, start func(size int64) []byte) string {
 		return contentType
 	}
 	isFile := SaysOnlyFile(contentType)
-	if (isFile || slices.Contains([]string{"", "text/plain", "application/json"}, essence(contentType))) && isJSONFeed(start(startBytes)) {
-		return "application/feed+json"
+	if isFile || slices.Contains([]string{"", "text/plain", "application/json"}, essence(contentType)) {
+		if start := start(startBytes); isJSONFeed(start) {
+			return "application/feed+json"
+		} else if isAssetList(start) {
+			return "application/manifest+json"
+		}
 	}
 	if !isFile && !slices.Contains([]string{"", "text/plain", "text/xml", "application/xml"}, essence(contentType)) {
 		return contentType

@@ -82,6 +82,10 @@ func isJSONFeed(start []byte) bool {
 		(has("jsonfeed.org") || has(`"home_page_url"`) || has(`"items"`) && (has(`"content_html"`) || has(`"content_text"`)))
 }
 
+func isAssetList(start []byte) bool {
+	return bytes.HasPrefix(trimSpace(start), []byte("{")) && bytes.Contains(start, []byte(`"ASSETS"`))
+}
+
 // findInJSONFeed reads JSON Feed 1.1, whose extensions are taken as those of XML are.
 func (f *Finder) findInJSONFeed(piece []byte, _ bool) (used int) {
 	f.summary.IsList, f.charset = true, charset{settled: true}
@@ -98,10 +102,10 @@ func (f *Finder) findInJSONFeed(piece []byte, _ bool) (used int) {
 	})
 }
 
-// findInManifest reports a web app's icons and screenshots.
+// findInManifest reports a web app's icons and screenshots, or the films that an HLS playlist's X-ASSET-LIST puts within another.
 func (f *Finder) findInManifest(json []byte) {
 	f.members(json, func(key, value []byte) {
-		if string(key) == "src" {
+		if string(key) == "src" || string(key) == "URI" {
 			f.reportEmbed(value)
 		}
 	})

@@ -59,7 +59,8 @@ func (f *Finder) Label() []byte {
 	}
 	end := min(len(f.scanner.text), int(f.anchor.end)+labelReach)
 	rest := f.scanner.text[f.anchor.end:end]
-	for len(rest) > 0 && !isTagName(rest, "/a") {
+	f.proceed(labelReach)
+	for len(rest) > 0 && !isTagName(rest, "/a") && !isTagName(rest, "a") {
 		_, rest, _ = bytes.Cut(rest, []byte(">"))
 		start := end - len(rest)
 		var text []byte

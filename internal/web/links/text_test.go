@@ -40,3 +40,12 @@ func TestALinksLabelIsItsFirstText(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestALabelIsNotSoughtInTheNextLink(t *testing.T) {
+	var f Finder
+	var labels string
+	f.Find(Document{URL: dir, ContentType: "text/html", Body: []byte(`<a href=a><a href=b>B</a>`)}, func([]byte, crawl.Hop) { labels += "[" + string(f.Label()) + "]" })
+	if labels != "[][B]" {
+		t.Errorf("the labels are %s", labels)
+	}
+}

@@ -248,11 +248,12 @@ func (r *reader) object(number int, text []byte) bool {
 }
 
 func (r *reader) parse(text []byte) types.Object {
-	source := string(text[:min(len(text), maxObjectBytes)])
-	if r.parsed += len(source); r.parsed > maxParsedBytes {
+	text = text[:min(len(text), maxObjectBytes)]
+	if r.parsed += len(text); r.parsed > maxParsedBytes || !r.proceed(len(text)) {
 		r.missed = true
 		return nil
 	}
+	source := string(text)
 	parsed, err := model.ParseObject(context.Background(), &source, 0, maxDepth)
 	r.missed = r.missed || err != nil
 	return parsed
