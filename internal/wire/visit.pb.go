@@ -1266,10 +1266,11 @@ type ExchangeRequest struct {
 	Want          int32                  `protobuf:"varint,5,opt,name=want,proto3" json:"want,omitempty"` // visits
 	Ends          []*VisitEnd            `protobuf:"bytes,6,rep,name=ends,proto3" json:"ends,omitempty"`
 	Results       []*Result              `protobuf:"bytes,7,rep,name=results,proto3" json:"results,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`         // stored already; they hold exactly the records of the results
-	Last          bool                   `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`          // no visit is running, and no result will follow
-	Receipt       string                 `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`    // of the holder's replies; empty until one has arrived
-	Strained      bool                   `protobuf:"varint,20,opt,name=strained,proto3" json:"strained,omitempty"` // the borrower needs its holder to have the long lease
+	Spans         []*Span                `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`                                  // stored already; they hold exactly the records of the results
+	Last          bool                   `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`                                   // no visit is running, and no result will follow
+	Receipt       string                 `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`                             // of the holder's replies; empty until one has arrived
+	Strained      bool                   `protobuf:"varint,20,opt,name=strained,proto3" json:"strained,omitempty"`                          // the borrower needs its holder to have the long lease
+	ProvenEpoch   int64                  `protobuf:"varint,21,opt,name=proven_epoch,json=provenEpoch,proto3" json:"proven_epoch,omitempty"` // the latest in which the borrower's store is known to be the coordinators'
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1379,6 +1380,13 @@ func (x *ExchangeRequest) GetStrained() bool {
 		return x.Strained
 	}
 	return false
+}
+
+func (x *ExchangeRequest) GetProvenEpoch() int64 {
+	if x != nil {
+		return x.ProvenEpoch
+	}
+	return 0
 }
 
 type ExchangeReply struct {
@@ -1622,7 +1630,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x14\n" +
 	"\x05given\x18) \x01(\x05R\x05given\x12\x16\n" +
 	"\x06listed\x18( \x01(\bR\x06listed\x12%\n" +
-	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\"\xd7\x02\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\"\xfa\x02\n" +
 	"\x0fExchangeRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04loan\x18\x02 \x01(\tR\x04loan\x12\x1a\n" +
@@ -1635,7 +1643,8 @@ const file_visit_proto_rawDesc = "" +
 	"\x04last\x18\t \x01(\bR\x04last\x12\x18\n" +
 	"\areceipt\x18\n" +
 	" \x01(\tR\areceipt\x12\x1a\n" +
-	"\bstrained\x18\x14 \x01(\bR\bstrained\"\xa8\x02\n" +
+	"\bstrained\x18\x14 \x01(\bR\bstrained\x12!\n" +
+	"\fproven_epoch\x18\x15 \x01(\x03R\vprovenEpoch\"\xa8\x02\n" +
 	"\rExchangeReply\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\bR\x04gone\x12\x19\n" +
 	"\bvalid_ns\x18\x02 \x01(\x03R\avalidNs\x12&\n" +

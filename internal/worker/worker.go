@@ -288,6 +288,9 @@ func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper 
 			w.imports.Hold(s.Context(), wanted, importer.Lease{Shipper: shipper, Agent: s.Agent(), Permit: s.Permit()}, a)
 		},
 	}
+	if w.proven != nil {
+		cfg.ProvenEpoch = w.proven.epoch.Load
+	}
 	if w.cfg.Cell != nil {
 		cfg.TrialSlots = w.cfg.Slots
 	} else if len(w.cfg.CellCommand) > 0 {

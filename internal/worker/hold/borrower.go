@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -317,7 +318,10 @@ func (b *borrower) holder() rpc.LenderClient {
 func (b *borrower) takeNews() (request *wire.ExchangeRequest, charges []*memory.Charge) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	request = &wire.ExchangeRequest{Crawl: b.crawl, Loan: b.loan, Want: b.wantLocked()}
+	request = &wire.ExchangeRequest{Crawl: b.crawl, Loan: b.loan, Want: b.wantLocked(), ProvenEpoch: math.MaxInt64}
+	if b.cfg.ProvenEpoch != nil {
+		request.ProvenEpoch = b.cfg.ProvenEpoch()
+	}
 	for _, ended := range b.ends {
 		ended.end.QuietNs += int64(time.Since(ended.at))
 		request.Ends = append(request.Ends, ended.end)

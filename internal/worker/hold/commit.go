@@ -29,6 +29,7 @@ func (h *holder) keepCommitting(p *partition.Partition) {
 			return
 		}
 		charges := h.takeCharges()
+		h.borrowed.beginCommit()
 		if pending := p.BeginCommit(start); pending != nil {
 			failpoint.Sleep("no-fence", 250*time.Millisecond) // Pages arrive meanwhile, so a worker that freezes has a commit left to make.
 			if err := h.commit(p, pending); err != nil {
@@ -60,9 +61,15 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	if err := wait.Retry(h.ctx, hopeless, func() error { return pending.Prepare(h.ctx) }); err != nil {
 		return err
 	}
+	if err := h.findBorrowed(); err != nil {
+		return err
+	}
 	commit, result, err := h.ship(pending)
 	for err == nil && result.Convened {
 		result, err = h.commitAgain(p, commit)
+	}
+	if errors.Is(err, frontier.ErrLost) {
+		return err
 	}
 	// The news that the crawl is no longer held here may overtake the answer to its last commit.
 	if a, _ := h.orders(); pending.Ends() && (!a.Run || commit != nil && commit.Ending != wire.Ending_RELEASE) {
@@ -75,6 +82,7 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 		h.log.Warn("commit rejected", "token", h.token, "why", result.Why)
 		return errNotHeld
 	}
+	h.borrowed.committed()
 	p.Committed(time.Now(), pending, result)
 	h.standby.SetStandby(result.StandbyAddress)
 	if commit.GetWantsStandby() {

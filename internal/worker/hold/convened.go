@@ -74,6 +74,9 @@ func (h *holder) commitAgain(p *partition.Partition, commit *wire.Commit) (*wire
 	if err := h.enterEpoch(p); err != nil {
 		return nil, err
 	}
+	if err := h.findBorrowed(); err != nil {
+		return nil, err
+	}
 	commit = proto.CloneOf(commit)
 	commit.Epoch = h.epoch
 	return h.cfg.Shipper.Commit(h.ctx, commit)

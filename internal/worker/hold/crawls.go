@@ -59,6 +59,8 @@ type Config struct {
 
 	// ReportNow is called when a crawl's demand has grown, so that the leader should plan again.
 	ReportNow func()
+	// ProvenEpoch returns the latest in which the store is known to be the coordinators'. It is nil if the store can have no copy.
+	ProvenEpoch func() int64
 	// Started is called at the first request of a new crawl.
 	Started func(crawl string)
 

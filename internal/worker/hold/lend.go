@@ -46,6 +46,7 @@ func (h *holder) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeRe
 	if !lendable.MayBegin() {
 		request.Want = 0 // it could begin none of them
 	}
+	defer h.borrowed.note(request)()
 	reply = p.Exchange(start, request, max(0, lendable.Open.Sub(start)))
 	reply.BeginNs = int64(max(0, lendable.Begin.Sub(start)))
 	reply.NameAhead = h.cfg.Shipper.Names.HasHeadStart()
