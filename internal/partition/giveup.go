@@ -15,11 +15,17 @@ import (
 // concludeEvery is how often a crawl that has only overdue hosts looks whether it can go on with them.
 const concludeEvery = 100 * time.Millisecond
 
-// timeout bounds a task's fetch, unless it is zero. A last probe that follows at once, at a
-// site that has never answered, is short, since the whole crawl is waiting for it.
+// timeout bounds a task's fetch, unless it is zero. An embed's host that has never answered gets only its patience for
+// robots.txt, since those that hang would keep the crawl's slots. One that may only be slow gets its time at the end.
+// Any other last probe that follows at once is short, since the whole crawl is waiting for it.
 func (p *Partition) timeout(now time.Time, t *task) time.Duration {
-	if l := t.lookup; l != nil && !p.history.hasAnswered(l.origin) && t.host.trouble.Overdue() && now.Sub(t.host.trouble.FailedAt()) < timing.WebDownWithin {
+	switch l, h := t.lookup, &t.host.trouble; {
+	case l == nil || p.history.hasAnswered(l.origin):
+	case l.page.IsEmbed() && h.AwaitsSlowAnswer():
+	case h.Overdue() && now.Sub(h.FailedAt()) < timing.WebDownWithin:
 		return timing.WebDownWithin - trouble.MinRest
+	case l.page.IsEmbed():
+		return trouble.StrangerPatience
 	}
 	return 0
 }

@@ -193,6 +193,10 @@ func (w *troubledWeb) failure(task *wire.Task, r loggedRequest) *wire.Failure {
 		f.Kind = wire.Failure_OVERLOADED
 	case brokenOff:
 		f.Broke = &wire.Break{Got: int64(r.at), Missing: 2 * int64(r.at)} // never at the same place
+	case timeOut:
+		if task.Robots { // It had no connection yet.
+			f.Kind = wire.Failure_UNREACHABLE
+		}
 	case noSuchName:
 		f.Kind = wire.Failure_NO_SUCH_NAME
 	case dropped:
@@ -631,7 +635,7 @@ func TestADeadImageHostCostsLittleTime(t *testing.T) {
 		"refused":                    {"http://dead.test", reset, 13 * time.Second},
 		"503":                        {"http://dead.test", 503, 13 * time.Second},
 		"dropped packets":            {"http://dead.test", timeOut, 15 * time.Second},
-		"silence":                    {"http://dead.test", hang, time.Minute + 5*time.Second}, // No sooner can it be told from a slow host.
+		"silence":                    {"http://dead.test", hang, 75 * time.Second}, // No sooner can it be told from a slow host.
 		"no such name":               {"http://dead.test", noSuchName, time.Second},
 		"a dead port of a well host": {"https://h0.test", reset, 15 * time.Second},
 	} {
@@ -657,20 +661,40 @@ func TestASlowImageHostIsNotGivenUp(t *testing.T) {
 	for _, latency := range []time.Duration{12 * time.Second, 55 * time.Second} {
 		w := newTroubledWeb(t, 1, 0, nil)
 		w.site = index(crawl.HopEmbed, numbered("http://images.test/%d.png", 3)...)
-		w.status = func(string, time.Duration) int { return 200 }
 		w.latencyOf = func(url string) time.Duration {
 			return map[bool]time.Duration{true: latency, false: step}[strings.Contains(url, "images")]
 		}
-		w.everyStep = func() {
-			for _, v := range w.running {
-				if timeout := time.Duration(v.Tasks[0].TimeoutNs); timeout > 0 && timeout < latency {
-					t.Fatalf("%s gets only %v", v.Tasks[0].Url, timeout)
-				}
-			}
+		w.status = func(url string, _ time.Duration) int {
+			return statusIf(slices.ContainsFunc(w.running, func(v *runningVisit) bool {
+				timeout := time.Duration(v.Tasks[0].TimeoutNs)
+				return v.Tasks[0].Url == url && 0 < timeout && timeout < w.latencyOf(url)
+			}), hang)
 		}
 		w.crawl(10 * time.Minute)
 		w.want(4, 0)
 	}
+}
+
+func TestSilentImageHostsAreWaitedForTogetherAndOnlyAtTheEnd(t *testing.T) {
+	const pages = 40
+	w := newTroubledWeb(t, 1, 1000, nil)
+	w.site = func(task *wire.Task) *wire.Result {
+		result := chain(pages)(task)
+		if !task.Robots {
+			result.Links = append(result.Links, linking(crawl.HopEmbed, fmt.Sprintf("http://mute%d.test/a.png", task.Depth)).Links...)
+		}
+		return result
+	}
+	w.status = func(url string, _ time.Duration) int { return statusIf(strings.Contains(url, "mute"), hang) }
+	w.everyStep = func() {
+		for _, v := range w.running {
+			if task := v.Tasks[0]; strings.Contains(task.Url, "mute") && task.TimeoutNs == 0 && w.p.counts.Saved < pages {
+				t.Fatalf("%s may take a minute, after %d pages", task.Url, w.p.counts.Saved)
+			}
+		}
+	}
+	w.crawl(pages*time.Second + 90*time.Second)
+	w.want(pages, pages)
 }
 
 func TestOneTimeOutDoesNotGiveAHostUp(t *testing.T) {

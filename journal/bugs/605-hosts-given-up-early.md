@@ -8,8 +8,10 @@ Status: mended
 
 **Cause.** An outage needed a site that had answered. A stranger's robots.txt has only 10 s.
 
-**Fix.** Without a known site, two domains to which there is no route or resolver count as an outage, for up to an hour. A stranger's robots.txt has no time limit of its own any more, so no host is given up before a request has failed.
+**Fix.** Without a known site, two domains to which there is no route or resolver count as an outage, for up to an hour. A stranger that took the connection, and was silent for its 10 s, gets a last probe without that bound, once the crawl has nothing else to do.
 
-**Cost.** A host of embeds that takes connections and never answers holds a small crawl for 63 s, and not 13 s. Nothing tells it from a slow host sooner, so the case `silence` of `TestADeadImageHostCostsLittleTime` now allows one request's time. Hosts that refuse or drop connections cost what they did.
+The first fix dropped the bound altogether. An independent check showed that twelve silent hosts then kept all of a crawl's four slots, and that its own site got 10 of 13 pages in 170 s.
 
-**Test.** `TestAWorkerThatStartsBeforeItsUplinkBlamesNoSite` in `internal/worker/health`, and `TestASlowImageHostIsNotGivenUp` in `internal/partition`.
+**Cost.** Hosts of embeds that take connections and never answer hold a crawl's end for 70 s, and not 13 s, if it has a slot for each. Nothing tells them from slow hosts sooner, so the case `silence` of `TestADeadImageHostCostsLittleTime` now allows 75 s. Hosts that refuse or drop connections cost what they did.
+
+**Test.** `TestAWorkerThatStartsBeforeItsUplinkBlamesNoSite` in `internal/worker/health`. `TestASlowImageHostIsNotGivenUp` and `TestSilentImageHostsAreWaitedForTogetherAndOnlyAtTheEnd` in `internal/partition`.

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** Both bounds are gone, and an alias is charged to its host and domain, as it was to `max_pages`.
 
-**Cost.** One key in the seen-set for every URL that a depth, a limit or `robots: links` leaves out. A shallow crawl leaves out many times as many as it fetches. This was not measured at size.
+**Cost.** One key in the seen-set for every URL that a depth, a limit or `robots: links` leaves out. A shallow crawl leaves out many times as many as it fetches. An independent check saw such crawls take 2.4 to 4 times as long, in one run on a busy machine.
 
 **Test.** `TestEveryLinkBeyondTheDepthIsCounted`, `TestAliasesTakeNoHostPastItsLimit` and `TestAnEmbedIsSparedHoweverManyLinksHaveBeenStopped` in `internal/partition`.

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A denied name raises no doubt about the worker.
 
-**Fix.** After a denial the worker asks for the names of sites in other domains that have answered. If none resolves, the request has failed by the resolver, and the cached denials are dropped. A cluster that knows no such site still believes its resolver.
+**Fix.** After a denial the worker asks for the names of sites in other domains that have answered. If none resolves, the request has failed by the resolver, and the cached denials are dropped. A cluster that knows no such site still believes its resolver. With one known domain it is no outage, since that name may have vanished: an independent check showed a mistyped seed that would have waited six hours.
 
 **Cost.** One more question to the resolver for each denied request.
 

@@ -84,7 +84,11 @@ func (s *story) checkArchives() {
 	s.checkNotAheadOfSite()
 	s.checkRefetches()
 	if slices.ContainsFunc(s.final.Pages, func(p record.Page) bool { return p.Truncated }) {
-		s.wantWarning("a record is cut short", "truncated", "live_stream")
+		if s.site.Kind == web.Drip { // What never ends may be taken for a live stream.
+			s.wantWarning("a record is cut short", "truncated", "live_stream")
+		} else {
+			s.wantWarning("a record is cut short", "truncated")
+		}
 		return // which of its links arrived is not known
 	}
 	if s.site.Kind == web.Ordinary && s.Plan.How != workload.Retry && !s.LacksSeeds {

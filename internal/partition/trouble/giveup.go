@@ -53,6 +53,11 @@ func (h *Host[T]) owedTry() int {
 // GrantLastProbe ends the rest of an overdue host.
 func (h *Host[T]) GrantLastProbe(now time.Time) { h.outage.lastProbe, h.restEnd = now, now }
 
+// AwaitsSlowAnswer reports whether the host's last probe is next, and its latest request may only have lacked time.
+func (h *Host[T]) AwaitsSlowAnswer() bool {
+	return h.outage.silent && h.outage.failedAt.Before(h.outage.lastProbe)
+}
+
 // GiveUp marks the host as one whose URLs are to be failed.
 func (h *Host[T]) GiveUp(why crawl.Skip) { h.givenUp = why }
 

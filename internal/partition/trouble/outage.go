@@ -46,6 +46,7 @@ type outage struct {
 	origins   []string  // whose URLs are given up if the host is
 	detail    string    // of the latest
 	robots    bool      // the latest was of a request for robots.txt
+	silent    bool      // its connection was made, and then had no answer for the whole of StrangerPatience
 	deadline  time.Time // when its patience ends; zero while that is not being used up
 	lastProbe time.Time // when it was granted the probe after which it may be given up
 }
@@ -69,6 +70,7 @@ func (o *outage) add(now time.Time, f *Failure) {
 	o.excused, o.inherited = f.Excused || o.inherited, false
 	o.failedAt, o.standing = now, max(o.standing, f.Standing)
 	o.detail, o.robots = f.Error, f.Robots
+	o.silent = f.Kind == wire.Failure_TROUBLE && f.Status == 0 && time.Duration(f.ElapsedNs) > StrangerPatience-MinRest
 	o.firstAt = cmp.Or(o.firstAt, now)
 	if !slices.Contains(o.origins, f.Origin) {
 		o.origins = append(o.origins, strings.Clone(f.Origin))

@@ -4,6 +4,7 @@ package health
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
+
+var errDeniesAll = errors.New("no such host, but the resolver finds no other name either")
 
 // CheckDenial returns the error of a request as it is to be judged. A denied name is
 // the resolver's failure if that now has no address for any other site that has answered either.
@@ -24,7 +27,7 @@ func (w *Web) CheckDenial(ctx context.Context, url string, err error) error {
 	if len(known) == 0 || w.reachesAny(ctx, known[:1], false, timing.ProbeAfter/2) || w.reachesAny(ctx, known, false, timing.ProbeAfter) {
 		return err
 	}
-	return &net.DNSError{Name: host, Err: "no such host, but the resolver finds no other name either"}
+	return &net.DNSError{Name: host, Err: errDeniesAll.Error(), UnwrapErr: errDeniesAll}
 }
 
 // namesBeside returns the known sites whose names would not vanish with the host's.

@@ -25,11 +25,12 @@ const (
 type symptoms struct {
 	refused   bool // some machine has answered that nothing listens
 	noNetwork bool // our own has no route
+	denied    bool // the resolver says that neither this name nor any known one exists
 	noWay     bool // likewise, or a router or the resolver has none
 }
 
 func symptomsOf(err error) symptoms {
-	s := symptoms{refused: errors.Is(err, syscall.ECONNREFUSED), noNetwork: errors.Is(err, syscall.ENETUNREACH)}
+	s := symptoms{refused: errors.Is(err, syscall.ECONNREFUSED), noNetwork: errors.Is(err, syscall.ENETUNREACH), denied: errors.Is(err, errDeniesAll)}
 	s.noWay = s.noNetwork || errors.Is(err, syscall.EHOSTUNREACH) || fetch.CauseOf(err) == fetch.ResolverFailed
 	return s
 }
@@ -42,7 +43,7 @@ func (w *Web) isOutage(d *doubt) bool {
 		return d.severalDomains && d.noWay && age < noSiteOutage
 	case d.noNetwork:
 		return true
-	case !d.severalDomains, d.refused && w.shareAnAddress(d.hosts):
+	case !d.severalDomains, d.denied && known == 1, d.refused && w.shareAnAddress(d.hosts):
 		return false
 	default:
 		return known > sitesPerCrawl || age < fewSitesOutage

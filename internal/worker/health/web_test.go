@@ -270,6 +270,8 @@ func TestADeniedNameIsBelievedUnlessTheResolverDeniesKnownSitesToo(t *testing.T)
 		}
 		ask("http://gone.test/", fetch.NoSuchName)
 		b.Learn("http://gone2.test", 0)
+		ask("http://gone.test/", fetch.ResolverFailed) // One known name may have vanished, so that is no outage.
+		b.want(true, false)
 		b.Learn("http://news.test", 0)
 		ask("http://gone.test/", fetch.NoSuchName)
 		b.want(false, false)
