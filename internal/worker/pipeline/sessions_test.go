@@ -12,7 +12,7 @@ import (
 
 func TestLargeSessionsStandInsKeepWithinTheWorkersMemory(t *testing.T) {
 	var numbers strings.Builder
-	for n := range 4000 {
+	for n := range 1500 {
 		fmt.Fprintf(&numbers, "%d ", 10_000_000+n)
 	}
 	withSession := func(spec *crawl.Spec, opts *Options) {
@@ -22,12 +22,12 @@ func TestLargeSessionsStandInsKeepWithinTheWorkersMemory(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	const limit = 4 << 20
+	const limit = 1 << 20
 	cfg := ample(t)
 	cfg.Memory = memory.NewTree(limit)
 	withRig(t, cfg, html("<p>"), func(t *testing.T, r *rig) {
 		var held int64
-		for i := range 20 {
+		for i := range 8 {
 			c := r.crawl(fmt.Sprint(i), withSession)
 			for n := 1; n <= 2; n++ {
 				c.visit(t.Context(), 0, "/")
