@@ -6,7 +6,7 @@ Five functions each judged whether a capture is good, so `keep_days` deleted an 
 
 ## What we chose
 **One order of captures**, `index.Worth`: unanswered, refused, missing, diverted, moved, doubtful, cut, whole. Pruning, `only_new` and retries' downloads ask it.
-A parked domain looks whole, so pruning also keeps a URL's first version, and any capture whose successor differs much in size or type.
+A parked domain looks whole, and a real page may look like a notice. So the order can only forbid pruning: a body goes if a later capture has the same, or if it is a middle edition of a front page ([270](bugs/270-pruning-trusts-a-guess.md)).
 
 **A crawl that leaves is unlisted whole**, in the transaction that moves or deletes it. That raises a doubt, and whoever settles it lists exactly the embeds that each collection needs.
 The caller tries for a second, and the leader does the rest. What is kept is decided apart, by the exam of [108](108-deleting-and-pruning-runs.md), which may wait as long as it must.

@@ -83,6 +83,18 @@ func (v *View) latest(ctx context.Context, url string) (latest index.Entry, foun
 	return latest, found, err
 }
 
+// Logged returns an entry from a lookup with what only a log needs, such as its title and the URL that led to it.
+func (v *View) Logged(ctx context.Context, e *index.Entry) (logged index.Entry, found bool, _ error) {
+	for row, err := range index.Each(v.Rows(ctx, index.NumberKey(index.ByOffset, e.End()))) {
+		if err != nil {
+			return logged, false, err
+		}
+		logged = index.Decode(row.Value)
+		return logged, logged.Offset == e.Offset && logged.URL == e.URL, nil
+	}
+	return logged, false, nil
+}
+
 // Latest returns a view for lookups. It passes over gaps, whose records cannot be read.
 func (x *Index) Latest(ctx context.Context, source Source) (*View, error) {
 	v := &View{index: x, source: source, skipGaps: true}

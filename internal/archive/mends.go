@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -12,22 +13,37 @@ import (
 type mending struct {
 	later, earlier *View
 	lent           map[string]bool // by URL
-	// undone has the earlier one's leftovers if the later is thinned, and so no longer says which pages it has fetched itself.
+	// undone has the pages that the earlier one has left incomplete. It is nil if only that one is thinned, and so no longer says what it has given up.
 	undone map[string]bool
+	// rivals are the other crawls that the later has mended. One that cannot be opened, as after its deletion, is nil.
+	rivals []*View
+	texts  func(*index.Entry) ([]string, error) // of one of the earlier crawl's
 }
 
 // Mends returns, as in a wire.Need, the embeds that a crawl has fetched for the pages of an earlier one.
-func (x *Index) Mends(ctx context.Context, later, earlier Manifest) (_ []int64, err error) {
-	m := mending{lent: map[string]bool{}}
+func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func(crawl string) Source, decode Decoder) (_ []int64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	records := x.Records(ctx, sources)
+	m := mending{lent: map[string]bool{}, texts: func(e *index.Entry) ([]string, error) { return textsOf(records, earlier.Crawl, e, decode) }}
+	for _, need := range later.Head.GetPosition().GetNeeds() {
+		if need.Mends && need.Crawl != earlier.Crawl {
+			rival, err := x.Latest(ctx, sources(need.Crawl))
+			if err != nil {
+				rival = nil
+			}
+			m.rivals = append(m.rivals, rival)
+		}
+	}
 	if m.later, err = x.Latest(ctx, later.source); err == nil {
 		m.earlier, err = x.Latest(ctx, earlier.source)
 	}
-	if err == nil && hasListing(later.Files) {
+	if err == nil && (hasListing(later.Files) || !hasListing(earlier.Files)) {
 		var left []index.Entry
 		left, _, err = m.earlier.leftovers(ctx, earlier.Head.GetPosition(), func() {})
 		m.undone = map[string]bool{}
 		for _, e := range left {
-			m.undone[e.URL] = true
+			m.undone[e.URL] = e.IsPage()
 		}
 	}
 	if err != nil {
@@ -49,14 +65,64 @@ func (x *Index) Mends(ctx context.Context, later, earlier Manifest) (_ []int64, 
 	return runs.encode(len(runs.runs)), nil
 }
 
-// lacks reports whether the earlier crawl has a worse capture of an embed, or has none although one of its pages leads there.
+// lacks reports whether a page of the earlier crawl embeds something, and is replayed with the later one's capture of it.
+// That the earlier one has asked for the URL is no proof, since it may only have followed a link.
 func (m mending) lacks(ctx context.Context, embed *index.Entry) (bool, error) {
-	if own, has, err := m.earlier.latest(ctx, embed.Name()); has || err != nil || m.lent[embed.Via] {
-		return !has || !own.StandsFor(embed), err
+	own, has, err := m.earlier.latest(ctx, embed.Name())
+	switch {
+	case err != nil, has && own.StandsFor(embed):
+		return false, err
+	case m.lent[embed.Via]:
+		return true, nil
+	case has && own.IsEmbed():
+		return mayPass(&own), nil
 	}
-	if _, fetchedAgain, err := m.later.latest(ctx, embed.Via); fetchedAgain || err != nil || m.undone != nil && !m.undone[embed.Via] {
+	if _, fetchedAgain, err := m.later.latest(ctx, embed.Via); fetchedAgain || err != nil {
 		return false, err
 	}
-	page, has, err := m.earlier.latest(ctx, embed.Via)
-	return has && !page.IsError() && !(crawl.Entry{Path: page.Hops}).IsSeed(), err
+	return m.comesFromUndone(ctx, *embed)
+}
+
+// comesFromUndone follows an embed's way back through the earlier crawl's embeds, to a page that this has left incomplete.
+func (m mending) comesFromUndone(ctx context.Context, e index.Entry) (bool, error) {
+	for range len(e.Hops) {
+		from, has, err := m.earlier.latest(ctx, e.Via)
+		redirected := strings.HasSuffix(e.Hops, string(crawl.HopRedirect))
+		if err != nil || !has || from.IsError() || redirected != (from.Status/100 == 3) || redirected && !from.IsEmbed() {
+			return false, err
+		} else if fits, err := m.fitsVersion(ctx, &e, &from); !fits {
+			return false, err
+		} else if m.undone[from.URL] {
+			return true, nil
+		} else if !from.IsEmbed() {
+			return m.undone == nil && !(crawl.Entry{Path: from.Hops}).IsSeed(), nil
+		} else if e, has, err = m.earlier.Logged(ctx, &from); !has {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// fitsVersion is false if an embed may have been fetched for a rival's version of a page, and the earlier crawl's does not name it.
+// Without a rival the name is not asked for, since a script may have made it up.
+func (m mending) fitsVersion(ctx context.Context, embed, page *index.Entry) (bool, error) {
+	differs := func(rival *View) bool {
+		if rival == nil {
+			return true
+		}
+		other, has, err := rival.latest(ctx, page.Name())
+		return err != nil || has && other.Digest != page.Digest
+	}
+	if !slices.ContainsFunc(m.rivals, differs) {
+		return true, nil
+	}
+	texts, err := m.texts(page)
+	for _, name := range fileNames(embed.URL) {
+		for _, text := range texts {
+			if !slices.ContainsFunc(name, func(word string) bool { return !strings.Contains(text, word) }) {
+				return true, err
+			}
+		}
+	}
+	return false, err
 }

@@ -193,12 +193,11 @@ func (v *View) Batches() (batches []*index.Batch) {
 // Find returns the whole entry of a URL, with what only a log needs. It is empty if there is none.
 func (v *View) Find(ctx context.Context, url string) (index.Entry, error) {
 	e, found, err := v.index.Find(ctx, v.source, url)
-	if err == nil && found {
-		for row, err := range index.Each(v.Rows(ctx, index.NumberKey(index.ByOffset, e.End()))) {
-			return index.Decode(row.Value), err
-		}
+	if err != nil || !found {
+		return index.Entry{}, err
 	}
-	return index.Entry{}, err
+	e, _, err = v.Logged(ctx, &e)
+	return e, err
 }
 
 // IsOneStretch reports whether the rows of the kind Busiest were chosen from the whole archive at once, and so are exact.

@@ -1,69 +1,124 @@
 package collection
 
 // This file tells which captures keep_days may take. No rule can tell a parked domain, a paywall or a soft 404 from the page
-// that it has replaced. So beside a URL's last capture its first version stays too, and so does the last before a marked change.
+// that it has replaced, so none is tried: a body goes only if a later capture has the same. The exception is what keep_days is for,
+// the editions of a front page. Of those the first stays, and the last before any marked change.
 
 import (
 	"context"
 	"strings"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// CanSpare reports whether other captures stand for an entry of a member. It relies only on those that a filter keeps.
-// Those may be pruned in turn, provided that one crawl is thinned before the next is asked about, or none until all have been.
-func (r *Reader) CanSpare(ctx context.Context, m *wire.Member, e *index.Entry, reliable Filter) (bool, error) {
-	if e.IsRobots() || e.IsError() || e.IsGuess() {
-		return true, nil
-	}
-	// each shows the captures that may stand for the entry, oldest first, until see reports false.
-	all := spanOf(e.ReplayURL())
-	each := func(from string, see func(*Capture) bool) error {
-		seen := 0
-		for c, err := range r.Scan(ctx, from, all.until, false) {
-			stands := err == nil && c.Finished && !c.IsImported() && c.Secret == m.Secret && resembles(&c.Entry, e)
-			if stands {
-				stands, err = reliable.keeps(&c)
-			}
-			if seen++; err != nil || seen > maxLookedAt || stands && !see(&c) {
-				return err
-			}
-		}
-		return nil
-	}
-	var followed, repeated, preceded bool
-	err := each(e.URLKey(), func(c *Capture) bool {
-		if c.Time.After(e.Time) {
-			followed, repeated = true, hasSameBody(&c.Entry, e)
-		}
-		return !followed
-	})
-	if err != nil || !followed || repeated || e.Worth() < index.Diverted {
-		return followed && err == nil, err
-	}
-	err = each(all.from, func(first *Capture) bool {
-		preceded = first.Time.Before(e.Time) && !hasSameBody(&first.Entry, e) // A copy may be on its way out in favour of this one.
-		return false
-	})
-	return preceded && err == nil, err
+// maxTitles bounds the titles that are read for one entry, and the crawls that are kept open for that.
+const maxTitles = 64
+
+// A Pruning decides on the entries of one member. It is not safe for concurrent use.
+type Pruning struct {
+	reader   *Reader
+	member   *wire.Member
+	reliable Filter
+	views    map[string]*archive.View // by crawl
 }
 
-// hasSameBody is false of redirects, whose entries do not say where they lead.
+// Pruning returns one that relies only on the captures that a filter keeps. Those may be pruned in turn,
+// provided that one crawl is thinned before the next is asked about, or none until all have been.
+func (r *Reader) Pruning(m *wire.Member, reliable Filter) *Pruning {
+	return &Pruning{r, m, reliable, map[string]*archive.View{}}
+}
+
+// CanSpare reports whether other captures stand for an entry.
+func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (bool, error) {
+	if e.IsRobots() || e.IsError() || e.IsGuess() {
+		return true, nil
+	} else if e.Status/100 != 2 || hasEditions(e) {
+		return p.canSpareEdition(ctx, e)
+	}
+	repeat, err := p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
+	return repeat != nil, err
+}
+
+// canSpareEdition is also for redirects, whose entries do not say where they lead.
+func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (bool, error) {
+	titles := 0
+	isEdition := func(c *Capture) (bool, error) {
+		if e.Status/100 != 2 || hasSameBody(&c.Entry, e) {
+			return c.Status == e.Status, nil
+		} else if !strings.EqualFold(c.MIME, e.MIME) || sizeGap(&c.Entry, e) > min(c.Bytes, e.Bytes) || titles == maxTitles {
+			return false, nil
+		}
+		titles++
+		return p.hasTitle(ctx, c, e.Title)
+	}
+	next, err := p.find(ctx, e, true, isEdition)
+	if next == nil || hasSameBody(next, e) {
+		return next != nil, err
+	}
+	first, err := p.find(ctx, e, false, isEdition)
+	if first == nil || hasSameBody(first, e) { // A copy may be on its way out in favour of this one.
+		return false, err
+	}
+	// If the site has gone back to about what it had, the entry may be all that was ever really there.
+	return e.Status/100 != 2 || !hasSameBody(first, next) && 16*sizeGap(first, next) >= sizeGap(e, next), nil
+}
+
+// find returns the oldest capture after an entry, or else before it, that fits and may stand for it. It is nil if there is none.
+func (p *Pruning) find(ctx context.Context, e *index.Entry, after bool, fits Filter) (*index.Entry, error) {
+	s, seen := spanOf(e.ReplayURL()), 0
+	if after {
+		s.from = e.URLKey()
+	} else {
+		s.until = e.URLKey()
+	}
+	for c, err := range p.reader.Scan(ctx, s.from, s.until, false) {
+		stands := err == nil && !c.Time.Equal(e.Time) && c.Time.After(e.Time) == after && p.mayReplace(&c, e)
+		if stands {
+			stands, err = p.reliable.keeps(&c)
+		}
+		if stands && err == nil {
+			stands, err = fits(&c)
+		}
+		if seen++; err != nil || seen > maxLookedAt {
+			return nil, err
+		} else if stands {
+			return &c.Entry, nil
+		}
+	}
+	return nil, nil
+}
+
+func (p *Pruning) mayReplace(c *Capture, e *index.Entry) bool {
+	return c.Finished && !c.IsImported() && c.Secret == p.member.Secret && c.StandsFor(e) && !c.IsRobots() && (e.IsEmbed() || !c.IsEmbed())
+}
+
+// hasTitle asks the capture's crawl, since the rows of a URL have no titles.
+func (p *Pruning) hasTitle(ctx context.Context, c *Capture, title string) (_ bool, err error) {
+	v := p.views[c.Crawl]
+	if v == nil {
+		id := strings.Clone(c.Crawl)
+		if v, err = p.reader.index.Latest(ctx, p.reader.archives(id)); err != nil {
+			return false, err
+		} else if len(p.views) == maxTitles {
+			clear(p.views)
+		}
+		p.views[id] = v
+	}
+	logged, found, err := v.Logged(ctx, &c.Entry)
+	return found && logged.Title == title, err
+}
+
+// hasEditions reports whether an entry is of what a run reads to learn what is new: a seed, the data for its scripts, a feed or a sitemap.
+func hasEditions(e *index.Entry) bool {
+	isSeedsData := strings.Trim(e.Hops, string(crawl.HopRedirect)) == string(crawl.HopEmbed) && isContent(e.MIME) && !e.IsHTML()
+	return crawl.Entry{Path: e.Hops}.IsSeed() || e.Kind == index.KindList || isSeedsData
+}
+
 func hasSameBody(a, b *index.Entry) bool {
 	return a.Status/100 == 2 && a.Status == b.Status && a.Digest == b.Digest
 }
 
-// resembles reports whether a capture is no worse than an entry, and may be another version of the same thing.
-// That goes by the type and the size, which varies more for a front page than for an article or a file.
-func resembles(c, e *index.Entry) bool {
-	if !c.StandsFor(e) || c.IsRobots() || c.IsEmbed() && !e.IsEmbed() {
-		return false
-	}
-	leeway := min(c.Bytes, e.Bytes)
-	if !(crawl.Entry{Path: e.Hops}).IsSeed() {
-		leeway /= 4
-	}
-	return e.Worth() < index.Cut || hasSameBody(c, e) || strings.EqualFold(c.MIME, e.MIME) && max(c.Bytes-e.Bytes, e.Bytes-c.Bytes) <= leeway
-}
+func sizeGap(a, b *index.Entry) int64 { return max(a.Bytes-b.Bytes, b.Bytes-a.Bytes) }

@@ -103,11 +103,17 @@ func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
 	if err != nil {
 		return err
 	}
-	embeds, err := m.indexes.Mends(ctx, later, earlier)
+	embeds, err := m.indexes.Mends(ctx, later, earlier, m.archiveOf, decodeTexts)
 	if len(embeds) > 0 {
 		m.loans.Add(lender, borrower, embeds)
 	}
 	return err
+}
+
+// decodeTexts is an archive.Decoder.
+func decodeTexts(response []byte, limit int) []string {
+	_, header, body := fetch.ParseSaved(response, limit)
+	return []string{string(body), header.Get("Location"), header.Get("Link")}
 }
 
 // narrow replaces the needs that format 8 has widened.
@@ -118,10 +124,6 @@ func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
 		needers = append(needers, retired...)
 		return err
 	})
-	decode := func(response []byte, limit int) []string {
-		_, header, body := fetch.ParseSaved(response, limit)
-		return []string{string(body), header.Get("Location"), header.Get("Link")}
-	}
 	for _, id := range needers {
 		if err != nil || read.Loans[id] != nil || m.Ledger.IsUnlisted(id) {
 			continue
@@ -129,7 +131,7 @@ func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
 		var needer ledger.Crawl
 		var embeds []int64
 		if needer, err = m.Needed(ctx, "", id); err == nil && crawl.State(needer.Record.State).Ended() {
-			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.archiveOf, decode)
+			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.archiveOf, decodeTexts)
 		}
 		if err = unlessGone(err); len(embeds) > 0 {
 			m.loans.Add(m.crawl.ID, id, embeds)

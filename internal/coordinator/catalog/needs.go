@@ -147,11 +147,12 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 	var own archive.Runs
 	if member := x.kept.Idle[id].Member; err == nil && x.keepsPages(id) {
 		home := x.kept.Collections[id]
-		captures, reliable := x.captures(x.indexes, home), func(c *collection.Capture) (bool, error) {
-			return x.Ledger.IsReliable(home.Id, c.Crawl, c.Payload(c.Crawl).Crawl), nil
-		}
+		pruning := x.captures(x.indexes, home).Pruning(member, func(c *collection.Capture) (bool, error) {
+			showsLess := x.Ledger.IsReleased(id) && c.Secret && !x.Ledger.IsReleased(c.Crawl)
+			return !showsLess && x.Ledger.IsReliable(home.Id, c.Crawl, c.Payload(c.Crawl).Crawl), nil
+		})
 		err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
-			spare, err := captures.CanSpare(ctx, member, e, reliable)
+			spare, err := pruning.CanSpare(ctx, e)
 			if l.hasPages = l.hasPages || !spare && mayHaveEmbeds(e) || c.Head.Position.GetMends() && e.IsEmbed() && !e.IsError(); !spare {
 				l.hasOwn = true
 				own.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})

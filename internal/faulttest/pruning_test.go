@@ -1,0 +1,147 @@
+package faulttest
+
+// These tests are of what keep_days may take, and of what stays public when a run that has mended another leaves.
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+)
+
+// publicBodies returns what the public gets for each capture of a URL.
+func (n *newsroom) publicBodies(url string) (all string) {
+	for _, timestamp := range n.captures(url) {
+		all += n.ask(&n.public, "GET /library/"+n.shown+"/"+timestamp+"id_/"+url, "").Body.String()
+	}
+	return all
+}
+
+func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
+	page := func(title, text string, times int) string {
+		return "<title>" + title + "</title>" + strings.Repeat(text, times)
+	}
+	const story, wall, robot = "The real story. ", "Pay to read on. ", `<script src="/app.js"></script><a href="/">Home</a><a href="/feed">Feed</a>`
+	both, article := []string{"/", "/story/1"}, []string{"/story/1"}
+	for _, c := range []struct {
+		name     string
+		paths    []string
+		versions []string // An empty one is a 404.
+	}{
+		{"named like a test", both, []string{page("Are you human?", story, 1) + robot, ""}},
+		{"named like a notice", both, []string{page("Page not found", "Sorry.", 1), page("Coming soon: a library", story, 300), page("Page not found", "Sorry.", 1)}},
+		{"between two kinds of notice", both, []string{page("Soon", wall, 90), page("News", story, 100), page("Gone", wall, 110)}},
+		{"between copies of a paywall", both, []string{page("News", wall, 100), page("News", story, 100), page("News", story, 100), page("News", wall, 100)}},
+		{"between paywalls with tokens", both, []string{page("News", wall, 90) + "1", page("News", story, 100), page("News", wall, 90) + "2"}},
+		{"between any pages", article, []string{page("News", wall, 95), page("News", story, 100), page("News", wall, 105)}},
+	} {
+		for _, path := range c.paths {
+			t.Run(c.name+path, func(t *testing.T) {
+				inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+					o := n.open(outlet{listed: 1, articles: 1})
+					var changes []func()
+					for _, body := range c.versions {
+						changes = append(changes, func() {
+							if o.special = map[string][2]string{path: {"text/html", body}}; body == "" {
+								o.broken[path] = http.StatusNotFound
+							}
+						})
+					}
+					n.pruneRuns(o, `"name": "weekly"`, changes...)
+					if got := strings.Count(n.publicBodies(o.url(path)), "</title>"+story); got != 1 {
+						n.Errorf("%d real captures are left", got)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestKeepDaysTakesRepeatsAndTheEditionsOfAFrontPage(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{listed: 1, articles: 1})
+		edition := func() {
+			o.articles++
+			o.special = map[string][2]string{"/": {"text/html", fmt.Sprintf("<title>Gazette</title><a href=/story/1>No. %d</a>", o.articles)}}
+		}
+		n.pruneRuns(o, `"name": "weekly"`, edition, edition, edition, edition)
+		n.wantCaptures(o.url("/"), 2)
+		n.wantCaptures(o.url("/feed/"), 2)
+		n.wantCaptures(o.url("/story/1"), 1)
+	})
+}
+
+func TestKeepDaysTakesNoReleasedCaptureInFavourOfAWithheldOne(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		var s api.Schedule
+		n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "*/5 * * * *", "crawl": {"seeds": [%q], "collection": "news", %s}}`, o.url("/"), signedIn), &s)
+		n.await("there is a run", func() bool { n.call("GET /v1/schedules/"+s.ID, "", &s); return s.LastCrawl != nil })
+		released := n.ended(api.Crawl{ID: *s.LastCrawl})
+		n.call("POST /v1/crawls/"+released.ID+"/release", "", nil)
+		n.call("PATCH /v1/schedules/"+s.ID, `{"cron": "@yearly"}`, nil)
+		n.crawl(o, signedIn)
+		n.call("PATCH /v1/schedules/"+s.ID, `{"keep_days": 0.00001}`, nil)
+		time.Sleep(10 * time.Minute)
+		if answer := n.ask(&n.api, "GET /v1/crawls/"+released.ID, ""); answer.Code != http.StatusNotFound {
+			n.Fatalf("the released run answers %d", answer.Code)
+		}
+		n.replay(o, "2001", "/story/3")
+	})
+}
+
+func TestARunLendsNothingThatAnEarlierOneOnlyLinkedTo(t *testing.T) {
+	for _, status := range []int{http.StatusFound, http.StatusForbidden, http.StatusNotFound} {
+		bothRetentions(t, func(n *newsroom) {
+			o := n.open(outlet{special: map[string][2]string{
+				"/":       {"text/html", `<a href=/old>Old</a>`},
+				"/old":    {"text/html", `<img src=/pic.jpg><a href=/report>Report</a>`},
+				"/new":    {"text/html", `<iframe src=/report></iframe>`},
+				"/report": {"text/html", `<img src=/face.jpg>`},
+			}})
+			n.edit(func() { o.broken["/pic.jpg"], o.broken["/report"] = http.StatusForbidden, status })
+			n.crawl(o, onlyNew)
+			n.edit(func() { clear(o.broken); o.special["/"] = [2]string{"text/html", `<a href=/new>New</a>`} })
+			later := n.crawl(o, onlyNew)
+			n.wantCaptures(o.url("/face.jpg"), 1)
+			n.delete(later)
+			time.Sleep(time.Minute)
+			n.wantCaptures(o.url("/pic.jpg"), 1)
+			if strings.Contains(n.publicBodies(o.url("/report")), "face.jpg") {
+				n.Errorf("the frame is public after a link to it got %d", status)
+			}
+			n.wantCaptures(o.url("/face.jpg"), 0)
+		})
+	}
+}
+
+func TestARunLendsNothingThatItFetchedForAnotherVersionOfAPage(t *testing.T) {
+	for name, first := range map[string]string{"failed": onlyNew, "was cut short": onlyNew + `, "limits": {"max_pages": 2}`} {
+		t.Run(name, func(t *testing.T) {
+			bothRetentions(t, func(n *newsroom) {
+				o := n.open(outlet{special: map[string][2]string{
+					"/":           {"text/html", `<a href=/story>Story</a>`},
+					"/robots.txt": {"text/plain", ""},
+					"/story":      {"text/html", `<img src=/pic.jpg>`},
+				}})
+				n.edit(func() { o.broken["/pic.jpg"], o.broken["/face.jpg"] = http.StatusForbidden, http.StatusForbidden })
+				n.crawl(o, first)
+				n.wantCaptures(o.url("/story"), 1)
+				n.edit(func() { o.special["/story"] = [2]string{"text/html", `<img src=/face.jpg>`} })
+				second := n.crawl(o, `"only_new": {"pages_s": 0}`)
+				n.edit(func() { clear(o.broken) })
+				third := n.crawl(o, onlyNew)
+				n.wantCaptures(o.url("/face.jpg"), 1)
+				n.delete(second)
+				n.delete(third)
+				time.Sleep(time.Minute)
+				n.wantCaptures(o.url("/pic.jpg"), 1)
+				n.wantCaptures(o.url("/face.jpg"), 0)
+			})
+		})
+	}
+}
