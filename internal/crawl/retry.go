@@ -3,6 +3,7 @@ package crawl
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
@@ -22,21 +23,43 @@ type Retry struct {
 	Scoped int64       `json:"scoped,omitempty" doc:"The number of its own seeds, if it has the whole of the old scope. Otherwise each page also stands for its host or folder."`
 	Depths []SeedDepth `json:"depths,omitempty" doc:"How far its own seeds lay below the shallowest, if it has a max_depth."`
 
-	Ways map[string]Way `json:"ways,omitempty" doc:"By origin, how the old crawl had asked for the links and embeds that failed."`
+	Ways     map[string]Way    `json:"ways,omitempty" hidden:"true"`     // by origin, how the old crawl had asked for the links and embeds that failed
+	Referers map[string]string `json:"referers,omitempty" hidden:"true"` // by URL, where its origin's would give it more or less of a session than it had
 }
 
-// A Way is what a request had from the pages that led to it.
+// A Way is what requests had from the pages that led to them.
 type Way struct {
-	Referer string `json:"referer,omitempty"`
-	Cookie  string `json:"cookie,omitempty" doc:"Those that the site had set. Absent in a crawl that is signed in."`
+	Referer string            `json:"referer,omitempty"`
+	Cookie  string            `json:"cookie,omitempty"`  // those that the site had set. Absent in a crawl that is signed in
+	Folders map[string]string `json:"folders,omitempty"` // the cookies of those that had others
 }
 
-// WayTo returns the old crawl's way to an entry's origin, unless the entry comes from a seed that is visited anew.
+// CookieAt returns the cookies of the nearest folder above a URL.
+func (w Way) CookieAt(url string) string {
+	for folder := FolderOf(url); folder != "" && len(w.Folders) > 0; folder = folder[:strings.LastIndexByte(folder[:len(folder)-1], '/')+1] {
+		if cookie, known := w.Folders[folder]; known {
+			return cookie
+		}
+	}
+	return w.Cookie
+}
+
+// FolderOf returns a URL's path up to its last slash.
+func FolderOf(url string) string {
+	path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
+	return path[:strings.LastIndexByte(path, '/')+1]
+}
+
+// WayTo returns the old crawl's way to an entry, unless that comes from a seed that is visited anew.
 func (r *Retry) WayTo(e Entry) Way {
 	if int64(e.Seed) >= r.Guests+r.Links {
 		return Way{}
 	}
-	return r.Ways[weburl.Origin(e.URL)]
+	way := r.Ways[weburl.Origin(e.URL)]
+	if own, known := r.Referers[e.URL]; known {
+		way.Referer = own
+	}
+	return Way{Referer: way.Referer, Cookie: way.CookieAt(e.URL)}
 }
 
 // A SeedDepth is that of a run of a retry's seeds.

@@ -12,8 +12,8 @@ func (d Details) IsScripted() bool { return d.Get(Method) != "" || d.Get(ScriptH
 // AsksForURL reports whether the request's answer is that of its URL, as it is not for a POST.
 func (d Details) AsksForURL() bool { return d.Get(Method) == "" && d.Get(Apart) == "" }
 
-// SetApart returns the details of a GET that is another request than a visitor's for its URL.
-func (d Details) SetApart() Details { return d.With(Apart, "script") }
+// ByScript begins each value of Apart. The rest tells what the script asks for, as in script-json, since each kind may have its own answer.
+const ByScript = "script"
 
 // Headers yields the names and values in ScriptHeaders.
 func (d Details) Headers() iter.Seq2[string, string] {

@@ -97,7 +97,7 @@ func (c WarningCode) Advice() string {
 			"A session goes only where your seeds are, and over http only where a seed begins with http://. To archive such a host signed in, give a seed there. " +
 			"A link that switches the language gets no session unless it is a seed."
 	case WarnSessionEnded:
-		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again."
+		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, or another host has set one of their names, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again."
 	case WarnTruncated:
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."

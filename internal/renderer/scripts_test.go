@@ -314,6 +314,53 @@ func TestAURLThatAnswersScriptsAndVisitorsDifferentlyIsSavedForBoth(t *testing.T
 	}
 }
 
+func TestEachKindOfAScriptsRequestForOneURLGetsItsOwnAnswer(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/":
+			fmt.Fprint(w, `<!DOCTYPE html><script>(async () => { for (const headers of [{"HX-Request": "true"}, {Accept: "application/json"}, {Accept: "text/csv"}])
+				new Image().src = "/" + await (await fetch("/sh" + "elf", {headers})).text() + ".png" })()</script>`)
+		case r.URL.Path != "/shelf":
+		case r.Header.Get("Accept") == "application/json", r.Header.Get("Accept") == "text/csv":
+			fmt.Fprint(w, r.Header.Get("Accept"))
+		default:
+			w.Header().Set("Content-Type", "text/html")
+			fmt.Fprint(w, "fragment")
+		}
+	})
+	web.Finished(t, localtest.Hasty("http://a.test/"))
+	got := web.take("GET")
+	for _, name := range []string{"fragment", "application/json", "text/csv"} {
+		if !slices.Contains(got, "GET a.test/"+name+".png") {
+			t.Errorf("%s is not among %q", name, got)
+		}
+	}
+}
+
+func TestWhatAScriptLoadsInPlaceOfAPictureThatTheSiteLacksIsSaved(t *testing.T) {
+	scripts := []string{
+		`Object.assign(new Image, {onerror: other, src: "/lar" + "ge/0"})`,
+		`Object.assign(new Image, {onerror: other, src: "/lar" + "ge/1.jpg"})`,
+		`Object.assign(new Image, {src: "/lar" + "ge/2.gif"}).addEventListener("error", other)`,
+		`document.body.innerHTML = "<img onerror=other() src=/lar" + "ge/3.png>"`,
+		`addEventListener("error", other, true); document.body.innerHTML = "<img src=/lar" + "ge/4.svg>"`,
+	}
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		var n int
+		if _, err := fmt.Sscanf(r.RequestURI, "/page/%d", &n); err == nil {
+			fmt.Fprintf(w, `<!DOCTYPE html><body><script>function other() { new Image().src = "/sm" + "all.png" }; %s</script>`, scripts[n])
+		} else {
+			http.NotFound(w, r)
+		}
+	})
+	for i, script := range scripts {
+		web.Finished(t, localtest.Hasty(fmt.Sprint("http://a.test/page/", i)))
+		if got := web.take("GET"); !slices.Contains(got, "GET a.test/small.png") {
+			t.Errorf("%s: it fetched %q", script, got)
+		}
+	}
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

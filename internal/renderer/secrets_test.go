@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -169,5 +170,58 @@ func TestAPostThatMayChangeASiteIsSentOnceAlthoughItGetsAnError(t *testing.T) {
 	web.Finished(t, request)
 	if got := web.take("POST"); len(got) != 1 {
 		t.Errorf("it sent %q", got)
+	}
+}
+
+func TestNeitherARetryNorANameMakesAColleagueTheOwnerOfASession(t *testing.T) {
+	var again atomic.Bool
+	added := make(chan struct{})
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != "/":
+		case r.Host != "a.test":
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="/%t.png">`, r.Header.Get("Cookie") != "")
+		case !again.Load():
+			w.WriteHeader(http.StatusForbidden)
+		default:
+			select { // It keeps the retry from finishing.
+			case <-added:
+			case <-r.Context().Done():
+			}
+		}
+	})
+	admin := must(client.New(client.Config{URLs: []string{web.URL}, Token: web.Tenant(t, "library")}))
+	named := func() *client.Client {
+		return must(client.New(client.Config{URLs: []string{web.URL}, Token: must(admin.CreateToken(t.Context(), api.TokenRequest{Name: "desk", Role: api.Admin})).Token}))
+	}
+	owner, colleague, request := named(), named(), localtest.Hasty("http://a.test/")
+	request.Session = []byte(`{"cookies": [{"name": "sid", "value": "HIDDEN-1", "domain": "b.test", "path": "/"}, {"name": "sid", "value": "HIDDEN-2", "domain": "mail.test", "path": "/"}]}`)
+	first := web.Await(t, must(owner.CreateCrawl(t.Context(), request)).ID)
+	again.Store(true)
+	retry := must(colleague.RetryCrawl(t.Context(), first.ID, api.CrawlPatch{}))
+	must(owner.AddSeeds(t.Context(), retry.ID, []byte("http://b.test/")))
+	must(colleague.AddSeeds(t.Context(), retry.ID, []byte("http://mail.test/")))
+	close(added)
+	web.Await(t, retry.ID)
+	if got := web.take("GET"); !slices.Contains(got, "GET b.test/true.png") || !slices.Contains(got, "GET mail.test/false.png") {
+		t.Errorf("it fetched %q", got)
+	}
+}
+
+func TestAnotherSitesFrameCannotReadASignedInAnswerThatIsOpenToAll(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.Host + r.URL.Path {
+		case "a.test/":
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			fmt.Fprint(w, `<!DOCTYPE html><iframe src="http://ads.test/"></iframe><script>document.title = 1</script>`)
+		case "ads.test/":
+			fmt.Fprint(w, `<!DOCTYPE html><script>fetch("http://a.test/").then(r => r.text()).then(() => "read", () => "refused").then(how => new Image().src = "/" + how + ".png")</script>`)
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Session, request.Render = []byte(`{"cookies": [{"name": "sid", "value": "HIDDEN-1", "domain": "a.test", "path": "/"}]}`), new(crawl.RenderAll)
+	done := web.Finished(t, request)
+	if got := web.take("GET ads.test/re"); !slices.Equal(got, []string{"GET ads.test/refused.png"}) || !warns(done, crawl.WarnNotCaptured) {
+		t.Errorf("it fetched %q, and warned of %+v", got, done.Warnings)
 	}
 }

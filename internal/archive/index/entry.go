@@ -112,7 +112,7 @@ func (e *Entry) Way() crawl.Entry {
 	if e.Method != "" {
 		details = details.With(crawl.Method, e.Method).With(crawl.SavedBody, e.BodyDigest+" "+e.Query)
 	} else if e.IsApart() {
-		details = details.SetApart()
+		details = details.With(crawl.Apart, e.BodyDigest)
 	}
 	return crawl.Entry{
 		URL: strings.Clone(e.URL), Details: details,

@@ -25,16 +25,14 @@ func (e *Entry) SetRequest(d crawl.Details) {
 		e.parsePost(d.Get(crawl.Method) + " " + saved)
 	} else if d.Get(crawl.Method) != "" {
 		e.SetPost(d.Header("Content-Type"), d.Get(crawl.Body))
-	} else if d.Get(crawl.Apart) != "" {
-		e.BodyDigest = apart
+	} else if kind := d.Get(crawl.Apart); kind != "" {
+		e.BodyDigest = kind
 	}
 }
 
-// apart is the BodyDigest of a GET with crawl.Apart. Replay tools find it by its URL, like a visitor's.
-const apart = "script"
-
 // IsApart reports whether the entry is that of a script's GET, beside which its crawl may have a visitor's.
-func (e *Entry) IsApart() bool { return e.BodyDigest == apart }
+// Its BodyDigest is then its crawl.Apart. Replay tools find it by its URL, like a visitor's.
+func (e *Entry) IsApart() bool { return strings.HasPrefix(e.BodyDigest, crawl.ByScript) }
 
 // Name tells the requests of a crawl apart, and is all that a lookup needs. That of a plain GET is its URL,
 // and every other begins with the URL and a space. It has at most a few KiB.
@@ -51,8 +49,8 @@ func (e *Entry) Post() string {
 }
 
 func (e *Entry) parsePost(text string) {
-	if text == apart {
-		e.BodyDigest = apart
+	if strings.HasPrefix(text, crawl.ByScript) {
+		e.BodyDigest = text
 		return
 	}
 	e.Method, text, _ = strings.Cut(text, " ")

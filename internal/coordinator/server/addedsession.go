@@ -12,7 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
-const noSessionNote = "The session goes only to seeds that the token which made the crawl adds itself, up to 1,000 at a time, and not by a seed list."
+const noSessionNote = "The session goes only to seeds that the token which gave it adds itself, up to 1,000 at a time, and not by a seed list."
 
 // A shortText keeps what is written to it, until that is more than a crawl may begin with.
 type shortText struct{ bytes.Buffer }
@@ -22,12 +22,20 @@ func (t *shortText) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// identity tells a caller's token from all others, which its name does not.
+func (c Caller) identity() string {
+	if c.token == nil {
+		return "operator"
+	}
+	return "token " + c.token.Id
+}
+
 // signedInOrigins returns those of added seeds to which the session is to go, or a note that says why it goes to none. A session's
 // file may open accounts at any site, so no colleague of its owner may choose another.
 func signedInOrigins(c ledger.Crawl, caller Caller, text *shortText, list string) (origins, notes []string) {
 	if c.Spec.Session == nil {
 		return nil, nil
-	} else if list != "" || text.Len() > maxBodyBytes || caller.Name != c.Record.CreatedBy {
+	} else if list != "" || text.Len() > maxBodyBytes || caller.identity() != c.Spec.SessionOf {
 		return nil, []string{noSessionNote}
 	}
 	for seed, err := range seedfile.NewReader(text).Seeds() {

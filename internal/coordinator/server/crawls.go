@@ -102,6 +102,8 @@ func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) 
 	check := func() (err error) {
 		if spec.Session, err = r.ParseSession(); err != nil {
 			return invalid("body.session", "%v", err)
+		} else if spec.Session != nil {
+			spec.SessionOf = caller.identity()
 		}
 		if err := checkRequest(r); err != nil {
 			return err

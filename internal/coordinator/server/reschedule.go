@@ -135,7 +135,7 @@ func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*r
 		err = hidePassword(&s.Spec)
 	}
 	if c.Crawl.Session != nil {
-		s.Spec.Session = c.session
+		s.Spec.Session, s.Spec.SessionOf = c.session, c.caller.identity()
 	}
 	return s, first, cmp.Or(err, c.checkSecrets(spec, s, keepsPassword))
 }

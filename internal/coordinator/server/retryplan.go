@@ -73,7 +73,7 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Sp
 	} else if urls == 0 {
 		return spec, nil, fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass", ledger.ErrConflict)
 	}
-	if spec.Retry.Ways = p.ways.byOrigin; p.scoped {
+	if spec.Retry.Ways, spec.Retry.Referers = p.ways.byOrigin, p.ways.referers; p.scoped {
 		spec.Retry.Scoped = urls
 	}
 	if p.describeSeeds(&spec); urls > crawl.MaxInlineSeeds || size > maxRetryBytes {

@@ -3,6 +3,7 @@ package server
 // This file keeps for a retry how the old crawl had come to each site, since the retry begins in the middle.
 
 import (
+	"cmp"
 	"net/url"
 	"strings"
 
@@ -11,39 +12,72 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// maxWaysBytes bounds crawl.Retry.Ways, which lie in the ledger. That is enough for about 2,000 sites.
-const maxWaysBytes = 256 << 10
+const (
+	// maxWaysBytes bounds crawl.Retry's Ways and Referers, which lie in the ledger. That is enough for about 2,000 sites.
+	maxWaysBytes = 256 << 10
+	maxFolders   = 16 // of one origin
+)
 
 type retryWays struct {
 	byOrigin map[string]crawl.Way
+	referers map[string]string
 	bytes    int
 }
 
-// note takes a URL that has gone wrong in a crawl. The first of each origin speaks for the others.
+// note takes a URL that has gone wrong in a crawl. The first of each origin speaks for all that were asked for in the same way.
 func (w *retryWays) note(old *crawl.Spec, e *index.Entry) {
-	if old.Retry.WasSeed(e.Way()) {
+	entry := e.Way()
+	if old.Retry.WasSeed(entry) {
 		return
 	}
-	origin, way := weburl.Origin(e.URL), crawl.Way{Referer: strings.Clone(e.Via)}
-	way.Cookie, _ = url.PathUnescape(strings.Clone(e.Cookie)) // It was escaped so.
-	if way.Referer == "" {
-		way.Referer = old.Retry.Ways[origin].Referer
-	}
-	switch first, known := w.byOrigin[origin]; {
-	case !known && w.bytes < maxWaysBytes:
-		if w.byOrigin == nil {
-			w.byOrigin = map[string]crawl.Way{}
+	origin, referer := weburl.Origin(entry.URL), cmp.Or(strings.Clone(e.Via), old.Retry.WayTo(entry).Referer)
+	cookie, _ := url.PathUnescape(strings.Clone(e.Cookie)) // It was escaped so.
+	way, known := w.byOrigin[origin]
+	if !known {
+		if !w.takeRoom(origin, referer, cookie) {
+			return
+		} else if w.byOrigin == nil {
+			w.byOrigin, w.referers = map[string]crawl.Way{}, map[string]string{}
 		}
-		w.byOrigin[strings.Clone(origin)], w.bytes = way, w.bytes+len(origin)+len(way.Referer)+len(way.Cookie)+32
-	case known && old.IsSignedIn() && hostOf(first.Referer) != hostOf(way.Referer): // What a stranger has embedded must not get the session.
-		first.Referer = ""
-		w.byOrigin[origin] = first
+		way = crawl.Way{Referer: referer, Cookie: cookie, Folders: map[string]string{}}
+		w.byOrigin[origin] = way
+	}
+	folder := crawl.FolderOf(entry.URL)
+	if _, has := way.Folders[folder]; !has && cookie != way.CookieAt(entry.URL) && len(way.Folders) < maxFolders && w.takeRoom(folder, cookie) {
+		way.Folders[folder] = cookie
+	}
+	if old.IsSignedIn() && !standsFor(way.Referer, referer) {
+		w.setApart(entry.URL, referer)
+	}
+	if old.IsSignedIn() && e.Scripted != "" && strings.HasSuffix(e.Hops, "EEE") { // Its frame is retried in its place, and any site's may have embedded that.
+		w.setApart(strings.Clone(e.Via), "")
 	}
 }
 
-func hostOf(url string) string {
-	if url == "" {
-		return ""
+// setApart gives a URL a Referer of its own. If there is no room, its origin loses the one that it has, and with that the session.
+func (w *retryWays) setApart(url, referer string) {
+	origin := weburl.Origin(url)
+	if _, has := w.referers[url]; has {
+		return
+	} else if w.takeRoom(url, referer) {
+		w.referers[url] = referer
+	} else if way, known := w.byOrigin[origin]; known {
+		way.Referer = ""
+		w.byOrigin[origin] = way
 	}
-	return weburl.Host(url)
+}
+
+func (w *retryWays) takeRoom(texts ...string) bool {
+	if w.bytes >= maxWaysBytes {
+		return false
+	}
+	for _, text := range texts {
+		w.bytes += len(text) + 12
+	}
+	return true
+}
+
+// standsFor reports whether requests with either Referer get the same of a session.
+func standsFor(a, b string) bool {
+	return a == b || a != "" && b != "" && weburl.Origin(a) == weburl.Origin(b) && crawl.IsNamedLikeAFile(a) == crawl.IsNamedLikeAFile(b)
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -42,6 +43,9 @@ func TestARetryAsksWithTheCookiesAndTheRefererOfTheOldCrawl(t *testing.T) {
 		retry, err := cluster.Operator.RetryCrawl(t.Context(), id, api.CrawlPatch{})
 		if err != nil {
 			t.Fatal(err)
+		}
+		if shown := fmt.Sprintf("%+v", retry); strings.Contains(shown, "north") {
+			t.Errorf("the API shows a cookie: %s", shown)
 		}
 		id = cluster.Await(t, retry.ID).ID
 	}

@@ -63,6 +63,11 @@ func (q request) isPrefetch() bool {
 	return q.ResourceType == "Prefetch" || strings.Contains(q.header().Get("Sec-Purpose"), "prefetch")
 }
 
+// showsNothing reports whether no script can read the answer's content, even with the site's leave.
+func (q request) showsNothing() bool {
+	return q.Request.Method == http.MethodOptions || q.ResourceType == "Script" || q.ResourceType == "Font"
+}
+
 // isCall reports whether a script has made the request itself, and not by adding an element.
 func (q request) isCall() bool { return q.ResourceType == "XHR" || q.ResourceType == "Fetch" }
 
@@ -147,7 +152,14 @@ func apart(url string, details crawl.Details) crawl.Details {
 	if details.Get(crawl.Method) != "" || !saysScript.MatchString(headers) && !wantsData.MatchString(headers) || !mayBePage(url) {
 		return ""
 	}
-	return crawl.Details("").With(crawl.ScriptHeaders, headers).SetApart()
+	kind := crawl.ByScript
+	if strings.Contains("\n"+headers, "\nHx-") {
+		kind += "-hx"
+	}
+	if wanted := wantsData.FindString(headers); wanted != "" {
+		kind += "-" + strings.TrimSuffix(wanted[strings.LastIndexAny(wanted, "/+")+1:], ".")
+	}
+	return crawl.Details("").With(crawl.ScriptHeaders, headers).With(crawl.Apart, kind)
 }
 
 // scriptHeaders returns crawl.ScriptHeaders. Only requests that may depend on the page's own cookies carry those.

@@ -80,6 +80,22 @@
     },
   });
 
+  // A picture's stand-in never fails, so we must know whether a script waits for that.
+  const watched = new Set();
+  let listens = false;
+  const onerror = Object.getOwnPropertyDescriptor(HTMLElement.prototype, "onerror").set;
+  Object.defineProperty(HTMLElement.prototype, "onerror", {
+    set: new Proxy(onerror, { apply: (set, self, args) => (args[0] && self.localName === "img" && ((listens = true), watched.add(self)), Reflect.apply(set, self, args)) }),
+  });
+  EventTarget.prototype.addEventListener = new Proxy(EventTarget.prototype.addEventListener, {
+    apply: (add, self, args) => ((listens ||= args[0] === "error" && (self?.localName === "img" || args[2] === true || args[2]?.capture === true)), Reflect.apply(add, self, args)),
+  });
+  HTMLImageElement.prototype.decode = new Proxy(HTMLImageElement.prototype.decode, { apply: (decode, self) => ((listens = true), Reflect.apply(decode, self, [])) });
+  const fallbacks = () => {
+    const inMarkup = elements(document).filter((e) => e.localName === "img" && e.hasAttribute("onerror"));
+    return { listens, watched: [...watched, ...inMarkup].map((e) => e.currentSrc || e.src).filter((url) => /^http/.test(url)) };
+  };
+
   const scrollDown = (e) => {
     const before = e.scrollTop;
     e.scrollBy({ top: Math.min(e.clientHeight, innerHeight), behavior: "instant" });
@@ -170,6 +186,7 @@
     visit: () => ({ url: real(document, "URL"), parsed, stored: stored() }),
     scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
     choked: () => choked,
+    fallbacks,
     sought: () => [...sought].join(" "),
   });
   Object.defineProperty(window, "__fairshare", { value: tools });

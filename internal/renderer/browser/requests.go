@@ -68,7 +68,8 @@ type resource struct {
 	repeats    int
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
-	awaited    bool   // It is a leaf that has no stand-in, and for which a script may wait.
+	awaited    bool // It is a leaf that has no stand-in, or a picture for whose failure a script may wait.
+	isImage    bool
 	doubtful   bool   // Only clicks have asked for it, and nothing has shown it to be content.
 	refused    bool   // It has failed to show that.
 	moot       bool   // If it stays doubtful, it is worth no warning.
@@ -78,12 +79,12 @@ type resource struct {
 
 // An identity tells resources apart. A page may ask its own URL for data.
 type identity struct {
-	key     string
-	isApart bool
+	key   string
+	apart string // its crawl.Apart
 }
 
 func (r *requests) hasAsked(key string) bool {
-	return r.resources[identity{key, false}] != nil || r.resources[identity{key, true}] != nil
+	return r.asked[key]
 }
 
 // A response without a status is a failure.
@@ -129,6 +130,7 @@ type requests struct {
 	leaves    int    // among the resources
 	lastGoal  string // where the page has last tried to go by itself
 	resources map[identity]*resource
+	asked     map[string]bool // their keys
 	order     []*resource
 	variants  map[string]int // by path
 	linked    map[Link]bool
@@ -141,7 +143,7 @@ type requests struct {
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
 		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16),
-		resources: map[identity]*resource{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
+		resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
 }
 
@@ -175,6 +177,9 @@ func (r *requests) answer(ctx context.Context, tools *devTools, q request, answe
 	}
 	if q.Request.Method == http.MethodOptions && answer.status != 0 && q.header().Get("Origin") != "" && !r.page.grantsLeave(q, answer) {
 		r.cannotCapture(q.header().Get("Access-Control-Request-Method"), q.Request.URL)
+	}
+	if q.isCall() && answer.status != 0 && r.page.voidsLeave(q, answer) {
+		r.cannotCapture(q.Request.Method, r.page.Session.Hide(q.Request.URL))
 	}
 	// This fails, too, if the page has lost interest.
 	if answer.status == 0 || tools.call(ctx, "", fetch.FulfillRequest.Method, r.page.fulfil(q, answer), nil) != nil {
@@ -229,7 +234,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		r.navigated = true
 	}
 	key, asScript := r.page.keyOf(url, details), apart(url, details)
-	res, prompted := r.resources[identity{key, asScript != ""}], r.isPrompted(q, url)
+	res, prompted := r.resources[identity{key, asScript.Get(crawl.Apart)}], r.isPrompted(q, url)
 	if res == nil {
 		if !r.takeRoom(q) {
 			return func() response { return response{toCome: true} }
@@ -247,11 +252,14 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			res.wire = wireOf(url, details)
 		}
 		res.load = sync.OnceValue(func() response { return r.load(ctx, res, own) })
-		r.resources[identity{key, asScript != ""}], r.order = res, append(r.order, res)
+		r.resources[identity{key, asScript.Get(crawl.Apart)}], r.asked[key], r.order = res, true, append(r.order, res)
 	}
 	routed := prompted && q.isCall() && r.pressed.isRouted(url) && (r.pressed.rank == rankLink || url != r.pressed.Link)
 	res.Again = res.Again || !q.isLeaf() && !routed && q.header().Get("Next-Router-Prefetch") == "" // That leads only to further prefetches, other ones on each page.
 	res.awaited = res.awaited || !prompted && (q.ResourceType == "Font" || q.ResourceType == "Media")
+	if q.ResourceType == "Image" && !prompted {
+		res.isImage, res.awaited = true, res.awaited || !mainFrame && !IsPicture(url) // We do not ask a frame what it listens for.
+	}
 	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"
 	if res.repeats++; res.repeats > maxVariants && q.isCall() { // Any answer would only make it ask again.
@@ -347,8 +355,13 @@ func (r *requests) decode(saved io.Reader) (answer response, err error) {
 func (p Page) grantsLeave(q request, answer response) bool {
 	url, _ := weburl.Normalize(q.Request.URL) // It has an answer, so it is one.
 	origin := q.header().Get("Origin")
-	showsNothing := q.Request.Method == http.MethodOptions || q.ResourceType == "Script" || q.ResourceType == "Font"
-	return origin != "" && (!p.Session.Shields(url, origin) || showsNothing && p.Session.MayAsk(url, origin) || p.Session.SharesLeave(url, answer.leave(), origin))
+	return origin != "" && (!p.Session.Shields(url, origin) || q.showsNothing() && p.Session.MayAsk(url, origin) || p.Session.SharesLeave(url, answer.leave(), origin))
+}
+
+// voidsLeave reports whether we keep from another origin an answer that the site lets it read.
+func (p Page) voidsLeave(q request, answer response) bool {
+	url, _ := weburl.Normalize(q.Request.URL) // as in grantsLeave
+	return !q.showsNothing() && !p.grantsLeave(q, answer) && p.Session.VoidsLeave(url, q.header(), answer.header)
 }
 
 // leave is the origin that the site lets read a response.
@@ -374,6 +387,8 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 		header.Set("Access-Control-Max-Age", "7200")
 		header.Set("Access-Control-Allow-Headers", asked.Get("Access-Control-Request-Headers"))
 		header.Set("Access-Control-Allow-Methods", asked.Get("Access-Control-Request-Method"))
+	} else if p.voidsLeave(q, answer) {
+		header.Del("Access-Control-Allow-Origin")
 	}
 	params := fetch.FulfillRequestParams{RequestID: q.RequestID, ResponseCode: int64(answer.status), ResponsePhrase: cmp.Or(answer.phrase, http.StatusText(answer.status), "Other"), Body: answer.body}
 	for name, values := range header {
@@ -384,6 +399,23 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 		}
 	}
 	return params
+}
+
+// awaitPictures gives the page another round for those whose stand-ins may hide an error for which a script waits: the ones with
+// an onerror, and if it listens otherwise, all but plain photographs, to each of which some frameworks add a listener.
+func (r *requests) awaitPictures(watched []string, listens bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, raw := range watched {
+		if url, err := weburl.Normalize(raw); err == nil {
+			if res := r.resources[identity{key: r.page.key(r.page.Session.Hide(url))}]; res != nil && res.isImage {
+				res.awaited = true
+			}
+		}
+	}
+	for _, res := range r.order {
+		res.awaited = res.awaited || res.isImage && listens && !IsPicture(res.URL)
+	}
 }
 
 func (r *requests) distinct() int {

@@ -320,6 +320,12 @@ func (t *tab) noteScripts() {
 	choked := false
 	t.evaluate("__fairshare.choked()", &choked)
 	t.requests.locked(func() { t.requests.choked = t.requests.choked || choked })
+	var pictures struct {
+		Watched [maxURLs]string
+		Listens bool
+	}
+	t.evaluate("__fairshare.fallbacks()", &pictures)
+	t.requests.awaitPictures(slices.DeleteFunc(pictures.Watched[:], func(url string) bool { return url == "" }), pictures.Listens)
 	var selectors string
 	t.evaluate("__fairshare.sought()", &selectors)
 	t.sought += " " + selectors

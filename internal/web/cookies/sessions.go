@@ -21,9 +21,12 @@ const minIDBytes = 6
 
 // WithoutIDs returns the cookies but those by which a site may know its visitor again.
 func (l List) WithoutIDs() List {
-	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool {
-		return namesSession(c.Name) || len(c.Value) >= minIDBytes && !isWord(c.Value)
-	})
+	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool { return Pair{c.Name, c.Value}.IsID() })
+}
+
+// IsID reports whether a site may know its visitor again by a cookie.
+func (p Pair) IsID() bool {
+	return namesSession(p.Name) || len(p.Value) >= minIDBytes && !isWord(p.Value)
 }
 
 const (
@@ -46,6 +49,7 @@ var (
 	// isSwitchsPath is true of /lang/cy, /setlang.php and /switch/mobile.
 	isSwitchsPath = regexp.MustCompile(`(?i)/((` + verbs + `)[/_-]?(` + choiceWords + `)(\.\w+|/[\w-]+)?|(` + languageWords + `)[/_-]?(` + verbs + `)(\.\w+|/[\w-]+)?|` +
 		`(lang|language|locale)/[a-z]{2}([_-][a-z]{2})?|lang(\.\w+)?)/?$`).MatchString
+	hasVerb = regexp.MustCompile(`(?i)/(` + verbs + `)[/_-]?(` + choiceWords + `)\b|/(` + languageWords + `)[/_-]?(` + verbs + `)\b`).MatchString
 	// setsLanguage is true of those that can hardly be anything else, if they come with a choice.
 	setsLanguage = regexp.MustCompile(`(?i)/(` + verbs + `)[/_-]?(` + languageWords + `)|/(` + languageWords + `)[/_-]?(` + verbs + `)|^/(lang|language|locale)\b`).MatchString
 	// isLanguagesID is true of what sites call a language, beside its code of two letters.
@@ -89,6 +93,11 @@ func MayBePage(link, page string) bool {
 // SwitchesBack reports whether a link that may switch has done so, and redirects to where its visitor was.
 func SwitchesBack(link, page, target string) bool {
 	return namesTarget(link, target) || OnlySwitches(link, page) && (target == page || pathOf(target) == "/")
+}
+
+// MayTurnAway reports whether a redirect that SwitchesBack may as well be that of a page for members, which sends strangers away.
+func MayTurnAway(link, page, target string) bool {
+	return MayBePage(link, page) && !namesTarget(link, target) && !hasVerb(pathOf(link))
 }
 
 func hasParameter(link string, is func(name, value string) bool) bool {

@@ -4,6 +4,7 @@ package signin
 // has stored, and no site must get its user's mail into the archive by embedding it or redirecting there.
 
 import (
+	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -24,7 +25,7 @@ const (
 	crossSite        // those with SameSite=None
 	shared           // those that a seed's host gets too
 	signOn           // all but another site's with SameSite=Strict. The answer is kept only if it is a redirect
-	asFile           // all. The answer is kept only if it is no page, since the request may be a frame's
+	asFile           // all. The answer is kept only if it is plainly a part of a page, since the request may be a frame's
 	full
 )
 
@@ -56,10 +57,18 @@ func Switches(e crawl.Entry) bool {
 	return strings.HasSuffix(e.Path, string(crawl.HopLink)) && e.Via != "" && e.Details.Get(crawl.NoSwitch) == "" && cookies.OnlySwitches(e.URL, e.Via)
 }
 
-// IsNoSwitch reports whether a link that got nothing of the session as a switch has shown itself
-// to be a page, since it has not sent its visitor back. The target is that of its redirect, or empty.
-func IsNoSwitch(e crawl.Entry, target string) bool {
-	return Switches(e) && cookies.MayBePage(e.URL, e.Via) && (target == "" || !cookies.SwitchesBack(e.URL, e.Via, target))
+// IsNoSwitch reports whether a link that got nothing of the session as a switch has shown itself to be a page, since it has not sent its
+// visitor back, or has sent them to the front page without a cookie by which to remember a choice. The target is that of its redirect, or empty.
+func IsNoSwitch(e crawl.Entry, target string, setsCookie bool) bool {
+	if !Switches(e) || !cookies.MayBePage(e.URL, e.Via) {
+		return false
+	}
+	return target == "" || !cookies.SwitchesBack(e.URL, e.Via, target) || !setsCookie && cookies.MayTurnAway(e.URL, e.Via, target) && pathIsRoot(target)
+}
+
+func pathIsRoot(url string) bool {
+	path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
+	return path == "/"
 }
 
 func sameSite(a, b string) bool {
@@ -74,12 +83,19 @@ func isAskedByAnotherSite(e crawl.Entry) bool {
 	return e.Via != "" && !sameSite(e.URL, e.Via) && !crawl.IsNamedLikeAFile(e.Via)
 }
 
+// What pages are made of, by URL and by type. Anything else may be an account's: a page, a feed, data or a message.
+var (
+	namesMedia = regexp.MustCompile(`(?i)^[^?]*\.(jpe?g|png|gif|webp|avif|svg|ico|bmp|tiff?|jp2|css|m?js|wasm|woff2?|[ot]tf|eot|m3u8?|mpd|ts|m4[asv]|mp[34]|mov|webm|og[agv]|opus|aac|flac|wav|vtt|srt|key|pdf)($|\?)`).MatchString
+	isMedia    = regexp.MustCompile(`(?i)^\s*((image|video|audio|font)/|text/(css|vtt)|\w+/([\w.-]*(javascript|ecmascript|mpegurl|font)|dash\+xml|octet-stream|wasm|mp4|ogg))`).MatchString
+)
+
 // servesHome reports whether a page at home asks another host of its site for data or for a file, and not for a page in a frame.
 func (s *Session) servesHome(e crawl.Entry) bool {
 	if origin := e.Details.Header("Origin"); strings.HasPrefix(origin, "http") {
 		return s.trust.IsBelowHome(origin+"/") && sameSite(e.URL, origin+"/")
 	}
-	return s.isEmbeddedAtHome(e) && crawl.IsNamedLikeAFile(e.URL) && strings.HasPrefix(e.URL, "https:")
+	isFile := namesMedia(e.URL) || crawl.IsNamedLikeAFile(e.URL) && !s.siteOf(e.URL).hasOwnCookies(e.URL)
+	return s.isEmbeddedAtHome(e) && isFile && strings.HasPrefix(e.URL, "https:")
 }
 
 // isEmbeddedAtHome also takes what a file of the site leads to, such as a playlist.
@@ -138,6 +154,31 @@ func (s *Session) Shields(url, origin string) bool {
 		return s.trust.HasSeedAt(url) || slices.ContainsFunc(site.cookies, isForItAlone)
 	}
 	return len(site.cookies) > 0 || s.trust.HasSeedUnder(crawl.RegisteredDomain(weburl.Host(url)))
+}
+
+// VoidsLeave reports whether a site's leave for a script to read an answer does not count. A site gives "*", or an origin without
+// credentials, for what any stranger gets, since a browser sends no cookies then. The archive may have the user's answer instead.
+func (s *Session) VoidsLeave(url string, asked, answer http.Header) bool {
+	origin, leave := asked.Get("Origin"), answer.Get("Access-Control-Allow-Origin")
+	switch isHome := s != nil && s.isHomeOrigin(origin); {
+	case origin == "" || leave == "" || !s.Shields(url, origin):
+		return false
+	case leave != "*" && (isHome || answer.Get("Access-Control-Allow-Credentials") == "true"):
+		return false
+	case isHome && asked.Get("Authorization") != "": // It has its own key.
+		return false
+	case isHome:
+		return s.hasCookiesBeyond(url, origin)
+	}
+	return s.trust.IsHome(url) || s.hasCookiesBeyond(url, origin)
+}
+
+// hasCookiesBeyond reports whether the answer to a URL may have been given for a cookie that does not go to an origin at home too.
+func (s *Session) hasCookiesBeyond(url, origin string) bool {
+	site, isNear, isHome := s.siteOf(url), s.trust.IsNearHome(url), s.isHomeOrigin(origin)
+	return slices.ContainsFunc(site.cookies, func(c *wire.Cookie) bool {
+		return (isNear || site.needs[c] == crossSite) && cookies.GoesTo(c, weburl.Host(url)) && !(isHome && cookies.GoesTo(c, weburl.Host(origin+"/")))
+	})
 }
 
 // MayAsk reports whether a script is at home and asks its own site or a seed's host, which spares it the preflight that a crawl cannot make.

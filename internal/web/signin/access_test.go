@@ -2,10 +2,13 @@ package signin
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
 
@@ -64,9 +67,9 @@ func TestAHostGetsItsOwnCookieOnlyOnTheWaysThatItsUserMeant(t *testing.T) {
 		switch signed := hostsSession().Sign(now, &r, e, nil); {
 		case !strings.Contains(r.Cookie, "own="):
 			got = never
-		case signed.IsPrivate(false, "image/png"):
+		case hostsSession().IsPrivate(signed, false, http.Header{"Content-Type": {"image/png"}}.Get):
 			got = redirects
-		case signed.IsPrivate(false, "text/html"):
+		case hostsSession().IsPrivate(signed, false, http.Header{"Content-Type": {"text/html"}}.Get):
 			got = noPage
 		}
 		if got != c.want {
@@ -133,5 +136,77 @@ func TestScriptsGetTheWordsByWhichTheyFindThings(t *testing.T) {
 	}
 	if got := New(&crawl.Spec{Session: session}, trusting("https://news.test/")).ForPages(); fmt.Sprintf("%#v", got) != fmt.Sprintf("%#v", *session) {
 		t.Errorf("pages get %#v", got)
+	}
+}
+
+func TestOnlyAPartOfAPageIsKeptFromASiblingWithItsOwnCookie(t *testing.T) {
+	for _, c := range []struct {
+		path, kind, reader string
+		isKept             bool
+	}{
+		{"1", "image/png", "", true}, {"1", "application/vnd.apple.mpegurl", "", true}, {"1.m3u8", "text/plain", "", true}, {"1", "application/json", "https://app.news.test", true},
+		{"1", "application/atom+xml", "", false}, {"1", "application/json", "", false}, {"1", "text/plain", "", false}, {"1", "message/rfc822", "", false},
+		{"inbox.json", "application/json", "", false}, {"1.eml", "message/rfc822", "", false}, {"1", "application/json", "*", false}, {"1", "text/html", "https://app.news.test", false},
+	} {
+		s, e := hostsSession(), crawl.Entry{URL: "https://media.news.test/" + c.path, Path: "E", Via: app}
+		header := http.Header{"Content-Type": {c.kind}, "Access-Control-Allow-Origin": {c.reader}, "Access-Control-Allow-Credentials": {"true"}}
+		if s.IsPrivate(s.Sign(now, &fetch.Request{URL: e.URL}, e, nil), false, header.Get) == c.isKept {
+			t.Errorf("%+v: it is otherwise", c)
+		}
+	}
+}
+
+func TestALeaveForStrangersOpensNoAnswerThatMayBeSignedIn(t *testing.T) {
+	const shop, stranger = "https://shop.news.test", "https://stranger.test"
+	for _, c := range []struct {
+		url, origin, leave, credentials, key string
+		want                                 bool
+	}{
+		{app, stranger, "*", "", "", true}, {app, stranger, "*", "true", "Bearer 1", true}, {app, stranger, stranger, "", "", true}, {app, "null", "*", "", "", true},
+		{app, "https://people.news.test", "*", "", "", true}, {app, "https://api.test", "*", "", "", true}, {"https://service.test/", stranger, "*", "", "", true},
+		{app, stranger, stranger, "true", "", false}, {app, shop, "*", "", "Bearer 1", false}, {shop + "/", "https://app.news.test", "*", "", "", false},
+		{"https://lax.test/", stranger, "*", "", "", false}, {"https://cdn.test/", stranger, "*", "", "", false},
+	} {
+		answer := http.Header{"Access-Control-Allow-Origin": {c.leave}, "Access-Control-Allow-Credentials": {c.credentials}}
+		if got := hostsSession().VoidsLeave(c.url, http.Header{"Origin": {c.origin}, "Authorization": {c.key}}, answer); got != c.want {
+			t.Errorf("%+v: %t", c, got)
+		}
+	}
+}
+
+func TestAnotherApplicationsIDDoesNotSignTheCrawlOut(t *testing.T) {
+	for _, c := range []struct {
+		name, value string
+		kept        int
+		isContested bool
+	}{{"PHPSESSID", "9876543210", 0, true}, {"PHPSESSID", "0123456789", 0, false}, {"sid", "9876543210", 1, true}, {"harbour_member", "9876543210", 1, false}} {
+		s := New(&crawl.Spec{Session: &crawl.Session{Cookies: []crawl.SessionCookie{{Name: c.name, Value: "0123456789", Domain: ".news.test", Path: "/"}}}}, trusting(app))
+		e := crawl.Entry{URL: "https://static.news.test/a.png", Path: "E", Via: app}
+		r, set := fetch.Request{URL: e.URL}, cookies.Parse(now, e.URL, slices.Values([]string{c.name + "=" + c.value + "; Domain=news.test; Path=/"}))
+		if signed := s.Sign(now, &r, e, nil); len(s.Keep(r, signed, set)) != c.kept || s.IsContested(r, signed, set) != c.isContested {
+			t.Errorf("%+v: it is otherwise", c)
+		}
+	}
+}
+
+func TestATokenStaysSecretAlthoughAnItemIsNamedAfterIt(t *testing.T) {
+	const secret, appID = "a8f5f167f44f4964e6c998dee827110c", "AIzaSy0123456789abcdef"
+	user := crawl.StorageItem{Name: "firebase:authUser:" + appID, Value: `{"apiKey":"` + appID + `"}`}
+	for _, origin := range []string{"https://news.test", "https://unseen.news.test"} {
+		for _, isCookie := range []bool{true, false} {
+			session := &crawl.Session{Origins: []crawl.SessionOrigin{
+				{Origin: origin, LocalStorage: []crawl.StorageItem{{Name: "draft:" + secret, Value: "{}"}}}, {Origin: "https://www.news.test", LocalStorage: []crawl.StorageItem{user}},
+			}}
+			if isCookie {
+				session.Cookies = []crawl.SessionCookie{{Name: "r2", Value: secret, Domain: "news.test", Path: "/"}}
+			} else {
+				session.Origins[1].LocalStorage = append(session.Origins[1].LocalStorage, crawl.StorageItem{Name: "sess", Value: secret})
+			}
+			s := New(&crawl.Spec{Session: session}, trusting("https://news.test/"))
+			shown := fmt.Sprintf("%#v %s", s.ForPages(), s.Storage(origin+"/"))
+			if strings.Contains(shown, secret) || !strings.Contains(shown, user.Name) || origin == "https://news.test" && !strings.Contains(shown, "draft:"+s.standIn(secret)) {
+				t.Errorf("pages and records get %s", shown)
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package signin
 import (
 	"cmp"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,9 +24,15 @@ type Signed struct {
 }
 
 // IsPrivate reports whether an answer must not be kept, since it may show an account that the user never asked for.
-func (s Signed) IsPrivate(isRedirect bool, contentType string) bool {
-	mayBePage := contentType == "" || strings.Contains(strings.ToLower(contentType), "html")
-	return !isRedirect && (s.access == signOn || s.access == asFile && mayBePage)
+// Data is kept if its host lets a seed's scripts read it signed in, as when a page preloads its own call.
+func (s *Session) IsPrivate(signed Signed, isRedirect bool, header func(name string) string) bool {
+	if isRedirect || signed.access != asFile {
+		return !isRedirect && signed.access == signOn
+	}
+	reader, err := weburl.Normalize(header("Access-Control-Allow-Origin"))
+	isForHome := err == nil && s.trust.IsHome(reader) && header("Access-Control-Allow-Credentials") == "true"
+	kind := header("Content-Type")
+	return !isMedia(kind) && (!isForHome || kind == "" || strings.Contains(strings.ToLower(kind), "html"))
 }
 
 // Sign completes the request for an entry. The cookies in set, which Keep has returned, replace their namesakes in the session.
@@ -102,8 +109,7 @@ func (s *Session) Keep(r fetch.Request, signed Signed, set cookies.List) (kept c
 		c = proto.CloneOf(c)
 		c.Anonymous = !r.Secret && len(r.Headers) == 0 && !(signed.access == full && s.trust.IsHome(r.URL))
 		isOfHome := func(given *wire.Cookie) bool { return given.Name == c.Name && s.trust.HasSeedUnder(given.Domain) }
-		mayReplace := signed.access == signOn || signed.access == full && (s.trust.IsHome(r.URL) || r.Script.IsScripted()) || signed.access == shared && r.AsPage
-		mayReplace = mayReplace || signed.access >= asFile && slices.ContainsFunc(site.cookies, func(given *wire.Cookie) bool { return renews(c, given) })
+		mayReplace := s.speaksForUser(r, signed) || signed.access >= asFile && site.mayRenew(c) && !isPlatformsName(c.Name)
 		if c.Anonymous || mayReplace || !s.trust.HasSeedUnder(c.Domain) || !slices.ContainsFunc(site.cookies, isOfHome) {
 			kept = append(kept, c)
 		}
@@ -111,9 +117,30 @@ func (s *Session) Keep(r fetch.Request, signed Signed, set cookies.List) (kept c
 	return s.seal.Close(kept)
 }
 
-// renews reports whether a cookie seems to be another id of the same kind. Any host of a site may hand that out, with whatever it is asked for.
-func renews(c, given *wire.Cookie) bool {
-	return cookies.AreNamesakes(c, given) && len(c.Value) == len(given.Value)
+// speaksForUser reports whether whatever cookie a request's answer sets takes the place of the user's.
+func (s *Session) speaksForUser(r fetch.Request, signed Signed) bool {
+	return signed.access == signOn || signed.access == full && (s.trust.IsHome(r.URL) || r.Script.IsScripted()) || signed.access == shared && r.AsPage
+}
+
+// mayRenew reports whether a cookie seems to be another id of the same kind. Any host of a site may hand that out, with whatever it is asked for.
+func (s *site) mayRenew(c *wire.Cookie) bool {
+	return slices.ContainsFunc(s.cookies, func(given *wire.Cookie) bool {
+		return cookies.AreNamesakes(c, given) && len(c.Value) == len(given.Value)
+	})
+}
+
+var (
+	// isPlatformsName is true of those that all applications on a platform have. A neighbour's is most likely that of another.
+	isPlatformsName = regexp.MustCompile(`(?i)^(PHPSESSID|JSESSIONID|ASP\.NET_SessionId|ASPSESSIONID\w*|CFID|CFTOKEN|CGISESSID|CAKEPHP|connect\.sid|laravel_session|ci_session|rack\.session)$`).MatchString
+	isCommonName    = regexp.MustCompile(`(?i)^_*(sid|sess|session)[_-]?(id)?$`).MatchString
+)
+
+// IsContested reports whether a neighbour has set an id that may be the user's new one, or another application's. Keep can only guess.
+func (s *Session) IsContested(r fetch.Request, signed Signed, set cookies.List) bool {
+	return r.Secret && signed.access >= asFile && !s.speaksForUser(r, signed) && slices.ContainsFunc(set, func(c *wire.Cookie) bool {
+		isNew := !slices.Contains(cookies.ParsePairs(r.Cookie), cookies.Pair{Name: c.Name, Value: c.Value})
+		return isNew && (isPlatformsName(c.Name) || isCommonName(c.Name)) && s.trust.HasSeedUnder(c.Domain) && s.siteOf(r.URL).mayRenew(c)
+	})
 }
 
 // Renewed returns those of a response's kept cookies that are credentials. All later requests

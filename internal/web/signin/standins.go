@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha3"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,6 +20,7 @@ type standIns struct {
 	reveal      map[destination]*replacer
 	headers     *replacer         // reveals their secrets. All the seeds' sites share it, since they may be thousands
 	stored      map[string]string // by origin: see Storage
+	names       map[string]string // of the items that are named after a token, with its stand-in
 }
 
 type destination struct {
@@ -27,9 +29,10 @@ type destination struct {
 }
 
 func (s *Session) makeStandIns() *standIns {
-	made := &standIns{words: map[string]string{}, reveal: map[destination]*replacer{}, stored: map[string]string{}}
+	made := &standIns{words: map[string]string{}, reveal: map[destination]*replacer{}, stored: map[string]string{}, names: map[string]string{}}
 	secrets, credentials, revealed := map[string]string{}, map[string]string{}, map[destination]map[string]string{}
-	public, anySeed := s.publicWords(), destination{site: "*"}
+	tokens := s.tokens()
+	public, anySeed := s.publicWords(tokens), destination{site: "*"}
 	note := func(to []destination, name, value string, isCookie bool) {
 		into := func(hidden map[string]string) func(string) {
 			return func(secret string) {
@@ -58,9 +61,16 @@ func (s *Session) makeStandIns() *standIns {
 			credentials["="+c.Value] = "=" + secrets[c.Value] // Elsewhere in a URL it may be the name of the page that was last read.
 		}
 	}
+	maps.DeleteFunc(tokens, func(token, _ string) bool { return public[token] })
+	rename := newReplacer(tokens)
 	for _, o := range s.given.Origins {
 		if s.trust.IsHome(o.Origin + "/") {
-			made.stored[o.Origin] = outline(o.LocalStorage)
+			for _, item := range o.LocalStorage {
+				if name := rename.Replace(item.Name); name != item.Name {
+					made.names[item.Name] = name
+				}
+			}
+			made.stored[o.Origin] = outline(made.renamed(o.LocalStorage))
 		}
 		for _, item := range o.LocalStorage {
 			note(destinations(weburl.Host(o.Origin+"/"), strings.HasPrefix(o.Origin, "http:")), item.Name, item.Value, false)
@@ -97,13 +107,24 @@ func (s *Session) makeStandIns() *standIns {
 	return made
 }
 
-// publicWords are those in the names of the session's hosts and items. Any script there sees them, and may put them together anew.
-func (s *Session) publicWords() map[string]bool {
+// publicWords are those in the names of the session's hosts, and of the items that pages get.
+// Any script there sees them, and may put them together anew.
+func (s *Session) publicWords(tokens map[string]string) map[string]bool {
 	public := map[string]bool{}
 	add := func(name string) {
 		for _, w := range anyWord.FindAllString(name, -1) {
 			public[w] = true
 		}
+	}
+	for _, o := range s.given.Origins {
+		for _, item := range o.LocalStorage {
+			if s.trust.IsHome(o.Origin + "/") {
+				add(item.Name)
+			}
+		}
+	}
+	for token := range tokens {
+		delete(public, token)
 	}
 	for host := range s.trust.Hosts() {
 		add(host)
@@ -111,12 +132,46 @@ func (s *Session) publicWords() map[string]bool {
 	for _, c := range s.given.Cookies {
 		add(c.Domain)
 	}
+	return public
+}
+
+// tokens returns the secrets that stay so although an item is named after them, with their stand-ins: the whole of a value,
+// or a long part of a cookie's. Scripts that build such a name from the value find the item under the stand-in.
+func (s *Session) tokens() map[string]string {
+	tokens := map[string]string{}
+	note := func(name, value string, isCookie bool) {
+		walk(name, value, false, func(key, text string, isMember bool) {
+			key = key[max(0, len(key)-64):]
+			isNamed := namesSecret(key) || signsIn.MatchString(key) || strings.Contains(strings.ToLower(key), "remember")
+			if namesUser(key) || !isCookie && !isNamed {
+				return
+			}
+			findSecrets(key, text, func(secret string) {
+				// An application has the words of an item's own name from elsewhere, as it has its id.
+				if (secret == text || isCookie && len(secret) >= 2*minSecretBytes) && !(isMember && strings.Contains(name[:min(len(name), 256)], secret)) {
+					tokens[secret] = s.standIn(secret)
+				}
+			})
+		})
+	}
+	for _, c := range s.given.Cookies {
+		note(c.Name, c.Value, true)
+	}
 	for _, o := range s.given.Origins {
 		for _, item := range o.LocalStorage {
-			add(item.Name)
+			note(item.Name, item.Value, false)
 		}
 	}
-	return public
+	return tokens
+}
+
+// renamed returns items with stand-ins for the tokens in their names.
+func (s *standIns) renamed(items []crawl.StorageItem) []crawl.StorageItem {
+	items = slices.Clone(items)
+	for i, item := range items {
+		items[i].Name = cmp.Or(s.names[item.Name], item.Name)
+	}
+	return items
 }
 
 func destinations(host string, isPlain bool) []destination {
@@ -201,7 +256,7 @@ func (s *Session) ForPages() (shown crawl.Session) {
 		if !s.trust.IsHome(o.Origin + "/") {
 			continue
 		}
-		o.LocalStorage = slices.Clone(o.LocalStorage)
+		o.LocalStorage = s.standIns().renamed(o.LocalStorage)
 		for i, item := range o.LocalStorage {
 			o.LocalStorage[i].Value = hide(item.Value)
 		}
@@ -231,7 +286,7 @@ func (s *Session) Forget() { s.made.Store(nil) }
 func (s *standIns) size() int {
 	const entryBytes = 96
 	bytes := s.hide.size() + s.credentials.size() + s.headers.size()
-	for _, texts := range []map[string]string{s.words, s.stored} {
+	for _, texts := range []map[string]string{s.words, s.stored, s.names} {
 		for key, text := range texts {
 			bytes += entryBytes + len(key) + len(text)
 		}

@@ -41,7 +41,9 @@ type response struct {
 	memory    *memory.Charge
 	cpu       *bulkhead.Seat
 	workspace *bulkhead.Seat // nil unless it keeps one until it is delivered
-	cookie    string         // that its request had
+	cookie    string         // that its request had, or could have had
+
+	oldSent, oldHeld cookies.Pairs // see oldCookies
 }
 
 // charge is what a response counts for while it waits. One that lies on disk must count too, since its links will

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,12 +18,14 @@ import (
 )
 
 // addCookies gives a task's request its cookies, and what it may have of the crawl's session.
-func (v *visit) addCookies(request *fetch.Request, task *wire.Task) signin.Signed {
-	now := time.Now()
+func (v *visit) addCookies(request *fetch.Request, r *response) signin.Signed {
+	now, task := time.Now(), r.task
 	if s := v.terms.Session; s.SignsIn() {
 		entry := partition.EntryOf(task)
 		if entry.Via = request.Referer; task.Robots {
 			entry = crawl.Entry{URL: task.Url} // It is for all the host's pages, however the crawl came to the first.
+		} else if entry.Via == "" && !request.AsPage { // A retry does not know who had embedded it.
+			entry.Details = entry.Details.With(crawl.ScriptHeaders, "Origin: null\n")
 		}
 		if signin.Switches(entry) {
 			maps.DeleteFunc(request.Headers, func(name, _ string) bool { return strings.EqualFold(name, "Cookie") })
@@ -30,12 +33,15 @@ func (v *visit) addCookies(request *fetch.Request, task *wire.Task) signin.Signe
 		return s.Sign(now, request, entry, v.cookies.Merged(task.Cookies).Merged(v.renewed))
 	}
 	request.Cookie = cmp.Or(string(task.Cookie), v.cookies.Header(now, task.Url))
-	if old := v.terms.Spec.Retry.WayTo(partition.EntryOf(task)).Cookie; old != "" && !task.Robots {
-		fresh := cookies.ParsePairs(request.Cookie)
-		request.Cookie = append(cookies.ParsePairs(old).Without(fresh), fresh...).String()
+	fresh := cookies.ParsePairs(request.Cookie)
+	if r.oldSent, r.oldHeld = oldCookies(&v.terms.Spec.Retry, task, fresh); len(r.oldSent) > 0 {
+		request.Cookie = slices.Concat(r.oldSent, fresh).String()
 	}
 	if own := cookies.ParsePairs(request.Script.Header("Cookie")); len(own) > 0 {
 		request.Cookie = append(cookies.ParsePairs(request.Cookie).Without(own), own...).String()
+	}
+	if r.cookie = request.Cookie; len(r.oldHeld) > 0 {
+		r.cookie = slices.Concat(r.oldHeld, cookies.ParsePairs(r.cookie)).String()
 	}
 	return signin.Signed{}
 }
@@ -45,15 +51,16 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 	r.cookies = cookies.Parse(r.Began, r.URL, r.Headers("Set-Cookie"))
 	if s := v.terms.Session; s.SignsIn() {
 		target := capture.RedirectTarget(r.Exchange)
-		if r.isPrivate = signed.IsPrivate(target != "", r.Header("Content-Type")); r.isPrivate {
+		if r.isPrivate = s.IsPrivate(signed, target != "", r.Header); r.isPrivate {
 			return
 		}
-		if r.isNoSwitch = !r.task.Robots && signin.IsNoSwitch(partition.EntryOf(r.task), target); r.isNoSwitch {
+		if r.isNoSwitch = !r.task.Robots && signin.IsNoSwitch(partition.EntryOf(r.task), target, len(r.cookies) > 0); r.isNoSwitch {
 			return
 		}
 		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL) || isTurnedAway(r.task, target))
+		contested := s.IsContested(request, signed, r.cookies)
 		r.cookies = s.Keep(request, signed, r.cookies)
-		r.signedOut = !r.task.Robots && !signin.Switches(partition.EntryOf(r.task)) && s.Ended(request, r.Exchange, r.cookies)
+		r.signedOut = !r.task.Robots && !signin.Switches(partition.EntryOf(r.task)) && (contested || s.Ended(request, r.Exchange, r.cookies))
 		v.renewed = v.renewed.With(r.Began, s.Renewed(r.URL, r.cookies))
 	}
 	if v.terms.Spec.SharesCookies() {
@@ -61,7 +68,7 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 	}
 }
 
-// isTurnedAway reports whether a link that went signed out as a switch redirects elsewhere than back, as to a form for signing in.
+// isTurnedAway reports whether a link that went signed out as a switch may be a page that has sent a stranger away, as to a form for signing in.
 func isTurnedAway(task *wire.Task, target string) bool {
-	return signin.Switches(partition.EntryOf(task)) && !cookies.SwitchesBack(task.Url, task.Via, target)
+	return signin.Switches(partition.EntryOf(task)) && (!cookies.SwitchesBack(task.Url, task.Via, target) || cookies.MayTurnAway(task.Url, task.Via, target))
 }

@@ -79,3 +79,21 @@ func TestOnlyASwitchOfTheLanguageGoesWithoutTheUsersSession(t *testing.T) {
 		})
 	}
 }
+
+func TestAPageThatSendsStrangersToTheFrontIsNoSwitch(t *testing.T) {
+	for _, setsCookie := range []bool{false, true} {
+		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Cookie") == "" {
+				if setsCookie {
+					w.Header().Set("Set-Cookie", "visit=1")
+				}
+				http.Redirect(w, r, "/", http.StatusFound)
+			}
+		}, func(t *testing.T, r *rig) {
+			got := r.crawl("c", signedIn).ask(&wire.Task{Url: "http://a.test/docs/language/de", Via: "http://a.test/contents", Path: "L"}).Result
+			if (got.Status == http.StatusOK) == setsCookie || (len(got.Warnings) > 0) != setsCookie {
+				t.Errorf("if it sets a cookie (%t), it gets %d and the warnings %v", setsCookie, got.Status, got.Warnings)
+			}
+		})
+	}
+}

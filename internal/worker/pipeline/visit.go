@@ -295,7 +295,8 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 		v.lastSent = task
 		return p.opts.MayRequest()
 	}
-	signed := v.addCookies(&request, task)
+	r := &response{task: task, terms: v.terms, disk: disk}
+	signed := v.addCookies(&request, r)
 	if p.opts.Stuck != nil {
 		request.Stuck = func() { p.opts.Stuck(task.Url) }
 	}
@@ -311,7 +312,7 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	if capture.RedirectTarget(x) != "" && !capture.IsPermanent(x.Status) {
 		v.detours++
 	}
-	r := &response{Exchange: x, task: task, terms: v.terms, disk: disk, cookie: request.Cookie}
+	r.Exchange = x
 	v.takeCookies(r, request, signed)
 	return r, nil
 }
