@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** After the last renderer is removed without that flag, each crawl with scripts waits `embed_wait_s` at its end, and warns.
 
-**Test.** `TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt` in `internal/faulttest`.
+**Test.** `TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt` in `internal/faulttest`, and `TestOnlyTheOperatorMakesAClusterForgetItsRenderersAndOnlyUntilOneComes` in `internal/coordinator`.

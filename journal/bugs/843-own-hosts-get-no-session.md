@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A sibling host got its own cookies only if the URL was named like a file, since it might be a frame with an account.
 
-**Fix.** The answer decides. The cookies are sent, and if a page comes, that is dropped and asked for again without them. What a host's own playlist or style sheet leads to counts as embedded too.
+**Fix.** The answer decides. The cookies are sent, and if a page comes, that is dropped and asked for again without them. What a host's own playlist or style sheet leads to counts as embedded too. [484](484-frame-archives-mail.md) corrects this.
 
 **Cost.** A frame of such a host takes two requests.
 

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** No picture of another host could replace a credential.
 
-**Fix.** One that a seed's page embeds can, with a value of the same length. Another application's namesake, or a deletion, still cannot.
+**Fix.** One that a seed's page embeds can, with a value of the same length. Another application's namesake, or a deletion, still cannot. [488](488-picture-signs-crawl-out.md) corrects this.
 
 **Cost.** A new id of another length is still dropped.
 

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** `crawl.Trust` had only the first seeds.
 
-**Fix.** The transaction that adds seeds notes their origins in the crawl's `session_also_at`, if the token that made the crawl adds them. A colleague could otherwise have the owner's mail archived, so any other gets a note in the answer.
+**Fix.** The transaction that adds seeds notes their origins in the crawl's `session_also_at`, if the token that made the crawl adds them. A colleague could otherwise have the owner's mail archived, so any other gets a note in the answer. [482](482-colleague-takes-session.md) corrects this.
 
 **Cost.** A stored seed list, or more than 1,000 seeds at once, still gets no session. Nor do added seeds get the crawl's headers.
 

@@ -1,0 +1,16 @@
+# 487. A members' page that is named like a switch is saved as a redirect to the front page
+
+Status: partly mended
+Still wrong: A members' page that is named like a switch of the language is saved as a redirect, with a warning, if the site gives strangers a cookie and sends them back.
+
+**Found by** an independent check of the fixes for signed-in crawls and the renderer.
+
+**Showed as** `/docs/language/de` saved as a 302, without a warning.
+
+**Cause.** The fix for 441 took any redirect to `/` for a switch's.
+
+**Fix.** A switch must set a cookie to remember a stranger's choice. Without one, such a link is asked for again with the session. With one it may be either, and the session could change its user's language, so it is held back and the crawl warns.
+
+**Cost.** A switch under a doubtful name that sets nothing for a stranger gets the session. Others warn `session_not_sent`.
+
+**Test.** `TestAPageThatSendsStrangersToTheFrontIsNoSwitch` in `internal/worker/pipeline`. `lab/bugs/scripts/capture/487-page_greets_strangers.py` shows the rest.

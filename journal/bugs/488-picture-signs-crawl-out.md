@@ -1,0 +1,16 @@
+# 488. Another application's id signs the crawl out
+
+Status: partly mended
+Still wrong: If a sibling host's picture sets a cookie with the name and the length of the session's, the crawl can guess wrongly whether that renews it, and go on signed out. It warns for common names.
+
+**Found by** an independent check of the fixes for signed-in crawls and the renderer.
+
+**Showed as** teasers without a warning, after a sibling's picture had set `PHPSESSID` for the whole domain.
+
+**Cause.** The fix for 845 took any namesake of the same length for a renewal.
+
+**Fix.** A neighbour cannot replace a cookie that has a platform's own name. The exchange looks the same for a renewal and for a namesake, so the name is all that we can go by. For these names, and for common ones such as `sid`, the crawl warns `session_ended`.
+
+**Cost.** A true renewal under a platform's name by a sibling's picture is dropped, with that warning.
+
+**Test.** `TestAnotherApplicationsIDDoesNotSignTheCrawlOut` in `internal/web/signin`. `lab/bugs/scripts/capture/488-namesake_with_common_name.py` shows the rest.
