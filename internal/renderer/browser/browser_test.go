@@ -239,7 +239,8 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 	t.Parallel()
 	b := start(t, Config{})
 	s := scripted(`add('<a href=/made></a><a href="#/route"></a><a href="#anchor"></a><a href="/app#!x"></a><img src=/shown><div id=host></div>' +
-			'<style>.unused { background: url(/icon) }</style><iframe srcdoc="<a href=/framed></a>"></iframe>')
+			'<style>.unused { background: url(/icon) }</style><iframe id=inner></iframe>')
+		inner.contentDocument.body.innerHTML = '<a href=/framed></a>'
 		host.attachShadow({mode: 'open'}).innerHTML = '<a href=/shadow></a>'
 		fetch('/graphql', {method: 'POST', body: '{}'}); new WebSocket('wss://site.test/socket')
 		setTimeout(() => location = '/elsewhere', 1000)`)
