@@ -19,7 +19,7 @@ type ImportRequest struct {
 type ImportProgress struct {
 	Total     int64  `json:"total" doc:"Zero until the upload has ended, or the list has been read."`
 	Done      int64  `json:"done"`
-	Known     int64  `json:"known,omitzero" doc:"The files of its list that it has passed over, since an earlier import has them. Those that the list's checksums gave away are in no other count."`
+	Known     int64  `json:"known,omitzero" doc:"The files of its list that it has passed over, whole or in part, since an earlier import has them. Those that the list's checksums gave away are in no other count."`
 	Bytes     int64  `json:"bytes" doc:"Of all files, as far as that is known."`
 	DoneBytes int64  `json:"done_bytes"`
 	Problem   string `json:"problem,omitzero" doc:"With the WASAPI server, if it is paused for that."`

@@ -25,4 +25,5 @@ type WebdataFile struct {
 	CrawlStart time.Time         `json:"crawl-start"`
 	CrawlTime  time.Time         `json:"crawl-time" doc:"When the file joined this list."`
 	Locations  []string          `json:"locations"`
+	Redundant  bool              `json:"redundant,omitzero" doc:"An imported file as it came, whose captures are also in the crawl's sealed files. Keep it, but do not index it."`
 }

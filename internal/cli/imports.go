@@ -82,7 +82,7 @@ func (j *importJob) run(ctx context.Context, sources []string) error {
 			return err
 		}
 		if made[i] = last; last.Files.Known > 0 {
-			fmt.Fprintf(os.Stderr, "%s passed over %s of earlier imports. Keep those imports.\n", last.ID, plural(last.Files.Known, "file"))
+			fmt.Fprintf(os.Stderr, "%s passed over what earlier imports have of %s. Keep those imports.\n", last.ID, plural(last.Files.Known, "file"))
 		}
 		if printWarnings(os.Stderr, last.Warnings); last.State != crawl.Finished {
 			outcome = cmp.Or[error](outcome, &failure{fmt.Errorf("the import %s is %s", last.ID, stateOf(last)), exitIncomplete, printable(last.LimitedBy)})

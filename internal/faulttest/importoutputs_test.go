@@ -42,7 +42,7 @@ func TestAnImportedRevisitReplaysItsOwnVersionOrNothing(t *testing.T) {
 	notModified := func(path, field string) {
 		add(path, 2000, "response", "", "HTTP/1.1 304 Not Modified\r\n"+field+"\r\n\r\n")
 	}
-	want := map[string]string{"heritrix": "v1", "changed": "", "later": "v2", "weak": "v1", "dated": "", "latest": "answer"}
+	want := map[string]string{"heritrix": "v1", "changed": "", "later": "v2", "weak": "v1", "dated": "", "touched": "v1", "latest": "answer"}
 	for _, path := range []string{"heritrix", "changed", "later", "weak"} {
 		version(path, 1990, "v1")
 	}
@@ -56,6 +56,8 @@ func TestAnImportedRevisitReplaysItsOwnVersionOrNothing(t *testing.T) {
 	notModified("weak", `ETag: W/"v1-gzip"`)
 	add("dated", 1990, "response", "", htmlOK+"Last-Modified: Mon, 01 Jan 1990 00:00:00 GMT\r\n\r\nv1")
 	notModified("dated", "Last-Modified: Fri, 01 Jan 1999 00:00:00 GMT")
+	add("touched", 1990, "response", "", htmlOK+"ETag: \"v1\"\r\nLast-Modified: Mon, 01 Jan 1990 00:00:00 GMT\r\n\r\nv1")
+	notModified("touched", "ETag: \"v1\"\r\nLast-Modified: Fri, 01 Jan 1999 00:00:00 GMT")
 	post := func(year int, kind, fields, body, answer string) {
 		add("api?z=1", year, kind, fields+"WARC-Payload-Digest: test:1\r\nWARC-Record-ID: "+body+"\r\n", htmlOK+"\r\n"+answer)
 		add("api?z=1", year, "request", "WARC-Record-ID: q\r\nWARC-Concurrent-To: "+body+"\r\n", "POST / HTTP/1.1\r\nContent-Type: application/json\r\n\r\n"+body)

@@ -1,9 +1,12 @@
 package faulttest
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,9 +77,15 @@ func TestAListThatIsImportedAgainAddsOnlyWhatIsMissing(t *testing.T) {
 
 func TestARepeatGoesOnWithinTheFileAtWhichAnImportWasCancelled(t *testing.T) {
 	t.Parallel()
+	for _, gzipped := range []bool{true, false} {
+		t.Run(fmt.Sprint("gzipped=", gzipped), func(t *testing.T) { t.Parallel(); repeatCancelled(t, gzipped) })
+	}
+}
+
+func repeatCancelled(t *testing.T, gzipped bool) {
 	const pages = 2000
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		o := n.offer(map[string]string{"a": oldWARC("a", "response", pages, true)})
+		o := n.offer(map[string]string{"a": oldWARC("a", "response", pages, gzipped)})
 		first := n.importList(o, "")
 		for began := time.Now(); first.Progress.Saved == 0 && time.Since(began) < time.Minute; time.Sleep(5 * ms) {
 			n.call("GET /v1/imports/"+first.ID, "", &first)
@@ -85,9 +94,46 @@ func TestARepeatGoesOnWithinTheFileAtWhichAnImportWasCancelled(t *testing.T) {
 		again := n.importList(o, "")
 		n.awaitImport(&again, crawl.Finished)
 		n.awaitImport(&first, crawl.Cancelled)
-		if first.Progress.Saved == 0 || again.Progress.Saved == 0 || first.Progress.Saved+again.Progress.Saved != pages {
-			n.Errorf("they saved %d and %d", first.Progress.Saved, again.Progress.Saved)
+		if first.Progress.Saved == 0 || again.Progress.Saved == 0 || first.Progress.Saved+again.Progress.Saved != pages || again.Files.Known != 1 {
+			n.Errorf("they saved %d and %d, with %+v", first.Progress.Saved, again.Progress.Saved, again.Files)
 		}
 		n.wantOld("a", 1998, pages)
+
+		n.call("DELETE /v1/imports/"+first.ID, "", nil)
+		for _, want := range []int64{first.Progress.Saved, 0} {
+			last := n.importList(o, "")
+			if n.awaitImport(&last, crawl.Finished); last.Progress.Saved != want || len(last.Warnings) > 0 {
+				n.Errorf("after the first one's deletion, a repeat saved %d and not %d, with %+v", last.Progress.Saved, want, last.Warnings)
+			}
+		}
+		time.Sleep(time.Minute)
+		n.wantOld("a", 1998, pages)
+	})
+}
+
+func TestAnImportOfOurOwnListHasEachCaptureOnceAndKeepsAFlawedFile(t *testing.T) {
+	t.Parallel()
+	flawed := oldWARC("a", "response", 3, false) + foreignRecord("response", "http://old.test/bad", "", "no status line")
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		c := n.imported("a.warc", flawed)
+		for _, filter := range []string{"", "", "&filename=imported"} { // Each is a copy of the last.
+			var page api.WebdataPage
+			n.call("GET /wasapi/v1/webdata?crawl="+c.ID+filter, "", &page)
+			special := map[string][2]string{}
+			for _, f := range page.Files {
+				special["/"+f.Filename] = [2]string{"application/warc", n.ask(&n.api, "GET "+must(url.Parse(f.Locations[0])).Path, "").Body.String()}
+				f.Locations[0] = "/" + f.Filename
+			}
+			special["/list/0"] = [2]string{"application/json", string(must(json.Marshal(page)))}
+			o := n.open(outlet{special: special})
+			c = n.importList(o, "")
+			if n.awaitImport(&c, crawl.Finished); c.Progress.Saved != 3 || !slices.Contains(n.backUp("?crawl="+c.ID), flawed) {
+				n.Fatalf("the copy by %q has %d captures, or lacks the file", filter, c.Progress.Saved)
+			}
+			again := n.importList(o, "")
+			if n.awaitImport(&again, crawl.Finished); again.Files.Total != 0 {
+				n.Errorf("a repeat has %+v", again.Files)
+			}
+		}
 	})
 }

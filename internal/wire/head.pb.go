@@ -717,7 +717,7 @@ type Import struct {
 	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`                                   // with its WASAPI server, for which it was paused
 	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`                                     // of its captures, in Unix nanoseconds
 	Last          int64                  `protobuf:"varint,11,opt,name=last,proto3" json:"last,omitempty"`
-	Known         int64                  `protobuf:"varint,12,opt,name=known,proto3" json:"known,omitempty"` // files of its WASAPI list that earlier imports have
+	Known         int64                  `protobuf:"varint,12,opt,name=known,proto3" json:"known,omitempty"` // files of its WASAPI list that earlier imports have, whole or in part
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +903,8 @@ type ImportFile struct {
 	Cursor        *ImportCursor          `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Known         bool                   `protobuf:"varint,11,opt,name=known,proto3" json:"known,omitempty"`                       // it was fetched, and an earlier import has the same bytes
 	DoneUnix      int64                  `protobuf:"varint,12,opt,name=done_unix,json=doneUnix,proto3" json:"done_unix,omitempty"` // zero before format 9
+	Passed        []*ImportRange         `protobuf:"bytes,13,rep,name=passed,proto3" json:"passed,omitempty"`                      // the captures that earlier imports had, and this one leaves out
+	Redundant     bool                   `protobuf:"varint,14,opt,name=redundant,proto3" json:"redundant,omitempty"`               // its list has its captures in other files, so it is only kept
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1021,6 +1023,73 @@ func (x *ImportFile) GetDoneUnix() int64 {
 	return 0
 }
 
+func (x *ImportFile) GetPassed() []*ImportRange {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
+func (x *ImportFile) GetRedundant() bool {
+	if x != nil {
+		return x.Redundant
+	}
+	return false
+}
+
+// ImportRange is a file's captures that end after one cursor, and not after another. No cursor is the file's start, or its end.
+type ImportRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *ImportCursor          `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through       *ImportCursor          `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRange) Reset() {
+	*x = ImportRange{}
+	mi := &file_head_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRange) ProtoMessage() {}
+
+func (x *ImportRange) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
+func (*ImportRange) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ImportRange) GetAfter() *ImportCursor {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ImportRange) GetThrough() *ImportCursor {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
 // ImportCursor is where the indexing of a file goes on.
 type ImportCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1103,7 @@ type ImportCursor struct {
 
 func (x *ImportCursor) Reset() {
 	*x = ImportCursor{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1115,7 @@ func (x *ImportCursor) String() string {
 func (*ImportCursor) ProtoMessage() {}
 
 func (x *ImportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1128,7 @@ func (x *ImportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCursor.ProtoReflect.Descriptor instead.
 func (*ImportCursor) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportCursor) GetPart() int64 {
@@ -1104,7 +1173,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1185,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1198,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Need) GetCrawl() string {
@@ -1178,7 +1247,7 @@ type LastRequest struct {
 
 func (x *LastRequest) Reset() {
 	*x = LastRequest{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1259,7 @@ func (x *LastRequest) String() string {
 func (*LastRequest) ProtoMessage() {}
 
 func (x *LastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1272,7 @@ func (x *LastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
 func (*LastRequest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LastRequest) GetEndedUnixMs() int64 {
@@ -1230,7 +1299,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1311,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1324,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Added) GetObjects() []string {
@@ -1277,7 +1346,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1358,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1371,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -1338,7 +1407,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1419,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1432,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -1400,7 +1469,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1481,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1494,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Warning) GetCode() string {
@@ -1467,7 +1536,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1548,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1561,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -1530,7 +1599,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1611,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1624,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -1698,7 +1767,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1779,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1792,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -1806,7 +1875,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1887,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1900,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -1855,7 +1924,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1936,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1949,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -1941,7 +2010,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2022,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2035,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2029,7 +2098,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2110,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2123,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2095,7 +2164,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2176,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2189,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2240,7 +2309,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2321,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2334,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -2301,7 +2370,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2382,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2395,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -2367,7 +2436,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2448,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2461,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Cookie) GetName() string {
@@ -2464,7 +2533,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2545,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2558,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -2531,7 +2600,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2612,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2625,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Control) GetUrl() string {
@@ -2592,7 +2661,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2673,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2686,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -2714,7 +2783,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2795,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2808,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -2850,7 +2919,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2931,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2944,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2926,7 +2995,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3007,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3020,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3007,7 +3076,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3088,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3101,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3145,7 +3214,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3226,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3239,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -3204,7 +3273,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3285,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3298,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -3250,7 +3319,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3331,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3344,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -3308,7 +3377,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3389,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3402,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -3396,7 +3465,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3477,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3490,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Owner) GetTenant() string {
@@ -3453,7 +3522,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3534,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3547,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -3619,7 +3688,7 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"ImportList\x12$\n" +
 	"\x05pages\x18\x01 \x03(\v2\x0e.fairshare.RefR\x05pages\x12+\n" +
-	"\x05files\x18\x02 \x03(\v2\x15.fairshare.ImportFileR\x05files\"\xc6\x03\n" +
+	"\x05files\x18\x02 \x03(\v2\x15.fairshare.ImportFileR\x05files\"\x94\x04\n" +
 	"\n" +
 	"ImportFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x12\n" +
@@ -3634,10 +3703,15 @@ const file_head_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\v2\x17.fairshare.ImportCursorR\x06cursor\x12\x14\n" +
 	"\x05known\x18\v \x01(\bR\x05known\x12\x1b\n" +
-	"\tdone_unix\x18\f \x01(\x03R\bdoneUnix\x1a<\n" +
+	"\tdone_unix\x18\f \x01(\x03R\bdoneUnix\x12.\n" +
+	"\x06passed\x18\r \x03(\v2\x16.fairshare.ImportRangeR\x06passed\x12\x1c\n" +
+	"\tredundant\x18\x0e \x01(\bR\tredundant\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
+	"\vImportRange\x12-\n" +
+	"\x05after\x18\x01 \x01(\v2\x17.fairshare.ImportCursorR\x05after\x121\n" +
+	"\athrough\x18\x02 \x01(\v2\x17.fairshare.ImportCursorR\athrough\"p\n" +
 	"\fImportCursor\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x03R\x04part\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x18\n" +
@@ -3884,7 +3958,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -3895,106 +3969,110 @@ var file_head_proto_goTypes = []any{
 	(*Import)(nil),       // 6: fairshare.Import
 	(*ImportList)(nil),   // 7: fairshare.ImportList
 	(*ImportFile)(nil),   // 8: fairshare.ImportFile
-	(*ImportCursor)(nil), // 9: fairshare.ImportCursor
-	(*Need)(nil),         // 10: fairshare.Need
-	(*LastRequest)(nil),  // 11: fairshare.LastRequest
-	(*Added)(nil),        // 12: fairshare.Added
-	(*OutsideHost)(nil),  // 13: fairshare.OutsideHost
-	(*SeedListRef)(nil),  // 14: fairshare.SeedListRef
-	(*Warning)(nil),      // 15: fairshare.Warning
-	(*Log)(nil),          // 16: fairshare.Log
-	(*LogEntry)(nil),     // 17: fairshare.LogEntry
-	(*Sweep)(nil),        // 18: fairshare.Sweep
-	(*HeldLinks)(nil),    // 19: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 20: fairshare.HeldPage
-	(*Renders)(nil),      // 21: fairshare.Renders
-	(*SpilledPages)(nil), // 22: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 23: fairshare.RenderPage
-	(*Redirects)(nil),    // 24: fairshare.Redirects
-	(*SiteCookies)(nil),  // 25: fairshare.SiteCookies
-	(*Cookie)(nil),       // 26: fairshare.Cookie
-	(*HostHistory)(nil),  // 27: fairshare.HostHistory
-	(*Control)(nil),      // 28: fairshare.Control
-	(*Tries)(nil),        // 29: fairshare.Tries
-	(*Trouble)(nil),      // 30: fairshare.Trouble
-	(*Span)(nil),         // 31: fairshare.Span
-	(*RobotsRules)(nil),  // 32: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 33: fairshare.SealedFile
-	(*Layout)(nil),       // 34: fairshare.Layout
-	(*Volume)(nil),       // 35: fairshare.Volume
-	(*Digests)(nil),      // 36: fairshare.Digests
-	(*Manifest)(nil),     // 37: fairshare.Manifest
-	(*Owner)(nil),        // 38: fairshare.Owner
-	(*Shelf)(nil),        // 39: fairshare.Shelf
-	nil,                  // 40: fairshare.Position.SkipsEntry
-	nil,                  // 41: fairshare.Position.TriesEntry
-	nil,                  // 42: fairshare.Position.ShallowerEntry
-	nil,                  // 43: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 44: fairshare.HostHistory.TroublesEntry
-	nil,                  // 45: fairshare.HostHistory.TriesEntry
+	(*ImportRange)(nil),  // 9: fairshare.ImportRange
+	(*ImportCursor)(nil), // 10: fairshare.ImportCursor
+	(*Need)(nil),         // 11: fairshare.Need
+	(*LastRequest)(nil),  // 12: fairshare.LastRequest
+	(*Added)(nil),        // 13: fairshare.Added
+	(*OutsideHost)(nil),  // 14: fairshare.OutsideHost
+	(*SeedListRef)(nil),  // 15: fairshare.SeedListRef
+	(*Warning)(nil),      // 16: fairshare.Warning
+	(*Log)(nil),          // 17: fairshare.Log
+	(*LogEntry)(nil),     // 18: fairshare.LogEntry
+	(*Sweep)(nil),        // 19: fairshare.Sweep
+	(*HeldLinks)(nil),    // 20: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 21: fairshare.HeldPage
+	(*Renders)(nil),      // 22: fairshare.Renders
+	(*SpilledPages)(nil), // 23: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 24: fairshare.RenderPage
+	(*Redirects)(nil),    // 25: fairshare.Redirects
+	(*SiteCookies)(nil),  // 26: fairshare.SiteCookies
+	(*Cookie)(nil),       // 27: fairshare.Cookie
+	(*HostHistory)(nil),  // 28: fairshare.HostHistory
+	(*Control)(nil),      // 29: fairshare.Control
+	(*Tries)(nil),        // 30: fairshare.Tries
+	(*Trouble)(nil),      // 31: fairshare.Trouble
+	(*Span)(nil),         // 32: fairshare.Span
+	(*RobotsRules)(nil),  // 33: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 34: fairshare.SealedFile
+	(*Layout)(nil),       // 35: fairshare.Layout
+	(*Volume)(nil),       // 36: fairshare.Volume
+	(*Digests)(nil),      // 37: fairshare.Digests
+	(*Manifest)(nil),     // 38: fairshare.Manifest
+	(*Owner)(nil),        // 39: fairshare.Owner
+	(*Shelf)(nil),        // 40: fairshare.Shelf
+	nil,                  // 41: fairshare.Position.SkipsEntry
+	nil,                  // 42: fairshare.Position.TriesEntry
+	nil,                  // 43: fairshare.Position.ShallowerEntry
+	nil,                  // 44: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 45: fairshare.HostHistory.TroublesEntry
+	nil,                  // 46: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	40, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	41, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	12, // 6: fairshare.Position.added:type_name -> fairshare.Added
-	41, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	15, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
-	11, // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	13, // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	10, // 11: fairshare.Position.needs:type_name -> fairshare.Need
-	42, // 12: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	13, // 6: fairshare.Position.added:type_name -> fairshare.Added
+	42, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	16, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
+	12, // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	14, // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	11, // 11: fairshare.Position.needs:type_name -> fairshare.Need
+	43, // 12: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
 	6,  // 13: fairshare.Position.import:type_name -> fairshare.Import
 	1,  // 14: fairshare.Import.list:type_name -> fairshare.Ref
 	8,  // 15: fairshare.Import.open:type_name -> fairshare.ImportFile
 	1,  // 16: fairshare.ImportList.pages:type_name -> fairshare.Ref
 	8,  // 17: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	43, // 18: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	44, // 18: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
 	1,  // 19: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	9,  // 20: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	17, // 21: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	39, // 22: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	31, // 23: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	32, // 24: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	31, // 25: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	31, // 26: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	39, // 27: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	27, // 28: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	25, // 29: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	24, // 30: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	21, // 31: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	19, // 32: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	18, // 33: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	20, // 34: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	23, // 35: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	22, // 36: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 37: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	26, // 38: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	44, // 39: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	45, // 40: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	28, // 41: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 42: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 43: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 44: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 45: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	36, // 46: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 47: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	34, // 48: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	1,  // 49: fairshare.Layout.spans:type_name -> fairshare.Ref
-	33, // 50: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 51: fairshare.Manifest.head:type_name -> fairshare.Head
-	33, // 52: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 53: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	30, // 54: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	29, // 55: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	10, // 20: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	9,  // 21: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	10, // 22: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	10, // 23: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	18, // 24: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	40, // 25: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	32, // 26: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	33, // 27: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	32, // 28: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	32, // 29: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	40, // 30: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	28, // 31: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	26, // 32: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	25, // 33: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	22, // 34: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	20, // 35: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	19, // 36: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	21, // 37: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	24, // 38: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	23, // 39: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 40: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	27, // 41: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	45, // 42: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	46, // 43: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	29, // 44: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 45: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 46: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 47: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 48: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	37, // 49: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 50: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	35, // 51: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	1,  // 52: fairshare.Layout.spans:type_name -> fairshare.Ref
+	34, // 53: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 54: fairshare.Manifest.head:type_name -> fairshare.Head
+	34, // 55: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 56: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	31, // 57: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	30, // 58: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4008,7 +4086,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

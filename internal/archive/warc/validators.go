@@ -43,9 +43,11 @@ func ValidatorsOf(record io.Reader) (Validators, error) {
 	return v, nil
 }
 
-// Match reports whether all that both have are the same, and whether there are any such.
+// Match goes by the tags if both have one, as a server does (RFC 9110, 13.2.2), and else by the times. It also reports whether there are any such.
 func (v Validators) Match(other Validators) (same, known bool) {
-	tags, times := v.tag != "" && other.tag != "", v.modified != "" && other.modified != ""
-	known = tags || times
-	return known && (!tags || v.tag == other.tag) && (!times || v.modified == other.modified), known
+	if v.tag != "" && other.tag != "" {
+		return v.tag == other.tag, true
+	}
+	known = v.modified != "" && other.modified != ""
+	return known && v.modified == other.modified, known
 }

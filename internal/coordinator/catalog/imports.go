@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,6 +32,14 @@ func ImportedNumber(id, name string) (number int64, ok bool) {
 	digits, ok := strings.CutPrefix(name, id+"-imported-")
 	_, err := fmt.Sscanf(digits, "%d", &number)
 	return number, ok && err == nil && number >= 0
+}
+
+// IsRedundant reports whether a file is an imported one, in a list that also has its crawl's sealed files, and so its captures.
+func (f File) IsRedundant(pattern string) bool {
+	_, isImported := ImportedNumber(f.Crawl, f.Name)
+	sealed := f.Crawl + "-000000000000000-aaaaaaaa.warc.gz"
+	matches, _ := path.Match(pattern, sealed) // A bad pattern has been refused.
+	return isImported && (matches || strings.Contains(sealed, pattern))
 }
 
 type importListKey string
@@ -66,7 +75,9 @@ func (c Catalog) flawedFiles(ctx context.Context, ref *wire.Ref) ([]*wire.Import
 	if err != nil {
 		return nil, err
 	}
-	files := slices.DeleteFunc(list.Files, func(f *wire.ImportFile) bool { return f.Pieces == nil || f.Problem == "" && f.Captures > 0 })
+	files := slices.DeleteFunc(list.Files, func(f *wire.ImportFile) bool {
+		return f.Pieces == nil || f.Problem == "" && (f.Captures > 0 || len(f.Passed) > 0)
+	})
 	for _, page := range list.Pages {
 		more, err := c.flawedFiles(ctx, page)
 		if files = append(files, more...); err != nil {

@@ -94,20 +94,20 @@ func (r *request) guessed(c *collection.Capture, target string) *problem {
 
 func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
 	records := r.index.Records(r.ctx, r.archive)
-	own := records.Reader(c.Place(c.Crawl), recordPieceBytes)
-	var response io.Reader
-	var err error
-	if c.IsRevisit() {
-		response, err = warc.Revisited(own, records.Reader(c.Payload(c.Crawl), recordPieceBytes))
-	} else {
-		response, err = warc.Block(own)
+	read := func() (io.Reader, error) {
+		own := records.Reader(c.Place(c.Crawl), recordPieceBytes)
+		if c.IsRevisit() {
+			return warc.Revisited(own, records.Reader(c.Payload(c.Crawl), recordPieceBytes))
+		}
+		return warc.Block(own)
 	}
+	response, err := read()
 	if errors.Is(err, warc.ErrSegment) { // An earlier release has indexed it.
 		return fetch.Saved{}, errNotArchived
 	} else if err != nil {
 		return fetch.Saved{}, err
 	} else if c.IsImported() {
-		return fetch.OpenSaved(response, &fetch.Foreign{Bytes: c.Bytes, Cut: c.Truncated != ""})
+		return fetch.OpenSaved(response, &fetch.Foreign{Bytes: c.Bytes, Cut: c.Truncated != "", Reopen: read})
 	}
 	return fetch.OpenSaved(response, nil)
 }

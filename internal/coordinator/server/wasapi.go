@@ -185,7 +185,7 @@ func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInpu
 		}
 		location := url.URL{Scheme: in.url.Scheme, Host: in.url.Host, Path: wasapiPath + "/" + f.Crawl + "/" + f.Name}
 		page.Files = append(page.Files, api.WebdataFile{
-			Filename: f.Name, Filetype: "warc", Size: f.Size, Locations: []string{location.String()},
+			Filename: f.Name, Filetype: "warc", Size: f.Size, Locations: []string{location.String()}, Redundant: f.IsRedundant(in.Filename),
 			Checksums: map[string]string{"md5": hex.EncodeToString(f.Md5), "sha1": hex.EncodeToString(f.Sha1)},
 			Account:   f.Tenant, Collection: f.CrawlName, Crawl: f.Crawl, CrawlStart: time.Unix(f.StartedUnix, 0).UTC(), CrawlTime: time.Unix(f.SealedUnix, 0).UTC(),
 		})

@@ -23,8 +23,10 @@ func ParseSaved(wire []byte, limit int) (status int, header http.Header, content
 		return 0, nil, nil
 	}
 	body := wire[len(x.head):]
-	if x.framing, _ = x.chooseFraming(); x.framing.chunked && !isChunked(body, int64(len(body)), true) {
-		x.framing = exactly(untilClose)
+	if x.framing, _ = x.chooseFraming(); x.framing.chunked {
+		if chunked, _ := isChunked(body, Foreign{Bytes: int64(len(body)), Cut: true}); !chunked { // It has nothing to read.
+			x.framing = exactly(untilClose)
+		}
 	}
 	content, _ = x.Content(limit)
 	if len(content) < min(len(body), limit) && !x.framing.chunked && isDecoded(body[:min(len(body), tellingBytes)], x.codings()) {
@@ -45,20 +47,16 @@ type Saved struct {
 type Foreign struct {
 	Bytes int64
 	Cut   bool
+	// Reopen gives the response once more, from its head on.
+	Reopen func() (io.Reader, error)
 }
 
 // OpenSaved is ParseSaved for a response of any size, whose codings are to stay. Foreign is nil for one that
 // was saved as it came. Other programs may have undone a coding, and kept the field that names it, which is then left out.
 func OpenSaved(wire io.Reader, foreign *Foreign) (Saved, error) {
-	var head []byte
-	rest := bufio.NewReader(wire)
-	for searched := 0; headSize(head, max(searched-2, 0)) == 0; {
-		line, err := rest.ReadSlice('\n')
-		if searched, head = len(head), append(head, line...); err == io.EOF {
-			break
-		} else if err != nil && err != bufio.ErrBufferFull || len(head) > 2*maxHeadBytes {
-			return Saved{}, cmp.Or(err, ErrNoResponse)
-		}
+	head, rest, err := readHead(wire)
+	if err != nil {
+		return Saved{}, err
 	}
 	x := &Exchange{head: string(head)}
 	if _, x.Status = warc.StatusLine(x.head); x.Status == 0 {
@@ -72,11 +70,16 @@ func OpenSaved(wire io.Reader, foreign *Foreign) (Saved, error) {
 		if err != nil && err != io.EOF {
 			return Saved{}, err
 		}
-		if framing.chunked = framing.chunked && isChunked(start, foreign.Bytes, foreign.Cut); framing.chunked {
+		if framing.chunked {
+			if framing.chunked, err = isChunked(start, *foreign); err != nil {
+				return Saved{}, err
+			}
+		}
+		if framing.chunked {
 			start, _ = io.ReadAll(&dechunker{framing: framing, wire: bytes.NewReader(start)}) // It is in memory.
 		}
-		if x.Status != http.StatusPartialContent && isDecoded(start, codings) {
-			codings = nil
+		if x.Status != http.StatusPartialContent {
+			codings = codingsOf(start, codings)
 		}
 	} else if first := framing; framing.chunked { // A site may only say that it sends chunks.
 		start, _ := rest.Peek(provingBytes) // The next read meets the error again.
@@ -91,6 +94,20 @@ func OpenSaved(wire io.Reader, foreign *Foreign) (Saved, error) {
 		saved.Header.Set("Content-Encoding", strings.Join(codings, ", "))
 	}
 	return saved, nil
+}
+
+func readHead(wire io.Reader) ([]byte, *bufio.Reader, error) {
+	var head []byte
+	rest := bufio.NewReader(wire)
+	for searched := 0; headSize(head, max(searched-2, 0)) == 0; {
+		line, err := rest.ReadSlice('\n')
+		if searched, head = len(head), append(head, line...); err == io.EOF {
+			break
+		} else if err != nil && err != bufio.ErrBufferFull || len(head) > 2*maxHeadBytes {
+			return nil, nil, cmp.Or(err, ErrNoResponse)
+		}
+	}
+	return head, rest, nil
 }
 
 // ErrNoResponse is for a block that has no HTTP head.

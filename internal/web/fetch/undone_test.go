@@ -29,7 +29,8 @@ func foreignBodies() []string {
 }
 
 func openForeign(t *testing.T, fields, body string, cut bool) (coding, payload string) {
-	saved, err := OpenSaved(strings.NewReader("HTTP/1.1 200 OK\r\n"+fields+"\r\n"+body), &Foreign{int64(len(body)), cut})
+	response := "HTTP/1.1 200 OK\r\n" + fields + "\r\n" + body
+	saved, err := OpenSaved(strings.NewReader(response), &Foreign{int64(len(body)), cut, func() (io.Reader, error) { return strings.NewReader(response), nil }})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,6 +55,39 @@ func TestAnotherProgramsBodyIsReadWithOrWithoutItsChunks(t *testing.T) {
 		if _, got := openForeign(t, field, fmt.Sprintf("%x\r\n%s", len(body)+1, body), true); got != body {
 			t.Errorf("%.50q, cut within its first chunk, is read as %.50q", body, got)
 		}
+	}
+}
+
+func TestAnotherProgramsChunksNeedNotBeTidy(t *testing.T) {
+	long := strings.Repeat("text ", 80_000)
+	cases := map[string]string{
+		"5\r\nhello\r\n": "hello", "5\r\nhello": "hello", "5\r\nhello\r\n0\r\n\r\njunk": "hello", "5;a=b\r\nhello\r\n6\r\n wor": "hello wor",
+	}
+	for _, form := range []string{"%x;a=b\r\n%s\r\n", "%x\n%s\n", "%x\r\n%s\r\n"} {
+		for _, payload := range []string{long, strings.Repeat("12\r\n", 0x10000)} {
+			chunk := fmt.Sprintf(form, len(payload), payload)
+			cases[chunk], cases[chunk+"0\r\n\r\n"], cases[chunk+chunk+"0\r\n\r\n"] = payload, payload, payload+payload
+		}
+	}
+	for _, line := range []string{"30000;12;4\n", "30000\n", "30000\r\n", "20271;Größe\r\n"} {
+		table := strings.Repeat(line, 100_000)
+		cases[table] = table
+	}
+	cases["1\r\n2\r\n3\r\n"] = "1\r\n2\r\n3\r\n"
+	for saved, want := range cases {
+		if _, got := openForeign(t, "Transfer-Encoding: chunked\r\n", saved, false); got != want {
+			t.Errorf("%.50q, of %d bytes, is read as %.50q", saved, len(saved), got)
+		}
+	}
+}
+
+func TestAnotherProgramsGzipIsCalledSoUnderDeflate(t *testing.T) {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	io.WriteString(w, "page")
+	w.Close()
+	if coding, got := openForeign(t, "Content-Encoding: deflate\r\n", packed.String(), false); coding != "gzip" || got != packed.String() {
+		t.Errorf("it is read as %q in %q", got, coding)
 	}
 }
 

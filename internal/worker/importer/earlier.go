@@ -16,17 +16,10 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// A holding is how much of a file the earlier imports have.
-type holding struct {
-	whole    bool
-	cursor   *wire.ImportCursor // of one that was cancelled before the file's end
-	captures int64
-}
-
-// holdings are found by digests of the files' checksums.
+// holdings are the parts of files that earlier imports have. They are found by digests of the files' checksums.
 type holdings struct {
 	seeds [2]maphash.Seed
-	files map[[2]uint64]*holding
+	files map[[2]uint64]ranges
 }
 
 // keysOf goes by the checksums that a list has given, and by our own once the file is stored.
@@ -43,32 +36,24 @@ func (h holdings) keysOf(file *wire.ImportFile) (keys [][2]uint64) {
 	return keys
 }
 
-// of returns the zero value for a file that is new.
-func (h holdings) of(file *wire.ImportFile) (most holding) {
+// of returns nothing for a file that is new.
+func (h holdings) of(file *wire.ImportFile) (held ranges) {
 	for _, key := range h.keysOf(file) {
-		if held := h.files[key]; held != nil && held.exceeds(most) {
-			most = *held
-		}
+		held = held.with(h.files[key])
 	}
-	return most
+	return held
 }
 
-func (h holding) exceeds(other holding) bool {
-	return !other.whole && (h.whole || h.captures > other.captures)
-}
-
-func (h holdings) add(file *wire.ImportFile, held *holding) {
-	if held.exceeds(h.of(file)) {
-		for _, key := range h.keysOf(file) {
-			h.files[key] = held
-		}
+func (h holdings) add(file *wire.ImportFile, held ranges) {
+	held = h.of(file).with(held)
+	for _, key := range h.keysOf(file) {
+		h.files[key] = held
 	}
 }
 
 // readHoldings passes over an import that has been deleted or is damaged, whose files are then fetched again.
 func (j *job) readHoldings(ctx context.Context, imports []string) (holdings, error) {
-	h := holdings{[2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, map[[2]uint64]*holding{}}
-	whole := &holding{whole: true}
+	h := holdings{[2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, map[[2]uint64]ranges{}}
 	for _, id := range imports {
 		m, err := j.Archives(id)(ctx)
 		for err == nil && m.Head.GetHolder() != "" && wait.Sleep(ctx, time.Second) { // It has just been cancelled, and may yet commit.
@@ -76,13 +61,7 @@ func (j *job) readHoldings(ctx context.Context, imports []string) (holdings, err
 		}
 		state := m.Head.GetPosition().GetImport()
 		if err == nil {
-			err = imported.EachStored(ctx, j.Store, state, func(file *wire.ImportFile, done bool) {
-				if done {
-					h.add(file, whole)
-				} else {
-					h.add(file, &holding{cursor: file.Cursor, captures: file.Captures})
-				}
-			})
+			err = imported.EachStored(ctx, j.Store, state, func(file *wire.ImportFile, done bool) { h.add(file, indexedOf(file, done)) })
 		}
 		if err != nil && status.Code(err) != codes.NotFound && status.Code(err) != codes.DataLoss && !pack.IsDamage(err) {
 			return h, err

@@ -49,7 +49,7 @@ func (j *job) fetchAll(ctx context.Context, index func(*wire.ImportFile) error) 
 			return err
 		}
 		for _, file := range files[state.Taken%imported.PageFiles:] {
-			if err = j.take(ctx, s, file, earlier); err == nil && file.Pieces != nil {
+			if err = j.take(ctx, s, file, earlier); err == nil && file.Pieces != nil && !file.Redundant {
 				err = index(file)
 			}
 			if err != nil {
@@ -80,7 +80,7 @@ func (j *job) storeList(ctx context.Context, s *source, earlier holdings) error 
 		}
 		if file.Number = files; files+known == imported.MaxFiles {
 			return blameSource("the list has more than %d files; import it in parts", imported.MaxFiles)
-		} else if earlier.of(file).whole {
+		} else if earlier.of(file).isWhole() {
 			known++
 		} else {
 			files, page, bytes = files+1, append(page, file), bytes+file.Size
@@ -108,10 +108,10 @@ func (j *job) take(ctx context.Context, s *source, file *wire.ImportFile, earlie
 	problem, err := s.obtain(ctx, file, func(body io.Reader) error { return j.store(ctx, file, body) })
 	if problem != nil {
 		file.Problem = wire.ErrorText(problem)
-	} else if held := earlier.of(file); held.whole {
+	} else if held := earlier.of(file); held.isWhole() {
 		file.Pieces, file.Size, file.Known = nil, listedBytes, true
-	} else {
-		file.Cursor, file.Captures = held.cursor, held.captures
+	} else if file.Passed = held; len(held) > 0 && held[0].After == nil {
+		file.Cursor = held[0].Through
 	}
 	if err == nil && file.Pieces == nil {
 		_, err = j.clearAttempts(ctx, file)
@@ -122,13 +122,16 @@ func (j *job) take(ctx context.Context, s *source, file *wire.ImportFile, earlie
 	file.Locations = nil
 	return j.commit(ctx, change{edit: func(p *wire.Position) error {
 		state := p.Import
-		if file.Known {
+		if file.Known || len(file.Passed) > 0 {
 			state.Known++
 		}
 		if state.Taken, state.ArrivingBytes = state.Taken+1, 0; file.Pieces == nil {
 			return j.closeFile(ctx, p, file, crawl.WarnFileMissing)
 		}
-		state.Open, state.Bytes, state.StoredBytes = append(state.Open, file), state.Bytes+file.Size-listedBytes, state.StoredBytes+file.Size
+		if state.Bytes, state.StoredBytes = state.Bytes+file.Size-listedBytes, state.StoredBytes+file.Size; file.Redundant {
+			return j.closeFile(ctx, p, file, crawl.WarnFileBroken)
+		}
+		state.Open = append(state.Open, file)
 		return nil
 	}})
 }

@@ -67,6 +67,7 @@ type indexer struct {
 	step    step
 	tail    step // the records since the last capture
 	overdue int  // captures that the step has taken since it was full
+	passing bool // the last capture is an earlier import's
 }
 
 func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
@@ -96,10 +97,10 @@ func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
 	if err := r.read(); err != nil || ctx.Err() != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	if n := len(x.step.entries); n > 0 {
+	if n := len(x.step.entries); n > 0 && !x.passing {
 		x.step.entries[n-1].Trailing = x.tail.bytes
 		x.step.add(x.tail.stretches...)
-	} else if x.tail.bytes == 0 && x.file.Captures == 0 { // A file with other records, such as only logs, is sound.
+	} else if x.tail.bytes == 0 && x.file.Captures == 0 && len(file.Passed) == 0 { // A file with other records, such as only logs, is sound.
 		x.file.Problem = cmp.Or(x.file.Problem, "it has no WARC record")
 	}
 	x.file.Cursor = nil
@@ -179,6 +180,11 @@ func (x *indexer) found(record stretch, e *index.Entry, next cursor) error {
 		x.tail.add(record)
 		return nil
 	}
+	end := &wire.ImportCursor{Part: next.part, Offset: next.offset, Records: next.records, Unpacked: next.unpacked}
+	if x.passing = ranges(x.file.Passed).has(end); x.passing {
+		x.tail = step{}
+		return nil
+	}
 	if s := &x.step; s.bytes >= stepBytes || s.entryBytes >= stepEntryBytes || len(s.stretches) >= stepStretches {
 		if x.overdue++; x.foreign.IsSettled() || x.overdue > index.PairedWithin {
 			if err := x.commitStep(false); err != nil {
@@ -194,7 +200,7 @@ func (x *indexer) found(record stretch, e *index.Entry, next cursor) error {
 	}
 	x.step.entries, x.tail = append(x.step.entries, e), step{}
 	x.file.Captures++
-	x.file.Cursor = &wire.ImportCursor{Part: next.part, Offset: next.offset, Records: next.records, Unpacked: next.unpacked}
+	x.file.Cursor = end
 	return nil
 }
 

@@ -58,6 +58,41 @@ func (s *source) walk(ctx context.Context, visit func(url string, p page) bool) 
 	}
 }
 
+// A reading is what one pass through a list's pages has shown.
+type reading struct {
+	entries         int
+	least, latest   int  // of its counts
+	changed, shrank bool // its count. Only a file that leaves makes the pages skip another
+	met, added      bool // a known file, and a new one after that
+	filled          bool // a new file lay between known ones, so an earlier reading may have skipped it
+}
+
+func (r *reading) count(n int) {
+	if r.latest > 0 {
+		r.changed, r.shrank, r.least = r.changed || n != r.latest, r.shrank || n < r.latest, min(r.least, n)
+	} else {
+		r.least = n
+	}
+	r.latest = n
+}
+
+func (r *reading) see(isNew bool) {
+	r.entries++
+	r.filled, r.added, r.met = r.filled || r.added && !isNew, r.added || r.met && isNew, r.met || !isNew
+}
+
+// isEnough takes how many different files were known before the reading and after it. Files that arrive
+// meanwhile need not be among them. A list that has changed is read twice, since growth can hide that a file has left.
+func (r *reading) isEnough(before, after int) bool {
+	switch {
+	case !r.shrank && after >= r.least:
+		return !r.changed || before > 0
+	case r.entries < r.least:
+		return false
+	}
+	return after == before || before > 0 && r.changed && !r.filled // A list may name a file twice.
+}
+
 // files yields each of this import's files once. If the list's count shows that its pages have shifted, it reads them again.
 func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
 	return func(yield func(*wire.ImportFile, error) bool) {
@@ -65,21 +100,23 @@ func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
 		others := map[identity]struct{}{}
 		distinct := func() int { return len(s.pages) + len(others) }
 		for range maxReadings {
-			var count, entries int
+			var r reading
 			var failure error
-			wanted, changed, known := true, false, distinct()
+			wanted, known := true, distinct()
 			err := s.walk(ctx, func(url string, p page) bool {
 				if n, err := strconv.Atoi(strings.Trim(string(p.Count), `"`)); err == nil {
-					count, changed = n, changed || count > 0 && n != count
+					r.count(n)
 				}
 				for file, own := range s.entries(url, p) {
-					id := identityOf(file)
-					if entries++; own {
-						isNew := s.pages[id] == ""
-						s.pages[id], wanted = url, !isNew || yield(file, nil)
+					id, had := identityOf(file), distinct()
+					if own {
+						s.pages[id] = url
 					} else {
 						others[id] = struct{}{}
 					}
+					isNew := distinct() > had
+					r.see(isNew)
+					wanted = !own || !isNew || yield(file, nil)
 					if failure = s.makeRoom(ctx, distinct()); failure != nil || !wanted {
 						return false
 					}
@@ -89,8 +126,7 @@ func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
 			if err = cmp.Or(err, failure); err != nil && wanted {
 				yield(nil, err)
 			}
-			settled := distinct() == known && entries >= count // A list may name a file twice.
-			if err != nil || !wanted || settled || !changed && distinct() >= count {
+			if err != nil || !wanted || r.isEnough(known, distinct()) {
 				return
 			}
 		}

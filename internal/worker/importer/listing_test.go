@@ -61,6 +61,39 @@ func TestAListWhosePagesShiftGivesEachFileOnce(t *testing.T) {
 	}
 }
 
+func TestAListThatNeverRestsGivesEachFileThatStays(t *testing.T) {
+	for name, change := range map[string]func(names []string, added string, request int) []string{
+		"grows at its end":    func(names []string, added string, _ int) []string { return append(names, added) },
+		"grows at its start":  func(names []string, added string, _ int) []string { return slices.Insert(names, 0, added) },
+		"grows in its middle": func(names []string, added string, _ int) []string { return slices.Insert(names, 3, added) },
+		"hides a loss": func(names []string, added string, request int) []string {
+			if request == 1 {
+				names = append(names[1:], "later")
+			}
+			return append(names, added)
+		},
+		"grows, and loses some": func(names []string, added string, request int) []string {
+			if request%5 == 1 {
+				return slices.DeleteFunc(names, func(name string) bool { return name == "-" || name == fmt.Sprint(request-1) })
+			}
+			return append(names, added)
+		},
+	} {
+		names, requests := strings.Split("-abcdefghijk", ""), 0
+		files, got := listOf(t.Context(), sourceAt(func(r *http.Request) (int, string) {
+			page := listPage(r, names, 0)
+			requests++
+			names = change(names, fmt.Sprint(requests), requests)
+			return http.StatusOK, page
+		}))
+		for _, want := range strings.Split("abcdefghijk", "") {
+			if others := slices.DeleteFunc(slices.Clone(files), func(f *wire.ImportFile) bool { return f.Name == want }); len(others) != len(files)-1 {
+				t.Errorf("a list that %s gives %s, and not one %s", name, got, want)
+			}
+		}
+	}
+}
+
 func TestPassingTroubleCostsNoFile(t *testing.T) {
 	for name, c := range map[string]struct {
 		status func(age, ofLink time.Duration, file string) int

@@ -108,9 +108,10 @@ func decodeFile(files *json.Decoder, url string) (_ *wire.ImportFile, derived bo
 		Size                int64
 		Checksums, Checksum json.RawMessage
 		Locations           []string
+		Redundant           bool
 	}
 	_ = files.Decode(&listed) // The text is valid. A field of another type counts as missing.
-	file := &wire.ImportFile{Name: wire.ErrorText(errors.New(listed.Filename)), Size: min(max(listed.Size, 0), imported.MaxFileBytes+1)}
+	file := &wire.ImportFile{Name: wire.ErrorText(errors.New(listed.Filename)), Size: min(max(listed.Size, 0), imported.MaxFileBytes+1), Redundant: listed.Redundant}
 	file.Checksums = checksumsOf(string(listed.Checksums) + string(listed.Checksum))
 	for _, location := range listed.Locations[:min(len(listed.Locations), 8*maxLocations)] {
 		if len(location) > maxListedURLBytes || len(file.Locations) == maxLocations {
