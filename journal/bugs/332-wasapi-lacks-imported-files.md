@@ -13,4 +13,4 @@ A new leader adds them for the imports that an earlier release has retired.
 
 **Cost.** The sound part of a broken file is in a backup twice. These files match `filename=*.warc.gz` whatever their names, since the index counts that pattern without reading them.
 
-**Test.** `TestWASAPIHasAllThatWasImportedUnderItsPresentName` in `internal/faulttest`. The upgrade was tried once, from 059d430, and has no standing test.
+**Test.** `TestWASAPIHasAllThatWasImportedUnderItsPresentName` in `internal/faulttest`. `TestContractOfUpgrading` in `lab/e2e` has the imports of 059d430.

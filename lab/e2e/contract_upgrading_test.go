@@ -51,6 +51,9 @@ func allThatIsStoredOpens(in *installation, old string) {
 	if format := formatOf(in.T, old); format > 2 { // That release had none of these.
 		checks = append(checks, leaveRevisits(owner), leaveSeedList(owner), leaveSchedule(owner, format))
 	}
+	if formatOf(in.T, old) >= 8 {
+		checks = append(checks, leaveImports(in, owner))
+	}
 	checks = slices.Insert(checks, 0, leaveLargeFrontier(owner))
 	in.signal(everything, syscall.SIGKILL)
 	in.binary = current
