@@ -9,6 +9,6 @@ Still wrong: An import's download with originals sends nothing until each revisi
 
 **Cause.** `job.resolve` in `internal/archive/export/imported.go` comes before the answer's head, since the `ETag` and the refusal of too many originals depend on what it finds.
 
-**Fix.** None yet.
+**Fix.** None was tried. Looking up while a WARC streams would need an `ETag` that changes with the whole collection, so that downloads could seldom be continued, and would turn the refusal into a cut download. A WACZ also needs the sizes first. A client that sends `Prefer: wait` gets 202 meanwhile.
 
 **Test.** `lab/bugs/scripts/clients/947-import_originals_start_late.py`.
