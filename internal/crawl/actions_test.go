@@ -86,7 +86,7 @@ func FuzzActionsAndFolders(f *testing.F) {
 	})
 }
 
-func TestAVoteIsARecordIfItsLabelIsATitleOrItsNumber(t *testing.T) {
+func TestAVoteIsARecordOnlyIfItIsAnAssemblys(t *testing.T) {
 	page := Entry{URL: "http://a.test/", Path: "L"}
 	scope := todaysScope(t, page.URL, nil)
 	admits := func(scope *Scope, ref, label string) bool {
@@ -94,23 +94,37 @@ func TestAVoteIsARecordIfItsLabelIsATitleOrItsNumber(t *testing.T) {
 		_, skip := scope.Admit(page, Link{URL: url, Hop: HopLink, Details: DetailsByLabel(url, func() []byte { return []byte(label) })})
 		return skip == ""
 	}
-	for _, ref := range []string{"roll_call.cfm?session=3&vote=00012", "vote/12", "vote/12/", "Vote.aspx?id=12"} {
-		for label, isRecord := range map[string]bool{
-			"On the motion to adjourn": true, "Budget Act": true, "12": true, "Vote 12": true, "Vote on the budget": true,
-			"": false, "Vote": false, "Vote for this": false, "Pizza": false, "▲": false, "+12": false, "7 votes": false,
-		} {
+	wantRecord := func(ref, labels string, isRecord bool) {
+		for label := range strings.SplitSeq(labels, "|") {
 			if admits(scope, ref, label) != isRecord || admits(scope.SignedIn(), ref, label) {
 				t.Errorf("%s, labelled %q", ref, label)
 			}
 		}
 	}
+	for ref, isAssemblys := range map[string]bool{
+		"roll_call.cfm?session=3&vote=00012": true, "senate/vote/12": true, "vote/12": false, "vote/12/": false, "Vote.aspx?id=12": false, "contest?vote=12": false,
+	} {
+		wantRecord(ref, "On the motion to adjourn|Budget Act|Roll call 12|Second reading", !strings.Contains(ref, "contest"))
+		wantRecord(ref, "12|Vote 12|Vote on the budget|Clean rivers", isAssemblys)
+		wantRecord(ref, "|Vote|Vote for this|Pizza|▲|+12|7 votes|12 stars|Click here to vote|Cast your vote|▲ Upvote|Vote up (12)|Vote for entry 12|"+
+			"Vote on this photo|Thumbs up|I support the Budget Act", false)
+	}
 	for _, ref := range []string{"x?do=vote&n=1", "post/5/vote", "?vote=3&delete=4", "notes?delete=4"} {
-		if admits(scope, ref, "A fine idea") {
+		if admits(scope, ref, "Budget Act") {
 			t.Errorf("%s is followed", ref)
 		}
 	}
-	wantLinks(t, scope, page, "/api/remove-item/ /api/removeItem", "")
-	wantLinks(t, scope, page, "/remove-item/4 /cart/remove-item /removeitem.php?id=4", SkipAction)
+}
+
+func TestNoItemIsRemovedWhateverItIsCalled(t *testing.T) {
+	page := Entry{URL: "http://a.test/", Path: "L"}
+	scope := todaysScope(t, page.URL, nil)
+	wantLinks(t, scope, page, "/api/remove-item/ /api/removeItem /api/remove-item/index.html", "")
+	wantLinks(t, scope.SignedIn(), page, "/shop/mug/removeitem /removeitem/mug", SkipAction)
+	for _, scope := range []*Scope{scope, scope.SignedIn()} {
+		wantLinks(t, scope, page, `/remove-item/4 /4/remove-item /cart/remove-item /removeitem.php?id=4 /cart?removeitem=mug /basket.php?remove_item=teapot
+			/shop/removeItem?sku=BLUE /RemoveItem.aspx?code=ABC /cart/items/scarf/removeitem /cart?remove=mug /cart/items/scarf/delete`, SkipAction)
+	}
 }
 
 func TestACategoryWithoutATextIsNoTrap(t *testing.T) {

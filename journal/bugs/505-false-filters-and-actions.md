@@ -9,8 +9,8 @@ Status: mended
 **Cause.** `MayBeChallenge` takes a phrase and any script for a test. `vote` beside an id is always an action.
 
 **Fix.** A page loses its links only if it has a filter's own signs, a captcha, a demand for proof, or a refresh. One that merely speaks of people and robots keeps them, and warns only if it has a form or leads nowhere. The index still doubts it, so that pruning keeps an earlier capture.
-`vote` before an id is a noun if the link's label is a title or has that id, unless the crawl is signed in.
+`vote` before an id is a noun if the link's label or URL speaks of an assembly's business, unless the crawl is signed in (bug 547).
 
-**Cost.** A poll whose answers are plain links of several words gets a stranger's votes. Links that only scripts add have no label, and are judged by their URLs as before.
+**Cost.** Links that only scripts add have no label, and are judged by their URLs as before.
 
-**Test.** `TestAPageThatIsOnlyNamedLikeATestKeepsItsLinks` in `internal/web/capture`, and `TestAVoteIsARecordIfItsLabelIsATitleOrItsNumber` in `internal/crawl`.
+**Test.** `TestAPageThatIsOnlyNamedLikeATestKeepsItsLinks` in `internal/web/capture`, and `TestAVoteIsARecordOnlyIfItIsAnAssemblys` in `internal/crawl`.

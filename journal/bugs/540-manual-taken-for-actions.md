@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** `removeitem` counted as emptying a basket wherever it stood.
 
-**Fix.** Like `delete-item`, it is an action only beside an id or a basket.
+**Fix.** It is none at the end of a path that names nothing to remove. The first fix excused too much: see bug 546.
 
-**Cost.** None.
+**Cost.** A signed-in crawl still leaves such a page out.
 
-**Test.** `TestAVoteIsARecordIfItsLabelIsATitleOrItsNumber` in `internal/crawl` has such pages too.
+**Test.** `TestNoItemIsRemovedWhateverItIsCalled` in `internal/crawl`.

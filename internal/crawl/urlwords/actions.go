@@ -7,7 +7,6 @@ package urlwords
 import (
 	"bytes"
 	"encoding/hex"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -92,6 +91,9 @@ func (r ActionRule) changes(name sense) bool {
 func (r ActionRule) Matches(url []byte) bool {
 	path, query := cut(url[min(len(url), len("https://")):], '?') // This runs for every link, and is faster than weburl.Split.
 	path = path[max(0, bytes.IndexByte(path, '/')):]
+	if len(query) == 0 && !r.SignedIn && isManualsPage(path) {
+		return false
+	}
 	hasID := false
 	for rest := query; len(rest) > 0; {
 		var parameter []byte
@@ -113,7 +115,7 @@ func (r ActionRule) matchesParameter(path, name, value []byte) bool {
 	case key.has(signsOut | fillsBasket):
 		return true
 	case key.has(changes):
-		return isID(value) && r.changes(key)
+		return isID(value) && r.changes(key) || senseOf(last).has(basket)
 	case key.has(adds):
 		return senseOf(last).has(basket)
 	case key.has(commands):
@@ -171,17 +173,26 @@ func (r ActionRule) matchesSegment(folders, segment []byte, hasID bool) bool {
 	case word.has(leaves):
 		return r.SignedIn && (isProgram || parent.has(account))
 	}
-	return word.has(fillsBasket) || r.changes(word) && hasID
+	return word.has(fillsBasket) || r.changes(word) && hasID || word.has(changes) && hasFolder(folders, basket)
+}
+
+// isManualsPage reports whether a path ends in a function's name, and names nothing for it to act on.
+func isManualsPage(path []byte) bool {
+	folders, last := cutLast(bytes.TrimSuffix(path, []byte("index.html")))
+	_, parent := cutLast(folders)
+	return senseOf(last).has(documented) && !isID(parent) && !hasFolder(folders, basket)
 }
 
 // hasArticles reports whether what lies in these folders is named by its subject.
-func hasArticles(folders []byte) bool {
+func hasArticles(folders []byte) bool { return hasFolder(folders, articles) || hasYear(folders) }
+
+func hasFolder(folders []byte, of sense) bool {
 	for folder := range bytes.SplitSeq(folders, []byte("/")) {
-		if senseOf(folder).has(articles) {
+		if senseOf(folder).has(of) {
 			return true
 		}
 	}
-	return hasYear(folders)
+	return false
 }
 
 func hasYear(folders []byte) bool {
@@ -204,29 +215,4 @@ func LabelSignsOut(url, label []byte) bool {
 	_, _, path := weburl.Split(url)
 	folders, _ := cutLast(path)
 	return !hasArticles(folders)
-}
-
-// MayNameVote is a quick test for the URLs whose labels LabelNamesRecord needs to see.
-func MayNameVote(url []byte) bool {
-	return bytes.Contains(url, []byte("ote")) || bytes.Contains(url, []byte("OTE"))
-}
-
-// LabelNamesRecord reports whether a link's label is a title, or has the number in its URL. That
-// of an action is a sign, one word such as a poll's answer, a count, or a command.
-func LabelNamesRecord(url, label []byte) bool {
-	words := bytes.Fields(label[:min(len(label), 256)])
-	if len(words) == 0 || label[0] == '+' || label[0] == '-' {
-		return false
-	}
-	isNoDigit := func(c rune) bool { return c < '0' || c > '9' }
-	numbers := bytes.FieldsFunc(url[bytes.LastIndexByte(bytes.TrimSuffix(url, []byte("/")), '/'):], isNoDigit)
-	for number := range bytes.FieldsFuncSeq(label[:min(len(label), 256)], isNoDigit) {
-		if slices.ContainsFunc(numbers, func(n []byte) bool { return bytes.Equal(bytes.TrimLeft(n, "0"), bytes.TrimLeft(number, "0")) }) {
-			return true
-		}
-	}
-	if len(words) > 2 && bytes.EqualFold(words[1], []byte("on")) {
-		return true
-	}
-	return len(words) > 1 && !senseOf(words[0]).has(changes) && !(len(words) == 2 && isDigit(label[0]))
 }

@@ -13,6 +13,7 @@ const (
 	fillsBasket       // or empties one
 	changes           // a record
 	noun              // it may also name one
+	documented        // it is also a function that manuals have a page on
 	adds              // it changes something only beside a basket
 	basket
 	commands // a parameter whose value says what to do
@@ -60,6 +61,7 @@ var vocabulary = func() map[string]sense {
 	const baskets = "cart basket bag trolley shoppingcart wishlist watchlist compare favorites favourites"
 	add(fillsBasket, "add addto add2 additemto addproductto remove removefrom deletefrom empty clear update", baskets)
 	add(fillsBasket, baskets, "add remove delete clear")
+	add(fillsBasket|documented, "removeitem")
 	add(fillsBasket, "in inden", "warenkorb einkaufswagen merkzettel", "- legen")
 	add(fillsBasket, "ajouter ajout", "- au", "panier")
 	add(fillsBasket, "agregar anadir añadir", "- al ala", "carrito carro cesta")
