@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Such a page was asked for without the seed's ids, and the second answer was saved whatever it was.
 
-**Fix.** A stranger's answer is compared (`worker/pipeline/strangers.go`). After a notice of a limit, it must be no shorter than the first, unless that plainly said that the free articles are used up. For a link that may switch, it must not be refused, and must bring new ids of the same names unless the link does nothing but switch. Otherwise the page is asked for with the ids. `?view=full` and `?page=all` are no switches. What is left is in bug 502.
+**Fix.** A stranger's answer is compared (`worker/pipeline/strangers.go`). After a notice of a limit, it must have what the first had (bug 548). For a link that may switch, it must not be refused, and must bring new ids of the same names unless the link does nothing but switch. Otherwise the page is asked for with the ids. `?view=full` and `?page=all` are no switches. What is left is in bug 502.
 
 **Cost.** Up to three requests for such a page.
 

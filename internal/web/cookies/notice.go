@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-
-	"golang.org/x/net/html"
 )
 
 // A notice has at most so much text outside its links, in so much markup.
@@ -26,23 +24,10 @@ func AreWanted(status int, content func() []byte) bool {
 		return false
 	}
 	var text []byte
-	hidden := false
-	for tokens := html.NewTokenizer(bytes.NewReader(page)); len(text) <= maxNoticeText; {
-		switch kind := tokens.Next(); kind {
-		case html.ErrorToken:
-			return notice.Match(bytes.ToLower(text))
-		case html.StartTagToken, html.EndTagToken:
-			if name, _ := tokens.TagName(); slices.Contains([]string{"a", "script", "noscript", "style"}, string(name)) {
-				hidden = kind == html.StartTagToken
-			}
-		case html.TextToken:
-			for word := range bytes.FieldsSeq(tokens.Text()) {
-				if hidden {
-					break
-				}
-				text = append(append(text, word...), ' ')
-			}
+	for _, words := range texts(page) {
+		if text = append(append(text, words...), ' '); len(text) > maxNoticeText {
+			return false
 		}
 	}
-	return false
+	return notice.Match(bytes.ToLower(text))
 }

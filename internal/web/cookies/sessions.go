@@ -121,7 +121,10 @@ func MayBeCounted(status int, content func() []byte) bool {
 	if status != http.StatusOK && status != http.StatusForbidden {
 		return status == http.StatusPaymentRequired
 	}
-	page := bytes.ToLower(content())
+	return speaksOfLimit(bytes.ToLower(content()))
+}
+
+func speaksOfLimit(page []byte) bool {
 	return slices.ContainsFunc([]string{
 		"free article", "free story", "free stories", "article limit", "monthly limit", "reached your limit", "subscribe to continue", "subscribe to keep reading", "subscribe to read",
 		"kostenlosen artikel", "freien artikel", "articles gratuits", "artículos gratuitos", "articoli gratuiti", "gratis artikelen",

@@ -37,7 +37,7 @@ func askAgain(r *response) *wire.Result {
 	case r.betterOldCookies() != "":
 		return again(details.With(crawl.OldCookies, r.betterOldCookies()))
 	case r.isCounted():
-		return again(details.With(crawl.Counted, strconv.Itoa(r.worth())))
+		return again(details.With(crawl.Counted, cookies.GistOf(r.page())))
 	case r.needsIDs():
 		return again(details.With(crawl.NeedsIDs, "1"))
 	case details.Get(crawl.InnerCookies) == partition.InnerCookiesKept && r.wantsCookies():

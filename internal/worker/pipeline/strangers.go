@@ -6,7 +6,6 @@ package pipeline
 import (
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -22,12 +21,12 @@ func (r *response) isCounted() bool {
 	return isAskedOnce && len(r.task.Cookie) > 0 && !r.task.Robots && !e.IsSeed() && !e.IsEmbed() && cookies.MayBeCounted(r.Status, r.text)
 }
 
-// worth returns how much of a page a response has, which is nothing if it plainly withholds that.
-func (r *response) worth() int {
-	if r.Status != http.StatusOK || cookies.IsUsedUp(r.text()) {
-		return 0
+// page returns nothing for a response that is no success.
+func (r *response) page() []byte {
+	if r.Status != http.StatusOK {
+		return nil
 	}
-	return len(r.text())
+	return r.text()
 }
 
 // needsIDs reports whether a request that went without its seed's ids is to be made with them after all.
@@ -38,8 +37,8 @@ func (r *response) needsIDs() bool {
 		return false
 	}
 	if counted := e.Details.Get(crawl.Counted); counted != "" {
-		before, _ := strconv.Atoi(counted) // Only askAgain writes it.
-		return r.worth() < before || r.worth() == 0 && r.Status/100 != 3
+		page := r.page()
+		return !cookies.HasGist(page, counted) || cookies.IsUsedUp(page) || len(page) == 0 && r.Status/100 != 3
 	}
 	// A site that gives any stranger the same kinds of id has given the seed's visitor nothing more.
 	isLacking := func(name string) bool {
