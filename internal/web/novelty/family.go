@@ -26,6 +26,8 @@ var (
 	fewNewShapes = rule{account: newShapesKey, allowance: 60, evidence: 6}
 	// Pagers and tokens make ever more URLs of one shape.
 	knownShapes = rule{account: spentKey, allowance: 150, evidence: 16}
+	// Volumes and their issues may look all alike until the files in the last are reached, and so do filters that are named by their ids.
+	numberedFolders = rule{account: foldersKey, allowance: maxSpent, evidence: 16}
 	// A calendar may be empty for long and still have events. Its days are followed for two years, and its months for twenty more.
 	calendarViews = rule{account: spentKey, allowance: 750, evidence: 8}
 	calendarSteps = rule{account: stepsKey, allowance: 240, evidence: 8}
@@ -33,7 +35,7 @@ var (
 
 const (
 	narrowLinks = 3
-	// Folders that are named by numbers, as volumes and their issues are, lose no link for so many levels.
+	// Folders that are named by numbers, as volumes and their issues are, have an allowance of their own for so many levels.
 	maxNumberedLevels = 4
 	digits            = "0123456789"
 	// These bound the counts, so that a few finds undo them.
@@ -148,6 +150,7 @@ func (t *Tracker) reward(p *page, links, evidence int) {
 	family := p.parent.family
 	t.addScore(p.accountKey(spentKey, family), -links, maxSpent)
 	t.addScore(p.accountKey(stepsKey, family), -links, maxSpent)
+	t.addScore(p.accountKey(foldersKey, family), -links, maxSpent)
 	t.addScore(p.accountKey(newShapesKey, family), -min(links, findLinks), maxSpent)
 	t.addScore(p.accountKey(untriedKey, family), -evidence, maxEvidence)
 	t.addScore(p.key(linkKindKey, uint64(p.parent.kind)), -evidence, maxEvidence)
@@ -234,7 +237,7 @@ func (t *Tracker) admit(p *page, url []byte) bool {
 	case p.own.basis != byNothing && (known || len(link.words) <= len(p.at.words) && link.depth <= p.at.depth):
 		return t.charge(p, calendarViews, evidence) || link.isStepFrom(&p.at) && t.charge(p, calendarSteps, evidence)
 	case isNumberedPart && len(bytes.Trim(part, digits)) == 0:
-		return true
+		return t.charge(p, numberedFolders, evidence)
 	case known, isNumberedPart, len(link.numbers) > 0 && t.marks.has(p.key(linkedShapeKey, shape)): // A shape is new only once, however many links have it.
 		return t.charge(p, knownShapes, evidence)
 	}

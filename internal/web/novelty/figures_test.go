@@ -40,6 +40,18 @@ func TestNumberedFoldersAreAllSaved(t *testing.T) {
 	}
 }
 
+func TestFiltersThatAreNumberedFoldersEnd(t *testing.T) {
+	for _, filters := range []int{14, 30} {
+		c := run(t, home(func(r request) answer {
+			unused := slices.DeleteFunc(series("%d/", 100, 100+filters), func(name string) bool { return strings.Contains(r.Path, name) })
+			return answer{title: "No products", links: unused}
+		}, "/shop/"), modes()[0], 2000)
+		if len(c.queue) > 0 || c.dropped == 0 {
+			t.Errorf("%d filters: after %d requests %d are queued, and %d left out", filters, c.requests, len(c.queue), c.dropped)
+		}
+	}
+}
+
 func TestTablesOfFiguresAreAllSaved(t *testing.T) {
 	const towns = 150
 	contests := []string{"mayor", "council", "governor"}

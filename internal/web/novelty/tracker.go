@@ -68,6 +68,7 @@ const (
 	counterKey
 	tableKey
 	linkedShapeKey
+	foldersKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
