@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** A download may be begun again for its own tenant's sake, after 30 s. On a disk without that room, a third file of over 1 GiB still waits.
 
-**Test.** `overstay_test.go` in `internal/gate`, `TestOneCrawlsDownloadsDoNotStopItsTenantsOtherCrawls` in `internal/share`, and `TestFurtherTenantsBorrowWhatTheFileSystemHasToSpare` in `internal/worker/bulkhead`.
+**Test.** `overstay_test.go` in `internal/gate`, `TestOneCrawlsDownloadsDoNotStopItsTenantsOtherCrawls` in `internal/share`, and `TestFurtherTenantsBorrowWhatTheFileSystemHasToSpare` in `internal/worker/bulkhead`. The case of a shared host in `TestContractOfLongDownloads` demanded that the tenant's other crawl waits, and now demands that it has its turn.

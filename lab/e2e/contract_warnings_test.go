@@ -132,7 +132,7 @@ func downloadsOnLoan(s shell) {
 	same(s.T, "some ran on other workers", mostAtOnce(requests, 0) > 2, true)
 }
 
-// downloadAtASharedHost keeps the host's one connection, although another crawl asks for it.
+// downloadAtASharedHost gives the host's one connection up once, for another crawl that asks for it, and is then saved whole.
 func downloadAtASharedHost(s shell) {
 	u := s.up("--workers", "2")
 	s.web.site("shared.test", routes{"/file": steadily(downloadSeconds)})
@@ -141,7 +141,9 @@ func downloadAtASharedHost(s shell) {
 	other := u.submit("http://shared.test/page", hasty)
 	j.downloads("shared.test", "/file")
 	other.finishes("shared.test", "/page", 0)
-	same(s.T, "requests for the file", len(s.web.requests("shared.test", "/file")), 1)
+	tries, page := s.web.requests("shared.test", "/file"), s.web.requests("shared.test", "/page")
+	same(s.T, "requests for the file", len(tries), 2)
+	same(s.T, "the other crawl had its turn between them", page[0].start.Before(tries[len(tries)-1].start), true)
 	same(s.T, "requests at once", mostAtOnce(s.web.requests("shared.test", ""), 0), 1)
 }
 
