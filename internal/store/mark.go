@@ -31,7 +31,10 @@ type Marks struct {
 
 	making singleflight.Group
 	latest atomic.Pointer[mark]
-	swept  time.Time // belongs to whoever is making one
+
+	// These belong to whoever is making one.
+	swept time.Time
+	took  time.Duration // by the last try; the next gets twice that, so no store is too slow
 }
 
 type mark struct {
@@ -55,8 +58,9 @@ func (m *Marks) Fresh(ctx context.Context) (string, error) {
 }
 
 func (m *Marks) make(ctx context.Context) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(markTimeout, 2*m.took))
 	defer cancel()
+	defer func(began time.Time) { m.took = time.Since(began) }(time.Now())
 	name := markName(time.Now()) + rand.Text()
 	if err := Write(ctx, m.Store, name, nil); err != nil {
 		return "", err
