@@ -1,8 +1,22 @@
 package ledger
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
 
 // SetClockStep makes the wall clock seem to have been stepped so far since the process began.
 func (l *Ledger) SetClockStep(by time.Duration) {
 	l.clock.reading.Store(new(func() time.Duration { return by }))
+}
+
+// CreateOldToken makes a named token of the operator's as a release without a keyring did.
+func (l *Ledger) CreateOldToken(ctx context.Context, secret string) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		_, err := t.CreateToken(&wire.TokenRecord{Id: newID(), Tenant: rules.OperatorTenant, Sha256: hashToken(secret)}, nil, "")
+		return err
+	})
 }

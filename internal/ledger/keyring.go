@@ -19,6 +19,12 @@ func operatorDigest(config Config) []byte {
 	return mac.Sum(nil)
 }
 
+// hasNewOperator reports whether the settings show a change of the secret, other than one that keeps the old as the operator's token.
+func hasNewOperator(config Config) bool {
+	own := cmp.Or(config.OperatorToken, config.Cipher.Secret)
+	return config.Cipher.OldSecret != "" && !slices.Contains(config.Cipher.secrets()[1:], own)
+}
+
 // ReadKeys returns the keys with which read tokens may have been signed. The first is for new ones.
 func (l *Ledger) ReadKeys() []string {
 	return append(l.cipher.decryptAll(view(l, (*rules.State).ReadKeys)), l.cipher.Secret)

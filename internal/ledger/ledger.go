@@ -129,7 +129,7 @@ func New(config Config) *Ledger {
 		log:           config.Log,
 		cipher:        config.Cipher,
 		givenCapacity: config.StoreCapacity,
-		mirror:        kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements, Operator: operatorDigest(config)}), config.Log),
+		mirror:        kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements, Operator: operatorDigest(config), NewOperator: hasNewOperator(config)}), config.Log),
 		renewals:      kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
 		commits:       kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),
 		control:       kv.NewLane(8, 0, kv.CallTimeout),

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -76,4 +77,28 @@ func TestTokensAreBoundedWhoeverMakesThemAndExpiredOnesMakeRoom(t *testing.T) {
 			c.Errorf("%d tokens, of which the first is %v", len(all), all[0])
 		}
 	})
+}
+
+func TestANewSecretAtTheUpgradeEndsTheOperatorsNamedTokens(t *testing.T) {
+	for _, given := range []struct {
+		own, old string
+		ends     bool
+	}{{"", "", false}, {"", "old", true}, {"new", "older\nold", true}, {"short", "short", false}} {
+		simulate(t, options{}, func(c *cluster) {
+			check(c.ledgers[0].CreateOldToken(c.ctx, "named"))
+			client := c.kv.Client(3)
+			l := ledger.New(ledger.Config{OperatorToken: given.own, Cipher: ledger.Cipher{Secret: "new", OldSecret: given.old}, Log: slog.New(slog.DiscardHandler)})
+			c.clients = append(c.clients, client)
+			c.tasks.Go(func() { _ = l.Run(c.ctx, client) })
+			time.Sleep(time.Second)
+			for range 2 { // without a keyring, and with one
+				if _, err := l.Authenticate(c.ctx, "named"); errors.Is(err, ledger.ErrNoToken) != given.ends {
+					c.Errorf("%+v: the old token gets %v", given, err)
+				}
+				_, secret, err := l.CreateToken(c.ctx, &wire.TokenRecord{Tenant: rules.OperatorTenant}, nil, "")
+				check(err)
+				must(l.Authenticate(c.ctx, secret))
+			}
+		})
+	}
 }

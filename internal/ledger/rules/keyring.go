@@ -14,7 +14,12 @@ const OperatorTenant = "operator"
 
 // hasLostItsRoot reports whether a named token is the operator's, whose own has been replaced since it was made.
 func (s *State) hasLostItsRoot(token *wire.TokenRecord) bool {
-	return token.GetTenant() == OperatorTenant && s.keyring != nil && !bytes.Equal(s.keyring.Operator, s.config.Operator)
+	if token.GetTenant() != OperatorTenant {
+		return false
+	} else if s.keyring == nil {
+		return s.config.NewOperator
+	}
+	return !bytes.Equal(s.keyring.Operator, s.config.Operator)
 }
 
 // ReadKeys returns those that sign read tokens, as the ledger keeps them.

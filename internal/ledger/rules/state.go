@@ -100,6 +100,8 @@ type Config struct {
 	MaxBytes    int64              // of the ledger; zero: defaultMaxBytes
 	Retirements RetirementListener // may be nil
 	Operator    []byte             // a digest of the operator's own token, as this coordinator has it
+	// NewOperator says that this token has replaced another. It counts only until the ledger has a keyring, which older releases lack.
+	NewOperator bool
 }
 
 // A stamp is a key's last revision, how often it has been written, and its size with its value.
