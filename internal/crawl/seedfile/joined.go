@@ -61,7 +61,8 @@ func (l layout) mayBeOfList(row row) (may, is bool) {
 	if l.separator == '\t' || row.isQuoted || !mayBeOneURL(cells) {
 		return false, false
 	}
-	return len(cells) < l.width || l.isPlain && hasTail(cells), !l.hasTails && hasTail(cells)
+	isOdd := hasTail(cells) && !l.hasTails
+	return len(cells) < l.width || l.isPlain && (isOdd || hasPlainTail(cells)), isOdd && (len(cells) != l.width || hasPlainTail(cells))
 }
 
 // mayBeOneURL reports whether the cells could be the pieces of a seed.
@@ -75,4 +76,11 @@ func mayBeOneURL(cells []string) bool {
 func hasTail(cells []string) bool {
 	last := trim(cells[len(cells)-1])
 	return hasColumns(cells) && urlTail.MatchString(last) && !hasScheme(last) && !strings.Contains(last, "@")
+}
+
+// plainTail matches those of urlTail that are no title, date or amount, as Node.js, Jan/2020 and 4.5 are.
+var plainTail = regexp.MustCompile(`[,;|]_[^,;|]*$|(=|%[[:xdigit:]]{2})[^,;|]*$|/$|\.([sx]?html?|php|aspx?|jsp|cfm|pdf|xml|jpe?g|png|gif)$|\d\.\d+,-?\d+\.\d+z?$`)
+
+func hasPlainTail(cells []string) bool {
+	return hasTail(cells) && plainTail.MatchString(trim(strings.Join(cells, ",")))
 }

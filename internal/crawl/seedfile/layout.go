@@ -26,6 +26,7 @@ type sample struct {
 	separator rune
 	header    []string   // the row before the first with a seed
 	rows      [][]string // those with a seed
+	quoted    int        // how many of them begin with a cell in quotes
 }
 
 func sampleOf(start string, separator rune) sample {
@@ -35,6 +36,9 @@ func sampleOf(start string, separator rune) sample {
 		case len(row.cells) == 0, isComment(row.cells[0]) && !isMarkedHeader(row.cells):
 		case slices.ContainsFunc(row.cells, isSeed):
 			s.rows = append(s.rows, slices.Clone(row.cells))
+			if row.isQuoted {
+				s.quoted++
+			}
 		case len(s.rows) == 0 && err == nil:
 			s.header = slices.Clone(row.cells)
 		}
@@ -61,7 +65,16 @@ func layoutOf(start string) (layout, error) {
 	if most == 0 {
 		return layout{}, doubt
 	}
+	if best.mayBeTitledList() {
+		return layout{}, fmt.Errorf("a %q may part columns here, or belong to the URLs; put # and a space before a title, or put each URL in double quotes", best.separator)
+	}
 	return best.layout()
+}
+
+// mayBeTitledList reports whether the header may be a title or a comment, above URLs with separators of their own.
+func (s sample) mayBeTitledList() bool {
+	return s.separator != '\t' && s.quoted == 0 && len(s.header) > 1 && (isSpaced(s.header) || isComment(s.header[0])) &&
+		2*s.count(func(cells []string) bool { return mayBeOneURL(cells) && hasPlainTail(cells) }) > s.count(hasColumns)
 }
 
 func (s sample) count(holds func(cells []string) bool) (n int) {

@@ -96,7 +96,7 @@ func (r *Reader) Seeds() iter.Seq2[string, error] {
 func (r *Reader) seedOf(cells []string) (string, error) {
 	cell := cellAt(cells, r.layout.column)
 	switch {
-	case isComment(cells[0]):
+	case isComment(cells[0]) && (r.layout.column == 0 || !slices.Contains(formulaErrors, trim(cells[0]))):
 		r.comments++
 		return "", nil
 	case cell == "":
@@ -160,6 +160,9 @@ func cellAt(cells []string, column int) string {
 	}
 	return trim(cells[column])
 }
+
+// formulaErrors are what a spreadsheet exports for a formula that has failed.
+var formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!", "#ERROR!"}
 
 func isComment(cell string) bool { return strings.HasPrefix(trim(cell), "#") }
 

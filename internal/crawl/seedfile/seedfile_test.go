@@ -253,3 +253,51 @@ func TestJoinedFilesGiveTheSeedsOfBothOrAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstLineOfProseCutsNoURL(t *testing.T) {
+	for _, url := range []string{"http://a.org/%d/Paris,_Texas", "http://a.org/0,%d,00.html", "http://a.org/%d?tags=mill,river"} {
+		list := lines(5, func(i int) string { return fmt.Sprintf(url, i) })
+		for _, comment := range []string{"#Seeds, one URL per line", "#Seeds,one URL per line", "#Sites, links, notes", "#, so it begins, is a note on a site"} {
+			if seeds, _, err := read(strings.NewReader(comment + "\n" + list)); !slices.Equal(seeds, strings.Fields(list)) {
+				t.Errorf("%q gives %q, %v", comment, seeds, err)
+			}
+		}
+	}
+	for _, title := range []string{"Seeds, one URL per line", "#Seeds,autumn"} {
+		if seeds, _, err := read(strings.NewReader(title + "\nhttp://a.org/Paris,_Texas\n")); err == nil {
+			t.Errorf("%q gives %q", title, seeds)
+		}
+	}
+}
+
+func TestOneOddTitleDoesNotSpoilATable(t *testing.T) {
+	table := "url,title\n" + lines(9, func(i int) string { return fmt.Sprintf("http://a.org/%d,A long title", i) })
+	for _, title := range []string{"Node.js", "Amazon.com", "Jan/2020", "AT&T", "100%", "n/a", "4.5"} {
+		if seeds, _, err := read(strings.NewReader(table + "http://a.org/x," + title)); len(seeds) != 10 || seeds[9] != "http://a.org/x" {
+			t.Errorf("%q gives %q, %v", title, seeds, err)
+		}
+	}
+	for _, url := range []string{"Paris,_Texas", "0,15.html", "?a=1,2&b=3", "a,b%20c", "a,b/", "?at=51.5,-0.1"} {
+		if seeds, _, err := read(strings.NewReader(table + "http://a.org/" + url)); err == nil {
+			t.Errorf("%q gives %q", url, seeds[9:])
+		}
+	}
+}
+
+func TestFullURLsBesideTheSitesNamesAreNotTakenForTheSeeds(t *testing.T) {
+	rows := lines(9, func(i int) string { return fmt.Sprintf("town%d.org,https://other.org/%d", i, i) })
+	for header, want := range map[string]string{
+		"Website,Logo URL": "", "Domain,Facebook link": "", "Startseite,Logo": "", "Homepage,Contact URL": "",
+		"Filename,Image URL": "https://other.org/0", "Seed,Logo URL": "town0.org/", "Website,Logo": "town0.org/", "Website,URL": "https://other.org/0", "Domain,Link": "https://other.org/0",
+	} {
+		if seeds, _, err := read(strings.NewReader(header + "\n" + rows)); cellAt(seeds, 0) != want {
+			t.Errorf("%q gives %q, %v", header, seeds, err)
+		}
+	}
+}
+
+func TestAFailedFormulaIsNoComment(t *testing.T) {
+	if seeds, _, err := read(strings.NewReader("Id,URL\n#N/A,http://a.org/\n#2,http://old.org/\n3,http://b.org/news\n")); strings.Join(seeds, " ") != both {
+		t.Errorf("got %q, %v", seeds, err)
+	}
+}
