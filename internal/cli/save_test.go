@@ -86,4 +86,8 @@ func TestSaveGivesALinkOnlyToWhatEndsAtItsOwnPage(t *testing.T) {
 	if links, _ := sh.run(6, args...); !regexp.MustCompile(`^\S+/report\n\S+/moved\n$`).MatchString(links) {
 		t.Errorf("it printed %q", links)
 	}
+	// The index of revisits also lists their originals, whose offsets are in another crawl's file.
+	if links, _ := sh.run(6, append(args, "--dedup-against", "collection")...); !regexp.MustCompile(`^\S+/report\n\S+/moved\n$`).MatchString(links) {
+		t.Errorf("with revisits it printed %q", links)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
 )
@@ -14,14 +15,16 @@ import (
 // A Capture is a line of an index.
 type Capture struct {
 	URL, Timestamp string
-	Status         int   `json:",string"`
-	Offset, Length int64 `json:",string"`
+	Filename       string // begins with the id of the crawl in whose WARC the offset is
+	Status         int    `json:",string"`
+	Offset, Length int64  `json:",string"`
 }
 
 // CapturesOf returns a crawl's captures of exactly that URL, and none of those that replay tools take for the same.
+// Nor does it return the originals of its revisits, which the index lists too.
 func (c *Client) CapturesOf(ctx context.Context, id, page string) ([]Capture, error) {
 	lines, err := get[[]Capture](ctx, c, crawlPath(id)+"/cdx?output=json&matchType=exact&url="+url.QueryEscape(page))
-	return slices.DeleteFunc(lines, func(line Capture) bool { return line.URL != page }), err
+	return slices.DeleteFunc(lines, func(line Capture) bool { return line.URL != page || !strings.HasPrefix(line.Filename, id) }), err
 }
 
 // Location returns that header of one of a crawl's captures.
