@@ -25,7 +25,7 @@ func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	records := x.Records(ctx, sources)
-	m := mending{lent: map[string]bool{}, texts: func(e *index.Entry) ([]string, error) { return textsOf(records, earlier.Crawl, e, decode) }}
+	m := mending{lent: map[string]bool{}, texts: func(e *index.Entry) ([]string, error) { return records.Texts(earlier.Crawl, e, decode) }}
 	for _, need := range later.Head.GetPosition().GetNeeds() {
 		if need.Mends && need.Crawl != earlier.Crawl {
 			rival, err := x.Latest(ctx, sources(need.Crawl))

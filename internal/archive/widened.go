@@ -56,7 +56,7 @@ func (x *Index) Narrow(ctx context.Context, needer Manifest, lender string, sour
 			continue
 		}
 		err := x.eachNeeded(ctx, sources(need.Crawl), need, func(e *index.Entry) error {
-			texts, err := textsOf(records, need.Crawl, e, decode)
+			texts, err := records.Texts(need.Crawl, e, decode)
 			for _, text := range texts {
 				for word := range strings.FieldsFuncSeq(text, partsNames) {
 					if was, wanted := seen[word]; wanted && !was {
@@ -103,12 +103,13 @@ func (x *Index) eachNeeded(ctx context.Context, source Source, need *wire.Need, 
 	return nil
 }
 
-func textsOf(records *Records, crawl string, e *index.Entry, decode Decoder) ([]string, error) {
+// Texts returns what a Decoder finds in the start of a response, or nothing if that is neither text nor a redirect.
+func (r *Records) Texts(crawl string, e *index.Entry, decode Decoder) ([]string, error) {
 	kind := strings.ToLower(e.MIME)
 	if e.Status/100 != 3 && !slices.ContainsFunc([]string{"text/", "xml", "json", "script", "mpegurl"}, func(part string) bool { return strings.Contains(kind, part) }) {
 		return nil, nil
 	}
-	block, err := warc.Block(records.Reader(e.Payload(crawl), maxNamingBytes))
+	block, err := warc.Block(r.Reader(e.Payload(crawl), maxNamingBytes))
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,8 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 		{"between two kinds of notice", both, []string{page("Soon", wall, 90), page("News", story, 100), page("Gone", wall, 110)}},
 		{"between copies of a paywall", both, []string{page("News", wall, 100), page("News", story, 100), page("News", story, 100), page("News", wall, 100)}},
 		{"between paywalls with tokens", both, []string{page("News", wall, 90) + "1", page("News", story, 100), page("News", wall, 90) + "2"}},
-		{"between any pages", article, []string{page("News", wall, 95), page("News", story, 100), page("News", wall, 105)}},
+		{"between paywalls of other sizes", both, []string{page("News", wall, 95) + "1", page("News", story, 100), page("News", wall, 105) + "2"}},
+		{"between any pages", article, []string{page("News", wall, 95), page("News", story, 100), page("News", "This is parked. ", 105)}},
 	} {
 		for _, path := range c.paths {
 			t.Run(c.name+path, func(t *testing.T) {

@@ -6,7 +6,9 @@ package collection
 
 import (
 	"context"
+	"hash/maphash"
 	"strings"
+	"unicode"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -14,28 +16,34 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// maxTitles bounds the titles that are read for one entry, and the crawls that are kept open for that.
-const maxTitles = 64
+const (
+	// maxTitles bounds the titles that are read for one entry, and the crawls that are kept open for that.
+	maxTitles = 64
+	// maxEditions bounds the editions of one member that are read. It keeps any further ones.
+	maxEditions = 1000
+)
 
 // A Pruning decides on the entries of one member. It is not safe for concurrent use.
 type Pruning struct {
 	reader   *Reader
 	member   *wire.Member
 	reliable Filter
+	decode   archive.Decoder
+	compared int
 	views    map[string]*archive.View // by crawl
 }
 
 // Pruning returns one that relies only on the captures that a filter keeps. Those may be pruned in turn,
 // provided that one crawl is thinned before the next is asked about, or none until all have been.
-func (r *Reader) Pruning(m *wire.Member, reliable Filter) *Pruning {
-	return &Pruning{r, m, reliable, map[string]*archive.View{}}
+func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, reliable Filter) *Pruning {
+	return &Pruning{reader: r, member: m, reliable: reliable, decode: decode, views: map[string]*archive.View{}}
 }
 
 // CanSpare reports whether other captures stand for an entry.
 func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (bool, error) {
 	if e.IsRobots() || e.IsError() || e.IsGuess() {
 		return true, nil
-	} else if e.Status/100 != 2 || hasEditions(e) {
+	} else if e.Status/100 != 2 || hasEditions(e) && p.compared < maxEditions {
 		return p.canSpareEdition(ctx, e)
 	}
 	repeat, err := p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
@@ -55,19 +63,45 @@ func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (bool, er
 		return p.hasTitle(ctx, c, e.Title)
 	}
 	next, err := p.find(ctx, e, true, isEdition)
-	if next == nil || hasSameBody(next, e) {
+	if next == nil || hasSameBody(&next.Entry, e) {
 		return next != nil, err
 	}
 	first, err := p.find(ctx, e, false, isEdition)
-	if first == nil || hasSameBody(first, e) { // A copy may be on its way out in favour of this one.
+	if first == nil || hasSameBody(&first.Entry, e) { // A copy may be on its way out in favour of this one.
 		return false, err
 	}
-	// If the site has gone back to about what it had, the entry may be all that was ever really there.
-	return e.Status/100 != 2 || !hasSameBody(first, next) && 16*sizeGap(first, next) >= sizeGap(e, next), nil
+	return e.Status/100 != 2 || p.liesBetween(ctx, first, &Capture{Entry: *e, Crawl: p.member.Crawl}, next), ctx.Err()
+}
+
+// liesBetween is false if the last of three editions is much nearer to the first than to the second, by their words. The site has
+// then gone back to what it had, so the second may be all that was ever really there. It is also false unless they can be read as text.
+func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture) bool {
+	p.compared++
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	records := p.reader.index.Records(ctx, p.reader.archives)
+	seed, among := maphash.MakeSeed(), map[uint64]int{} // for each word, a bit for each edition that has it
+	for i, c := range []*Capture{first, second, last} {
+		texts, err := records.Texts(c.Crawl, &c.Entry, p.decode)
+		if err != nil || len(texts) == 0 {
+			return false
+		}
+		for _, text := range texts {
+			for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+				among[maphash.String(seed, word)] |= 1 << i
+			}
+		}
+	}
+	var fromFirst, fromSecond int
+	for _, bits := range among {
+		fromFirst += (bits ^ bits>>2) & 1
+		fromSecond += (bits>>1 ^ bits>>2) & 1
+	}
+	return fromSecond <= 2*fromFirst
 }
 
 // find returns the oldest capture after an entry, or else before it, that fits and may stand for it. It is nil if there is none.
-func (p *Pruning) find(ctx context.Context, e *index.Entry, after bool, fits Filter) (*index.Entry, error) {
+func (p *Pruning) find(ctx context.Context, e *index.Entry, after bool, fits Filter) (*Capture, error) {
 	s, seen := spanOf(e.ReplayURL()), 0
 	if after {
 		s.from = e.URLKey()
@@ -85,7 +119,7 @@ func (p *Pruning) find(ctx context.Context, e *index.Entry, after bool, fits Fil
 		if seen++; err != nil || seen > maxLookedAt {
 			return nil, err
 		} else if stands {
-			return &c.Entry, nil
+			return &c, nil
 		}
 	}
 	return nil, nil

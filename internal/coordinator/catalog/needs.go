@@ -147,7 +147,7 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 	var own archive.Runs
 	if member := x.kept.Idle[id].Member; err == nil && x.keepsPages(id) {
 		home := x.kept.Collections[id]
-		pruning := x.captures(x.indexes, home).Pruning(member, func(c *collection.Capture) (bool, error) {
+		pruning := x.captures(x.indexes, home).Pruning(member, decodeTexts, func(c *collection.Capture) (bool, error) {
 			showsLess := x.Ledger.IsReleased(id) && c.Secret && !x.Ledger.IsReleased(c.Crawl)
 			return !showsLess && x.Ledger.IsReliable(home.Id, c.Crawl, c.Payload(c.Crawl).Crawl), nil
 		})
