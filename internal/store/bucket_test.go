@@ -94,6 +94,35 @@ func TestAFullBucketHasRoomForTheLedgerAndNothingElse(t *testing.T) {
 	})
 }
 
+func TestASpentReserveIsPutBackWholeBeforeAnyPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket, snapshot := t.Context(), withQuota{storetest.New(), 20 << 20}, make([]byte, 2<<20)
+		if err := store.Write(ctx, boundTo(t, bucket), store.LedgerPrefix+"first", snapshot); err != nil {
+			t.Fatal(err)
+		}
+		for restart := range 3 {
+			time.Sleep(time.Minute)
+			worker, pages := boundTo(t, bucket), 0
+			for store.Write(ctx, worker, fmt.Sprint("data/", restart, "-", pages), snapshot[:1<<20]) == nil {
+				pages++
+			}
+			if restart > 0 && pages > 0 {
+				t.Fatalf("after restart %d, %d pages take the ledger's room", restart, pages)
+			}
+			restarted := boundTo(t, bucket)
+			for began := time.Now(); store.Write(ctx, restarted, fmt.Sprint(store.LedgerPrefix, restart), snapshot) != nil; time.Sleep(time.Second / 2) {
+				if time.Since(began) > 10*time.Second {
+					t.Fatalf("at restart %d the ledger finds no room", restart)
+				}
+				_ = store.Write(ctx, restarted, store.MarkPrefix+time.Now().Format("150405.000"), nil) // It need not fit.
+			}
+			time.Sleep(time.Minute)
+			_ = store.Write(ctx, boundTo(t, bucket), fmt.Sprint(store.LedgerPrefix, "small", restart), []byte{1}) // Nor need this.
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestAGatewayThatLeadsToACopyIsSetAsideUntilItHasAMark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, ours, copied := t.Context(), storetest.New(), storetest.New()

@@ -1,7 +1,8 @@
 package store
 
 // A bucket keeps room for the ledger's copy as a folder does (reserve.go), in objects of noise. They are deleted when
-// the bucket refuses that copy, and an empty one says so. A node that is new, or has been refused, then stores nothing else until it has put one back.
+// the bucket refuses that copy, and an empty one says so. A node that is new, or has been refused, then stores nothing else until it has put all back.
+// How many those are is in the name of another empty object, which stays.
 
 import (
 	"bytes"
@@ -10,6 +11,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +22,7 @@ const (
 	// ReservePrefix begins the names of a bucket's reserve.
 	ReservePrefix = "reserve/"
 	spentMarker   = ReservePrefix + "spent"
+	sizePrefix    = ReservePrefix + "size-"
 	pieceBytes    = minReserveBytes
 	// spendAfter gives all busy workers the time to be refused too, so that they leave the room alone.
 	spendAfter = 2 * time.Second
@@ -33,6 +37,7 @@ type bucketReserve struct {
 	intact atomic.Bool               // it has been found unspent, and no upload has been refused since
 	needed atomic.Pointer[time.Time] // since when all that may use it has been refused
 	pieces atomic.Int64              // that are known to be there
+	wanted atomic.Int64              // the most pieces that an upload has called for
 
 	busy    sync.Mutex // held to spend it, or to put it back
 	triedAt time.Time
@@ -66,8 +71,14 @@ func (s *s3) putWithReserve(ctx context.Context, name string, data io.ReaderAt, 
 			return s.put(ctx, name, data, size)
 		}
 	} else if wanted := min(1+reservedSnapshots*size/pieceBytes, maxReserveBytes/pieceBytes); err == nil {
-		if r.needed.Store(nil); r.pieces.Load() < wanted {
-			go func() { _ = s.refillReserve(context.Background(), wanted) }() // The next upload tries again.
+		if size > 0 { // A mark fits where the ledger does not.
+			r.needed.Store(nil)
+		}
+		for known := r.wanted.Load(); known < wanted && !r.wanted.CompareAndSwap(known, wanted); {
+			known = r.wanted.Load()
+		}
+		if r.pieces.Load() < r.wanted.Load() {
+			go func() { _ = s.refillReserve(context.Background()) }() // The next upload tries again.
 		}
 	}
 	return err
@@ -86,7 +97,7 @@ func (s *s3) spendReserve(ctx context.Context) error {
 	r.pieces.Store(0)
 	r.intact.Store(false)
 	for piece, err := range s.List(ctx, ReservePrefix, "") {
-		if err == nil && piece.Name != spentMarker {
+		if err == nil && piece.Size > 0 {
 			err = s.Delete(ctx, piece.Name)
 		}
 		if err != nil {
@@ -103,11 +114,30 @@ func (s *s3) awaitReserve(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return s.refillReserve(ctx, 1)
+	return s.refillReserve(ctx)
 }
 
-// refillReserve stores those of so many pieces that are missing.
-func (s *s3) refillReserve(ctx context.Context, pieces int64) error {
+// surveyReserve returns the names in the reserve, and the most pieces that any node has wanted, this one included.
+func (s *s3) surveyReserve(ctx context.Context) (there map[string]bool, pieces int64, _ error) {
+	there, pieces = map[string]bool{}, 1
+	for object, err := range s.List(ctx, ReservePrefix, "") {
+		if err != nil {
+			return nil, 0, err
+		}
+		there[object.Name] = true
+		if number, ok := strings.CutPrefix(object.Name, sizePrefix); ok {
+			noted, _ := strconv.ParseInt(number, 10, 64) // Any other name counts as zero.
+			pieces = max(pieces, min(noted, maxReserveBytes/pieceBytes))
+		}
+	}
+	if wanted := s.reserve.wanted.Load(); wanted > pieces {
+		return there, wanted, s.put(ctx, fmt.Sprint(sizePrefix, wanted), bytes.NewReader(nil), 0)
+	}
+	return there, pieces, nil
+}
+
+// refillReserve stores the pieces that are missing.
+func (s *s3) refillReserve(ctx context.Context) error {
 	r, wanting := &s.reserve, fmt.Errorf("%w: its last room is kept for %s", ErrFull, LedgerPrefix)
 	if !r.busy.TryLock() {
 		return wanting
@@ -119,11 +149,12 @@ func (s *s3) refillReserve(ctx context.Context, pieces int64) error {
 	defer func() { r.triedAt = time.Now() }()
 	ctx, cancel := context.WithTimeout(ctx, refillTimeout)
 	defer cancel()
+	there, pieces, err := s.surveyReserve(ctx)
+	if err != nil {
+		return err
+	}
 	for i := range pieces {
-		body, err := s.Get(ctx, pieceName(i), 0, 1)
-		if err == nil {
-			err = body.Close()
-		} else if errors.Is(err, ErrNotFound) {
+		if !there[pieceName(i)] {
 			content := make([]byte, pieceBytes)
 			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(content) // It does not fail, and a name must have one content.
 			err = s.put(ctx, pieceName(i), bytes.NewReader(content), pieceBytes)
@@ -132,7 +163,7 @@ func (s *s3) refillReserve(ctx context.Context, pieces int64) error {
 			return err
 		}
 	}
-	err := s.Delete(ctx, spentMarker)
+	err = s.Delete(ctx, spentMarker)
 	if err == nil {
 		r.pieces.Store(pieces)
 	}

@@ -6,6 +6,7 @@ package witness
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -190,7 +192,9 @@ func (r *recorder) announce(ctx context.Context, current record, to int64) error
 
 // store returns nil only if every later epoch is sure to find the object.
 func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) error {
-	if err := r.objects.put(ctx, o, entries); err != nil {
+	if err := r.objects.put(ctx, o, entries); errors.Is(err, store.ErrFull) && o.kind == kindSnapshot {
+		return errors.Join(err, r.objects.dropOldEpochs(ctx))
+	} else if err != nil {
 		return err
 	}
 	return r.objects.checkOpen(ctx, o.epoch)

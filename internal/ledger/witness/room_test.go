@@ -102,3 +102,34 @@ func TestASetThatSleptUntilItsEpochWasForgottenStaysReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartsPileUpNoSnapshotsInAStoreThatIsTooFullToCompact(t *testing.T) {
+	onlyFirstSnapshotsFit := func(call storetest.Call) storetest.Fault {
+		if strings.Contains(call.Name, ".snapshot") && !strings.Contains(call.Name, "-0000000000000.") {
+			return storeIsFull(call)
+		}
+		return storetest.Fault{}
+	}
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 3)
+		for range 4 {
+			s.conveneWith(s.kv.Disk(), onlyFirstSnapshotsFit)
+			s.awaitService()
+		}
+		s.conveneWith(s.kv.Disk(), func(call storetest.Call) storetest.Fault {
+			if strings.Contains(call.Name, ".snapshot") {
+				return storeIsFull(call)
+			}
+			return storetest.Fault{}
+		})
+		time.Sleep(10 * time.Second)
+		if left := s.objects("snapshot"); len(left) == 0 || path.Dir(left[0]) != path.Dir(left[len(left)-1]) {
+			t.Errorf("the snapshots are %v, want those of one epoch", left)
+		}
+		var empty ledgertest.Disk
+		s.conveneWith(empty, nil)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 3)
+	})
+}

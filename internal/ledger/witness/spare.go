@@ -93,3 +93,24 @@ func (s objects) load(ctx context.Context, data []object) (map[string][]byte, er
 	}
 	return values, err
 }
+
+// dropOldEpochs makes room in a full store, where compacting cannot, since it begins with another snapshot. It deletes
+// the data of epochs before the last one that is sound in both copies. No restore reads those, and each restart adds one.
+func (s objects) dropOldEpochs(ctx context.Context) error {
+	all, err := s.list(ctx)
+	if err != nil {
+		return err
+	}
+	for data := latest(all); len(data) > 0; data = latest(all) {
+		all = slices.DeleteFunc(all, func(o object) bool { return !o.hasData() || o.epoch.number >= data[0].epoch.number })
+		picked, err := chain(data)
+		if len(all) == 0 || err != nil || slices.ContainsFunc(picked, func(o object) bool { return o.copies < 2 }) {
+			continue
+		}
+		if err := s.verify(ctx, picked...); err != nil {
+			return err
+		}
+		return s.deleteIf(ctx, all, object.hasData)
+	}
+	return nil
+}
