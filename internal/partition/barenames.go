@@ -5,6 +5,7 @@ package partition
 
 import (
 	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -24,16 +25,47 @@ func otherScheme(e crawl.Entry) string {
 
 func (p *Partition) tryByHTTP(t *task, f *wire.Failure) {
 	if f.Status == 0 && f.Kind != wire.Failure_NO_SUCH_NAME && !p.history.hasAnswered(weburl.Origin(t.item.URL)) {
-		p.addTwin(t)
+		p.addTwin(t.item.Entry)
 	}
 }
 
-// addTwin does nothing unless the task is a bare name's by https.
-func (p *Partition) addTwin(t *task) {
-	if twin := otherScheme(t.item.Entry); strings.HasPrefix(twin, "http:") {
+// alone is the SchemeGuessed of a twin that stands in for a URL which was given up unasked.
+const alone = "alone"
+
+// mayLeaveToTwin is true of a URL that has failed only once its own twin is saved, since that does not stand alone.
+func (p *Partition) mayLeaveToTwin(t *task) bool {
+	return p.servedByOtherScheme(t.item.Entry) && (!t.failures.Failed() || p.history.hasAnswered(twinKey(otherScheme(t.item.Entry))))
+}
+
+// twinKey is the name under which history remembers that a twin was served. Most are front pages, and need no name of their own.
+func twinKey(url string) string { return seedKey(strings.TrimSuffix(url, "/")) }
+
+// leaveToTwin gives a bare name up by one scheme. It may have been another seed that has shown the other to work.
+func (p *Partition) leaveToTwin(now time.Time, t *task) {
+	e := t.item.Entry
+	e.Details = e.Details.With(crawl.SchemeGuessed, alone)
+	p.addTwin(e)
+	p.fail(now, t, crawl.FailScheme, "the site answers by the other scheme")
+}
+
+// returnFromTwin has that URL fetched after all if its twin only redirects to it.
+func (p *Partition) returnFromTwin(e crawl.Entry, result *wire.Result) {
+	if e.Details.Get(crawl.SchemeGuessed) != alone {
+		return
+	}
+	for link := range crawl.Links(result.Links).Each() {
+		if link.Hop == crawl.HopRedirect && string(link.URL) == otherScheme(e) {
+			p.frontier.FetchAgain(e.Follow(link), alone)
+		}
+	}
+}
+
+// addTwin does nothing unless the entry is a bare name's by https.
+func (p *Partition) addTwin(e crawl.Entry) {
+	if twin := otherScheme(e); strings.HasPrefix(twin, "http:") {
 		var links crawl.LinksBuilder
-		links.AddLink(crawl.Link{URL: []byte(twin), Hop: crawl.HopRedirect, Details: t.item.Details})
-		p.frontier.Add(t.item.Entry, links.Links())
+		links.AddLink(crawl.Link{URL: []byte(twin), Hop: crawl.HopRedirect, Details: e.Details})
+		p.frontier.Add(e, links.Links())
 	}
 }
 

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,6 +87,31 @@ func TestNoBareNameIsLostWhileHTTPSComesBack(t *testing.T) {
 		for _, seed := range seeds {
 			if archived["http://"+seed]+archived["https://"+seed] == 0 {
 				t.Errorf("with https back after %d s, %s is lost", back, seed)
+			}
+		}
+	}
+}
+
+func TestABareNameIsFetchedByHTTPSIfHTTPServesOnlyOtherSeeds(t *testing.T) {
+	old, bare := numbered("http://h0.test/old%d", 3), numbered("h0.test/new%d", 10)
+	for _, seeds := range [][]string{slices.Concat(old, bare), slices.Concat(bare, old), slices.Concat(bare[:2], old, bare[2:])} {
+		for back := range 20 {
+			w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) { s.Seeds = seeds })
+			w.status = func(url string, at time.Duration) int {
+				return statusIf(strings.HasPrefix(url, "https:") && at < time.Duration(back)*time.Second, reset)
+			}
+			w.site = func(task *wire.Task) *wire.Result {
+				if path, plain := strings.CutPrefix(task.Url, "http://h0.test/new"); plain {
+					return linking(crawl.HopRedirect, "https://h0.test/new"+path)
+				}
+				return &wire.Result{}
+			}
+			w.crawl(time.Hour)
+			archived := w.archived()
+			for _, seed := range bare {
+				if n := archived["https://"+seed]; n != 1 {
+					t.Errorf("from %s, with https back after %d s, %s is saved %d times", seeds[0], back, seed, n)
+				}
 			}
 		}
 	}

@@ -18,9 +18,8 @@ const (
 
 // check decides whether t may join a visit that has so many tasks already.
 func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) verdict {
-	if p.servedByOtherScheme(t.item.Entry) {
-		p.addTwin(t) // It may have been another seed that has shown this.
-		p.fail(now, t, crawl.FailScheme, "the site answers by the other scheme")
+	if p.mayLeaveToTwin(t) {
+		p.leaveToTwin(now, t)
 		return givenUp
 	}
 	p.keepForLast(t)

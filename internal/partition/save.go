@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -11,6 +14,9 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	redirects := t.item.IsSeed() && hasTarget(result)
 	if t.item.IsSeed() && !redirects {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
+		if guessed := t.item.Details.Get(crawl.SchemeGuessed); guessed != "" && guessed != alone && strings.HasPrefix(t.item.URL, "http:") {
+			p.history.noteAnswer(twinKey(t.item.URL))
+		}
 		p.trySitemap(t.item.Entry)
 	}
 	if redirects && !p.spec.IsRetry() {
@@ -22,6 +28,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	if !p.plantLateLinks(t, result) {
 		p.chargeLimits(t, result, p.follow(t.item.Entry, result))
 	}
+	p.returnFromTwin(t.item.Entry, result)
 	p.settle(t)
 	p.counts.Saved++
 	p.countSkips(result.Skips)

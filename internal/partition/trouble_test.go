@@ -194,9 +194,7 @@ func (w *troubledWeb) failure(task *wire.Task, r loggedRequest) *wire.Failure {
 	case brokenOff:
 		f.Broke = &wire.Break{Got: int64(r.at), Missing: 2 * int64(r.at)} // never at the same place
 	case timeOut:
-		if task.Robots { // It had no connection yet.
-			f.Kind = wire.Failure_UNREACHABLE
-		}
+		f.Kind = wire.Failure_UNREACHABLE
 	case noSuchName:
 		f.Kind = wire.Failure_NO_SUCH_NAME
 	case dropped:

@@ -10,4 +10,6 @@ Status: mended
 
 **Fix.** Giving up https adds the twin. A scheme is given up only while it has served no seed itself, so both twins cannot be.
 
-**Test.** `TestEveryBareNameOfASiteWithOnlyHTTPIsSaved` and `TestNoBareNameIsLostWhileHTTPSComesBack` in `internal/partition`.
+An independent check then lost 10 of 10 at a site that serves some seeds by http, and redirects the rest. A twin that redirects to the URL which was given up for it now has that fetched. A name whose own request has failed is given up only once its own twin is served.
+
+**Test.** `TestEveryBareNameOfASiteWithOnlyHTTPIsSaved`, `TestNoBareNameIsLostWhileHTTPSComesBack` and `TestABareNameIsFetchedByHTTPSIfHTTPServesOnlyOtherSeeds` in `internal/partition`.
