@@ -203,8 +203,16 @@ func TestAScheduleWaitsUntilItsLastRunIsShownAsFinished(t *testing.T) {
 		spec.Seeds = []string{"http://news.test/"}
 		term := must(l.Lead(s.ctx, "a"))
 		s.tasks.Go(func() { _ = term.Run(s.ctx) })
+		var ids []string
+		named := func() (are []bool) {
+			for _, id := range ids {
+				are = append(are, must(l.Schedule(s.ctx, id)).Runs.Name != "")
+			}
+			return are
+		}
 		schedule := func(first time.Time) (lastRun func() string) {
 			id := must(l.CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, first)).ID
+			ids = append(ids, id)
 			return func() string { return must(l.Schedule(s.ctx, id)).Runs.Crawl }
 		}
 		s.submit() // so that there is a worker
@@ -219,6 +227,9 @@ func TestAScheduleWaitsUntilItsLastRunIsShownAsFinished(t *testing.T) {
 		s.mustBeRunning(h)
 		if lastRun() != h.id || otherRun() != "" { // No run is made before the store has its id.
 			t.Errorf("after %s came %s, and another schedule made %q", h.id, lastRun(), otherRun())
+		}
+		if !slices.Equal(named(), []bool{false, true}) {
+			t.Errorf("only the other schedule may have begun its next run by naming it: %v", named())
 		}
 		s.mendStore()
 		time.Sleep(5 * time.Second)
