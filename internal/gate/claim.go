@@ -107,6 +107,7 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
 	h.asks.set(c, c.asking())
+	wasExclusive := c.exclusive
 	c.exclusive, c.granted = r.Lent, c.granted && r.Lent
 	if c.wantsEmbeds != r.WantsEmbeds {
 		c.wantsEmbeds, c.offers = r.WantsEmbeds, nil
@@ -122,7 +123,7 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 		c.ends = append(c.ends, decodeEnd(g.now, e))
 	}
 	h.replaceRests(c)
-	if closed > 0 {
+	if closed > 0 && !wasExclusive { // What it did on a grant may lie hours back, and its own limits paced that.
 		g.meter(c, requests)
 	}
 	if c.guest != nil {

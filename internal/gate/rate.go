@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// longestBacklog is how far a meter may overflow. It allows for a quantum of requests on every connection at once.
+const longestBacklog = MaxConnections * quantum
+
 // A meter is a leaky bucket of requests. It holds one for each of the host's connections, as a burst of the widest crawl would.
 type meter struct {
 	interval time.Duration // in which it loses one; zero while the host's limits keep to the rate by themselves
@@ -26,6 +29,13 @@ func (m *meter) add(now instant, requests int) {
 func (m *meter) setInterval(now instant, interval time.Duration) {
 	m.add(now, 0)
 	m.interval, m.at = interval, now
+}
+
+// spill forgets what would keep a host of so many connections idle for long, as after a late report or a fall in its rate.
+func (m *meter) spill(connections int) {
+	if m.interval > 0 {
+		m.level = min(m.level, float64(connections)+float64(longestBacklog)/float64(m.interval))
+	}
 }
 
 // free returns when a request may begin, if the host has so many connections without a turn.

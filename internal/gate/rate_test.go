@@ -29,3 +29,19 @@ func TestCrawlsTogetherAskAHostAsOftenAsTheBoldestWouldAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestACrawlThatJoinsALoneOneStopsNeither(t *testing.T) {
+	for joinAt := time.Duration(0); joinAt < 2*second; joinAt += 200 * ms {
+		s := oneSite(t, simConfig{}, site{latency: 800 * ms})
+		first := s.add(simCrawl{Policy: Policy{1, 1, second}, hosts: []string{"a"}, pages: endless, seeded: true})
+		s.run(4 * second)
+		s.patch(first, Policy{1, 1, 900 * ms}) // It reports an open turn, and then nothing until its grant is recalled.
+		s.run(5*time.Minute + joinAt)
+		from := s.now
+		s.add(simCrawl{Policy: Policy{1, 2, 5 * second}, hosts: []string{"a"}, pages: endless, seeded: true})
+		s.run(20 * second)
+		if got := s.requests(nil, from, s.now); got < 8 {
+			t.Errorf("after %v alone, they made %.0f requests in 20 s", from, got)
+		}
+	}
+}

@@ -71,6 +71,8 @@ func (g *Gate) rotate(h *host) instant {
 		}
 	}
 	g.reviewRates(h, r.limits != old)
+	r.requests.spill(r.limits.connections)
+	r.pages.spill(r.limits.connections)
 	h.divide(g.now)
 	next := min(waitersAt, g.offerTickets(h))
 	for _, c := range h.busy {
