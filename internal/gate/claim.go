@@ -23,6 +23,7 @@ type claim struct {
 
 	// As last reported, and adjusted for the tickets given since.
 	limits    limits
+	poolSize  int // the connections that its table asks for, if that is pooled
 	want      int
 	open      turnCount
 	spread    int // the connections that it may use on account of its sites, or zero
@@ -99,6 +100,10 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	if r.FullRests && !r.Lent { // On an exclusive grant it would not say when they end.
 		l = l.full()
 	}
+	if c.table.pooled {
+		c.poolSize, l.connections = l.connections, c.limits.connections
+		h.pooled = append(without(h.pooled, c), c)
+	}
 	if c.granted && l != c.limits {
 		h.reorder = true // The wait that came with the grant depends on the delay.
 	}
@@ -141,6 +146,7 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	g.hearAnswers(c, r)
 	g.hearFailure(c, r)
 	g.changed(c)
+	g.resizePool(c)
 	g.hearOverstays(c, int(r.Overstays))
 }
 
@@ -159,6 +165,7 @@ func (g *Gate) assumeWorst(c *claim) {
 	}
 	c.clear()
 	g.changed(c)
+	g.resizePool(c)
 }
 
 // release forgets a claim whose own rests are over.
@@ -171,6 +178,8 @@ func (g *Gate) release(c *claim) {
 		delete(g.kin, kinship{c.table.crawl, h})
 	}
 	g.changed(c)
+	h.pooled = without(h.pooled, c)
+	g.resizePool(c)
 	h.claims--
 	c.leaveGuest()
 	c.leave()

@@ -88,6 +88,7 @@ type simCrawl struct {
 	// banned is the Retry-After that each of its requests gets, if any.
 	banned time.Duration
 
+	pooled    bool // see Table.Pool
 	throttled bool // it wants its hosts but takes no turn
 	starved   bool // it takes turns but gets no slot
 
@@ -155,6 +156,9 @@ func (s *sim) hold(c *simCrawl, w *worker) {
 	h := &holding{sim: s, crawl: c, worker: w, onTurns: map[string]int{}, embedsOnTurns: map[string]int{}, crawlDelay: map[string]time.Duration{}}
 	h.table = w.agent.Open(c.name, c.token, c.Policy, func() { s.set(&h.alarm, 0, h.pump) })
 	h.table.SetOwner(c.owner)
+	if c.pooled {
+		h.table.Pool()
+	}
 	if c.embedDelay > 0 {
 		h.table.SetEmbedDelay(h.time(), c.embedDelay)
 	}

@@ -98,6 +98,7 @@ type remoteTable struct {
 	expiry  place[remoteTable]
 
 	ignoresRobots bool
+	pooled        bool    // see Table.Pool
 	frozenUntil   instant // see Gate.FrozenUntil
 }
 
@@ -348,7 +349,7 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}
-	t.owner, t.ignoresRobots = section.Owner, section.IgnoresRobots
+	t.owner, t.ignoresRobots, t.pooled = section.Owner, section.IgnoresRobots, section.Pooled
 	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay), time.Duration(section.EmbedDelay))
 	for _, r := range section.Reports {
 		r.Want, r.Open, r.Overstays = max(r.Want, 0), max(r.Open, 0), max(r.Overstays, 0)

@@ -22,6 +22,7 @@ type host struct {
 	users     int          // claims that want it or may be using it
 	asks      asks         //  the limits of the users that are not parked
 	busy      []*claim     // those that may be using it
+	pooled    []*claim     // see pool.go
 	resting   queue[claim] // those that want a ticket, by when their own rests allow one
 	rests     []rest
 	pageAt    instant // when the next page may begin, if that is later than a connection comes free

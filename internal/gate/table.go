@@ -47,6 +47,7 @@ type Table struct {
 	lastEnd    instant       // at any host
 
 	ignoresRobots bool
+	pooled        bool // see Pool
 
 	entries        map[string]*entry
 	paces          map[string]*pace               // of the hosts that have refused or forbidden requests
@@ -349,7 +350,7 @@ func (t *Table) encode() *wire.GateTable {
 	return &wire.GateTable{
 		Id: t.id, Crawl: t.crawl, Token: t.token, Owner: t.owner, Weight: int32(t.weight),
 		Connections: int32(t.limits.connections), Delay: int64(t.limits.atGate().delay), EmbedDelay: int64(t.limits.atGate().embedDelay),
-		IgnoresRobots: t.ignoresRobots,
+		IgnoresRobots: t.ignoresRobots, Pooled: t.pooled,
 	}
 }
 

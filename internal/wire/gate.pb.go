@@ -119,6 +119,7 @@ type GateTable struct {
 	Reports       []*GateReport          `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	IgnoresRobots bool                   `protobuf:"varint,9,opt,name=ignores_robots,json=ignoresRobots,proto3" json:"ignores_robots,omitempty"` // so it takes back any Crawl-delay that its crawl has read, under any holder
+	Pooled        bool                   `protobuf:"varint,11,opt,name=pooled,proto3" json:"pooled,omitempty"`                                   // it uses one connection, and asks for the others on behalf of its tenant's pooled tables
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +220,13 @@ func (x *GateTable) GetOwner() *Owner {
 func (x *GateTable) GetIgnoresRobots() bool {
 	if x != nil {
 		return x.IgnoresRobots
+	}
+	return false
+}
+
+func (x *GateTable) GetPooled() bool {
+	if x != nil {
+		return x.Pooled
 	}
 	return false
 }
@@ -1111,7 +1119,7 @@ const file_gate_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
-	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xb8\x02\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xd0\x02\n" +
 	"\tGateTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +
@@ -1124,7 +1132,8 @@ const file_gate_proto_rawDesc = "" +
 	"embedDelay\x12/\n" +
 	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\x12&\n" +
 	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\x12%\n" +
-	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\"\xab\x06\n" +
+	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\x12\x16\n" +
+	"\x06pooled\x18\v \x01(\bR\x06pooled\"\xab\x06\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +

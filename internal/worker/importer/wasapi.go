@@ -84,10 +84,11 @@ func (j *job) newSource(spec *crawl.Spec) *source {
 		Proxy: j.Dialer.Proxy, DialContext: j.Dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,
 		DisableCompression: true, DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10,
 	})}
-	// Each part of a list has a connection, so together they ask for that many.
+	// Each part of a list has a connection, so together they ask for up to that many.
 	policy := gate.Policy{Weight: spec.Weight, Connections: max(spec.Import.Parts, 1), Delay: s.delay}
 	s.transport, s.turns.table = &s.turns, j.lease.Agent.Open(j.Crawl, j.Head.Token, policy, s.turns.wake.Raise)
 	s.turns.table.SetOwner(j.Owner)
+	s.turns.table.Pool()
 	return s
 }
 
