@@ -118,3 +118,23 @@ func TestOneCrawlsDownloadsDoNotStopItsTenantsOtherCrawls(t *testing.T) {
 		})
 	}
 }
+
+func TestALongDownloadEndsThoughAnOlderCrawlFillsItsTenantsPart(t *testing.T) {
+	for _, latency := range []float64{7, 40} {
+		t.Run(fmt.Sprint(latency, " s"), func(t *testing.T) {
+			simulate(t, simConfig{workers: 1, slots: 64}, func(t *testing.T, s *sim) {
+				library := &wire.Owner{Tenant: "library", TotalWeight: 10}
+				s.add(giant(1000, 0.5))
+				s.run(10)
+				s.add(crawlSpec{weight: 1, connections: 1, latency: latency, owner: library})
+				s.run(1)
+				films := s.add(crawlSpec{weight: 1, connections: 2, latency: 300, owner: library})
+				news := s.add(crawlSpec{weight: 1, connections: 1, latency: 0.02, delay: 1, owner: library})
+				s.run(1500)
+				if films.done == 0 || news.done < 1300 {
+					t.Errorf("%d downloads ended after %d aborts, and a quick crawl saved %d pages", films.done, films.aborts, news.done)
+				}
+			})
+		})
+	}
+}
