@@ -124,8 +124,8 @@ func TestRestartsPileUpNoSnapshotsInAStoreThatIsTooFullToCompact(t *testing.T) {
 			return storetest.Fault{}
 		})
 		time.Sleep(10 * time.Second)
-		if left := s.objects("snapshot"); len(left) == 0 || path.Dir(left[0]) != path.Dir(left[len(left)-1]) {
-			t.Errorf("the snapshots are %v, want those of one epoch", left)
+		if left := s.objects("snapshot"); len(left) != 2 {
+			t.Errorf("the snapshots are %v, want the last and a spare", left)
 		}
 		var empty ledgertest.Disk
 		s.conveneWith(empty, nil)
