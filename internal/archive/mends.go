@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -49,19 +50,30 @@ func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func
 	if err != nil {
 		return nil, err
 	}
+	return m.loan(ctx)
+}
+
+// loan makes passes until one adds nothing, since a record may precede that of the redirect, frame or stylesheet that led to it.
+func (m mending) loan(ctx context.Context) ([]int64, error) {
 	var runs Runs
-	for row, err := range index.Each(m.later.Rows(ctx, index.ByOffset)) {
-		if err != nil {
-			return nil, err
-		}
-		if e := index.Decode(row.Value); !e.IsEmbed() || e.IsError() {
-			continue
-		} else if lacks, err := m.lacks(ctx, &e); err != nil {
-			return nil, err
-		} else if lacks {
-			m.lent[strings.Clone(e.URL)], runs.runs = true, append(runs.runs, run{e.Offset, e.End()})
+	taken := map[int64]bool{} // by offset
+	for had := -1; had < len(taken); {
+		isFirst := had < 0
+		had = len(taken)
+		for row, err := range index.Each(m.later.Rows(ctx, index.ByOffset)) {
+			if err != nil {
+				return nil, err
+			}
+			if e := index.Decode(row.Value); !e.IsEmbed() || e.IsError() || taken[e.Offset] || !isFirst && !m.lent[e.Via] {
+				continue
+			} else if lacks, err := m.lacks(ctx, &e); err != nil {
+				return nil, err
+			} else if lacks {
+				m.lent[strings.Clone(e.URL)], taken[e.Offset], runs.runs = true, true, append(runs.runs, run{e.Offset, e.End()})
+			}
 		}
 	}
+	slices.SortFunc(runs.runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
 	return runs.encode(len(runs.runs)), nil
 }
 

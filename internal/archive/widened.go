@@ -19,7 +19,7 @@ import (
 // maxNamingBytes of each text are searched.
 const maxNamingBytes = 8 << 20
 
-// A Decoder returns the body of a saved response, and the target of a redirect.
+// A Decoder returns the body of a saved response, and then the target of a redirect.
 type Decoder func(response []byte, limit int) (texts []string)
 
 // Narrow returns, as in a wire.Need, those of a lender's embeds whose file names occur in a crawl's texts, or in the texts that it
@@ -109,7 +109,20 @@ func (r *Records) Texts(crawl string, e *index.Entry, decode Decoder) ([]string,
 	if e.Status/100 != 3 && !slices.ContainsFunc([]string{"text/", "xml", "json", "script", "mpegurl"}, func(part string) bool { return strings.Contains(kind, part) }) {
 		return nil, nil
 	}
-	block, err := warc.Block(r.Reader(e.Payload(crawl), maxNamingBytes))
+	return r.textsAt(e.Payload(crawl), decode)
+}
+
+// Targets returns what a Decoder finds in a response's own header, or nil if that cannot be read.
+func (r *Records) Targets(crawl string, e *index.Entry, decode Decoder) []string {
+	texts, err := r.textsAt(e.Place(crawl), decode)
+	if err != nil || len(texts) == 0 {
+		return nil
+	}
+	return texts[1:]
+}
+
+func (r *Records) textsAt(place index.Place, decode Decoder) ([]string, error) {
+	block, err := warc.Block(r.Reader(place, maxNamingBytes))
 	if err != nil {
 		return nil, err
 	}

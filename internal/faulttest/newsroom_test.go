@@ -56,6 +56,7 @@ type outlet struct {
 	articles, edition int
 	broken            map[string]int       // statuses, by path
 	special           map[string][2]string // types and bodies, by path
+	leadsTo           map[string]string    // the targets of redirects, by path
 	movedTo           string               // the origin to which every page redirects
 	closed            bool                 // every page is a notice of maintenance
 	asked             map[string]int       // by path
@@ -256,7 +257,7 @@ func (n *newsroom) serve(node string, conn net.Conn) {
 		}
 		contentType, body := o.page(path)
 		status := cmp.Or(o.broken[path], map[string]int{"/feed": http.StatusMovedPermanently}[path], http.StatusOK)
-		location := path + "/"
+		location := cmp.Or(o.leadsTo[path], path+"/")
 		if o.movedTo != "" {
 			status, location = http.StatusMovedPermanently, o.movedTo+path
 		}

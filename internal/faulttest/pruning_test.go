@@ -26,6 +26,12 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 		return "<title>" + title + "</title>" + strings.Repeat(text, times)
 	}
 	const story, wall, robot = "The real story. ", "Pay to read on. ", `<script src="/app.js"></script><a href="/">Home</a><a href="/feed">Feed</a>`
+	teasers := func(edition int) (list string) {
+		for i := range 40 {
+			list += fmt.Sprintf("<li><a href=#>Teaser%dof%d</a>", i, edition)
+		}
+		return list
+	}
 	both, article := []string{"/", "/story/1"}, []string{"/story/1"}
 	for _, c := range []struct {
 		name     string
@@ -38,6 +44,7 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 		{"between copies of a paywall", both, []string{page("News", wall, 100), page("News", story, 100), page("News", story, 100), page("News", wall, 100)}},
 		{"between paywalls with tokens", both, []string{page("News", wall, 90) + "1", page("News", story, 100), page("News", wall, 90) + "2"}},
 		{"between paywalls of other sizes", both, []string{page("News", wall, 95) + "1", page("News", story, 100), page("News", wall, 105) + "2"}},
+		{"beside teasers", both, []string{page("News", wall, 100) + teasers(1), page("News", story, 100) + teasers(2), page("News", wall, 100) + teasers(3)}},
 		{"between any pages", article, []string{page("News", wall, 95), page("News", story, 100), page("News", "This is parked. ", 105)}},
 	} {
 		for _, path := range c.paths {
@@ -145,4 +152,38 @@ func TestARunLendsNothingThatItFetchedForAnotherVersionOfAPage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKeepDaysTakesARedirectOnlyBetweenTwoToTheSamePlace(t *testing.T) {
+	for middle, left := range map[string]int{"/photo.jpg": 3, "/grey.jpg": 2} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.open(outlet{special: map[string][2]string{"/": {"text/html", `<a href=/get>Photograph</a>`}}})
+			to := func(target string) func() {
+				return func() { o.broken["/get"], o.leadsTo = http.StatusFound, map[string]string{"/get": target} }
+			}
+			n.pruneRuns(o, `"name": "weekly"`, to("/grey.jpg"), to(middle), to("/grey.jpg"))
+			listed := n.ask(&n.api, "GET /v1/collections/news/cdx?fl=status&url="+o.url("/get"), "").Body.String()
+			if got := strings.Count(listed, "302"); got != left {
+				n.Errorf("%d redirects are left if the second leads to %s, and not %d", got, middle, left)
+			}
+		})
+	}
+}
+
+func TestAPageKeepsAMendedPictureBehindRedirects(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		o := n.open(outlet{special: map[string][2]string{
+			"/":      {"text/html", `<a href=/story>Story</a>`},
+			"/story": {"text/html", `<img src=/old.jpg>`},
+		}})
+		n.edit(func() { o.broken["/old.jpg"] = http.StatusForbidden })
+		n.crawl(o, onlyNew)
+		n.edit(func() {
+			o.broken["/old.jpg"], o.broken["/moved.jpg"] = http.StatusFound, http.StatusFound
+			o.leadsTo = map[string]string{"/old.jpg": "/moved.jpg", "/moved.jpg": "/pic.jpg"}
+		})
+		n.delete(n.crawl(o, onlyNew))
+		time.Sleep(time.Minute)
+		n.wantCaptures(o.url("/pic.jpg"), 1)
+	})
 }

@@ -6,9 +6,8 @@ package collection
 
 import (
 	"context"
-	"hash/maphash"
+	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -19,7 +18,7 @@ import (
 const (
 	// maxTitles bounds the titles that are read for one entry, and the crawls that are kept open for that.
 	maxTitles = 64
-	// maxEditions bounds the editions of one member that are read. It keeps any further ones.
+	// maxEditions bounds the editions of one member that are read, and likewise its redirects. It keeps any further ones.
 	maxEditions = 1000
 )
 
@@ -30,6 +29,7 @@ type Pruning struct {
 	reliable Filter
 	decode   archive.Decoder
 	compared int
+	followed int
 	views    map[string]*archive.View // by crawl
 }
 
@@ -43,19 +43,46 @@ func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, reliable Filter
 func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (bool, error) {
 	if e.IsRobots() || e.IsError() || e.IsGuess() {
 		return true, nil
-	} else if e.Status/100 != 2 || hasEditions(e) && p.compared < maxEditions {
+	} else if e.Status/100 != 2 {
+		return p.canSpareRedirect(ctx, e)
+	} else if hasEditions(e) && p.compared < maxEditions {
 		return p.canSpareEdition(ctx, e)
 	}
 	repeat, err := p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
 	return repeat != nil, err
 }
 
-// canSpareEdition is also for redirects, whose entries do not say where they lead.
+// canSpareRedirect wants an earlier and a later one that lead to the same place. Only their records say where that is.
+func (p *Pruning) canSpareRedirect(ctx context.Context, e *index.Entry) (bool, error) {
+	if p.followed == maxEditions {
+		return false, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	records := p.reader.index.Records(ctx, p.reader.archives)
+	var own []string
+	read := 0
+	leadsThere := func(c *Capture) (bool, error) {
+		if c.Status != e.Status || read == maxTitles {
+			return false, nil
+		} else if read++; read == 1 {
+			p.followed++
+			own = records.Targets(p.member.Crawl, e, p.decode)
+		}
+		return own != nil && slices.Equal(own, records.Targets(c.Crawl, &c.Entry, p.decode)), ctx.Err()
+	}
+	if next, err := p.find(ctx, e, true, leadsThere); next == nil {
+		return false, err
+	}
+	first, err := p.find(ctx, e, false, leadsThere)
+	return first != nil, err
+}
+
 func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (bool, error) {
 	titles := 0
 	isEdition := func(c *Capture) (bool, error) {
-		if e.Status/100 != 2 || hasSameBody(&c.Entry, e) {
-			return c.Status == e.Status, nil
+		if hasSameBody(&c.Entry, e) {
+			return true, nil
 		} else if !strings.EqualFold(c.MIME, e.MIME) || sizeGap(&c.Entry, e) > min(c.Bytes, e.Bytes) || titles == maxTitles {
 			return false, nil
 		}
@@ -70,34 +97,31 @@ func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (bool, er
 	if first == nil || hasSameBody(&first.Entry, e) { // A copy may be on its way out in favour of this one.
 		return false, err
 	}
-	return e.Status/100 != 2 || p.liesBetween(ctx, first, &Capture{Entry: *e, Crawl: p.member.Crawl}, next), ctx.Err()
+	return p.liesBetween(ctx, first, &Capture{Entry: *e, Crawl: p.member.Crawl}, next), ctx.Err()
 }
 
 // liesBetween is false if the last of three editions is much nearer to the first than to the second, by their words. The site has
 // then gone back to what it had, so the second may be all that was ever really there. It is also false unless they can be read as text.
+// Pages are compared without their teasers too, since those change whatever stands beside them.
 func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture) bool {
 	p.compared++
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	records := p.reader.index.Records(ctx, p.reader.archives)
-	seed, among := maphash.MakeSeed(), map[uint64]int{} // for each word, a bit for each edition that has it
+	whole, prose := wordings{}, wordings{}
 	for i, c := range []*Capture{first, second, last} {
 		texts, err := records.Texts(c.Crawl, &c.Entry, p.decode)
 		if err != nil || len(texts) == 0 {
 			return false
 		}
 		for _, text := range texts {
-			for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
-				among[maphash.String(seed, word)] |= 1 << i
-			}
+			whole.add(i, text)
+		}
+		if c.IsHTML() {
+			prose.add(i, withoutTeasers(texts[0]))
 		}
 	}
-	var fromFirst, fromSecond int
-	for _, bits := range among {
-		fromFirst += (bits ^ bits>>2) & 1
-		fromSecond += (bits>>1 ^ bits>>2) & 1
-	}
-	return fromSecond <= 2*fromFirst
+	return !whole.goBack() && !prose.goBack()
 }
 
 // find returns the oldest capture after an entry, or else before it, that fits and may stand for it. It is nil if there is none.
