@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** A full bucket holds one more epoch until a compaction succeeds.
 
-**Test.** `TestRestartsPileUpNoSnapshotsInAStoreThatIsTooFullToCompact` in `internal/ledger/witness`, which now wants exactly two snapshots.
+**Test.** `TestRestartsPileUpNoSnapshotsInAStoreThatIsTooFullToCompact` in `internal/ledger/witness`, which now wants a spare, and nothing of earlier epochs.
