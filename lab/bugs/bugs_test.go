@@ -34,6 +34,9 @@ func TestOpenBugs(t *testing.T) {
 	if os.Getenv("FAIRSHARE_TEST_BUGS") == "" {
 		t.Skip("needs root and FAIRSHARE_TEST_BUGS=1")
 	}
+	if said, err := exec.Command("unshare", "-nmpf", "--mount-proc", "mount", "--bind", "/etc/hosts", "/etc/hosts").CombinedOutput(); err != nil {
+		t.Skipf("needs namespaces, which a container may not allow: %v: %s", err, said)
+	}
 	program := filepath.Join(t.TempDir(), "fairshare")
 	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/fairshare").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
