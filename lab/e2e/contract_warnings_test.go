@@ -87,8 +87,12 @@ func warningsOnTheCommandLine(s shell) {
 func steadily(seconds int) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Length", fmt.Sprint(seconds<<20))
-		for i := 0; i < seconds && r.Context().Err() == nil; i++ {
-			time.Sleep(time.Second)
+		for range seconds {
+			select {
+			case <-time.After(time.Second):
+			case <-r.Context().Done(): // The hit ends when the crawler hangs up, and not up to a second later.
+				return
+			}
 			io.CopyN(w, rand.Reader, 1<<20-1)
 			io.WriteString(w, "#") // buffered, so that the last byte leaves only after the hit has ended
 		}
