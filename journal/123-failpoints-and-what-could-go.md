@@ -22,6 +22,8 @@ That caught 45. Other tests or seeds, for up to two minutes a try, caught eight 
 | a successor forgets the borrowers | None in 90 runs. It once needed 627 |
 | `max_pages` is not reserved for loans | The first run did not end within 40 s, so the test fails by its timeout, and no judge speaks. We did not find why |
 
+Later, each of these six got a test in its own package that fails with it, and so did the restored lease that keeps its hosts. `TestPlantedBugBehindASecondGuardIsCaught` plants them. `max_pages` turned out to be checked in three places, of which the failpoint had opened one.
+
 The whole run, with 400 seeds, was not repeated:
 
     FAIRSHARE_PLANT=1 go test ./internal/faulttest -run Planted -v -timeout 0

@@ -27,17 +27,11 @@ func plantedBugs() map[string][]string {
 		"memory is given back after its account has closed":         {"charge-closed-account"},
 		"a URL is tried again before its host has answered another": {"no-control"},
 		"a borrower outlasts its loan":                              {"endless-loan"},
-		"a successor forgets the borrowers":                         {"forget-borrowers"},
-		"a change is answered before the holder obeys it":           {"unawaited-change"},
-		"a repeated cancel is answered at once":                     {"unawaited-stop"},
 		"a renewal covers outdated assignments":                     {"renew-outdated"},
 		"a Retry-After goes only the holder's way":                  {"unsent-retry-after"},
 		"a Retry-After is sent only once":                           {"unrepeated-retry-after"},
-		"a borrower begins requests on old news":                    {"stale-borrower"},
-		"a holder does not wait for its borrowers to obey":          {"unawaited-borrowers", "stale-borrower"},
 		"a holder that has missed a change goes on":                 {"stale-holder"},
 		"a worker outlasts its lease":                               {"endless-lease"},
-		"max_pages is not reserved for loans":                       {"unreserved-pages"},
 		"commits may name objects below the collector's floor":      {"no-floor"},
 		"the collector forgets the frontier's objects":              {"collect-frontier"},
 		"records are moved to a pack that was never stored":         {"unstored-repack"},
@@ -62,7 +56,6 @@ func plantedBugs() map[string][]string {
 		"tokens stay as they were when the coordinators convene":    {"reuse-tokens"},
 		"a partition is loaded under a token of an earlier epoch":   {"load-inherited"},
 		"a holder goes on from a head that lacks a seal":            {"ignore-lost-seal"},
-		"a lease that a restore brings back keeps its hosts":        {"no-surrender"},
 		"revisions fall when the coordinators return on old disks":  {"falling-revisions"},
 		"leases expire early":                                       {"early-expiry"},
 		"a beat that one coordinator has answered counts":           {"beat-without-quorum"},
@@ -88,20 +81,45 @@ func check(err error) {
 	}
 }
 
-// Without FAIRSHARE_PLANT=1 this checks only that each bug can still be planted.
 func TestPlantedBugIsCaught(t *testing.T) {
 	for name, failpoints := range plantedBugs() {
 		t.Run(name, func(t *testing.T) {
-			plant.Check(t, failpoints...)
-			if os.Getenv("FAIRSHARE_PLANT") != "1" {
-				t.Skip("set FAIRSHARE_PLANT=1 to run the seeds with it")
-			}
-			runs, breach := firstBreach(t, plant.Tests(t, failpoints...))
+			planting(t, failpoints...)
+			runs, breach := firstBreach(t, plant.Tests(t, ".", failpoints...))
 			if breach == "" {
 				t.Fatalf("%d runs did not show it", runs)
 			}
 			t.Logf("caught after %d runs: %.200s", runs, breach)
 		})
+	}
+}
+
+// Another guard hides each of these bugs from nearly all seeds, so a test of its own package must show it.
+func TestPlantedBugBehindASecondGuardIsCaught(t *testing.T) {
+	for failpoint, by := range map[string]struct{ pkg, test string }{
+		"unawaited-change":    {"coordinator/server", "TestAChangeWaitsOutAHolderThatCannotBeAsked"},
+		"unawaited-stop":      {"coordinator/server", "TestARepeatedCancelWaitsOutTheHolder"},
+		"stale-borrower":      {"worker/hold", "TestBorrowerBeginsNoRequestOnOldNews"},
+		"unawaited-borrowers": {"partition", "TestAnOrderIsNotObeyedUntilTheBorrowersHaveIt"},
+		"unreserved-pages":    {"partition", "TestNoMorePagesAreLentThanMaxPagesLeaves"},
+		"forget-borrowers":    {"worker/session", "TestADeadLendersLeaseOutlastsItsLoans"},
+		"no-surrender":        {"worker/session", "TestALeaseThatARestoreBringsBackGivesUpItsHosts"},
+	} {
+		t.Run(failpoint, func(t *testing.T) {
+			planting(t, failpoint)
+			said, err := exec.Command(plant.Tests(t, "../"+by.pkg, failpoint), "-test.run", by.test).CombinedOutput()
+			if !strings.Contains(string(said), "--- FAIL: "+by.test) {
+				t.Errorf("%s did not show it (%v): %s", by.test, err, said)
+			}
+		})
+	}
+}
+
+// planting ends a test unless FAIRSHARE_PLANT=1, once it has checked that the bug can still be planted.
+func planting(t *testing.T, failpoints ...string) {
+	plant.Check(t, failpoints...)
+	if os.Getenv("FAIRSHARE_PLANT") != "1" {
+		t.Skip("set FAIRSHARE_PLANT=1 to run the tests with it")
 	}
 }
 

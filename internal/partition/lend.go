@@ -57,15 +57,20 @@ func (p *Partition) pagesAllowed() int {
 		}
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil {
-		left := p.redirects.pages().leave(*limit-p.counts.Saved) - p.reserved
-		if failpoint.On("unreserved-pages") {
-			left += p.reserved
-		}
+		left := p.redirects.pages().leave(*limit-p.counts.Saved) - p.pagesOnLoan()
 		// Spread the last pages over the visits, so that none is left to finish alone.
 		// The first visits are short too, since it is not yet known how much room their pages' embeds need.
 		room = min(left, max(1, left/int64(2*len(p.queue.turns)+2)), p.counts.Saved+1, room)
 	}
 	return int(max(0, room))
+}
+
+// pagesOnLoan count against max_pages as if they were saved.
+func (p *Partition) pagesOnLoan() int64 {
+	if failpoint.On("unreserved-pages") {
+		return 0
+	}
+	return p.reserved
 }
 
 func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {

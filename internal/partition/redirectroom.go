@@ -48,7 +48,7 @@ func (p *Partition) lacksRoom(t *task, r *heldRedirect) bool {
 		}
 	}
 	if limits.MaxPages != nil { // The crawl ends there, and what it has not saved stays pending.
-		check(limits.MaxPages, p.counts.Saved, p.redirects.pages(), p.reserved, "")
+		check(limits.MaxPages, p.counts.Saved, p.redirects.pages(), p.pagesOnLoan(), "")
 	}
 	if limits.MaxPagesPerHost != nil && !p.isEmbed(t.item.Entry) {
 		check(limits.MaxPagesPerHost, p.frontier.Used(h.name).Pages, p.redirects.pagesAt[h.name], int64(h.lent), crawl.FailHostPages)

@@ -21,10 +21,10 @@ func Program(t testing.TB, failpoints ...string) string {
 	return compile(t, "fairshare", program, append([]string{"build"}, flags(t, failpoints)...)...)
 }
 
-// Tests builds the calling package's tests with the failpoints on, and returns the binary's name.
-func Tests(t testing.TB, failpoints ...string) string {
+// Tests builds a package's tests with the failpoints on, and returns the binary's name.
+func Tests(t testing.TB, pkg string, failpoints ...string) string {
 	t.Helper()
-	return compile(t, "test", ".", append([]string{"test", "-c", "-vet=off"}, flags(t, failpoints)...)...)
+	return compile(t, "test", pkg, append([]string{"test", "-c", "-vet=off"}, flags(t, failpoints)...)...)
 }
 
 // NextFormat builds fairshare as if wire.Format had risen, and returns the binary's name.

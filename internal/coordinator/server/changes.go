@@ -159,9 +159,7 @@ func (s *Server) changeState(ctx context.Context, caller Caller, id string, do w
 	if err == nil && !slices.Contains(accepted, c.State) {
 		return api.Crawl{}, conflict
 	}
-	if !failpoint.On("unawaited-stop") {
-		awaitStop(ctx, c)
-	}
+	awaitStop(ctx, c)
 	return c, err
 }
 
@@ -196,7 +194,7 @@ func (s *Server) holderConfirms(ctx context.Context, address string, c ledger.Cr
 // awaitStop holds back the answer to a repeated cancel. It may be the first answer that
 // the user gets, and the ledger no longer says which worker to ask.
 func awaitStop(ctx context.Context, c api.Crawl) {
-	if c.State == crawl.Cancelled && c.StartedAt != nil && time.Since(*c.FinishedAt) < recentCancel {
+	if c.State == crawl.Cancelled && c.StartedAt != nil && time.Since(*c.FinishedAt) < recentCancel && !failpoint.On("unawaited-stop") {
 		wait.Sleep(ctx, timing.AwaitHolderFor)
 	}
 }

@@ -225,3 +225,16 @@ func TestBorrowerPassesOnEveryLinkOfEveryPage(t *testing.T) {
 		}
 	})
 }
+
+func TestBorrowerBeginsNoRequestOnOldNews(t *testing.T) {
+	withCrawls(t, func(t *testing.T, c *Crawls, _ *storetest.Store) {
+		b := newBorrower(c.cfg, &wire.Grant{Crawl: "c", Weight: 1})
+		defer b.pipeline.Close()
+		b.permit.Set(session.Leeway{Begin: time.Now().Add(time.Minute), Open: time.Now().Add(time.Minute)})
+		for age, want := range map[time.Duration]bool{0: true, timing.BorrowerStopsAfter: false} {
+			if b.askedAt.Store(new(time.Now().Add(-age))); b.mayRequest() != want {
+				t.Errorf("with news of %v ago it may request: %v", age, !want)
+			}
+		}
+	})
+}
