@@ -32,6 +32,12 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 		}
 		return list
 	}
+	summaries := func(edition int) (list string) {
+		for i := range 300 {
+			list += fmt.Sprintf("<div><a href=#>Teaser</a><p>Summary%[1]dof%[2]d says more%[1]dof%[2]d.</div>", i, edition)
+		}
+		return list
+	}
 	both, article := []string{"/", "/story/1"}, []string{"/story/1"}
 	for _, c := range []struct {
 		name     string
@@ -45,7 +51,10 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 		{"between paywalls with tokens", both, []string{page("News", wall, 90) + "1", page("News", story, 100), page("News", wall, 90) + "2"}},
 		{"between paywalls of other sizes", both, []string{page("News", wall, 95) + "1", page("News", story, 100), page("News", wall, 105) + "2"}},
 		{"beside teasers", both, []string{page("News", wall, 100) + teasers(1), page("News", story, 100) + teasers(2), page("News", wall, 100) + teasers(3)}},
-		{"between any pages", article, []string{page("News", wall, 95), page("News", story, 100), page("News", "This is parked. ", 105)}},
+		{"short, beside summaries", both, []string{page("News", wall, 1) + summaries(1), page("News", story, 1) + summaries(2), page("News", wall, 1) + summaries(3)}},
+		{"between gaps, beside summaries", both, []string{page("News", "", 0) + summaries(1), page("News", story, 30) + summaries(2), page("News", "", 0) + summaries(3)}},
+		{"short, between any pages", article, []string{page("News", wall, 1), page("News", story, 1), page("News", "This is parked. ", 1)}},
+		{"between any pages", both, []string{page("News", wall, 95), page("News", story, 100), page("News", "This is parked. ", 105)}},
 	} {
 		for _, path := range c.paths {
 			t.Run(c.name+path, func(t *testing.T) {

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** A body goes only if a later capture has the same. `index.Worth` can forbid that, and never allows more. Seeds, their scripts' data, feeds and sitemaps are still thinned, since `keep_days` is for that. An edition needs an earlier and a later one with its title, type and about its size, and stays if those two are much more like each other than like it, by their words. Comparing sizes failed for paywalls that vary. A redirect gives way only to one with its status.
 
-**Cost.** A page that is no seed and differs in every run, if only by a token, is never pruned, nor are the embeds of its run. Nor is a front page whose title always changes, or a feed from before format 8. Thinning an edition reads three records, so it is done for 1,000 of a run at most, and only for text. Three unrelated texts at a seed, all with one title and of like size, are taken for editions: nothing tells them from a front page.
+**Cost.** A page that is no seed and differs in every run, if only by a token, is never pruned, nor are the embeds of its run. Nor is a front page whose title always changes, or a feed from before format 8. Thinning an edition reads three records, so it is done for 1,000 of a run at most, and only for text. Three unrelated texts at a seed, all with one title and of like size, are taken for editions if they are as short as teasers ([280](280-keep-days-takes-article-beside-summaries.md)).
 
 **Test.** `TestKeepDaysNeedNotRecogniseABadPage`, and for what must still go `TestKeepDaysTakesRepeatsAndTheEditionsOfAFrontPage`, in `internal/faulttest`.

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** Pages are also compared by their text outside links, `nav`, `aside`, `footer`, scripts and styles. An edition stays if the site has gone back by either measure.
 
-**Cost.** More editions stay. Changing text that is outside all of those, and outweighs the article, still makes a seed look like a front page, as in 270.
+**Cost.** More editions stay. For changing text that is outside all of those, see [280](280-keep-days-takes-article-beside-summaries.md).
 
 **Test.** The case "beside teasers" of `TestKeepDaysNeedNotRecogniseABadPage` in `internal/faulttest`.

@@ -102,13 +102,15 @@ func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (bool, er
 
 // liesBetween is false if the last of three editions is much nearer to the first than to the second, by their words. The site has
 // then gone back to what it had, so the second may be all that was ever really there. It is also false unless they can be read as text.
-// Pages are compared without their teasers too, since those change whatever stands beside them.
+// Pages are compared without their teasers too, since those change whatever stands beside them. And an edition that holds an article is no mere step,
+// unless it is a feed, whose articles have pages of their own.
 func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture) bool {
 	p.compared++
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	records := p.reader.index.Records(ctx, p.reader.archives)
 	whole, prose := wordings{}, wordings{}
+	var passages [3][]string
 	for i, c := range []*Capture{first, second, last} {
 		texts, err := records.Texts(c.Crawl, &c.Entry, p.decode)
 		if err != nil || len(texts) == 0 {
@@ -120,8 +122,11 @@ func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture)
 		if c.IsHTML() {
 			prose.add(i, withoutTeasers(texts[0]))
 		}
+		if second.Kind != index.KindList {
+			passages[i] = passagesOf(texts[0])
+		}
 	}
-	return !whole.goBack() && !prose.goBack()
+	return !whole.goBack() && !prose.goBack() && !holdsArticle(passages)
 }
 
 // find returns the oldest capture after an entry, or else before it, that fits and may stand for it. It is nil if there is none.
