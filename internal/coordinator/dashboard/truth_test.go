@@ -6,12 +6,18 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/chromedp/cdproto/target"
+	"github.com/chromedp/chromedp"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // meddle has a script answer the page's changes. In that, send makes the call, and silence waits until it is given up.
@@ -140,4 +146,24 @@ func TestNamesAndComplaintsSuitAnyLanguageAndUnit(t *testing.T) {
 			t.Errorf("%s is %q, want %q", script, got, want)
 		}
 	}
+}
+
+func TestASiteWithOnlyHTTPIsViewedThereAndItsUnsentSessionIsWarnedOf(t *testing.T) {
+	needChromium(t)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.URL) }))
+	defer site.Close()
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	request := localtest.Hasty("town.test")
+	request.Session = []byte(`{"cookies": [{"name": "sid", "value": "fedcba9876543210", "domain": "town.test", "path": "/"}]}`)
+	id := cluster.Finished(t, request).ID
+	b := browse(t, cluster.URL)
+	b.signIn(cluster.Token)
+	b.js(`location.hash = "/crawls/%s"`, id)
+	b.sees(crawl.WarningCode("session_not_sent").Advice()[:30])
+	b.press("View")
+	localtest.Eventually(t, "the page is viewed by http", func() bool {
+		return slices.ContainsFunc(must(chromedp.Targets(b.ctx)), func(tab *target.Info) bool {
+			return strings.Contains(must(url.QueryUnescape(tab.URL)), "http://town.test/")
+		})
+	})
 }

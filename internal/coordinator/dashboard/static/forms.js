@@ -22,7 +22,9 @@ export const row = (...fields) => h("div", { class: "row" }, fields);
 
 export const more = (title, ...children) => h("details", {}, h("summary", {}, title), children);
 
-export const textarea = (name, rows, text, attributes) => h("textarea", { name, rows, spellcheck: "false", autocapitalize: "off", ...attributes }, text);
+// textarea ends lines as its value will, so that this equals its defaultValue until someone edits it.
+export const textarea = (name, rows, text, attributes) =>
+  h("textarea", { name, rows, spellcheck: "false", autocapitalize: "off", ...attributes }, text?.replace(/\r\n?/g, "\n"));
 
 // copyField shows a link or a secret. The clipboard's own API exists only under HTTPS.
 export function copyField(label, value, hint) {

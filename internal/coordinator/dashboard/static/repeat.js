@@ -59,7 +59,7 @@ function timeFields({ cron: line, timezone = Intl.DateTimeFormat().resolvedOptio
   ];
 }
 
-export const storesChanges = ({ dedup, crawl }) => dedup || crawl.dedup_against === "collection";
+export const storesChanges = ({ dedup, crawl }) => dedup || Boolean(crawl.dedup_against);
 
 // scheduleDialog makes the schedule that it is given, or changes it if it has an id. Layout places its fields.
 function scheduleDialog({ title, schedule, base, seeds: known, context, layout, done = ({ id }) => { location.hash = path`/schedules/${id}`; } }) {
@@ -74,7 +74,7 @@ function scheduleDialog({ title, schedule, base, seeds: known, context, layout, 
     if (read.checked("only_new") && !read.text("collection")) throw wrong("collection", "Choose one, in which each run can see what is new.");
     const body = schedule.id ? read.changes(readOwn) : readOwn(read);
     const crawl = { ...((!schedule.id || seeds.changed()) && await seeds.request()), ...(await crawlFields.changes(schedule.id ? {} : structuredClone(schedule.crawl), { isNew: !schedule.id })) };
-    if ("dedup" in body || "collection" in crawl) {
+    if ("dedup" in body || ("collection" in crawl && schedule.crawl.dedup_against === "collection")) {
       const [wanted, collection] = [read.checked("dedup"), read.text("collection")];
       body.dedup = wanted && !collection;
       crawl.dedup_against = wanted ? (collection ? "collection" : base ?? "") : "";
