@@ -14,6 +14,9 @@ import (
 type mending struct {
 	later, earlier *View
 	lent           map[string]bool // by URL
+	// named has the URLs that those lead to. An entry's Via does not tell, since it is only the first way there.
+	named   map[string]bool
+	leadsTo func(*index.Entry) ([]string, error) // for one of the later crawl's
 	// undone has the pages that the earlier one has left incomplete. It is nil if only that one is thinned, and so no longer says what it has given up.
 	undone map[string]bool
 	// rivals are the other crawls that the later has mended. One that cannot be opened, as after its deletion, is nil.
@@ -22,11 +25,13 @@ type mending struct {
 }
 
 // Mends returns, as in a wire.Need, the embeds that a crawl has fetched for the pages of an earlier one.
-func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func(crawl string) Source, decode Decoder) (_ []int64, err error) {
+// The Decoder that embedsAt returns finds the URLs that a response embeds, or redirects to.
+func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func(crawl string) Source, decode Decoder, embedsAt func(url string) Decoder) (_ []int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	records := x.Records(ctx, sources)
 	m := mending{lent: map[string]bool{}, texts: func(e *index.Entry) ([]string, error) { return records.Texts(earlier.Crawl, e, decode) }}
+	m.named, m.leadsTo = map[string]bool{}, func(e *index.Entry) ([]string, error) { return records.Texts(later.Crawl, e, embedsAt(e.URL)) }
 	for _, need := range later.Head.GetPosition().GetNeeds() {
 		if need.Mends && need.Crawl != earlier.Crawl {
 			rival, err := x.Latest(ctx, sources(need.Crawl))
@@ -64,18 +69,27 @@ func (m mending) loan(ctx context.Context) ([]int64, error) {
 			if err != nil {
 				return nil, err
 			}
-			if e := index.Decode(row.Value); !e.IsEmbed() || e.IsError() || taken[e.Offset] || !isFirst && !m.lent[e.Via] {
+			if e := index.Decode(row.Value); !e.IsEmbed() || e.IsError() || taken[e.Offset] || !isFirst && !m.isBehindLent(&e) {
 				continue
 			} else if lacks, err := m.lacks(ctx, &e); err != nil {
 				return nil, err
 			} else if lacks {
 				m.lent[strings.Clone(e.URL)], taken[e.Offset], runs.runs = true, true, append(runs.runs, run{e.Offset, e.End()})
+				urls, err := m.leadsTo(&e)
+				if err != nil {
+					return nil, err
+				}
+				for _, url := range urls[:min(len(urls), maxSearched-len(m.named))] {
+					m.named[url] = true
+				}
 			}
 		}
 	}
 	slices.SortFunc(runs.runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
 	return runs.encode(len(runs.runs)), nil
 }
+
+func (m mending) isBehindLent(e *index.Entry) bool { return m.lent[e.Via] || m.named[e.Name()] }
 
 // lacks reports whether a page of the earlier crawl embeds something, and is replayed with the later one's capture of it.
 // That the earlier one has asked for the URL is no proof, since it may only have followed a link.
@@ -84,7 +98,7 @@ func (m mending) lacks(ctx context.Context, embed *index.Entry) (bool, error) {
 	switch {
 	case err != nil, has && own.StandsFor(embed):
 		return false, err
-	case m.lent[embed.Via]:
+	case m.isBehindLent(embed):
 		return true, nil
 	case has && own.IsEmbed():
 		return mayPass(&own), nil
@@ -137,4 +151,34 @@ func (m mending) fitsVersion(ctx context.Context, embed, page *index.Entry) (boo
 		}
 	}
 	return false, err
+}
+
+// MendedPages returns the URLs for which a crawl has fetched embeds, although it has not fetched them.
+func (x *Index) MendedPages(ctx context.Context, m Manifest) (urls []string, _ error) {
+	v, err := x.Latest(ctx, m.source)
+	if err != nil {
+		return nil, err
+	}
+	for row, err := range index.Each(v.Rows(ctx, index.ByOffset)) {
+		if err != nil {
+			return nil, err
+		} else if e := index.Decode(row.Value); !e.IsEmbed() || e.IsError() {
+			continue
+		} else if _, has, err := v.latest(ctx, e.Via); err != nil {
+			return nil, err
+		} else if !has {
+			urls = append(urls, strings.Clone(e.Via))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(urls))), nil
+}
+
+// FailedEmbeds returns those of a crawl that later runs have tried again.
+func (x *Index) FailedEmbeds(ctx context.Context, m Manifest) ([]index.Entry, error) {
+	v, err := x.Latest(ctx, m.source)
+	if err != nil {
+		return nil, err
+	}
+	left, _, err := v.leftovers(ctx, m.Head.GetPosition(), func() {})
+	return slices.DeleteFunc(left, func(e index.Entry) bool { return !e.IsEmbed() }), err
 }

@@ -59,6 +59,7 @@ type outlet struct {
 	leadsTo           map[string]string    // the targets of redirects, by path
 	movedTo           string               // the origin to which every page redirects
 	closed            bool                 // every page is a notice of maintenance
+	wholeErrors       bool                 // its errors have the bodies of its pages
 	asked             map[string]int       // by path
 	askers            map[string]bool      // the workers
 	began             []time.Time          // its requests
@@ -261,7 +262,7 @@ func (n *newsroom) serve(node string, conn net.Conn) {
 		if o.movedTo != "" {
 			status, location = http.StatusMovedPermanently, o.movedTo+path
 		}
-		if status != http.StatusOK {
+		if status != http.StatusOK && !o.wholeErrors {
 			body = ""
 		}
 		head := fmt.Sprintf("HTTP/1.1 %d X\r\nContent-Type: %s\r\nLocation: %s\r\nContent-Length: %d\r\n\r\n", status, contentType, location, len(body))

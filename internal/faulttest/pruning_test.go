@@ -196,3 +196,65 @@ func TestAPageKeepsAMendedPictureBehindRedirects(t *testing.T) {
 		n.wantCaptures(o.url("/pic.jpg"), 1)
 	})
 }
+
+func TestAPageKeepsAMendedPictureThatTheFrontPageShowsToo(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		o := n.open(outlet{special: map[string][2]string{
+			"/":        {"text/html", `<a href=/story>Story</a>`},
+			"/story":   {"text/html", `<img src=/old.jpg><link rel=stylesheet href=/old.css>`},
+			"/old.css": {"text/css", `p{background:url(back.jpg)}`},
+		}})
+		n.edit(func() { o.broken["/old.jpg"], o.broken["/old.css"] = http.StatusForbidden, http.StatusForbidden })
+		n.crawl(o, onlyNew)
+		n.edit(func() {
+			o.broken, o.leadsTo = map[string]int{"/old.jpg": http.StatusFound}, map[string]string{"/old.jpg": "/pic.jpg"}
+			o.special["/"] = [2]string{"text/html", `<img src=/pic.jpg><img src=/back.jpg><img src=/private/pic.jpg>`}
+		})
+		n.delete(n.crawl(o, onlyNew))
+		time.Sleep(time.Minute)
+		n.wantCaptures(o.url("/pic.jpg"), 1)
+		n.wantCaptures(o.url("/back.jpg"), 1)
+		n.wantCaptures(o.url("/private/pic.jpg"), 0)
+	})
+}
+
+func TestKeepDaysReadsAPageInAnyEncoding(t *testing.T) {
+	wide := func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
+	for contentType, texts := range map[string][2]string{
+		"text/html; charset=windows-1251": {"\xef\xeb\xe0\xf2\xe8 \xe7\xe0 \xe2\xf1\xe5 ", "\xe2\xee\xf2 \xf7\xf2\xee \xe1\xfb\xeb\xee "},
+		"text/html":                       {"\xef\xeb\xe0\xf2\xe8 \xe7\xe0 \xe2\xf1\xe5 ", "\xe2\xee\xf2 \xf7\xf2\xee \xe1\xfb\xeb\xee "},
+		"text/plain; charset=utf-16le":    {wide("now on sale "), wide("no seal won ")},
+	} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.open(outlet{})
+			says := func(text string) func() {
+				return func() { o.special = map[string][2]string{"/": {contentType, text}} }
+			}
+			n.pruneRuns(o, `"name": "weekly"`, says(texts[0]+"1\x00"), says(texts[1]+"2\x00"), says(texts[0]+"3\x00"))
+			if !strings.Contains(n.publicBodies(o.url("/")), texts[1]) {
+				n.Errorf("the article in %s is gone", contentType)
+			}
+		})
+	}
+}
+
+func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeatedOrHasPassed(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{listed: 4, articles: 4, wholeErrors: true})
+		n.pruneRuns(o, `"name": "weekly"`,
+			func() { o.broken = map[string]int{"/story/1": 404, "/story/2": 410, "/story/3": 403, "/story/4": 403} },
+			func() {
+				o.broken = map[string]int{"/story/1": 404, "/story/2": 410, "/story/4": 404}
+				o.special = map[string][2]string{"/story/2": {"text/html", "Gone."}, "/story/4": {"text/html", "Gone."}}
+			})
+		for path, want := range map[string]string{"/story/1": "404", "/story/2": "410 410", "/story/3": "200", "/story/4": "403 404"} {
+			var got []string
+			for _, c := range linesOf(n.ask(&n.api, "GET /v1/collections/news/cdx?url="+o.url(path), "").Body.String()) {
+				got = append(got, c.Status)
+			}
+			if strings.Join(got, " ") != want {
+				n.Errorf("%s is left with %q, want %s", path, got, want)
+			}
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -162,4 +163,38 @@ func TestACrawlThatAnOldReleaseSignedInByItsSeedIsWithheld(t *testing.T) {
 	same(t, "the members' page", u.cited("club", "/2999id_/http://club.test/members").status, 404)
 	u.call(200, "POST", "/v1/crawls/"+id+"/release", "")
 	same(t, "the members' page once it is released", u.cited("club", "/2999id_/http://club.test/members").status, 200)
+}
+
+func TestAPageKeepsThePictureThatARunOfFormat8HasMended(t *testing.T) {
+	t.Parallel()
+	web, runs := newInternet(t), map[string][2]string{}
+	var mended atomic.Bool
+	names := []string{"deleted", "moved", "left"}
+	for _, name := range names {
+		web.site(name+".test", routes{"/": html(`<a href="/story">x</a>`), "/story": html(`<img src="/pic.png">`), "/pic.png": func(w http.ResponseWriter, r *http.Request) {
+			respond(map[bool]int{false: 403, true: 200}[mended.Load()], "a picture", "Content-Type", "image/png")(w, r)
+		}})
+	}
+	u := upgradeUp(t, 8, web, func(u user) {
+		u.call(201, "POST", "/v1/collections", `{"name": "news", "access": "public"}`)
+		u.call(201, "POST", "/v1/collections", `{"name": "other", "access": "public"}`)
+		for _, name := range names {
+			var ids [2]string
+			for i := range ids {
+				mended.Store(i == 1)
+				c := u.submit("http://"+name+".test/", hasty, `"collection": "news", "only_new": {}`)
+				c.until("finished")
+				ids[i] = c.id
+			}
+			runs[name] = ids
+		}
+	})
+	u.call(204, "DELETE", "/v1/crawls/"+runs["deleted"][1], "")
+	u.call(200, "PATCH", "/v1/crawls/"+runs["moved"][1], `{"collection": "other"}`)
+	u.call(200, "PATCH", "/v1/crawls/"+runs["left"][0], `{"collection": "other"}`)
+	for name, collection := range map[string]string{"deleted": "news", "moved": "news", "left": "other"} {
+		eventually(t, "the picture is with the story of "+name, func() bool {
+			return strings.Contains(string(u.cited(collection, "/cdx?filter==status:200&url="+name+".test/pic.png").body), "image/png")
+		})
+	}
 }

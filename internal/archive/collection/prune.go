@@ -41,9 +41,15 @@ func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, reliable Filter
 
 // CanSpare reports whether other captures stand for an entry.
 func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (bool, error) {
-	if e.IsRobots() || e.IsError() || e.IsGuess() {
+	if e.IsRobots() || e.IsGuess() || e.Failure != "" || e.IsError() && (e.Bytes == 0 || e.IsEmbed()) {
 		return true, nil
-	} else if e.Status/100 != 2 {
+	} else if e.Worth() == index.Refused {
+		better, err := p.find(ctx, e, true, func(c *Capture) (bool, error) { return c.Worth() == index.Whole, nil })
+		if better != nil || err != nil {
+			return better != nil, err
+		}
+	}
+	if !hasBody(e) {
 		return p.canSpareRedirect(ctx, e)
 	} else if hasEditions(e) && p.compared < maxEditions {
 		return p.canSpareEdition(ctx, e)
@@ -180,8 +186,11 @@ func hasEditions(e *index.Entry) bool {
 	return crawl.Entry{Path: e.Hops}.IsSeed() || e.Kind == index.KindList || isSeedsData
 }
 
+// hasBody is true of errors too, since some sites serve whole articles as 402, 404 or 410.
+func hasBody(e *index.Entry) bool { return e.Status/100 == 2 || e.Status >= 400 }
+
 func hasSameBody(a, b *index.Entry) bool {
-	return a.Status/100 == 2 && a.Status == b.Status && a.Digest == b.Digest
+	return hasBody(a) && a.Status == b.Status && a.Digest == b.Digest
 }
 
 func sizeGap(a, b *index.Entry) int64 { return max(a.Bytes-b.Bytes, b.Bytes-a.Bytes) }

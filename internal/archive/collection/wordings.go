@@ -14,9 +14,14 @@ var wordSeed = maphash.MakeSeed()
 type wordings map[uint64]int
 
 func (w wordings) add(edition int, text string) {
-	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return !isInWord(r) }) {
 		w[maphash.String(wordSeed, word)] |= 1 << edition
 	}
+}
+
+// isInWord takes a byte that is not UTF-8 for a letter of some encoding that the page does not name.
+func isInWord(r rune) bool {
+	return unicode.IsLetter(r) || unicode.IsDigit(r) || r == unicode.ReplacementChar
 }
 
 // goBack reports whether the last edition is much nearer to the first than to the second.

@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -80,15 +79,15 @@ func (m *match) matchEmbeds(ctx context.Context) (err error) {
 			return err
 		})
 	}
-	for _, mender := range menders {
+	unnoted, unread := m.unnotedMenders(ctx)
+	for _, mender := range append(menders, unnoted...) {
 		err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, mender, id)))
 	}
-	for _, need := range m.crawl.Head.GetPosition().GetNeeds() {
-		if need.Mends {
-			err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, id, need.Crawl)))
-		}
+	mended, unknown := m.mended(ctx)
+	for _, borrower := range mended {
+		err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, id, borrower)))
 	}
-	return err
+	return errors.Join(err, unread, unknown)
 }
 
 func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
@@ -103,17 +102,11 @@ func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
 	if err != nil {
 		return err
 	}
-	embeds, err := m.indexes.Mends(ctx, later, earlier, m.archiveOf, decodeTexts)
+	embeds, err := m.indexes.Mends(ctx, later, earlier, m.archiveOf, decodeTexts, decodeEmbeds)
 	if len(embeds) > 0 {
 		m.loans.Add(lender, borrower, embeds)
 	}
 	return err
-}
-
-// decodeTexts is an archive.Decoder.
-func decodeTexts(response []byte, limit int) []string {
-	_, header, body := fetch.ParseSaved(response, limit)
-	return []string{string(body), header.Get("Location"), header.Get("Link")}
 }
 
 // narrow replaces the needs that format 8 has widened.
@@ -182,12 +175,7 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	home, places := m.home(m.crawl), []*collection.Reader{m.capturesOf(append(leaving, m.crawl)...)}
-	for _, id := range m.left {
-		if index, err := m.Ledger.Index(id); err == nil {
-			places = append(places, m.captures(m.indexes, index.Collection))
-		}
-	}
+	home, places := m.home(m.crawl), append([]*collection.Reader{m.capturesOf(append(leaving, m.crawl)...)}, m.formerHomes()...)
 	for revisit, err := range m.revisits(ctx, m.crawl.ID) {
 		var lacks bool
 		if err == nil {

@@ -147,7 +147,7 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 	var own archive.Runs
 	if member := x.kept.Idle[id].Member; err == nil && x.keepsPages(id) {
 		home := x.kept.Collections[id]
-		pruning := x.captures(x.indexes, home).Pruning(member, decodeTexts, func(c *collection.Capture) (bool, error) {
+		pruning := x.captures(x.indexes, home).Pruning(member, decodeWords, func(c *collection.Capture) (bool, error) {
 			showsLess := x.Ledger.IsReleased(id) && c.Secret && !x.Ledger.IsReleased(c.Crawl)
 			return !showsLess && x.Ledger.IsReliable(home.Id, c.Crawl, c.Payload(c.Crawl).Crawl), nil
 		})
@@ -181,7 +181,7 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 }
 
 func mayHaveEmbeds(e *archiveindex.Entry) bool {
-	return e.IsPage() || !e.IsEmbed() && e.Status/100 == 2
+	return e.IsPage() || !e.IsEmbed() && (e.Status/100 == 2 || e.IsError() && e.IsHTML())
 }
 
 func (c Catalog) captures(indexes *archive.Index, of *wire.CollectionRecord) *collection.Reader {

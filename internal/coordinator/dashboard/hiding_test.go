@@ -47,7 +47,7 @@ func TestTheOperatorsBlockTakesATenantsPageDownOrIsRefused(t *testing.T) {
 		pages = must(library.Operator.Pages(t.Context(), "news", api.PageQuery{Limit: 1}))
 		return len(pages.Pages) > 0
 	})
-	link := *must(library.Operator.Collection(t.Context(), "news")).PublicURL + pages.Pages[0].Timestamp + "/" + request.Seeds[0]
+	link := *must(library.Operator.Collection(t.Context(), "news")).PublicURL + "/" + pages.Pages[0].Timestamp + "/" + request.Seeds[0]
 	answers := func(status int) {
 		localtest.Eventually(t, "its link answers "+http.StatusText(status), func() bool {
 			response := must(http.Get(link))

@@ -35,7 +35,7 @@ func noteUnmatched(g *wire.Guest, collection string) {
 
 // mayLend reports whether a crawl that is being deleted must be matched first.
 func mayLend(c Crawl) bool {
-	return c.Spec.IsImport() && !c.LendsNothing || slices.ContainsFunc(c.Head.GetPosition().GetNeeds(), (*wire.Need).GetMends)
+	return c.Spec.IsImport() && !c.LendsNothing || c.Head.GetPosition().GetMends()
 }
 
 // Lent returns what others have borrowed of a crawl, by their ids.

@@ -1,0 +1,89 @@
+package catalog
+
+// Format 8 noted that a run had mended others, but not which. The collection that one of them has left tells that.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func mendsUnnoted(c ledger.Crawl) bool {
+	return c.Head.GetPosition().GetMends() && !slices.ContainsFunc(c.Head.Position.Needs, (*wire.Need).GetMends)
+}
+
+// mended returns the crawls that the crawl may have mended.
+func (m *match) mended(ctx context.Context) (ids []string, _ error) {
+	if !mendsUnnoted(m.crawl) {
+		for _, need := range m.crawl.Head.GetPosition().GetNeeds() {
+			if need.Mends {
+				ids = append(ids, need.Crawl)
+			}
+		}
+		return ids, nil
+	}
+	pages, err := m.indexes.MendedPages(ctx, Manifest(m.crawl))
+	if err != nil {
+		return nil, err
+	}
+	for _, left := range m.formerHomes() {
+		found, err := left.Latest(ctx, pages, func(c *collection.Capture) (bool, error) {
+			return !c.IsError() && c.Time.UnixNano() < m.crawl.Record.Finished, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range found {
+			if c.Crawl != "" && !slices.Contains(ids, c.Crawl) {
+				ids = append(ids, strings.Clone(c.Crawl))
+			}
+		}
+	}
+	return ids, nil
+}
+
+// unnotedMenders returns the runs of format 8 that were the first to get an embed which the crawl had failed to.
+func (m *match) unnotedMenders(ctx context.Context) (ids []string, _ error) {
+	homes := m.formerHomes()
+	if len(homes) == 0 {
+		return nil, nil
+	}
+	failed, err := m.indexes.FailedEmbeds(ctx, Manifest(m.crawl))
+	if err != nil && !pack.IsDamage(err) { // Every crawl that moves is asked, and one that stayed unmatched could never be erased.
+		return nil, err
+	}
+	first := map[string]bool{}
+	for _, left := range homes {
+		for _, e := range failed {
+			if c, found, err := left.Mended(ctx, &collection.Capture{Entry: e, Key: e.URLKey()}, nil); err != nil {
+				return nil, err
+			} else if found {
+				first[strings.Clone(c.Crawl)] = true
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(first)) {
+		if c, err := m.Needed(ctx, "", id); unlessGone(err) != nil {
+			return nil, err
+		} else if mendsUnnoted(c) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// formerHomes reads those of the collections that the crawl has left which still exist.
+func (m *match) formerHomes() (homes []*collection.Reader) {
+	for _, id := range m.left {
+		if index, err := m.Ledger.Index(id); err == nil {
+			homes = append(homes, m.captures(m.indexes, index.Collection))
+		}
+	}
+	return homes
+}

@@ -1,0 +1,15 @@
+# 284. A page loses the picture that a run of format 8 has mended
+
+Status: mended
+
+**Found by** an independent check of the upgrade.
+
+**Showed as** [205](205-moves-list-wrong-embeds.md) again: deleting the later run erased the picture's only copy.
+
+**Cause.** Format 8 noted that a run had mended others, but not which.
+
+**Fix.** When such a run leaves, the pages that it fetched embeds for are looked up in its collection. When any crawl moves, its failed embeds are looked up there. Loans are then found as for new runs.
+
+**Cost.** A move reads the crawl's index, and makes up to 5,000 lookups. If a crawl of format 8 was cut short before it asked for an embed, and then moves, the embed stays behind with the run that fetched it.
+
+**Test.** `TestAPageKeepsThePictureThatARunOfFormat8HasMended` in `lab/e2e`.
