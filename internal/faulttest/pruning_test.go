@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/store"
 )
 
 // publicBodies returns what the public gets for each capture of a URL.
@@ -257,4 +258,40 @@ func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeatedOrHasPassed(t *te
 			}
 		}
 	})
+}
+
+func TestKeepDaysTakesNoSoundCaptureInFavourOfADamagedOne(t *testing.T) {
+	for name, harm := range map[string]func(n *newsroom, object store.Object){
+		"lost": func(n *newsroom, object store.Object) { check(n.store.Delete(n.ctx, object.Name)) },
+		"rotten": func(n *newsroom, object store.Object) {
+			for at := int64(0); at < object.Size; at += 100 {
+				n.store.Corrupt(object.Name, at)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				o := n.open(smallOutlet())
+				var s api.Schedule
+				n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "*/5 * * * *", "crawl": {"seeds": [%q], "collection": "news"}}`, o.url("/")), &s)
+				n.await("there is a run", func() bool { n.call("GET /v1/schedules/"+s.ID, "", &s); return s.LastCrawl != nil })
+				sound := n.ended(api.Crawl{ID: *s.LastCrawl})
+				n.call("PATCH /v1/schedules/"+s.ID, `{"cron": "@yearly"}`, nil)
+				later, harmed := n.crawl(o, `"name": "later"`), 0
+				time.Sleep(2 * time.Minute)
+				for _, object := range n.store.Objects() {
+					if strings.HasPrefix(object.Name, "warc/"+later.ID) && strings.HasSuffix(object.Name, ".warc.gz") {
+						harm(n, object)
+						harmed++
+					}
+				}
+				n.call("PATCH /v1/schedules/"+s.ID, `{"keep_days": 0.00001}`, nil)
+				time.Sleep(10 * time.Minute)
+				if answer := n.ask(&n.api, "GET /v1/crawls/"+sound.ID, ""); answer.Code != http.StatusNotFound || harmed == 0 {
+					n.Fatalf("the sound run answers %d, and %d files are harmed", answer.Code, harmed)
+				}
+				n.replay(o, "1999", "/story/3")
+			})
+		})
+	}
 }

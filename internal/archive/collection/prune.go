@@ -39,23 +39,23 @@ func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, reliable Filter
 	return &Pruning{reader: r, member: m, reliable: reliable, decode: decode, views: map[string]*archive.View{}}
 }
 
-// CanSpare reports whether other captures stand for an entry.
-func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (bool, error) {
+// CanSpare reports whether other captures stand for an entry. If it has not read the one that does, it returns that too, and the caller must.
+func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, err error) {
 	if e.IsRobots() || e.IsGuess() || e.Failure != "" || e.IsError() && (e.Bytes == 0 || e.IsEmbed()) {
-		return true, nil
-	} else if e.Worth() == index.Refused {
-		better, err := p.find(ctx, e, true, func(c *Capture) (bool, error) { return c.Worth() == index.Whole, nil })
-		if better != nil || err != nil {
-			return better != nil, err
-		}
+		return true, nil, nil
+	} else if e.IsError() && e.Worth() == index.Refused {
+		unread, err = p.find(ctx, e, true, func(c *Capture) (bool, error) { return c.Worth() == index.Whole, nil })
 	}
-	if !hasBody(e) {
-		return p.canSpareRedirect(ctx, e)
-	} else if hasEditions(e) && p.compared < maxEditions {
+	switch {
+	case unread != nil, err != nil:
+	case !hasBody(e):
+		spare, err = p.canSpareRedirect(ctx, e)
+	case hasEditions(e) && p.compared < maxEditions:
 		return p.canSpareEdition(ctx, e)
+	default:
+		unread, err = p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
 	}
-	repeat, err := p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
-	return repeat != nil, err
+	return spare || unread != nil, unread, err
 }
 
 // canSpareRedirect wants an earlier and a later one that lead to the same place. Only their records say where that is.
@@ -84,7 +84,7 @@ func (p *Pruning) canSpareRedirect(ctx context.Context, e *index.Entry) (bool, e
 	return first != nil, err
 }
 
-func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (bool, error) {
+func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, _ error) {
 	titles := 0
 	isEdition := func(c *Capture) (bool, error) {
 		if hasSameBody(&c.Entry, e) {
@@ -97,13 +97,13 @@ func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (bool, er
 	}
 	next, err := p.find(ctx, e, true, isEdition)
 	if next == nil || hasSameBody(&next.Entry, e) {
-		return next != nil, err
+		return next != nil, next, err
 	}
 	first, err := p.find(ctx, e, false, isEdition)
 	if first == nil || hasSameBody(&first.Entry, e) { // A copy may be on its way out in favour of this one.
-		return false, err
+		return false, nil, err
 	}
-	return p.liesBetween(ctx, first, &Capture{Entry: *e, Crawl: p.member.Crawl}, next), ctx.Err()
+	return p.liesBetween(ctx, first, &Capture{Entry: *e, Crawl: p.member.Crawl}, next), nil, ctx.Err()
 }
 
 // liesBetween is false if the last of three editions is much nearer to the first than to the second, by their words. The site has

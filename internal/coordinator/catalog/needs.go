@@ -145,20 +145,17 @@ type choice struct {
 func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l choice, _ error) {
 	c, err := x.Needed(ctx, "", id)
 	var own archive.Runs
-	if member := x.kept.Idle[id].Member; err == nil && x.keepsPages(id) {
-		home := x.kept.Collections[id]
-		pruning := x.captures(x.indexes, home).Pruning(member, decodeWords, func(c *collection.Capture) (bool, error) {
-			showsLess := x.Ledger.IsReleased(id) && c.Secret && !x.Ledger.IsReleased(c.Crawl)
-			return !showsLess && x.Ledger.IsReliable(home.Id, c.Crawl, c.Payload(c.Crawl).Crawl), nil
+	if err == nil && x.keepsPages(id) {
+		err = x.eachUnspared(ctx, c, func(e *archiveindex.Entry) {
+			l.hasOwn, l.hasPages = true, l.hasPages || mayHaveEmbeds(e)
+			own.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})
 		})
-		err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
-			spare, err := pruning.CanSpare(ctx, e)
-			if l.hasPages = l.hasPages || !spare && mayHaveEmbeds(e) || c.Head.Position.GetMends() && e.IsEmbed() && !e.IsError(); !spare {
-				l.hasOwn = true
-				own.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})
-			}
-			return err
-		})
+		if err == nil && !l.hasPages && c.Head.Position.GetMends() {
+			err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
+				l.hasPages = l.hasPages || e.IsEmbed() && !e.IsError()
+				return nil
+			})
+		}
 	}
 	if err != nil {
 		return l, err

@@ -3,16 +3,12 @@ package dashboard_test
 // What the dashboard says of a change, a deletion or a block is so, also in trouble.
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
-	"slices"
 	"strings"
 	"testing"
-
-	"github.com/chromedp/cdproto/target"
-	"github.com/chromedp/chromedp"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
@@ -160,10 +156,7 @@ func TestASiteWithOnlyHTTPIsViewedThereAndItsUnsentSessionIsWarnedOf(t *testing.
 	b.signIn(cluster.Token)
 	b.js(`location.hash = "/crawls/%s"`, id)
 	b.sees(crawl.WarningCode("session_not_sent").Advice()[:30])
-	b.press("View")
-	localtest.Eventually(t, "the page is viewed by http", func() bool {
-		return slices.ContainsFunc(must(chromedp.Targets(b.ctx)), func(tab *target.Info) bool {
-			return strings.Contains(must(url.QueryUnescape(tab.URL)), "http://town.test/")
-		})
-	})
+	// This cluster has no viewer, so the test asks what View and Share would.
+	b.js(`void import("/static/captures.js").then(async ({ frontPage }) => { window.viewed = await frontPage(%s) })`, must(json.Marshal(must(cluster.Operator.Crawl(t.Context(), id)))))
+	localtest.Eventually(t, "the page is viewed by http", func() bool { return b.js(`window.viewed`) == "http://town.test/" })
 }

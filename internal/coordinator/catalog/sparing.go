@@ -1,0 +1,85 @@
+package catalog
+
+// keep_days throws away a capture that is at hand. So the copy that stands for it is read first, as an original is before a revisit names it.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+)
+
+const copiesReadAtOnce, copyPieceBytes = 16, 1 << 20
+
+// eachUnspared calls keep with the entries of a pruned crawl that its collection cannot spare, one at a time and in no certain order.
+func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*archiveindex.Entry)) error {
+	home := x.kept.Collections[c.ID]
+	pruning := x.captures(x.indexes, home).Pruning(x.kept.Idle[c.ID].Member, decodeWords, func(other *collection.Capture) (bool, error) {
+		showsLess := x.Ledger.IsReleased(c.ID) && other.Secret && !x.Ledger.IsReleased(other.Crawl)
+		return !showsLess && x.Ledger.IsReliable(home.Id, other.Crawl, other.Payload(other.Crawl).Crawl), nil
+	})
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(copiesReadAtOnce)
+	copies := &copyReader{indexes: x.indexes, records: x.indexes.Records(ctx, x.archiveOf)}
+	var mu sync.Mutex
+	err := x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
+		spare, unread, err := pruning.CanSpare(ctx, e)
+		if err != nil {
+			return err
+		}
+		entry := archiveindex.Decode(string(e.Append(nil)))
+		reads.Go(func() (err error) {
+			if unread != nil {
+				spare, err = copies.isSound(ctx, unread)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if !spare {
+				keep(&entry)
+			}
+			return err
+		})
+		return nil
+	})
+	return errors.Join(reads.Wait(), err)
+}
+
+// A copyReader reads no more of a crawl that has shown damage. It is safe for concurrent use.
+type copyReader struct {
+	indexes           *archive.Index
+	records           *archive.Records
+	unmarked, unsound sync.Map // sets of crawls
+}
+
+func (r *copyReader) isSound(ctx context.Context, c *collection.Capture) (sound bool, err error) {
+	if sound, err = r.canRead(ctx, c.Place(c.Crawl)); sound && c.IsRevisit() {
+		return r.canRead(ctx, c.Payload(c.Crawl))
+	}
+	return sound, err
+}
+
+func (r *copyReader) canRead(ctx context.Context, record archiveindex.Place) (_ bool, err error) {
+	id := strings.Clone(record.Crawl)
+	_, damaged := r.unsound.Load(id)
+	if _, asked := r.unmarked.Load(id); !asked && !damaged {
+		damaged, err = r.indexes.IsMarkedDamaged(ctx, id)
+	}
+	if !damaged && err == nil {
+		r.unmarked.Store(id, true)
+		_, err = io.Copy(io.Discard, struct{ io.Reader }{r.records.Reader(record, copyPieceBytes)}) // Its WriteTo could read smaller pieces.
+	}
+	if damaged || pack.IsDamage(err) || errors.Is(err, ledger.ErrNoCrawl) {
+		r.unsound.Store(id, true)
+		return false, nil
+	}
+	return err == nil, err
+}
