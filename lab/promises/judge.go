@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -212,9 +211,6 @@ func (j *judge) judgeDisks() {
 	}
 }
 
-// refusesToStart matches the last words of a node that finds a wrong store before it has served.
-var refusesToStart = regexp.MustCompile(`exit status 1: fairshare: (join the ledger: )?check --store: .*wrong store`)
-
 func (j *judge) judgeProcesses() {
 	peak := 0
 	for _, n := range j.Notes {
@@ -224,11 +220,6 @@ func (j *judge) judgeProcesses() {
 		case "no-verdict":
 			j.doubts = append(j.doubts, n.Text)
 		case "died", "stuck":
-			if refusesToStart.MatchString(n.Text) && slices.ContainsFunc(j.Faults, func(f *Fault) bool {
-				return strings.HasPrefix(f.Name, "wrong-store") && f.T0 < n.T && n.T < f.T1+bootWithin && j.startedDuring(f, n)
-			}) {
-				continue // a node that starts on a wrong store rightly refuses to run
-			}
 			j.check(19, false, "at %.1f, %s: %s", n.T, n.Kind, n.Text)
 		case "memory":
 			peak = max(peak, n.Value)
@@ -244,20 +235,6 @@ func (j *judge) judgeProcesses() {
 		kinds[f.Name] = true
 	}
 	j.figure("%d faults of %d kinds; %d calls; %d requests at the sites; a worker's peak memory %d MiB", len(j.Faults), len(kinds), len(j.Calls), len(j.Hits), peak)
-}
-
-// startedDuring reports whether the node that the note names was last started during the fault, or just before it.
-func (j *judge) startedDuring(f *Fault, n *Note) bool {
-	var role rune
-	var number int
-	fmt.Sscanf(n.Text, "%c%d:", &role, &number)
-	addresses := j.Setup.CoordinatorIPs
-	if role == 'w' {
-		addresses, number = j.Setup.WorkerIPs, number-1
-	}
-	return slices.ContainsFunc(j.Changes, func(c *Change) bool {
-		return c.Kind == "start" && c.Node == addresses[number] && c.T > f.T0-bootWithin && c.T < n.T
-	})
 }
 
 func (j *judge) gather() {

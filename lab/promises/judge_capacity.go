@@ -15,7 +15,6 @@ type world struct {
 	down, frozen map[string]bool
 	cuts         []*Change
 	storeMode    string
-	needAll      bool // the coordinators lost their quorum to restarts, and are not all back
 }
 
 func (w *world) runs(ip string) bool { return !w.down[ip] && !w.frozen[ip] }
@@ -31,7 +30,7 @@ func (w *world) reaches(a, b string) bool {
 // majority returns the coordinators that are part of one: with three, those that run and are connected to another that does.
 func (w *world) majority() []string {
 	return slices.DeleteFunc(slices.Clone(w.CoordinatorIPs), func(a string) bool {
-		return w.needAll || !w.runs(a) || !slices.ContainsFunc(w.CoordinatorIPs, func(b string) bool {
+		return !w.runs(a) || !slices.ContainsFunc(w.CoordinatorIPs, func(b string) bool {
 			return a != b && w.runs(b) && (w.reaches(a, b) || w.reaches(b, a))
 		})
 	})
@@ -105,8 +104,6 @@ func (j *judge) gatherSpells() {
 		case "store":
 			w.storeMode = c.Mode
 		}
-		down := len(slices.DeleteFunc(slices.Clone(w.CoordinatorIPs), func(ip string) bool { return !w.down[ip] }))
-		w.needAll = down >= 2 || w.needAll && down > 0
 		if next, last := w.spell(c.T), j.spells[len(j.spells)-1]; next.slots != last.slots || next.lacks != last.lacks {
 			j.spells = append(j.spells, next)
 		}
