@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
@@ -111,12 +113,27 @@ func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
 	})
 }
 
-// Opening an epoch takes several calls to the store, one after another.
 func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
+	conveneWithSlowStore(t, 500*ms, func(r *run) { r.judgeStarts(2 * second) })
+}
+
+func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAVerySlowStore(t *testing.T) {
+	conveneWithSlowStore(t, 1500*ms, func(r *run) {
+		var breach error
+		log, u := r.web.requests(), r.users[1]
+		if start := log[slices.IndexFunc(log, func(q request) bool { return q.site == u.site })].start - u.arrival; start > 2*second {
+			breach = fmt.Errorf("a crawl started after %v", start)
+		}
+		knownbug.Shows(t, "713", breach)
+	})
+}
+
+// conveneWithSlowStore has a crawl arrive as the coordinators restart. Opening an epoch takes several calls to the store, one after another.
+func conveneWithSlowStore(t *testing.T, delay time.Duration, judge func(*run)) {
 	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the coordinators restart while the store is slow", func() {
-			defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 500 * ms }})()
+			defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = delay }})()
 			for _, node := range r.coordinators {
 				r.process(node).kill()
 			}
@@ -126,7 +143,7 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
 			}
 			r.awaitCrawls()
 		})
-		r.judgeStarts(2 * second)
+		judge(r)
 	})
 }
 

@@ -83,7 +83,7 @@ func TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow(t *testing.T) {
 	if share, _, _ := rushes(t, simConfig{oneWay: 45 * ms}, 0.86, 1); share < 0.9 {
 		breach = fmt.Errorf("it got %.1f%% of its share", 100*share)
 	}
-	knownbug.Shows(t, "P1", breach)
+	knownbug.Shows(t, "714", breach)
 }
 
 func TestSharingAHostEarlierCostsACrawlNothingLater(t *testing.T) {

@@ -204,7 +204,7 @@ func TestEveryCrawlGetsItsShareWhateverTheDelays(t *testing.T) {
 			breach = fmt.Errorf("seed %d: a crawl got %.1f%% of its share", seed, 100*share)
 		}
 	}
-	knownbug.Shows(t, "P1", breach)
+	knownbug.Shows(t, "714", breach)
 }
 
 func TestEveryCrawlGetsItsPartOfTheTurnsWhateverTheDelays(t *testing.T) {

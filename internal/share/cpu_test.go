@@ -133,7 +133,7 @@ func TestWorkersLetGoOfWaitsThatTheyCannotShorten(t *testing.T) {
 	if runMachines(p, 0, 300, m); m.used() < 0.9*640 {
 		breach = fmt.Errorf("after five minutes %.0f of 640 slots are in use", m.used())
 	}
-	knownbug.Shows(t, "P1", breach)
+	knownbug.Shows(t, "714", breach)
 }
 
 func TestAMachineThatIsShortOfCPUSlowsNoOther(t *testing.T) {

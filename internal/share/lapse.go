@@ -22,6 +22,7 @@ type lapse struct {
 	holder  *worker // then
 	latency float64 // seconds, then
 	due     float64 // slots, then
+	served  float64 // the Planner's, then
 	lag     float64 // then, less the slot-seconds that it has used since
 	faulty  bool    // it has been seen to stall, or the leader has changed
 }
@@ -30,7 +31,7 @@ type lapse struct {
 func (p *Planner) adoptLapses(now time.Time) {
 	for _, w := range p.workers {
 		for _, u := range w.usage.GetFlows() {
-			if u.Granted > 0 {
+			if wasBooked(u) {
 				p.lapses[u.Crawl] = lapse{began: now, due: p.lapses[u.Crawl].due + u.Granted, lag: u.LagS, faulty: true}
 			}
 		}
@@ -48,21 +49,43 @@ func (p *Planner) noteLoading(crawl string, w *worker) {
 // reviewLapses adds to the lags what crawls have missed in the lapses that end with this plan.
 func (p *Planner) reviewLapses(now, lastPlan time.Time, elapsed float64) {
 	maps.DeleteFunc(p.lapses, func(_ string, l lapse) bool { return now.Sub(l.began) > longestLapse })
+	repaid, steady := map[*tenant]float64{}, map[*tenant][]*account{}
 	for _, a := range p.accounts {
 		id := a.demand.Crawl
 		l, known := p.lapses[id]
+		if !known && a.demand.Token > 1 && now.Sub(p.firstReport) < orphanTime { // All who knew its lag were lost with the last leader.
+			l, known = lapse{began: p.firstReport, faulty: true}, true
+		}
 		l.lag -= a.inUse * elapsed
 		l.faulty = l.faulty || known && a.holder != l.holder
 		switch {
 		case a.hungry():
 			if lapsed := l.began.Before(lastPlan) || a.since.After(lastPlan); lapsed && l.faulty {
-				a.lag, a.struck = max(a.lag, l.lag+min(l.due, a.due)*now.Sub(l.began).Seconds()), true
+				missed := max(0, l.lag+a.due/max(p.level, negligible)*(p.served-l.served)-a.lag)
+				a.lag, a.struck = a.lag+missed, true
+				repaid[a.tenant] += missed
+			} else if a.capped && !lapsed {
+				steady[a.tenant] = append(steady[a.tenant], a)
 			}
-			p.lapses[id] = lapse{now, a.holder, a.latency(), a.due, a.lag, a.stalls(now)}
+			p.lapses[id] = lapse{now, a.holder, a.latency(), a.due, p.served, a.lag, a.stalls(now)}
 		case known:
 			l.faulty = l.faulty || a.stalls(now)
 			p.lapses[id] = l
 		}
+	}
+	for t, accounts := range steady {
+		debit(accounts, repaid[t])
+	}
+}
+
+// debit takes slot-seconds from the lags, by their shares. What a crawl leaves of its tenant's total goes to that tenant's other crawls, so those repay it.
+func debit(accounts []*account, slotSeconds float64) {
+	shares := negligible
+	for _, a := range accounts {
+		shares += a.share
+	}
+	for _, a := range accounts {
+		a.lag -= slotSeconds * a.share / shares
 	}
 }
 
