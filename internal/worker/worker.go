@@ -174,7 +174,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	})
 	w.imports = importer.New(importer.Config{
 		Store: w.backgroundStore, Archives: coordinators.Archive, Dialer: parts.Fetcher.Dialer(), CPU: w.resources.CPU, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log,
-		UserAgent: func(crawl string) string { return pipeline.UserAgent(cfg.Contact, crawl) },
+		UserAgent: func(crawl string) string { return pipeline.UserAgent(cfg.Contact, crawl) }, Reserve: w.resources.Slots.Reserve,
 	})
 	rpc.RegisterLenderServer(parts.Server, w.lender)
 	rpc.RegisterInspectorServer(parts.Server, inspector{w.health.Store, frontiers, w.resources, semaphore.NewWeighted(1)})

@@ -46,6 +46,7 @@ type Config struct {
 	Archives    func(crawl string) archive.Source
 	Dialer      *fetch.Dialer
 	UserAgent   func(crawl string) string
+	Reserve     func(context.Context) (release func()) // a place among the worker's open requests
 	CPU         *bulkhead.Scheduler
 	MemoryBytes int64
 	Log         *slog.Logger

@@ -28,11 +28,12 @@ var (
 
 // turns is a transport that makes each request in a turn of its own. It is for one request at a time.
 type turns struct {
-	next   http.RoundTripper
-	table  *gate.Table
-	wake   wait.Signal
-	permit Permit
-	locate func(ctx context.Context, url string) (address string)
+	next    http.RoundTripper
+	table   *gate.Table
+	wake    wait.Signal
+	permit  Permit
+	locate  func(ctx context.Context, url string) (address string)
+	reserve func(context.Context) (release func())
 
 	cuts int // of the present file
 }
@@ -43,7 +44,7 @@ func (t *turns) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	turn, err := t.await(r.Context(), url)
+	turn, release, err := t.await(r.Context(), url)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (t *turns) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	body := &turnBody{ctx: ctx, cancel: cancel, ended: make(chan struct{})}
 	body.watchdog = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
-	go t.watch(turn, body, t.permit.Context())
+	go t.watch(turn, release, body, t.permit.Context())
 	response, err := t.next.RoundTrip(r.WithContext(ctx))
 	if err != nil {
 		err = body.explain(err)
@@ -65,7 +66,7 @@ func (t *turns) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func (t *turns) await(ctx context.Context, url string) (*gate.Turn, error) {
+func (t *turns) await(ctx context.Context, url string) (_ *gate.Turn, release func(), _ error) {
 	host := weburl.Host(url)
 	address := t.locate(ctx, url)
 	defer func() { t.table.Want(time.Now(), host, 0, 0) }()
@@ -83,15 +84,20 @@ func (t *turns) await(ctx context.Context, url string) (*gate.Turn, error) {
 			t.table.Located(time.Now(), host, address)
 			t.table.End(time.Now(), turn, time.Time{})
 		default:
-			return turn, nil
+			if release = t.reserve(ctx); t.permit.MayBegin() {
+				return turn, release, nil
+			}
+			release()
+			t.table.End(time.Now(), turn, time.Time{})
 		}
 	}
-	return nil, ctx.Err()
+	return nil, nil, ctx.Err()
 }
 
 // watch ends the turn with its request, also while nobody reads the body.
-func (t *turns) watch(turn *gate.Turn, body *turnBody, permitted context.Context) {
+func (t *turns) watch(turn *gate.Turn, release func(), body *turnBody, permitted context.Context) {
 	defer close(body.ended)
+	defer release()
 	began := time.Now()
 	for body.ctx.Err() == nil {
 		select {

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"context"
 	"math"
 	"sync"
 	"time"
@@ -63,6 +64,24 @@ func (s *Slots) Apply(grants *wire.Grants) {
 func (s *Slots) Usage() (usage []*wire.FlowUsage) {
 	s.change(func(now time.Time) { usage = s.slicer.Usage(now) })
 	return usage
+}
+
+// Reserve makes room under the ceiling for an import's request. That has its turn at a host by now, so it does not wait for requests that hang.
+func (s *Slots) Reserve(ctx context.Context) (release func()) {
+	const patience, pollInterval = time.Second, 5 * time.Millisecond
+	var reserved bool
+	if s.change(func(time.Time) { reserved = s.slicer.Reserve() }); !reserved {
+		return func() {}
+	}
+	for began := time.Now(); s.overfull() && time.Since(began) < patience && wait.Sleep(ctx, pollInterval); {
+	}
+	return func() { s.change(func(time.Time) { s.slicer.Unreserve() }) }
+}
+
+func (s *Slots) overfull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.slicer.Overfull()
 }
 
 func (p *Pipeline) openFlow() {
