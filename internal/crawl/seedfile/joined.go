@@ -38,6 +38,8 @@ var (
 	// labels matches what follows the first separator of a row, if that has a word or a date, and otherwise only numbers.
 	labels = regexp.MustCompile(`^(\d*[,;|])*(\pL+|\d{4}-\d\d-\d\d)([,;|][\pL\d-]*)*$`)
 	dated  = regexp.MustCompile(`\pL[,;|]\d{4}-\d\d-\d\d([,;|]|$)`)
+	// ids matches what news sites put behind a title, such as nId,712.
+	ids = regexp.MustCompile(`(^|[,;|])(\p{Ll}+\p{Lu}\pL*[,;|]\d+|\d{5,})$`)
 )
 
 // mayBeOfTable is for a line of a list.
@@ -48,7 +50,7 @@ func mayBeOfTable(row row) (may, is bool) {
 		return false, false
 	}
 	rest := line[end+1:]
-	may = labels.MatchString(rest) && (!strings.Contains(line, "?") || dated.MatchString(rest))
+	may = labels.MatchString(rest) && !ids.MatchString(rest) && (!strings.Contains(line, "?") || dated.MatchString(rest))
 	return may, may && dated.MatchString(rest)
 }
 
@@ -62,6 +64,9 @@ func (l layout) mayBeOfList(row row) (may, is bool) {
 		return false, false
 	}
 	isOdd := hasTail(cells) && !l.hasTails
+	if len(cells) == l.named && (!isOdd || !hasPlainTail(cells) || documentName.MatchString(trim(cells[len(cells)-1]))) {
+		return false, false // It has a cell for each heading, and nothing that a cell would not have.
+	}
 	return len(cells) < l.width || l.isPlain && (isOdd || hasPlainTail(cells)), isOdd && (len(cells) != l.width || hasPlainTail(cells))
 }
 
@@ -80,6 +85,8 @@ func hasTail(cells []string) bool {
 
 // plainTail matches those of urlTail that are no title, date or amount, as Node.js, Jan/2020 and 4.5 are.
 var plainTail = regexp.MustCompile(`[,;|]_[^,;|]*$|(=|%[[:xdigit:]]{2})[^,;|]*$|/$|\.([sx]?html?|php|aspx?|jsp|cfm|pdf|xml|jpe?g|png|gif)$|\d\.\d+,-?\d+\.\d+z?$`)
+
+var documentName = regexp.MustCompile(`^\pL[\pL\d_.-]*\.(pdf|xml|jpe?g|png|gif)$`)
 
 func hasPlainTail(cells []string) bool {
 	return hasTail(cells) && plainTail.MatchString(trim(strings.Join(cells, ",")))

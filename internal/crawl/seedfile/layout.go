@@ -16,6 +16,7 @@ type layout struct {
 	separator rune
 	column    int
 	width     int  // the cells of a usual row
+	named     int  // and of the header
 	hasOthers bool // other columns have something too
 	hasTails  bool // and that may look like the end of a URL
 	isPlain   bool // few rows could be one URL
@@ -129,7 +130,7 @@ func (s sample) layout() (l layout, err error) {
 		widths = append(widths, len(cells))
 	}
 	slices.Sort(widths)
-	l = layout{separator: s.separator, width: max(len(s.header), widths[(len(widths)-1)/2])}
+	l = layout{separator: s.separator, named: len(s.header), width: max(len(s.header), widths[(len(widths)-1)/2])}
 	filled := map[int]bool{}
 	for _, cells := range s.rows {
 		for i, cell := range cells {

@@ -301,3 +301,31 @@ func TestAFailedFormulaIsNoComment(t *testing.T) {
 		t.Errorf("got %q, %v", seeds, err)
 	}
 }
+
+func TestRegularFilesAreNotTakenForJoinedOnes(t *testing.T) {
+	for _, c := range []struct{ header, usual, later string }{
+		{"Top pages,Clicks,Impressions,CTR,Position", "10,100,10%,3", "10,100,10%,3.25"},
+		{"URL,Owner", "City hall", "N/A"},
+		{"URL,Source", "The paper", "report.pdf"},
+		{"URL,Latitude,Longitude", "51.5,-0.1", "48.8,2.3"},
+	} {
+		var want []string
+		text := c.header + "\n" + lines(16, func(i int) string {
+			if i < 12 {
+				want = append(want, fmt.Sprintf("http://a.org/%d/", i))
+				return want[i] + "," + c.usual
+			}
+			want = append(want, fmt.Sprintf("http://a.org/page%d", i))
+			return want[i] + "," + c.later
+		})
+		if seeds, _, err := read(strings.NewReader(text)); !slices.Equal(seeds, want) {
+			t.Errorf("%q gives %q, %v", c.header, seeds, err)
+		}
+	}
+	for _, url := range []string{"http://a.org/news-title,nId,71%d", "http://a.org/title,politics,712345%d"} {
+		list := lines(5, func(i int) string { return fmt.Sprintf(url, i) })
+		if seeds, _, err := read(strings.NewReader(list)); !slices.Equal(seeds, strings.Fields(list)) {
+			t.Errorf("%s gives %q, %v", url, seeds, err)
+		}
+	}
+}
