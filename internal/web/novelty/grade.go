@@ -39,9 +39,10 @@ func (t *Tracker) grade(p *page) {
 	if p.flags&isUnread != 0 {
 		return
 	}
-	isNumbered := t.addNumbers(p, dry, rearranged) || items > 0 && p.own.basis == byNothing
+	t.compareOffers(p)
+	isNumbered := t.addNumbers(p, dry || p.own.repeats >= endlessRepeats, rearranged) || items > 0 && p.own.basis == byNothing
 	if newWords || newPictures || newHost {
-		p.own.basis = byNothing
+		p.own.basis, p.own.repeats = byNothing, 0
 		return
 	}
 	p.own.family, p.own.run, p.own.grade = p.parent.family, p.parent.run+1, barren

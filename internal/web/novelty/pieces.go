@@ -134,10 +134,15 @@ func isToken(piece []byte, has uint8) bool {
 	return len(piece) >= minTokenBytes && turns >= 3 && turns*6 >= len(piece)
 }
 
-// isChecksum reports whether a token is spelt as a SHA-1 or a SHA-256 is. An MD5 looks like most ids of sessions and requests.
+// isChecksum reports whether a token is spelt as a SHA-1 or a SHA-256 is. An MD5 looks like most ids of sessions
+// and requests, and so counts only on a page that speaks of one.
 func isChecksum(token []byte) bool {
-	return (len(token) == 40 || len(token) == 64) && len(bytes.Trim(token, "0123456789abcdefABCDEF")) == 0
+	return (len(token) == 40 || len(token) == 64) && isAllHex(token)
 }
+
+func mayBeMD5(token []byte) bool { return len(token) == 32 && isAllHex(token) }
+
+func isAllHex(token []byte) bool { return len(bytes.Trim(token, "0123456789abcdefABCDEF")) == 0 }
 
 // isCode reports whether a piece that is no token is a number, or is spelt like no word.
 func isCode(piece []byte, has uint8) bool {

@@ -297,10 +297,12 @@ func TestPagesThatDifferOnlyInADrawingOrAChecksumAreAllSaved(t *testing.T) {
 		numbers[name(n)] = n
 	}
 	for kind, markup := range map[string]func(request) string{
-		"a path":     func(r request) string { return fmt.Sprintf(`<svg><path d="M0 0L%d 9z"/></svg>`, numbers[r.Path]) },
-		"bars":       func(r request) string { return fmt.Sprintf(`<svg><rect height="%d"></rect></svg>`, numbers[r.Path]) },
-		"a data URL": func(r request) string { return `<img src="data:image/png;base64,` + token(r, base64URL, 60) + `">` },
-		"a SHA-1":    func(r request) string { return "<p>Checksum " + token(r, hexDigits, 40) },
+		"a path":            func(r request) string { return fmt.Sprintf(`<svg><path d="M0 0L%d 9z"/></svg>`, numbers[r.Path]) },
+		"bars":              func(r request) string { return fmt.Sprintf(`<svg><rect height="%d"></rect></svg>`, numbers[r.Path]) },
+		"a data URL":        func(r request) string { return `<img src="data:image/png;base64,` + token(r, base64URL, 60) + `">` },
+		"a SHA-1":           func(r request) string { return "<p>Checksum " + token(r, hexDigits, 40) },
+		"an MD5":            func(r request) string { return "<p>Checksum " + token(r, hexDigits, 32) },
+		"an MD5 in a table": func(r request) string { return "<table><tr><th>MD5<td>" + token(r, hexDigits, 32) },
 		"a SHA-256": func(r request) string {
 			return "<code>" + token(r, hexDigits, 64) + "</code><p>" + token(r, "123456789", 7) + " bytes"
 		},
@@ -312,7 +314,7 @@ func TestPagesThatDifferOnlyInADrawingOrAChecksumAreAllSaved(t *testing.T) {
 	}
 }
 
-func TestPagesThatDifferOnlyInAnMD5AreAllSaved(t *testing.T) {
+func TestPagesThatDifferOnlyInAnUnnamedMD5AreAllSaved(t *testing.T) {
 	const pages = 400
 	name := func(n int) string { return fmt.Sprintf("/item/%016x", mix(1, uint64(n))) }
 	numbers := map[string]int{}
@@ -321,7 +323,7 @@ func TestPagesThatDifferOnlyInAnMD5AreAllSaved(t *testing.T) {
 	}
 	c := run(t, home(func(r request) answer {
 		n := numbers[r.Path]
-		return answer{title: "Item", extra: "<p>Checksum " + token(r, hexDigits, 32), real: r.Path, links: each(n+1, min(n+2, pages), name)}
+		return answer{title: "Item", extra: "<p>" + token(r, hexDigits, 32), real: r.Path, links: each(n+1, min(n+2, pages), name)}
 	}, name(0)), modes()[0], 2*pages)
 	var breach error
 	if len(c.got) < pages {

@@ -50,6 +50,8 @@ type sums struct {
 	tokens   tokens // those that it shows
 	outside  uint32 // its links to other hosts
 	drawn    uint64 // its inline pictures, and the checksums that it shows
+	md5s     uint64 // that it may show
+	namesMD5 bool
 	links    uint32 // counts all its links
 	sessions uint32 // counts the links that may have a session's id
 }
@@ -66,6 +68,7 @@ type block struct {
 	isDuration bool
 	tokens     tokens
 	checksums  uint64
+	md5s       uint64
 }
 
 // tokens are the pieces that look random, and that the URL lacks.
@@ -105,6 +108,7 @@ func (s *Sketcher) Text(text []byte) {
 	b := s.read(text)
 	s.sums.tokens.add(b.tokens)
 	s.sums.drawn += b.checksums
+	s.sums.md5s += b.md5s
 	if b.count > 0 {
 		s.addMark(b.words, b.own)
 		s.addParts()
@@ -256,6 +260,9 @@ func (s *Sketcher) End(page Outline) Sketch {
 	if shown := s.sums.tokens; shown.bytes >= keyBytes {
 		s.addMark(shown.hash, shown.hash)
 	}
+	if s.sums.namesMD5 {
+		s.sums.drawn += s.sums.md5s
+	}
 	if drawn := s.sums.drawn; drawn != 0 {
 		s.source += uint32(drawn)
 		s.block = block{figures: drawn, classes: 1 << ordinaryFigure}
@@ -349,9 +356,12 @@ func (s *Sketcher) readPiece(piece []byte, has uint8) {
 			hash := xxh3.Hash(piece)
 			if s.block.tokens.add(tokens{hash, len(piece)}); isChecksum(piece) {
 				s.block.checksums += hash
+			} else if mayBeMD5(piece) {
+				s.block.md5s += hash
 			}
 		}
 	case has&wide == 0 && isCode(piece, has):
+		s.sums.namesMD5 = s.sums.namesMD5 || bytes.EqualFold(piece[:min(len(piece), 3)], []byte("md5"))
 		s.readCode(piece)
 	default: // Some scripts put no spaces round their numbers.
 		for word, rest := nextRun(piece, letter); len(word) > 0; word, rest = nextRun(rest, letter) {
@@ -366,7 +376,12 @@ func (s *Sketcher) readPiece(piece []byte, has uint8) {
 // units follow the time that a server took to make a page.
 var units = hashWords("ms s sec secs seconds sek sekunden secondes segundos secondi")
 
+var checksumWord = hashWord([]byte("checksum"))
+
 func (s *Sketcher) addWord(word uint64) {
+	if word == checksumWord {
+		s.sums.namesMD5 = true
+	}
 	b := &s.block
 	b.words = mix(b.words, word)
 	if b.count++; len(s.parts) < headingWords {

@@ -69,6 +69,7 @@ const (
 	tableKey
 	linkedShapeKey
 	foldersKey
+	offerKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.

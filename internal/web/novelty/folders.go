@@ -1,0 +1,68 @@
+package novelty
+
+// This file tells numbered folders that never end from those of a catalogue, where both print their paths and so have new numbers.
+// A filter offers all that its parent did but itself, and a page with relative links offers the very same. So does a
+// timetable from each stop to each other, and a tree whose levels are numbered alike, but only for a level or a few.
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// What each level adds to a trail's repeats, and when the numbers in its URL stop counting.
+const (
+	sameOffer, smallerOffer = 1, 2
+	endlessRepeats          = maxNumberedLevels
+)
+
+// compareOffers sets the page's repeats.
+func (t *Tracker) compareOffers(p *page) {
+	offer := p.offer()
+	if offer == 0 {
+		return
+	}
+	key := func(url string, offer uint64) uint64 {
+		return p.key(offerKey, mix(xxh3.HashString(strings.TrimSuffix(url, "/")), offer))
+	}
+	switch name := nameBelow([]byte(p.Entry.URL), p.Entry.Via); {
+	case name == 0:
+	case t.marks.has(key(p.Entry.Via, offer)):
+		p.own.repeats = p.parent.repeats + sameOffer
+	case t.marks.has(key(p.Entry.Via, offer+name)):
+		p.own.repeats = p.parent.repeats + smallerOffer
+	}
+	t.marks.keep(key(p.Entry.URL, offer))
+}
+
+// offer returns the sum of the different names below the page that it links to.
+func (p *page) offer() (sum uint64) {
+	var names []uint64
+	for link := range p.Links.Each() {
+		if name := nameBelow(link.URL, p.Entry.URL); name != 0 && link.Hop == crawl.HopLink {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		sum += name
+	}
+	return sum
+}
+
+// nameBelow returns a hash of what a link adds to the path of a page, if that has a number, and otherwise zero.
+func nameBelow(link []byte, page string) uint64 {
+	page = strings.TrimSuffix(page, "/")
+	if len(link) <= len(page) || link[len(page)] != '/' || string(link[:len(page)]) != page {
+		return 0
+	}
+	name := bytes.TrimSuffix(link[len(page):], []byte("/"))
+	if !bytes.ContainsAny(name, digits) || bytes.IndexByte(name, '?') >= 0 {
+		return 0
+	}
+	return xxh3.Hash(name)
+}
