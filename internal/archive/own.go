@@ -84,6 +84,7 @@ func (o *Own) findPlaces(ctx context.Context, sealedEnd int64) error {
 		slim := index.Entry{
 			Time: e.Time, Status: e.Status, Bytes: e.Bytes, MIME: e.MIME, Offset: e.Offset, Length: e.Length,
 			Truncated: e.Truncated, Failure: e.Failure, Detail: e.Detail[:min(len(e.Detail), 32)], Original: e.Original,
+			Kind: e.Kind, Seed: e.Seed,
 		}
 		known.end, known.places = e.End(), append(known.places, urlPlace{xxh3.HashString(e.Name()), e.End(), string(slim.Append(nil))})
 		return true

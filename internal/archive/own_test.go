@@ -24,7 +24,7 @@ func TestAHolderFindsAndListsItsPagesHoweverManyAreSealed(t *testing.T) {
 			run, w := pack.Run{Records: make([]byte, perRun*recordBytes)}, pack.NewWriter(pack.Name(1, fmt.Sprint(round)))
 			for range perRun {
 				urls = append(urls, fmt.Sprint("http://a.test/", len(urls)))
-				run.Entries = (&index.Entry{URL: urls[len(urls)-1], Status: 200, MIME: "text/html", Length: recordBytes}).Append(run.Entries)
+				run.Entries = (&index.Entry{URL: urls[len(urls)-1], Status: 200, MIME: "text/html", Length: recordBytes, Kind: index.KindChallenge, Seed: 7}).Append(run.Entries)
 			}
 			span := w.Records([]pack.Run{run})[0]
 			span.Start, log.Spans = int64(round*len(run.Records)), append(log.Spans, span)
@@ -46,7 +46,7 @@ func TestAHolderFindsAndListsItsPagesHoweverManyAreSealed(t *testing.T) {
 				t.Fatal(err)
 			}
 			for i, url := range urls {
-				if e, err := own.Find(t.Context(), url); err != nil || e.URL != url || e.Offset != int64(len(m.info())+i*recordBytes) {
+				if e, err := own.Find(t.Context(), url); err != nil || e.URL != url || !e.NeedsRetry() || e.Seed != 7 || e.Offset != int64(len(m.info())+i*recordBytes) {
 					t.Fatalf("round %d: for %s it found %+v: %v", round, url, e, err)
 				}
 			}

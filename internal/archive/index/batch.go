@@ -162,7 +162,10 @@ func errorRow(encoded string) Row  { return Row{NumberKey(Errors, ^endOf(encoded
 // urlRow leaves out what no lookup needs, since these rows are stored again by each merge.
 func urlRow(encoded string) Row {
 	e := Decode(encoded)
-	e.Title, e.Via, e.Detail, e.DurationMS, e.Seed, e.Token = "", "", "", 0, 0, 0
+	if !e.IsError() && !e.NeedsRetry() { // The seed tells whether a URL has been added since it went wrong.
+		e.Seed = 0
+	}
+	e.Title, e.Via, e.Detail, e.DurationMS, e.Token = "", "", "", 0, 0
 	return Row{e.URLKey(), string(e.Append(make([]byte, 0, 256)))}
 }
 

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"compress/gzip"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -10,11 +11,45 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
 // The pages are read again from records of every kind: small and large, in chunks and compressed, revisits, and a robots.txt that has moved.
+func TestASeedIsFetchedEachTimeThatItIsAddedUntilABotFilterLetsItThrough(t *testing.T) {
+	var asked atomic.Int64
+	done, release := context.WithCancel(t.Context())
+	defer release()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch url := r.Host + r.URL.Path; {
+		case url == "slow.test/": // It keeps the crawl from finishing.
+			<-done.Done()
+		case url == "a.test/news" && asked.Add(1) < 3:
+			fmt.Fprint(w, "<html><title>Just a moment</title><script>window._cf_chl_opt = {}</script>")
+		}
+	}))
+	t.Cleanup(server.Close)
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	c, err := cluster.Operator.CreateCrawl(t.Context(), localtest.Hasty("http://a.test/news", "http://slow.test/"))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for saved := range int64(2) {
+		for err == nil && c.Progress.Saved <= saved {
+			c, err = cluster.Operator.Crawl(ctx, c.ID)
+		}
+		if err == nil {
+			_, err = cluster.Operator.AddSeeds(ctx, c.ID, []byte("http://a.test/news"))
+		}
+	}
+	if release(); err != nil {
+		t.Fatal(err)
+	}
+	if cluster.Await(t, c.ID); asked.Load() != 3 {
+		t.Errorf("it was asked for %d times", asked.Load())
+	}
+}
+
 func TestAddedSeedsBringBackTheLinksThatLedToThem(t *testing.T) {
 	noise := make([]byte, 600<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
