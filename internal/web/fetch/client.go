@@ -155,7 +155,7 @@ func (c *Client) do(ctx context.Context, req Request) (*Exchange, error) {
 	}
 	x := &Exchange{URL: req.URL, Request: request, sent: request, headOnly: req.HeadOnly, Began: time.Now(), wire: spool{storage: c.storage}}
 	if x.forwarded = req.forwarded; x.forwarded {
-		x.sent = c.dialer.proxy.address(request, weburl.Origin(req.URL))
+		x.proxy, x.sent = c.dialer.proxy, c.dialer.proxy.address(request, weburl.Origin(req.URL))
 	}
 	if len(req.Headers) > 0 || req.SignedIn {
 		x.Request, _ = req.redacted().encode() // It differs only in those values, so it cannot fail now.

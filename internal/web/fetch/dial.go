@@ -32,6 +32,7 @@ var errConnect = errors.New("no connection")
 // A dialer opens connections, and only to where it may.
 type dialer struct {
 	dials   dialWatch
+	silent  silentAddresses
 	routes  []route
 	proxy   *proxy // nil for none
 	policy  addressPolicy
@@ -235,7 +236,8 @@ func (d *dialer) openFirst(ctx context.Context, addresses []netip.Addr, port str
 		if i == len(addresses)-1 {
 			timeout = ConnectTimeout
 		}
-		socket, err := d.dialWithin(ctx, timeout, net.JoinHostPort(address.String(), port))
+		target := net.JoinHostPort(address.String(), port)
+		socket, err := d.silent.dial(target, func() (net.Conn, error) { return d.dialWithin(ctx, timeout, target) })
 		if err == nil {
 			return socket, nil
 		}

@@ -12,6 +12,17 @@ import (
 // cache says it did. Unless one says that it did not, it is also so if the response has passed a proxy, or
 // invites shared caches to keep it, since some of those leave no trace.
 func (x *Exchange) MayBeCached() bool {
+	_, may := x.cacheSigns()
+	return may
+}
+
+// SaysCached reports whether a cache says that it gave the response.
+func (x *Exchange) SaysCached() bool {
+	says, _ := x.cacheSigns()
+	return says
+}
+
+func (x *Exchange) cacheSigns() (says, may bool) {
 	var missed, proxied, hasLifetime bool
 	hops := 0
 	if x.forwarded { // Our own proxy has been told to ask the site.
@@ -23,7 +34,7 @@ func (x *Exchange) MayBeCached() bool {
 		switch {
 		case is("Age"):
 			if strings.TrimSpace(value) != "0" {
-				return true
+				return true, true
 			}
 			proxied = true
 		case is("Via"):
@@ -32,13 +43,13 @@ func (x *Exchange) MayBeCached() bool {
 			hasLifetime = true
 		case strings.Contains(name, "ache"), strings.Contains(name, "ACHE"): // Cache-Status, X-Cache, CF-Cache-Status and many more
 			if mentions(value, "hit", "stale", "updating") {
-				return true
+				return true, true
 			}
 			missed = missed || mentions(value, "miss", "pass", "dynamic", "expired", "fwd=")
 			proxied = true
 		}
 	}
-	return !missed && (proxied || hops > 0 || hasLifetime && x.isSharable())
+	return false, !missed && (proxied || hops > 0 || hasLifetime && x.isSharable())
 }
 
 func mentions(text string, words ...string) bool {

@@ -40,6 +40,7 @@ type Exchange struct {
 	sent          []byte // the request
 	headOnly      bool   // it is a HEAD
 	forwarded     bool   // by our proxy
+	proxy         *proxy // that has forwarded it
 	byHTTP2       bool
 	endedByClose  bool    // its body ended with its connection
 	closedByProxy bool    // its body ended with a connection that the site is not known to have closed

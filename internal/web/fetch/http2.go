@@ -225,7 +225,7 @@ func (s *http2Stream) takeFields(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case s.ended, s.hasHead, status/100 == 1:
 	case frame.Truncated:
-		return fmt.Errorf("header exceeds %d bytes", maxHeadBytes)
+		return errHugeHeader
 	default:
 		head := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n", status, http.StatusText(status))
 		for _, field := range frame.RegularFields() { // The framer has refused any with a line's end in it.

@@ -18,6 +18,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -32,8 +33,9 @@ var errProxyWantsPassword = errors.New("the proxy wants a user and a password th
 // A proxy is the operator's way to the web. It is dialled whatever its address.
 type proxy struct {
 	url           *url.URL
-	refusals      *lru.Cache // of tunnels, by HOST:PORT
-	authorization string     // a whole field with its line's end, or empty
+	refusals      *lru.Cache             // of tunnels, by HOST:PORT
+	authorization string                 // a whole field with its line's end, or empty
+	server        atomic.Pointer[string] // as it has called itself in the latest of those
 }
 
 // parseProxy returns nil for an empty text. Its errors never quote the text, which may have a password.
@@ -119,11 +121,27 @@ func (p *proxy) askForTunnel(socket net.Conn, target string) error {
 	switch _, status := warc.StatusLine(head.String()); {
 	case status/100 == 2:
 		return nil
-	case status == http.StatusForbidden, status == http.StatusMethodNotAllowed, status == http.StatusNotImplemented, status/100 == 3:
+	case refusesTunnel(status):
+		p.server.Store(new((&Exchange{head: head.String()}).Header("Server")))
 		return fmt.Errorf("%w with %d", errProxyRefuses, status)
 	default:
 		return proxyAnswered(status)
 	}
+}
+
+// refusesTunnel is false of each answer that a site can cause by taking no connection. The proxy would then get the site's name.
+func refusesTunnel(status int) bool {
+	switch status {
+	case http.StatusProxyAuthRequired, http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return false
+	}
+	return status/100 == 3 || status/100 == 4 || status == http.StatusNotImplemented
+}
+
+// hasPassedOn reports whether a response has a Via, and names another server than the proxy's own pages do.
+func (p *proxy) hasPassedOn(x *Exchange) bool {
+	own, server := p.server.Load(), x.Header("Server")
+	return own != nil && server != "" && server != *own && x.Header("Via") != ""
 }
 
 func proxyAnswered(status int) error {
@@ -146,8 +164,9 @@ func (x *Exchange) checkForwarded() error {
 	server := strings.ToLower(x.Header("Server"))
 	isSigned := x.Header("X-Squid-Error") != "" || strings.HasPrefix(server, "tinyproxy") || x.proxyReportsError()
 	isForwarded := x.Header("Via") != "" || x.Header("Retry-After") != ""
+	isGatewayError := x.Status == http.StatusBadGateway || x.Status == http.StatusGatewayTimeout // Some proxies put a Via on their own.
 	switch status := x.Status; {
-	case status == http.StatusProxyAuthRequired, status == http.StatusBadGateway, status == http.StatusGatewayTimeout, isSigned && status >= 500:
+	case status == http.StatusProxyAuthRequired, isGatewayError && !x.proxy.hasPassedOn(x), isSigned && status >= 500:
 		return fmt.Errorf("%w: %w", errConnect, proxyAnswered(status))
 	case isSigned:
 		return fmt.Errorf("%w with %d", errProxyRefuses, status)

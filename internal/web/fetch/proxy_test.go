@@ -322,10 +322,61 @@ func TestASiteThatKeepsItsConnectionDoesNotGetTheProxysPassword(t *testing.T) {
 func TestASitesOwnBadGatewayIsSavedBehindAProxy(t *testing.T) {
 	_, client, _ := behindProxy(t, "502 Bad Gateway\r\nServer: nginx\r\nVia: 1.1 proxy", "")
 	x, err := client.Do(t.Context(), Request{URL: "http://public.test/"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	x.Close()
+}
+
+func TestASitesNamelessBadGatewayIsSavedBehindAProxy(t *testing.T) {
+	x, err := answeringTunnels(t, "403 No", "502 Bad Gateway\r\nVia: 1.1 proxy").Do(t.Context(), Request{URL: "http://public.test/"})
 	if err == nil {
 		x.Close()
 	}
 	knownbug.Shows(t, "545", err)
+}
+
+// answeringTunnels returns a client whose proxy gives one answer to each CONNECT, and another to all else.
+func answeringTunnels(t *testing.T, tunnel, other string) *Client {
+	_, client, _ := behindProxy(t, "", "")
+	client.dialer.dial = func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			answer := other
+			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && r.Method == http.MethodConnect {
+				answer = tunnel
+			}
+			io.WriteString(far, "HTTP/1.1 "+answer+"\r\nContent-Length: 0\r\n\r\n")
+		}()
+		return near, nil
+	}
+	return client
+}
+
+func TestAProxyThatPutsAViaOnItsOwnBadGatewayIsKnownByItsName(t *testing.T) {
+	const own = "\r\nServer: ATS/9.2\r\nVia: 1.1 proxy"
+	for answer, isSaved := range map[string]bool{"502 No" + own: false, "504 No" + own: false, "504 No\r\nServer: nginx": false, "504 No\r\nServer: nginx\r\nVia: 1.1 proxy": true} {
+		x, err := answeringTunnels(t, "403 No"+own, answer).Do(t.Context(), Request{URL: "http://public.test/"})
+		if err == nil {
+			x.Close()
+		}
+		if isSaved != (err == nil) {
+			t.Errorf("%q gives %v", answer, err)
+		}
+	}
+}
+
+func TestAProxyGetsTheNameAfterAnyRefusalButNotAfterAFailureThatASiteCanCause(t *testing.T) {
+	for status, refuses := range map[int]bool{400: true, 403: true, 404: true, 501: true, 407: false, 408: false, 429: false, 500: false, 502: false, 503: false, 504: false} {
+		x, err := answeringTunnels(t, fmt.Sprint(status, " No"), "200 OK").Do(t.Context(), Request{URL: "http://public.test/"})
+		if err == nil {
+			x.Close()
+		}
+		if refuses != (err == nil) {
+			t.Errorf("after a %d: %v", status, err)
+		}
+	}
 }
 
 func TestAProxyThatRefusesTunnelsGetsNoNameToLookUp(t *testing.T) {

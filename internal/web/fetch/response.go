@@ -22,7 +22,17 @@ const (
 	framingSlackBytes = 64 << 10
 )
 
-var errNotHTTP = errors.New("not an HTTP response")
+// An Unreadable is an answer that a site has given, and of which no response can be made.
+type Unreadable string
+
+func (u Unreadable) Error() string { return string(u) }
+
+const (
+	errNotHTTP  Unreadable = "not an HTTP response"
+	errInterims Unreadable = "too many interim responses"
+)
+
+var errHugeHeader = Unreadable(fmt.Sprintf("header exceeds %d bytes", maxHeadBytes))
 
 // readHead reads up to the end of the final response's header. Interim (1xx)
 // responses are dropped: readers of an archive would take one for the page.
@@ -47,7 +57,7 @@ func (x *Exchange) readHead(r io.Reader) error {
 		}
 		x.dropFront(size, &budget)
 	}
-	return errors.New("too many interim responses")
+	return errInterims
 }
 
 // awaitHead reads until the spool begins with a whole header, and returns its size.
@@ -64,7 +74,7 @@ func (x *Exchange) awaitHead(r io.Reader, budget *int) (int, error) {
 		case size > 0 && size <= *budget:
 			return size, nil
 		case len(text) > *budget:
-			return 0, fmt.Errorf("header exceeds %d bytes", maxHeadBytes)
+			return 0, errHugeHeader
 		case err != nil:
 			return 0, err
 		}
