@@ -74,7 +74,7 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 		p.applyOutcomes(now, h, v, tried, end)
 	}
 	asked := int(end.Tried)+len(end.Answers) > 0 || end.Aborted || end.Failure != nil
-	if end.Tried == 1 && end.Failure.GetUnsent() {
+	if f := end.Failure; f.GetUnsent() && (end.Tried == 0 || end.Tried == 1 && f.HasResult) {
 		asked = false // The host needs no rest from a request that it never got.
 	}
 	p.hostChanged(now, h) // before the turn ends, so that the crawl keeps its place at a shared host

@@ -4,6 +4,8 @@ package partition
 // politeness like other requests, but has no result, and is in no count and no archive.
 
 import (
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -37,17 +39,30 @@ func (p *Partition) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTes
 		return nil
 	}
 	test := &hostTest{plan.Test, t.Control(), t.item.Entry}
+	served := test.url
+	if test.kind == trouble.FreshTest {
+		served = t.FreshControl()
+		test.url = withFreshQuery(served, now)
+	}
 	switch {
 	case test.kind == trouble.RobotsTest && p.robotsBind(t.item.Entry):
 		test.url = weburl.Origin(t.item.URL) + robotsPath
 	case test.kind == trouble.RobotsTest:
 		h.trouble.RobotsTestPassed()
 		return nil
-	case !p.isStillAllowed(test.url):
+	case !p.isStillAllowed(served), !p.isStillAllowed(test.url):
 		h.trouble.HeadShowedNothing()
 		return nil
 	}
 	return test
+}
+
+func withFreshQuery(url string, now time.Time) string {
+	separator := "?"
+	if strings.Contains(url, "?") {
+		separator = "&"
+	}
+	return url + separator + "fairshare-check=" + strconv.FormatInt(now.UnixMicro(), 36)
 }
 
 // isStillAllowed reports whether a URL that was served is known not to have been excluded or forbidden since.
@@ -64,11 +79,11 @@ func (p *Partition) isStillAllowed(url string) bool {
 
 func (p *Partition) startTest(now time.Time, l *loan, turn *gate.Turn, h *host, test *hostTest) *wire.Visit {
 	v, lent := p.newVisit(now, l, turn, h)
-	v.Visit, v.test = h.trouble.BeginTest(now, h.gap), test
+	v.Visit, v.test = h.trouble.BeginTest(now, test.kind, h.gap), test
 	p.lastID++
 	lent.Tasks = []*wire.Task{{
 		Id: p.lastID, Url: test.url, Path: test.failed.Path, Seed: test.failed.Seed,
-		Head: true, Robots: test.kind == trouble.RobotsTest, Retry: true, TimeoutNs: int64(testTimeout),
+		Head: true, Robots: test.kind == trouble.RobotsTest, Fresh: test.kind == trouble.FreshTest, Retry: true, TimeoutNs: int64(testTimeout),
 	}}
 	p.hostChanged(now, h)
 	return lent
@@ -93,6 +108,8 @@ func (p *Partition) testEnded(now time.Time, h *host, v *visit, end *wire.VisitE
 		for _, t := range h.trouble.HeadServed(now, v.Visit, v.test.url) {
 			p.rememberTries(t)
 		}
+	case f == nil && (end.Answers[0] == wire.Answer_CACHED_PAGE || end.Answers[0] == wire.Answer_CACHED_FILE):
+		h.trouble.HeadMayBeCached(v.test.kind)
 	default:
 		h.trouble.HeadShowedNothing()
 	}

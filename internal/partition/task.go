@@ -30,7 +30,9 @@ type task struct {
 	lookup *lookup // set if it fetches a robots.txt
 }
 
-// Page and Control make it a trouble.Task.
+// Page, Control and FreshControl make it a trouble.Task.
 func (t *task) Page() *trouble.Page { return &t.failures }
 
 func (t *task) Control() string { return t.host.controls.For(t.item.Entry) }
+
+func (t *task) FreshControl() string { return t.host.controls.FreshFor(t.item.Entry, t.Page()) }

@@ -179,6 +179,9 @@ func (p *Partition) pageFailed(now time.Time, t *task, v trouble.Visit, f *troub
 	}
 	f.OneLeft, f.Cramped = left == 1, h.cramped || p.queue.tasks >= maxTasks
 	verdict := h.trouble.Failed(now, v, t.Page(), f)
+	for _, other := range h.trouble.TakeAsControl(now, v, t.Page(), f) {
+		p.rememberTries(other)
+	}
 	switch {
 	case verdict == trouble.Fail:
 		return true

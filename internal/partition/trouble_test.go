@@ -25,6 +25,7 @@ const (
 	timeOut    = -2  // after 10 s, or the task's time-out
 	hang       = -3  // for a minute, or for the task's time-out
 	dropped    = -4  // a reset, which at a first try looks like the closing of an idle connection
+	unreadable = -5  // an answer that is not HTTP
 	brokenOff  = 206 // a good response that ends too soon
 )
 
@@ -40,6 +41,8 @@ type troubledWeb struct {
 	status func(url string, at time.Duration) int
 	// refusesHead makes the sites answer every HEAD with 405. Otherwise status answers it, as it would a GET.
 	refusesHead bool
+	// answer takes the place of answerTo, if it is set.
+	answer func(*wire.Task) wire.Answer
 	// latencyOf takes the place of latency, if it is set.
 	latencyOf func(url string) time.Duration
 	// addressOf takes the place of address, if it is set.
@@ -159,7 +162,11 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 	}
 	request, failure := *v.open, w.failure(task, *v.open)
 	if failure == nil && (task.Head || !task.Robots) {
-		v.answers = append(v.answers, answerTo(task))
+		answer := answerTo
+		if w.answer != nil {
+			answer = w.answer
+		}
+		v.answers = append(v.answers, answer(task))
 	}
 	if !task.Head && (failure == nil || failure.HasResult) {
 		v.tried++
@@ -195,6 +202,8 @@ func (w *troubledWeb) failure(task *wire.Task, r loggedRequest) *wire.Failure {
 		f.Broke = &wire.Break{Got: int64(r.at), Missing: 2 * int64(r.at)} // never at the same place
 	case timeOut:
 		f.Kind = wire.Failure_UNREACHABLE
+	case unreadable:
+		f.Unreadable = true
 	case noSuchName:
 		f.Kind = wire.Failure_NO_SUCH_NAME
 	case dropped:

@@ -2593,7 +2593,9 @@ func (x *HostHistory) GetControls() []*Control {
 type Control struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Page          bool                   `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"` // it is HTML
+	Page          bool                   `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`                            // it is HTML
+	FreshUrl      string                 `protobuf:"bytes,3,opt,name=fresh_url,json=freshUrl,proto3" json:"fresh_url,omitempty"`     // for a HEAD that passes caches, so that a cache may have served it
+	FreshKind     int32                  `protobuf:"varint,4,opt,name=fresh_kind,json=freshKind,proto3" json:"fresh_kind,omitempty"` // as package trouble numbers them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2640,6 +2642,20 @@ func (x *Control) GetPage() bool {
 		return x.Page
 	}
 	return false
+}
+
+func (x *Control) GetFreshUrl() string {
+	if x != nil {
+		return x.FreshUrl
+	}
+	return ""
+}
+
+func (x *Control) GetFreshKind() int32 {
+	if x != nil {
+		return x.FreshKind
+	}
+	return 0
 }
 
 // Tries are a pending URL's failed requests. An empty one says that the URL has an outcome.
@@ -2777,6 +2793,8 @@ type Trouble struct {
 	Heads           int32 `protobuf:"varint,16,opt,name=heads,proto3" json:"heads,omitempty"`                                // that it has served since its last page, and the new pages that have failed since
 	HeadOutcome     int32 `protobuf:"varint,17,opt,name=head_outcome,json=headOutcome,proto3" json:"head_outcome,omitempty"` // of the latest HEAD, as package trouble numbers them
 	Status          int32 `protobuf:"varint,18,opt,name=status,proto3" json:"status,omitempty"`                              // of the latest page that failed
+	Blindness       int32 `protobuf:"varint,19,opt,name=blindness,proto3" json:"blindness,omitempty"`                        // why a HEAD has last shown nothing, as package trouble numbers that
+	Lasting         bool  `protobuf:"varint,20,opt,name=lasting,proto3" json:"lasting,omitempty"`                            // it has had trouble for a minute since its last page
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2900,6 +2918,20 @@ func (x *Trouble) GetStatus() int32 {
 		return x.Status
 	}
 	return 0
+}
+
+func (x *Trouble) GetBlindness() int32 {
+	if x != nil {
+		return x.Blindness
+	}
+	return 0
+}
+
+func (x *Trouble) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
 }
 
 // Span is a run of WARC records, and its place in the crawl's archive. It is
@@ -3845,10 +3877,13 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.fairshare.TriesR\x05value:\x028\x01\"/\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.fairshare.TriesR\x05value:\x028\x01\"k\n" +
 	"\aControl\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\bR\x04page\"\xa1\x02\n" +
+	"\x04page\x18\x02 \x01(\bR\x04page\x12\x1b\n" +
+	"\tfresh_url\x18\x03 \x01(\tR\bfreshUrl\x12\x1d\n" +
+	"\n" +
+	"fresh_kind\x18\x04 \x01(\x05R\tfreshKind\"\xa1\x02\n" +
 	"\x05Tries\x12\x14\n" +
 	"\x05spent\x18\x01 \x01(\x05R\x05spent\x12\x1a\n" +
 	"\brefusals\x18\x02 \x01(\x05R\brefusals\x12\x1e\n" +
@@ -3865,7 +3900,7 @@ const file_head_proto_rawDesc = "" +
 	"\vbroke_after\x18\t \x01(\x03R\n" +
 	"brokeAfter\x12!\n" +
 	"\fbroke_before\x18\n" +
-	" \x01(\x03R\vbrokeBefore\"\xab\x03\n" +
+	" \x01(\x03R\vbrokeBefore\"\xe3\x03\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bfailures\x18\x01 \x01(\x05R\bfailures\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x12\x1b\n" +
@@ -3881,7 +3916,9 @@ const file_head_proto_rawDesc = "" +
 	"\blimiting\x18\x0f \x01(\bR\blimiting\x12\x14\n" +
 	"\x05heads\x18\x10 \x01(\x05R\x05heads\x12!\n" +
 	"\fhead_outcome\x18\x11 \x01(\x05R\vheadOutcome\x12\x16\n" +
-	"\x06status\x18\x12 \x01(\x05R\x06statusJ\x04\b\r\x10\x0e\"\xab\x01\n" +
+	"\x06status\x18\x12 \x01(\x05R\x06status\x12\x1c\n" +
+	"\tblindness\x18\x13 \x01(\x05R\tblindness\x12\x18\n" +
+	"\alasting\x18\x14 \x01(\bR\alastingJ\x04\b\r\x10\x0e\"\xab\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +

@@ -25,11 +25,13 @@ const (
 type Answer int32
 
 const (
-	Answer_OTHER     Answer = 0 // such as a redirect or a 404
-	Answer_CACHED    Answer = 1 // a cache may have given it
-	Answer_FILE      Answer = 2 // a success that is no HTML
-	Answer_PAGE      Answer = 3
-	Answer_FORBIDDEN Answer = 4 // a 403. It ends its visit
+	Answer_OTHER       Answer = 0 // such as a redirect or a 404
+	Answer_CACHED      Answer = 1 // a cache may have given it
+	Answer_FILE        Answer = 2 // a success that is no HTML
+	Answer_PAGE        Answer = 3
+	Answer_FORBIDDEN   Answer = 4 // a 403. It ends its visit
+	Answer_CACHED_FILE Answer = 5 // like CACHED, where it would otherwise be a FILE
+	Answer_CACHED_PAGE Answer = 6 // or a PAGE
 )
 
 // Enum value maps for Answer.
@@ -40,13 +42,17 @@ var (
 		2: "FILE",
 		3: "PAGE",
 		4: "FORBIDDEN",
+		5: "CACHED_FILE",
+		6: "CACHED_PAGE",
 	}
 	Answer_value = map[string]int32{
-		"OTHER":     0,
-		"CACHED":    1,
-		"FILE":      2,
-		"PAGE":      3,
-		"FORBIDDEN": 4,
+		"OTHER":       0,
+		"CACHED":      1,
+		"FILE":        2,
+		"PAGE":        3,
+		"FORBIDDEN":   4,
+		"CACHED_FILE": 5,
+		"CACHED_PAGE": 6,
 	}
 )
 
@@ -298,6 +304,7 @@ type Task struct {
 	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                  // it has had a Retry-After. The first one is no try, and so is never saved
 	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                          // a try has failed, so this one gets a new connection
 	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                            // it only tests the host, with a HEAD unless it is robots.txt. It is alone in its visit, is never among those tried, and gets no Result
+	Fresh         bool                   `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`                          // it is a HEAD whose query no cache has seen
 	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                           // a body that breaks off at this place again is the site's answer
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                    // it is a robots.txt whose sitemaps the crawl wants as links
 	Cookie        []byte                 `protobuf:"bytes,90,opt,name=cookie,proto3" json:"cookie,omitempty"`                         // the value of that header, unless the visit has the cookies
@@ -431,6 +438,13 @@ func (x *Task) GetRetry() bool {
 func (x *Task) GetHead() bool {
 	if x != nil {
 		return x.Head
+	}
+	return false
+}
+
+func (x *Task) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
 	}
 	return false
 }
@@ -667,6 +681,7 @@ type Failure struct {
 	RetryAfter    bool                   `protobuf:"varint,6,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	Broke         *Break                 `protobuf:"bytes,7,opt,name=broke,proto3" json:"broke,omitempty"`                           // set if the status was good
 	HasResult     bool                   `protobuf:"varint,4,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"` // its task is the last of those tried. Otherwise it is the one after them
+	Unreadable    bool                   `protobuf:"varint,16,opt,name=unreadable,proto3" json:"unreadable,omitempty"`               // the site answered, but not in HTTP, or with a header beyond our bounds
 	Unsent        bool                   `protobuf:"varint,15,opt,name=unsent,proto3" json:"unsent,omitempty"`                       // the worker refused the address, or sent the site nothing for another reason of its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -747,6 +762,13 @@ func (x *Failure) GetBroke() *Break {
 func (x *Failure) GetHasResult() bool {
 	if x != nil {
 		return x.HasResult
+	}
+	return false
+}
+
+func (x *Failure) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
 	}
 	return false
 }
@@ -1519,7 +1541,7 @@ const file_visit_proto_rawDesc = "" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12$\n" +
 	"\x0eembed_delay_ns\x18\x06 \x01(\x03R\fembedDelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xf9\x03\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\x8f\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -1536,7 +1558,8 @@ const file_visit_proto_rawDesc = "" +
 	" \x01(\x03R\ttimeoutNs\x12\x1c\n" +
 	"\tpostponed\x18\v \x01(\bR\tpostponed\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
-	"\x04head\x18\r \x01(\bR\x04head\x12&\n" +
+	"\x04head\x18\r \x01(\bR\x04head\x12\x14\n" +
+	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12&\n" +
 	"\x05broke\x18\x0e \x01(\v2\x10.fairshare.BreakR\x05broke\x12\x1a\n" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12\x16\n" +
 	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
@@ -1561,7 +1584,7 @@ const file_visit_proto_rawDesc = "" +
 	"\b_took_ns\"3\n" +
 	"\x05Break\x12\x10\n" +
 	"\x03got\x18\x01 \x01(\x03R\x03got\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x03R\amissing\"\xe3\x02\n" +
+	"\amissing\x18\x02 \x01(\x03R\amissing\"\x83\x03\n" +
 	"\aFailure\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fairshare.Failure.KindR\x04kind\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
@@ -1572,7 +1595,10 @@ const file_visit_proto_rawDesc = "" +
 	"retryAfter\x12&\n" +
 	"\x05broke\x18\a \x01(\v2\x10.fairshare.BreakR\x05broke\x12\x1d\n" +
 	"\n" +
-	"has_result\x18\x04 \x01(\bR\thasResult\x12\x16\n" +
+	"has_result\x18\x04 \x01(\bR\thasResult\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x10 \x01(\bR\n" +
+	"unreadable\x12\x16\n" +
 	"\x06unsent\x18\x0f \x01(\bR\x06unsent\"^\n" +
 	"\x04Kind\x12\v\n" +
 	"\aTROUBLE\x10\x00\x12\x0e\n" +
@@ -1656,14 +1682,16 @@ const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"name_ahead\x18\b \x01(\bR\tnameAhead\x12\x10\n" +
 	"\x03cut\x18\t \x03(\x03R\x03cut\x12\x19\n" +
-	"\bbegin_ns\x18\x14 \x01(\x03R\abeginNs*B\n" +
+	"\bbegin_ns\x18\x14 \x01(\x03R\abeginNs*d\n" +
 	"\x06Answer\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\n" +
 	"\n" +
 	"\x06CACHED\x10\x01\x12\b\n" +
 	"\x04FILE\x10\x02\x12\b\n" +
 	"\x04PAGE\x10\x03\x12\r\n" +
-	"\tFORBIDDEN\x10\x04*p\n" +
+	"\tFORBIDDEN\x10\x04\x12\x0f\n" +
+	"\vCACHED_FILE\x10\x05\x12\x0f\n" +
+	"\vCACHED_PAGE\x10\x06*p\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +

@@ -1,14 +1,22 @@
 # 607. A few broken pages hold a crawl for an hour
 
-Status: open
-Still wrong: A few pages that always fail, or many dead hosts on one address, can keep a crawl running for an hour.
+Status: partly mended
+Still wrong: Pages that always fail can keep a crawl running for an hour if no `HEAD` shows that their site is well, as when it refuses those or has served a retry nothing.
 
 **Found by** an independent check of the known defects.
 
-**Showed as** small crawls that had not ended after 150 s.
+**Showed as** small crawls that had not ended after 150 s, and as `lab run hostile` failing `finishes`.
 
-**Cause.** A page with `max-age` is no control, and no HEAD clears a 502. Each host on a silent address must time out by itself.
+**Cause.** A page with `max-age` was no control, and no HEAD cleared a 502. A site that refuses HEAD had no control at all. Each host on a silent address had to time out by itself.
 
-**Fix.** None is built. Believing the plain HEAD would end these crawls, but a cache that leaves no trace serves the same HEAD while its site is down, and `TestAHeadEndsNoWaitWhereItShowsNothing` demands that five minutes of 502 cost no page. A HEAD for an inner page with a query of its own would pass such a cache. It would still take a site's second backend for broken pages, so it should come only after a minute or two.
+**Fix.** Three kinds of evidence were added. Each counts only after a minute, so that a restart of one part of a site costs no page.
 
-**Test.** Its scripts in `lab/bugs` are expected to fail.
+- If a cache may have answered a HEAD, the next has a query that no cache has seen. It obeys robots.txt and exclusions. For a gateway's error it must be for an inner page, since a front page may be the gateway's own. Believing the plain HEAD was rejected, since a cache that leaves no trace serves it while its site is down.
+- Where HEADs show nothing, an answer that is not HTTP, or has too large a header, is itself a control. At first, pages that only hung up were then left without one, if the others had had their last tries. So at such a site that counts too.
+- Once an address and port have taken no connection for 70 s, a worker dials them once at a time, and its other requests there fail at once (`web/fetch/silent.go`). The opening of a connection has no name in it, so that dial is theirs too. While each such failure was still followed by a rest, 1,000 hosts took over 270 s. They now take 219 s, against 210 s on addresses of their own.
+
+What is left looks just like an outage, to every request that we may make. Only a GET for a saved page could tell some of those cases apart, and the first promise forbids it. A retry could send a HEAD for a page of its old crawl, which is not built.
+
+**Cost.** If one backend of a site answers 502 for over a minute while another serves inner pages, up to 60 of its pages are saved with that error and a warning, as they already were with a 500. Sites behind caches now get HEADs when pages fail.
+
+**Test.** `internal/partition/fresh_test.go` and `internal/web/fetch/silent_test.go`. `TestABrokenLastPageOfASiteThatRefusesHeadHoldsNoCrawl` is expected to fail.

@@ -30,6 +30,8 @@ type Visit struct {
 	Probe bool          // it began while the host was in trouble
 	gap   time.Duration // that the gate keeps between the host's requests
 	alone bool          // no other may begin until it has ended
+	late  bool          // it began after lastingTrouble
+	test  Test
 }
 
 // A Failure is a request that got no good answer.
@@ -48,7 +50,7 @@ type Failure struct {
 // Begin notes that a visit for pages begins.
 func (h *Host[T]) Begin(now time.Time, gap time.Duration) Visit {
 	h.probing = h.probing || h.InTrouble()
-	return Visit{Began: now, Probe: h.InTrouble(), gap: gap, alone: h.InTrouble()}
+	return Visit{Began: now, Probe: h.InTrouble(), gap: gap, alone: h.InTrouble(), late: h.heads.lasting}
 }
 
 // End notes that a visit is over, whether or not it made a request.
@@ -78,7 +80,7 @@ func (h *Host[T]) Served(now time.Time, v Visit, p *Page, answers []wire.Answer)
 	if v.Probe || !h.InTrouble() { // An older visit says nothing new of the trouble, and so calls for no further test.
 		h.heads.noteServedPage()
 	}
-	fromSite := slices.ContainsFunc(answers, func(a wire.Answer) bool { return a != wire.Answer_CACHED })
+	fromSite := slices.ContainsFunc(answers, func(a wire.Answer) bool { return !mayBeCached(a) })
 	for _, t := range h.Retries {
 		if other := t.Page(); other.addControls(v.Began, len(answers), fromSite || other.cause != upstream) {
 			changed = append(changed, t)
@@ -209,7 +211,9 @@ func (h *Host[T]) Failed(now time.Time, v Visit, p *Page, f *Failure) Verdict {
 	if own || mayEndThere && !v.Probe {
 		return Retry
 	}
-	h.HostFailed(now, f)
+	if h.HostFailed(now, f); !f.Robots && h.outage.charged+h.outage.rest() >= lastingTrouble {
+		h.heads.noteLasting()
+	}
 	return Rest
 }
 

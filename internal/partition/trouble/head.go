@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -17,9 +18,12 @@ const (
 	headEvery = 4
 	// cacheLifetime is the rest after which a HEAD that showed nothing is worth repeating.
 	cacheLifetime = time.Minute
+	// After lastingTrouble a crawl makes do with weaker controls: a FreshTest, and an unreadable answer.
+	// Those would take a part of a site that is being restarted for bad pages, so they must not come at once.
+	lastingTrouble = time.Minute
 )
 
-// A Test is a request that is made only to see how a host is.
+// A Test is a request that is made only to see how a host is. The numbers are stored.
 type Test uint8
 
 const (
@@ -30,6 +34,8 @@ const (
 	// RobotsTest asks for robots.txt again. An answer shows nothing, but no bad page can explain a failure. So it
 	// finds trouble where HEADs are refused, and where they are served from a copy that does not say so.
 	RobotsTest
+	// FreshTest is a HEAD with a query that no cache has seen. It follows a HeadTest that a cache may have answered.
+	FreshTest
 )
 
 // A headOutcome is what the latest HEAD has shown. The numbers are stored.
@@ -43,12 +49,26 @@ const (
 	robotsFailed // A RobotsTest has failed, so no HEAD is believed until one is served.
 )
 
+// A blindness is why a HEAD has shown nothing. The numbers are stored.
+type blindness uint8
+
+const (
+	notBlind   blindness = iota
+	byCache              // a FreshTest may do better
+	byRefusal            // or it was a FreshTest
+	byGarbling           // and an unreadable answer has been a control since
+)
+
 // heads is what is known of a host's answers to HEAD.
 type heads struct {
 	latest      headOutcome
 	doubts      int   // see maxDoubts
 	askedRobots bool  // lately
 	status      int32 // of the host's latest failure at a page
+
+	// These are since its last page.
+	blind   blindness // of the latest that has shown nothing, unless a test has failed since
+	lasting bool      // it has had lastingTrouble
 }
 
 func (h *heads) mayAsk() bool { return h.latest <= headServed && h.doubts < maxDoubts }
@@ -65,8 +85,21 @@ func (h *heads) noteFailure(status int32, anew bool) {
 	}
 }
 
+// noteLasting allows the first FreshTest, without the rest that a HEAD which showed nothing calls for.
+func (h *heads) noteLasting() {
+	if !h.lasting && h.latest == headBlind {
+		h.latest = headUnknown
+	}
+	h.lasting = true
+}
+
+func (h *heads) wantFresh() bool { return h.lasting && h.blind == byCache }
+
+// wantAnyAnswer reports whether an unreadable answer would do as a control.
+func (h *heads) wantAnyAnswer() bool { return h.lasting && h.blind != notBlind && h.doubts < maxDoubts }
+
 func (h *heads) noteServedPage() {
-	h.doubts, h.askedRobots = 0, false
+	h.doubts, h.askedRobots, h.blind, h.lasting = 0, false, notBlind, false
 	if h.latest != headServed {
 		h.latest = headUnknown
 	}
@@ -99,6 +132,9 @@ func headAt(p *Page) time.Time {
 // dueTest returns the index of a page for whose sake a test is due, or -1.
 func (h *Host[T]) dueTest(now time.Time, s Supply) (int, Test) {
 	if i := slices.IndexFunc(h.Retries, func(t T) bool { return !headAt(t.Page()).After(now) && h.wantsHead(t) }); i >= 0 {
+		if h.heads.wantFresh() && h.Retries[i].FreshControl() != "" {
+			return i, FreshTest
+		}
 		return i, HeadTest
 	}
 	// Where HEADs show nothing, a last try can follow only the spare. Once tries have been earned there is nothing more to learn.
@@ -113,9 +149,9 @@ func (h *Host[T]) dueTest(now time.Time, s Supply) (int, Test) {
 }
 
 // BeginTest notes that a visit for a test begins.
-func (h *Host[T]) BeginTest(now time.Time, gap time.Duration) Visit {
+func (h *Host[T]) BeginTest(now time.Time, test Test, gap time.Duration) Visit {
 	h.probing = true
-	return Visit{Began: now, Probe: h.InTrouble(), gap: gap, alone: true}
+	return Visit{Began: now, Probe: h.InTrouble(), gap: gap, alone: true, test: test}
 }
 
 // RobotsTestPassed notes a RobotsTest that got a good answer, or that the crawl does not make.
@@ -128,7 +164,7 @@ func (h *Host[T]) RobotsTestPassed() {
 
 // RobotsTestFailed notes one that got none.
 func (h *Host[T]) RobotsTestFailed(now time.Time, f *Failure) {
-	h.heads.latest, h.heads.askedRobots = robotsFailed, true
+	h.heads.latest, h.heads.askedRobots, h.heads.blind = robotsFailed, true, notBlind
 	h.passed = max(h.passed, MinTries)
 	h.HostFailed(now, f)
 }
@@ -140,21 +176,53 @@ func (h *Host[T]) HeadServed(now time.Time, v Visit, url string) (changed []T) {
 	origin := weburl.Origin(url)
 	for _, t := range h.Retries {
 		p, sameSite := t.Page(), isAtOrigin(t.Control(), origin)
-		if sameSite && p.isSuspect() && p.addControls(v.Began, 1, p.cause != upstream) {
+		if sameSite && p.isSuspect() && p.addControls(v.Began, 1, p.cause != upstream || v.test == FreshTest) {
 			changed = append(changed, t)
 			if p.vouched {
 				h.heads.latest = headServed
 			}
 		}
 	}
+	if h.heads.latest == headBlind {
+		h.HeadMayBeCached(v.test)
+	}
 	h.answered(now, v.gap, v.Probe && h.heads.latest == headServed)
+	return changed
+}
+
+// TakeAsControl follows Failed. Where HEADs show nothing, an unreadable answer is the only sign that the host is up. At a site that
+// gives those, so is hanging up, or such a page might be left without any control. It returns the pages whose records have changed.
+func (h *Host[T]) TakeAsControl(now time.Time, v Visit, p *Page, f *Failure) (changed []T) {
+	hungUp := f.Status == 0 && !p.slow && (f.Kind == wire.Failure_TROUBLE || f.Kind == wire.Failure_DROPPED)
+	isAnswer := f.Unreadable || hungUp && h.heads.blind == byGarbling
+	if !isAnswer || f.Robots || f.Excused || !v.late || !h.heads.wantAnyAnswer() {
+		return nil
+	}
+	h.heads.blind = byGarbling
+	p.Defer(p.due)
+	for _, t := range h.Retries {
+		if other := t.Page(); other.isSuspect() && other.addControls(v.Began, 1, other.cause != upstream) {
+			changed = append(changed, t)
+		}
+	}
+	h.answered(now, v.gap, true)
+	h.EndRest(now)
 	return changed
 }
 
 func isAtOrigin(url, origin string) bool { return url != "" && weburl.Origin(url) == origin }
 
-// HeadShowedNothing notes a HEAD that was refused, or that a cache may have answered.
-func (h *Host[T]) HeadShowedNothing() { h.heads.latest = headBlind }
+// HeadShowedNothing notes a HEAD that was refused, or that the crawl may not send.
+func (h *Host[T]) HeadShowedNothing() {
+	h.heads.latest, h.heads.blind = headBlind, max(h.heads.blind, byRefusal)
+}
+
+// HeadMayBeCached notes one that was served, but perhaps not by the site.
+func (h *Host[T]) HeadMayBeCached(test Test) {
+	if h.HeadShowedNothing(); test == HeadTest {
+		h.heads.blind = byCache
+	}
+}
 
 // HeadFailed notes a HEAD that got no good answer. Some servers fail at every HEAD, so that shows
 // trouble only if it failed as the pages do, or in a way that speaks of the host.
@@ -163,7 +231,7 @@ func (h *Host[T]) HeadFailed(now time.Time, f *Failure) {
 		h.HeadShowedNothing()
 		return
 	}
-	h.heads.latest = headFailed
+	h.heads.latest, h.heads.blind = headFailed, notBlind
 	h.passed += MinTries
 	h.HostFailed(now, f)
 }

@@ -20,6 +20,8 @@ type Task interface {
 	Page() *Page
 	// Control returns a URL for which a HEAD would show that the task's site is well, or "" if there is none.
 	Control() string
+	// FreshControl is the same for a [FreshTest].
+	FreshControl() string
 }
 
 // A Host is what one crawl has concluded about one host. The zero value is a host that is well.
@@ -140,6 +142,7 @@ func (h *Host[T]) Record(now time.Time) *wire.Trouble {
 		Failures: int32(o.failures), FailedUnixMs: o.failedAt.UnixMilli(), Standing: o.standing, Excused: o.excused,
 		LastedMs: o.lasted.Milliseconds(), ChargedMs: o.charged.Milliseconds(), Recovered: int32(h.passed), Limiting: h.limiting,
 		Heads: int32(h.heads.doubts), HeadOutcome: int32(h.heads.latest), Status: h.heads.status,
+		Blindness: int32(h.heads.blind), Lasting: h.heads.lasting,
 	}
 	if h.quietUntil.After(now) {
 		r.LastTriesUnixMs = h.quietUntil.UnixMilli()
@@ -155,7 +158,7 @@ func (h *Host[T]) Restore(now time.Time, r *wire.Trouble, terms Terms) {
 		lasted: time.Duration(r.LastedMs) * time.Millisecond, charged: time.Duration(r.ChargedMs) * time.Millisecond,
 	}
 	h.passed, h.limiting = int(r.Recovered), r.Limiting
-	h.heads = heads{doubts: int(r.Heads), latest: headOutcome(r.HeadOutcome), status: r.Status}
+	h.heads = heads{doubts: int(r.Heads), latest: headOutcome(r.HeadOutcome), status: r.Status, blind: blindness(r.Blindness), lasting: r.Lasting}
 	if r.LastTriesUnixMs != 0 {
 		h.quietUntil = now.Add(min(time.UnixMilli(r.LastTriesUnixMs).Sub(now), maxQuiet))
 	}

@@ -61,13 +61,14 @@ func isGatewayError(status int32) bool {
 
 // A Page is what is known of one URL's failures. The zero value has had none.
 type Page struct {
-	tries     int // failures that count against it
-	refusals  int // with 429
-	asked     int // all failed requests
-	cause     cause
-	slow      bool        // its latest failure took long
-	postponed bool        // it has had a Retry-After
-	broke     *wire.Break // where its latest response broke off, if that was good otherwise
+	tries      int // failures that count against it
+	refusals   int // with 429
+	asked      int // all failed requests
+	cause      cause
+	slow       bool        // its latest failure took long
+	unreadable bool        // its latest answer was
+	postponed  bool        // it has had a Retry-After
+	broke      *wire.Break // where its latest response broke off, if that was good otherwise
 
 	awaits  int  // controls that its next try should wait for
 	vouched bool // a control since its latest failure shows that the cause was not the host's
@@ -130,7 +131,7 @@ func (p *Page) fail(now time.Time, f *Failure, c cause) {
 	p.cause = c
 	p.slow = time.Duration(f.ElapsedNs) > FirstRetry
 	p.postponed = p.postponed || f.RetryAfter
-	p.broke = f.Broke
+	p.broke, p.unreadable = f.Broke, f.Unreadable && !f.Robots
 	p.awaits, p.vouched = 1, false
 	if failpoint.On("no-control") {
 		p.awaits, p.vouched = 0, true

@@ -156,10 +156,13 @@ func (h *Host[T]) planProbe(now time.Time, s Supply) Plan {
 	if s.New == 0 && s.Loading {
 		return Plan{Retry: -1}
 	}
-	if s.New == 0 || h.outage.failures%headEvery == 0 {
+	if s.New == 0 || h.outage.failures%headEvery == 0 || h.heads.wantFresh() && h.heads.latest == headUnknown {
 		if i, test := h.dueTest(now, s); i >= 0 {
 			return Plan{Requests: 1, Retry: i, Test: test}
 		}
+	}
+	if i := slices.IndexFunc(h.Retries, func(t T) bool { return t.Page().unreadable }); i >= 0 && h.heads.wantAnyAnswer() {
+		return Plan{Requests: 1, Retry: i}
 	}
 	// Dead hosts may be so many that their probes must not bring more pages into memory.
 	takesNew := s.New > 0 && (h.outage.hasAnswered() || !s.Cramped)

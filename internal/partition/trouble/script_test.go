@@ -25,6 +25,8 @@ func (p *page) Page() *Page { return &p.failures }
 
 func (p *page) Control() string { return p.script.control }
 
+func (p *page) FreshControl() string { return "" }
+
 // A script drives one host that has answered before, on one connection and without delay or latency. Its lines are:
 //
 //	new NAME...              these pages are pending
@@ -147,7 +149,7 @@ func (s *script) failure(answer string) *Failure {
 }
 
 func (s *script) test(kind Test, answer string) (name string) {
-	v, f := s.host.BeginTest(s.now, 0), s.failure(answer)
+	v, f := s.host.BeginTest(s.now, kind, 0), s.failure(answer)
 	s.host.End(v)
 	switch {
 	case kind == RobotsTest && f != nil:

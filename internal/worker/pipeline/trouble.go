@@ -19,17 +19,33 @@ import (
 
 // answerOf says what a good answer shows of its host.
 func answerOf(x *fetch.Exchange) wire.Answer {
+	own, cached := wire.Answer_FILE, wire.Answer_CACHED_FILE
 	switch {
 	case x.Status == http.StatusForbidden:
 		return wire.Answer_FORBIDDEN
-	case x.MayBeCached():
-		return wire.Answer_CACHED
 	case x.Status/100 != 2, x.Live:
-		return wire.Answer_OTHER
+		own, cached = wire.Answer_OTHER, wire.Answer_CACHED
 	case strings.Contains(strings.ToLower(x.Header("Content-Type")), "html"):
+		own, cached = wire.Answer_PAGE, wire.Answer_CACHED_PAGE
+	}
+	if x.MayBeCached() {
+		return cached
+	}
+	return own
+}
+
+// answerToTest is answerOf for a task that only tests its host. No cache has a copy for a fresh query, unless it
+// ignores queries. A site that redirects such a query, or does not know it, has read it just as one that serves the page.
+func answerToTest(x *fetch.Exchange, task *wire.Task) wire.Answer {
+	switch {
+	case !task.Fresh:
+		return answerOf(x)
+	case x.SaysCached():
+		return wire.Answer_CACHED
+	case x.Status < http.StatusBadRequest, x.Status == http.StatusNotFound:
 		return wire.Answer_PAGE
 	}
-	return wire.Answer_FILE
+	return wire.Answer_OTHER
 }
 
 // showsTrouble tells a site's passing trouble from its answer. Part of a robots.txt is
@@ -111,8 +127,9 @@ func (p *Pipeline) noResponse(task *wire.Task, err error) *wire.Failure {
 	failure := &wire.Failure{Error: wire.ErrorText(fetch.Explain(err))}
 	switch fetch.CauseOf(err) {
 	case fetch.NoAnswer, fetch.ResolverFailed:
-		failure.Kind = wire.Failure_UNREACHABLE
+		failure.Kind, failure.Unsent = wire.Failure_UNREACHABLE, errors.Is(err, fetch.ErrSilent)
 	case fetch.BadAnswer:
+		_, failure.Unreadable = errors.AsType[fetch.Unreadable](err)
 		if errors.Is(err, fetch.ErrCertificate) { // Waiting will not help either, unless the site has been well before.
 			failure.Kind = wire.Failure_NO_SUCH_NAME
 		}

@@ -12,7 +12,7 @@ func TestAHeadHasNoResultAndSaysWhatItShowed(t *testing.T) {
 	const page = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: 9\r\n"
 	for response, want := range map[string][]wire.Answer{
 		page + "\r\n":           {wire.Answer_PAGE},
-		page + "Age: 3\r\n\r\n": {wire.Answer_CACHED},
+		page + "Age: 3\r\n\r\n": {wire.Answer_CACHED_PAGE},
 		"HTTP/1.1 200 OK\r\nContent-Type: image/png\r\n\r\n": {wire.Answer_FILE},
 		"HTTP/1.1 501 Not Implemented\r\n\r\n":               {wire.Answer_OTHER},
 		"HTTP/1.1 500 Oops\r\n\r\n":                          nil,
@@ -24,6 +24,40 @@ func TestAHeadHasNoResultAndSaysWhatItShowed(t *testing.T) {
 			pages, ends := p.finish()
 			if len(pages)+int(ends[0].Tried) > 0 || !slices.Equal(ends[0].Answers, want) || (ends[0].Failure != nil) != (want == nil) {
 				t.Errorf("%q gave %d pages, and the end %v", response, len(pages), ends[0])
+			}
+		})
+	}
+}
+
+func TestAFreshHeadShowsTheSiteUnlessACacheOrARefusalAnswers(t *testing.T) {
+	for head, want := range map[string]wire.Answer{
+		"200 OK\r\nCache-Control: max-age=600\r\nVia: 1.1 gateway": wire.Answer_PAGE,
+		"301 Moved\r\nLocation: /a":                                wire.Answer_PAGE,
+		"404 Not Found":                                            wire.Answer_PAGE,
+		"200 OK\r\nAge: 3":                                         wire.Answer_CACHED,
+		"200 OK\r\nX-Cache: STALE":                                 wire.Answer_CACHED,
+		"403 Forbidden":                                            wire.Answer_OTHER,
+		"405 Method Not Allowed":                                   wire.Answer_OTHER,
+	} {
+		withRig(t, ample(t), nil, func(t *testing.T, r *rig) {
+			r.verbatim = "HTTP/1.1 " + head + "\r\n\r\n"
+			p := r.crawl("c")
+			p.Start(t.Context(), &wire.Visit{Tasks: []*wire.Task{{Url: "http://a.test/a?new", Head: true, Fresh: true}}}, p.terms)
+			if _, ends := p.finish(); !slices.Equal(ends[0].Answers, []wire.Answer{want}) {
+				t.Errorf("%q gave %v", head, ends[0])
+			}
+		})
+	}
+}
+
+func TestOnlyAnAnswerThatWasGivenIsUnreadable(t *testing.T) {
+	for response, want := range map[string]bool{"Fatal error in line 3\r\n\r\n": true, "HTTP/1.1 99999 What\r\n\r\n": true, "HTTP/1.1 200 OK\r\nContent-Le": false} {
+		withRig(t, ample(t), nil, func(t *testing.T, r *rig) {
+			r.verbatim = response
+			p := r.crawl("c")
+			p.Start(t.Context(), &wire.Visit{Tasks: []*wire.Task{{Url: "http://a.test/"}}}, p.terms)
+			if _, ends := p.finish(); ends[0].Failure == nil || ends[0].Failure.Unreadable != want {
+				t.Errorf("%q gave %v", response, ends[0])
 			}
 		})
 	}

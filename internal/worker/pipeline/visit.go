@@ -204,7 +204,7 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	case showsTrouble(r.Exchange, task, v.terms.Spec.Limits) && !v.stands(r):
 		v.end.Failure = p.badResponse(v, r)
 	case task.Head:
-		v.end.Answers = append(v.end.Answers, answerOf(r.Exchange))
+		v.end.Answers = append(v.end.Answers, answerToTest(r.Exchange, task))
 		r.Close()
 		r.disk.Release()
 		return false
