@@ -8,8 +8,7 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | the store | Lost records leave `crawls_damaged` at 0. A download whose base is lost takes 2.9 s for each original to fail |
 | the store | A seed list's upload to a slow store took 93 s with three coordinators |
 | the replica | A hanging replica may stall `verify`, and a leader that is cut from it may copy nothing. Unsealed extents may count twice against the capacity |
-| retries | With `max_depth`, a crawl and its retries once lacked two URLs. A retry waits without end while the store denies it a read |
-| added seeds | One whose unsealed capture is a bot filter's page may not be fetched again |
 | scope | A script's redirect after five seconds makes another site a seed |
 | isolation | Headers of 250 KB cost neighbours 37%. Public replay of huge headers looks unpaid |
-| traps | Relative numbered links on pages that print their own path ran past 15,000 pages |
+
+That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.

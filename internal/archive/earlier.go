@@ -66,12 +66,12 @@ func (e *Earlier) Find(ctx context.Context, url string) (_ index.Entry, found bo
 // Has is Find for a crawl that had rather wait out an outage, or for sealing, than do without the answer. It does not wait for what is
 // damaged or missing, nor after an error of the source that gone accepts. It says for how long it has waited.
 // A URL that went wrong there counts as not found.
-func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (found bool, waited time.Duration, _ error) {
+func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (_ index.Entry, found bool, waited time.Duration, _ error) {
 	entry, found, waited, err := e.Await(ctx, url, gone)
-	return found && isSaved(entry), waited, err
+	return entry, found && isSaved(entry), waited, err
 }
 
-// Await is like Has, but returns the entry, even that of a URL that went wrong.
+// Await is like Has, but also finds a URL that went wrong.
 func (e *Earlier) Await(ctx context.Context, url string, gone func(error) bool) (_ index.Entry, found bool, waited time.Duration, _ error) {
 	for began := time.Now(); ; waited = time.Since(began) {
 		entry, found, sure, err := e.try(ctx, url, gone)
@@ -82,9 +82,9 @@ func (e *Earlier) Await(ctx context.Context, url string, gone func(error) bool) 
 }
 
 // TryHas is one try of Has. It is not sure if a later try may find what this one has not.
-func (e *Earlier) TryHas(ctx context.Context, url string, gone func(error) bool) (found, sure bool, err error) {
+func (e *Earlier) TryHas(ctx context.Context, url string, gone func(error) bool) (_ index.Entry, found, sure bool, err error) {
 	entry, found, sure, err := e.try(ctx, url, gone)
-	return found && isSaved(entry), sure, err
+	return entry, found && isSaved(entry), sure, err
 }
 
 func (e *Earlier) try(ctx context.Context, url string, gone func(error) bool) (entry index.Entry, found, sure bool, err error) {

@@ -38,7 +38,7 @@ func rankAt(depth uint32, embed bool) Rank {
 
 // Rank returns that of the entry's way.
 func (e Entry) Rank() Rank {
-	if e.IsSeed() {
+	if e.IsSeed() && e.Depth == 0 { // A retry's seed may lie deeper, and then there may be a shorter way to it.
 		return RankSeed
 	}
 	return rankAt(e.Depth, e.IsEmbed())

@@ -14,7 +14,7 @@ const maxRetried = 8
 // A Retry is what a crawl of another's failures knows of that. Its seeds are the failed URLs, but its
 // scope is the old one: a picture that failed on another site must not make it crawl that site.
 type Retry struct {
-	Of     []string `json:"of" doc:"The crawl that it retries, after the first of those that that retried. It follows no link to a URL that they have."`
+	Of     []string `json:"of" doc:"The crawl that it retries, after the first of those that that retried. It follows no link to a URL that they have, unless it has a max_depth and the link is a shorter way."`
 	Seeds  []string `json:"seeds,omitempty" doc:"The first crawl's. They decide its scope, and where its headers go."`
 	Guests int64    `json:"guests" doc:"So many of its own seeds, the first, add nothing to its scope, as they were embeds or may have been let in by a pattern."`
 	Links  int64    `json:"links" doc:"So many more were links, so a site that they redirect to is not added to its scope."`
@@ -25,6 +25,10 @@ type Retry struct {
 
 	Ways     map[string]Way    `json:"ways,omitempty" hidden:"true"`     // by origin, how the old crawl had asked for the links and embeds that failed
 	Referers map[string]string `json:"referers,omitempty" hidden:"true"` // by URL, where its origin's would give it more or less of a session than it had
+
+	// Lead is what to add to a depth here, to compare it with the links on a way in one of Of. Each crawl counts from its
+	// own seeds, and a way is taken to begin at the deepest. It is absent without a max_depth.
+	Lead map[string]int `json:"lead,omitempty" hidden:"true"`
 }
 
 // A Way is what requests had from the pages that led to them.
@@ -79,6 +83,16 @@ func (r *Retry) DepthOf(seed uint32) uint32 {
 	return 0
 }
 
+// IsShorterWay reports whether a link on a retry's page is a shorter way than the one by which an earlier crawl has saved its URL.
+// max_depth may then have kept that crawl from pages which it would have reached, had nothing failed.
+func (s *Scope) IsShorterWay(from Entry, crawl string, way Entry) bool {
+	if s.retry == nil {
+		return false
+	}
+	lead, known := s.retry.Lead[crawl]
+	return known && int(from.Depth)+1+lead < int(way.Depth)
+}
+
 // HasScopeFor reports whether Seeds and Scope are all that decides about a page's links.
 func (r *Retry) HasScopeFor(page Entry) bool { return int64(page.Seed) < r.Scoped }
 
@@ -87,6 +101,9 @@ func RetryKey(url string) uint64 {
 	sum := sha256.Sum256([]byte(url))
 	return binary.BigEndian.Uint64(sum[:])
 }
+
+// OtherRetryKeys stands for all for which there was no room.
+const OtherRetryKeys uint64 = 0
 
 // IsRetry reports whether the crawl retries another.
 func (s *Spec) IsRetry() bool { return len(s.Retry.Of) > 0 }

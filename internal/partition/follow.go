@@ -42,7 +42,7 @@ func (p *Partition) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOu
 	return reread.LeftOut{
 		Outside:  skips[string(crawl.SkipScope)] > 0 && (limit == nil || *limit > 0),
 		Excluded: skips[string(crawl.SkipExcluded)] > 0,
-		TooDeep:  skips[string(crawl.SkipDepth)] > 0 || limit != nil && int64(e.Depth) >= int64(*limit),
+		TooDeep:  skips[string(crawl.SkipDepth)] > 0 || limit != nil && (int64(e.Depth) >= int64(*limit) || skips[string(crawl.SkipRetried)] > 0),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/reread"
+	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -89,9 +90,21 @@ func (p *Partition) noteShallower(e crawl.Entry, why frontier.Reason) {
 		p.counts.Shallower = map[uint64]uint32{}
 	}
 	key := crawl.RetryKey(e.URL)
-	if depth, known := p.counts.Shallower[key]; e.Depth < depth || !known && len(p.counts.Shallower) < maxShallower {
+	if _, known := p.counts.Shallower[key]; !known && len(p.counts.Shallower) >= maxShallower {
+		key = crawl.OtherRetryKeys // The retry had better go too deep than miss pages.
+	}
+	if depth, known := p.counts.Shallower[key]; e.Depth < depth || !known {
 		p.counts.Shallower[key] = e.Depth
 	}
+}
+
+func wentWrong(result *wire.Result) bool {
+	return crawl.IsWorthARetry(int(result.Status)) || result.Truncated || novelty.Sketch(result.Sketch).IsChallenge()
+}
+
+// expectRetry follows a page that has gone wrong. Shorter ways matter from then on, since its retry may reach max_depth.
+func (p *Partition) expectRetry(e crawl.Entry) {
+	p.rereads.Note(reread.LeftOut{TooDeep: p.spec.Scope.MindsDepth() && !e.IsEmbed()})
 }
 
 // Failed says that the archive has only a record of why one of the job's pages was given up.
@@ -137,7 +150,7 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 		p.frontier.AddAgain(e, p.vetLinks(e, result.Links))
 		return
 	}
-	if crawl.IsWorthARetry(int(result.Status)) {
+	if wentWrong(result) {
 		p.noteShallower(e, why)
 	}
 	p.takeFromCollection(result)

@@ -123,16 +123,19 @@ func (j *round) dropRetried(ctx context.Context, result *browser.Result, old arc
 	if !slices.ContainsFunc(result.Links, isNew) {
 		return nil
 	}
-	if _, err := old(ctx); isGone(err) { // A lookup would go on trying for seconds.
+	manifest, err := old(ctx)
+	if isGone(err) { // A lookup would go on trying for seconds.
 		return nil
+	} else if err != nil {
+		return err
 	}
 	earlier := j.archive.index.Earlier(j.archive.job.Tenant, old)
 	var kept []browser.Link
 	for _, link := range result.Links {
 		if isNew(link) {
-			if has, sure, err := earlier.TryHas(ctx, link.URL, isGone); !sure {
+			if saved, has, sure, err := earlier.TryHas(ctx, link.URL, isGone); !sure {
 				return cmp.Or(err, errors.New("the retried crawl cannot be read"))
-			} else if has {
+			} else if has && !j.scope.IsShorterWay(j.from, manifest.Crawl, saved.Way()) {
 				continue
 			}
 		}

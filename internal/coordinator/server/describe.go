@@ -56,7 +56,7 @@ func shownSpec(spec crawl.Spec) crawl.Spec {
 	}
 	spec.Posts, spec.Clicks = cmp.Or(spec.Posts, crawl.PostsNone), cmp.Or(spec.Clicks, crawl.ClicksNone)
 	spec = spec.Redacted()
-	spec.Retry.Ways, spec.Retry.Referers, spec.SessionOf = nil, nil, ""
+	spec.Retry.Ways, spec.Retry.Referers, spec.Retry.Lead, spec.SessionOf = nil, nil, nil, ""
 	spec.VerifyTLS = new(spec.VerifiesTLS())
 	return spec
 }

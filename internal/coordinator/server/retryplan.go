@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
@@ -91,6 +92,7 @@ func (p *retryPlan) describeSeeds(spec *crawl.Spec) {
 	shallowest := slices.MinFunc(groups, func(a, b seedGroup) int { return cmp.Compare(a.depth, b.depth) }).depth
 	if limit := spec.Scope.MaxDepth; limit != nil {
 		spec.Scope.MaxDepth = new(max(*limit-int(shallowest), 0))
+		spec.Retry.Lead = leadOver(p.crawls[0], spec.Retry.Of, int(shallowest))
 	}
 	for _, group := range groups {
 		spec.Seeds = append(spec.Seeds, p.seeds[group]...)
@@ -104,6 +106,20 @@ func (p *retryPlan) describeSeeds(spec *crawl.Spec) {
 			spec.Retry.Links += p.counts[group]
 		}
 	}
+}
+
+// leadOver returns crawl.Retry.Lead, for a retry whose shallowest seed lay at that depth in the old crawl.
+func leadOver(old ledger.Crawl, retried []string, shallowest int) map[string]int {
+	leads := map[string]int{old.ID: shallowest}
+	for _, seeds := range old.Spec.Retry.Depths {
+		leads[old.ID] = min(leads[old.ID], shallowest-int(seeds.Depth))
+	}
+	for id, lead := range old.Spec.Retry.Lead {
+		if slices.Contains(retried, id) {
+			leads[id] = lead + shallowest
+		}
+	}
+	return leads
 }
 
 func (p *retryPlan) archiveOf(c ledger.Crawl) export.Crawl {
@@ -196,11 +212,13 @@ func (p *retryPlan) writeSeeds(ctx context.Context, w io.Writer) error {
 	for _, wanted := range p.groups() {
 		var err error
 		if kept := p.seeds[wanted]; int64(len(kept)) == p.counts[wanted] {
-			_, err = lines.WriteString(strings.Join(kept, "\n") + "\n")
+			for _, url := range kept {
+				_, err = lines.WriteString(seedfile.Line(url)) // An error stays.
+			}
 		} else {
 			err = p.eachSeed(ctx, func(url string, group seedGroup) (err error) {
 				if group == wanted {
-					_, err = lines.WriteString(url + "\n")
+					_, err = lines.WriteString(seedfile.Line(url))
 				}
 				return err
 			})
@@ -273,7 +291,10 @@ func (p *retryPlan) groupOf(c ledger.Crawl, way crawl.Entry) seedGroup {
 	}
 	if limit := p.crawls[0].Spec.Scope.MaxDepth; limit != nil {
 		depth := way.Depth + c.Spec.Retry.DepthOf(way.Seed)
-		if best, ok := c.Head.GetPosition().GetShallower()[crawl.RetryKey(way.URL)]; ok {
+		shallower := c.Head.GetPosition().GetShallower()
+		if best, ok := shallower[crawl.RetryKey(way.URL)]; ok {
+			depth = min(depth, best)
+		} else if best, ok := shallower[crawl.OtherRetryKeys]; ok {
 			depth = min(depth, best)
 		}
 		above := *cmp.Or(c.Spec.Scope.MaxDepth, limit) - *limit // Each retry counts from its shallowest seed.

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -90,5 +91,72 @@ func TestARetryOfARetryTakesTheFailuresThatThatNeverCameTo(t *testing.T) {
 	}
 	if asked := site.endRound(); !slices.Equal(asked, slices.Sorted(maps.Keys(site.broken))) {
 		t.Errorf("the retries asked for %v", asked)
+	}
+}
+
+func retried(t *testing.T, cluster *localtest.Cluster, id string) api.Crawl {
+	t.Helper()
+	retry, err := cluster.Operator.RetryCrawl(t.Context(), id, api.CrawlPatch{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster.Await(t, retry.ID)
+}
+
+func TestUnderMaxDepthARetryFindsWhatOnlyTheShortestWayReaches(t *testing.T) {
+	t.Parallel()
+	site := &mendingSite{pages: map[string]string{}, broken: map[string]int{"a.test/short": 1, "b.test/short": 2, "b.test/two": 1, "c.test/short": 1, "c.test/hub": 1}}
+	for _, host := range []string{"a.test/", "b.test/", "c.test/"} {
+		for _, link := range [][2]string{{"", "short"}, {"", "one"}, {"one", "two"}, {"two", "hub"}, {"short", "hub"}, {"short", "one"}, {"hub", "list"}, {"list", "last"}, {"last", "beyond"}} {
+			site.pages[host+link[0]] += "<a href=/" + link[1] + "></a>"
+		}
+	}
+	server := httptest.NewServer(site)
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty("http://a.test/", "http://b.test/", "http://c.test/")
+	request.Scope.MaxDepth, request.Scope.SkipTraps = api.Nullable[int]{Sent: true, Value: new(4)}, new(false)
+	last, served := cluster.Finished(t, request), map[string]int{}
+	for round := range 3 {
+		if round > 0 {
+			last = retried(t, cluster, last.ID)
+		}
+		for _, url := range site.endRound() {
+			served[url]++
+		}
+	}
+	for _, host := range []string{"a.test/", "b.test/", "c.test/"} {
+		if served[host+"last"] != 1 || served[host+"one"] != 1 || served[host+"beyond"] != 0 {
+			t.Fatalf("%s was asked for %v", host, served)
+		}
+	}
+}
+
+// The first way to the page that fails is the longer one, and no page of the first crawl lies at max_depth.
+func TestARetryKnowsAShorterWayToAFailureThatWasFoundLater(t *testing.T) {
+	t.Parallel()
+	site := &mendingSite{broken: map[string]int{"a.test/bad": 1}, pages: map[string]string{
+		"a.test/": "<a href=/one></a>", "a.test/one": "<a href=/bad></a>", "slow.test/": "<a href=//a.test/bad></a>",
+		"a.test/bad": "<a href=/list></a>", "a.test/list": "<a href=/last></a>", "a.test/last": "<a href=/beyond></a>",
+	}}
+	failed, fail := context.WithCancel(t.Context())
+	defer fail()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Host+r.URL.Path == "slow.test/" {
+			<-failed.Done()
+		} else if r.URL.Path == "/bad" {
+			fail()
+		}
+		site.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty("http://a.test/", "http://slow.test/")
+	request.Scope.MaxDepth = api.Nullable[int]{Sent: true, Value: new(3)}
+	first := cluster.Finished(t, request)
+	site.endRound()
+	retried(t, cluster, first.ID)
+	if asked := site.endRound(); !slices.Equal(asked, []string{"a.test/bad", "a.test/last", "a.test/list"}) {
+		t.Errorf("the retry asked for %v", asked)
 	}
 }

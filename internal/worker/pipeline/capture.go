@@ -261,7 +261,7 @@ func (p *Pipeline) readRobots(r *response, records io.Writer, from capture.Prove
 	default:
 		found = file.Sitemaps(from.Entry, scope, func() bool { return true })
 	}
-	p.dropRetried(&found, r.terms.Spec.Retry.Of)
+	p.dropRetried(&found, from.Entry, r.terms)
 	return found, err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 )
@@ -54,20 +55,21 @@ func (p *Pipeline) ifSound(base string, entry index.Entry, size int64) index.Ent
 }
 
 // dropRetried keeps a retry from following links to what the crawls before it have. Embeds stay, so that its pages can be replayed.
-func (p *Pipeline) dropRetried(found *capture.Found, retried []string) {
-	if len(retried) == 0 {
+func (p *Pipeline) dropRetried(found *capture.Found, from crawl.Entry, terms *partition.Terms) {
+	retry := &terms.Spec.Retry
+	if len(retry.Of) == 0 {
 		return
 	}
 	var kept crawl.LinksBuilder
 	cpu, began := p.cpuSeat(), time.Now()
 	for link := range found.Links.Each() {
 		has := func(crawl string) bool {
-			ok, waited, err := p.earlierCrawl(crawl).Has(p.ctx, string(link.URL), isGone)
+			entry, ok, waited, err := p.earlierCrawl(crawl).Has(p.ctx, string(link.URL), isGone)
 			began = began.Add(waited)
 			p.logUnread(crawl, err)
-			return ok
+			return ok && !terms.Scope.IsShorterWay(from, crawl, entry.Way())
 		}
-		if link.Hop == crawl.HopLink && slices.ContainsFunc(retried, has) {
+		if link.Hop == crawl.HopLink && slices.ContainsFunc(retry.Of, has) {
 			found.Skip(crawl.SkipRetried, 1)
 		} else {
 			kept.AddLink(link)

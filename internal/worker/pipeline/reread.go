@@ -146,7 +146,7 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 
 // search returns the result that fetching some crawl's saved response would have now. One that is damaged, or breaks the parser, has no links.
 func (r savedPages) search(ctx context.Context, id string, task *wire.Task, e *index.Entry) (result *wire.Result, _ error) {
-	result = &wire.Result{Status: int32(e.Status)}
+	result = &wire.Result{Status: int32(e.Status), Truncated: e.Truncated != ""}
 	if !task.Robots && !mayHaveLinks(e) {
 		return result, nil
 	}

@@ -149,7 +149,7 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 				found = capture.Sift(found, from.Entry, scope.MatchingWith(m), proceed)
 			})
 		}
-		p.dropRetried(&found, r.terms.Spec.Retry.Of)
+		p.dropRetried(&found, from.Entry, r.terms)
 		return found.Links
 	})
 	defer charge.Release()

@@ -1,0 +1,15 @@
+# 660. Under `max_depth`, a crawl and its retries lack pages
+
+Status: mended
+
+**Found by** an independent check of retries, as a lead.
+
+**Showed as** two URLs that a crawl without failures had.
+
+**Cause.** There were three. A retry followed no link to a saved page, even if the failure had kept the old crawl from the shortest way to it. A retry's deeper seeds had the best rank, so no shorter way to them counted. And a crawl noted shorter ways to its failures only once some page lay at `max_depth`.
+
+**Fix.** A retry follows a link that is a shorter way than the old record's. Its seeds are ranked by their depths. Shorter ways are read from a crawl's first failure on.
+
+**Cost.** With a `max_depth`, a retry fetches some saved pages again, and a crawl with failures reads more of its archive.
+
+**Test.** `TestUnderMaxDepthARetryFindsWhatOnlyTheShortestWayReaches` and `TestARetryKnowsAShorterWayToAFailureThatWasFoundLater` in `internal/coordinator/server`.
