@@ -27,7 +27,13 @@ func TestContractOfConvening(t *testing.T) {
 	for _, disks := range []string{"own", "old", "empty"} {
 		clauses["an upgrade from a full store, on "+disks+" disks"] = func(in *installation) { upgradeFromAFullStore(in, disks) }
 	}
-	together(t, func(t *testing.T) *installation { return plan(t, binary) }, clauses)
+	together(t, func(t *testing.T) *installation { return planWithRepeats(t, binary) }, clauses)
+}
+
+func planWithRepeats(t *testing.T, binary string) *installation {
+	in := plan(t, binary)
+	in.repeats = true
+	return in
 }
 
 // openWithQuota opens the installation on a stand-in for S3.

@@ -36,7 +36,7 @@ func TestContractOfUpgrading(t *testing.T) {
 			onBothStores("stopped", func(in *installation) { everyStateCarriesOn(in, old, syscall.SIGTERM) })
 			onBothStores("killed", func(in *installation) { everyStateCarriesOn(in, old, syscall.SIGKILL) })
 			onBothStores("all that is stored", func(in *installation) { allThatIsStoredOpens(in, old) })
-			together(t, func(t *testing.T) *installation { return plan(t, binary) }, clauses)
+			together(t, func(t *testing.T) *installation { return planWithRepeats(t, binary) }, clauses)
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -95,6 +96,9 @@ type deployment struct {
 	dir string
 	up  *exec.Cmd
 	web *internet
+
+	// repeats is for tests of what is kept, and not of how soon that is confirmed. Their calls go through askUntilConfirmed.
+	repeats bool
 }
 
 type node struct {
@@ -224,6 +228,10 @@ func (u user) tenant(name, limits string) user {
 
 func (u user) call(status int, method, path, body string, headers ...string) reply {
 	u.Helper()
+	ask := ask
+	if u.repeats && method != "GET" {
+		ask = u.askUntilConfirmed
+	}
 	r := ask(u.API[0], u.token, method, path, body, headers...)
 	if r.status != status {
 		u.Fatalf("%s %s %.200s: got %d, want %d: %.300s", method, path, body, r.status, status, r.body)
@@ -231,6 +239,17 @@ func (u user) call(status int, method, path, body string, headers ...string) rep
 	if status >= 400 {
 		isProblem(u.T, r)
 	}
+	return r
+}
+
+// askUntilConfirmed repeats a change with its key while it is unconfirmed, as docs/api.md tells clients to. Any other answer stands.
+func (u user) askUntilConfirmed(api, token, method, path, body string, headers ...string) (r reply) {
+	u.Helper()
+	headers = append([]string{"Idempotency-Key", rand.Text()}, headers...) // The caller's own replaces it.
+	eventually(u.T, method+" "+path+" is confirmed", func() bool {
+		r = ask(api, token, method, path, body, headers...)
+		return r.status != 503 || r.text("type") != "urn:fairshare:problem:unconfirmed"
+	})
 	return r
 }
 
