@@ -176,6 +176,33 @@ func TestEachRouteIsRenderedOnceAndNeverFetched(t *testing.T) {
 	}
 }
 
+func TestRoutesThatALimitHasStoppedReturnIfItIsLiftedAndAreCountedIfNot(t *testing.T) {
+	for _, lifted := range []bool{true, false} {
+		b := newScriptedBench(t, 0, func(*crawl.Spec) {})
+		rendered := map[string]bool{}
+		b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+			rendered[job.Page.Url] = true
+			return &wire.RenderReply{Page: job.Page, Routes: []string{"#/a", "#/b"}}
+		}
+		for step := 0; step < 100 && len(rendered) == 0; step++ {
+			if b.visit(); b.p.renders.Len() > 0 {
+				b.change(func(spec *crawl.Spec) { spec.Limits.MaxBytes = new(int64(0)) })
+			}
+			b.commit()
+			b.advance(time.Second)
+		}
+		want, warnings := 1, map[crawl.WarningCode]int64{crawl.WarnNotRendered: 2}
+		if lifted {
+			b.change(func(spec *crawl.Spec) { spec.Limits.MaxBytes = nil })
+			want, warnings = 3, nil
+		}
+		if b.runToEnd(); len(rendered) != want {
+			t.Errorf("lifted: %t: it rendered %v", lifted, rendered)
+		}
+		b.wantWarningCounts(warnings)
+	}
+}
+
 func TestWithoutARendererNothingWaitsOrIsStored(t *testing.T) {
 	for mode, want := range map[string]map[crawl.WarningCode]int64{
 		crawl.RenderAuto: nil, crawl.RenderAll: {crawl.WarnNotRendered: 11}, crawl.RenderOff: nil, "": nil,

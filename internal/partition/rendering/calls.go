@@ -54,6 +54,8 @@ func (q *Queue) Review(now time.Time) (calls []*wire.RenderJob) {
 	}
 	if q.crawl.Progress().AtLimit {
 		q.abandonSpilled() // The crawl is to end soon.
+	} else {
+		q.endPutOff(q.enqueue)
 	}
 	q.reviewSpill(now)
 	q.passRoom(now)

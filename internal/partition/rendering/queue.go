@@ -81,6 +81,7 @@ type Queue struct {
 	spill spill
 	classes
 	open      []*openPage
+	putOff    []*wire.RenderPage // see putoff.go
 	committed *wire.Position
 
 	account    *memory.Account
@@ -93,7 +94,7 @@ type Queue struct {
 }
 
 // Len is the number of pages that wait or are open.
-func (q *Queue) Len() int { return len(q.pages) + q.spill.pages }
+func (q *Queue) Len() int { return len(q.pages) + q.spill.pages - q.heldByLimit() }
 
 // Awaits reports whether a page waits in memory, or is open.
 func (q *Queue) Awaits(url string) bool { return q.pages[digest(url)] != nil }
@@ -135,7 +136,7 @@ func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
 	if !q.isShown(result) || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
-	q.offer(pageOf(e, result))
+	q.offer(pageOf(e, result), q.enqueue)
 	for _, route := range routes {
 		q.offerRoute(e, route, result.Scripts)
 	}
@@ -189,16 +190,20 @@ func (q *Queue) mendsPages(e crawl.Entry, result *wire.Result) bool {
 func (q *Queue) offerRoute(e crawl.Entry, route string, scripts uint64) {
 	page := &wire.RenderPage{Url: e.URL + archiveindex.Printable(route, ""), Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: scripts}
 	switch key, known := q.routeKey(page); {
-	case known || q.crawl.Progress().AtLimit || len(page.Url) > crawl.MaxURLBytes:
+	case known || len(page.Url) > crawl.MaxURLBytes:
 	case len(q.routes) >= maxRemembered:
 		q.warnUnrendered(page)
 	default:
 		q.routes[key], q.changes.Routes = true, append(q.changes.Routes, key)
-		q.offer(page)
+		if q.crawl.Progress().AtLimit {
+			q.offer(page, q.putOffRoute)
+		} else {
+			q.offer(page, q.enqueue)
+		}
 	}
 }
 
-func (q *Queue) offer(page *wire.RenderPage) {
+func (q *Queue) offer(page *wire.RenderPage, take func(*wire.RenderPage)) {
 	if q.Awaits(page.Url) {
 		return
 	}
@@ -213,7 +218,7 @@ func (q *Queue) offer(page *wire.RenderPage) {
 	default:
 		q.bytes += awaitingBytes(page)
 		q.put(page)
-		q.enqueue(page)
+		take(page)
 	}
 }
 
@@ -228,6 +233,7 @@ func (q *Queue) warnUnrendered(page *wire.RenderPage) {
 
 // Abandon gives up all pages. Calls that are still running will find theirs gone.
 func (q *Queue) Abandon() {
+	q.endPutOff(q.leaveOut)
 	for _, page := range q.Pages() {
 		q.warnUnrendered(page)
 		q.removePage(page)

@@ -62,7 +62,7 @@ func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire
 // BeginCommit takes what the next commit holds, which is nothing for a crawl that has never rendered.
 func (q *Queue) BeginCommit(checkpoint bool, newName func() string) *Commit {
 	c := &Commit{}
-	if !q.served && q.Len()+len(q.changes.Done) == 0 && q.changes.Loaded == 0 {
+	if !q.served && len(q.pages)+q.spill.pages+len(q.changes.Done) == 0 && q.changes.Loaded == 0 {
 		return c
 	}
 	q.spillExcess(c, newName)
@@ -96,7 +96,7 @@ func (q *Queue) Pages() (pages []*wire.RenderPage) {
 	for _, c := range q.turns {
 		pages = append(pages, c.queue...)
 	}
-	return pages
+	return append(pages, q.putOff...)
 }
 
 func (q *Queue) put(page *wire.RenderPage) {
