@@ -27,6 +27,9 @@ type Records struct {
 	// busy is held while the store is read. A mutex would stop a simulated clock meanwhile.
 	busy chan struct{}
 	last *located // whose Reader was used last
+	// If all records are needed, damage is what every read fails with once one has met it.
+	needsAll bool
+	damage   error
 
 	archives sync.Map // by crawl: a *locating
 }
@@ -61,6 +64,9 @@ func (r *Records) Read(data []byte, record index.Place, from int64) error {
 	}
 	r.busy <- struct{}{}
 	defer func() { <-r.busy }()
+	if r.damage != nil {
+		return r.damage
+	}
 	if r.last != nil && r.last != a { // only one keeps a span in memory
 		r.last.drop()
 		r.last.piece = nil
@@ -69,7 +75,16 @@ func (r *Records) Read(data []byte, record index.Place, from int64) error {
 	if _, err = a.Seek(record.Offset+from, io.SeekStart); err == nil {
 		_, err = io.ReadFull(a, data)
 	}
+	if r.needsAll && isDamage(err) {
+		r.damage = err
+	}
 	return err
+}
+
+// NeedingAll is for a caller that fails with the first damaged record. It takes seconds to be sure of each, so no further one is waited for.
+func (r *Records) NeedingAll() *Records {
+	r.needsAll = true
+	return r
 }
 
 // Records is NewRecords for the index's store.

@@ -67,7 +67,7 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 	return func(yield func(chunk, error) bool) {
 		ctx, cancel := context.WithCancel(j.ctx)
 		defer cancel()
-		records := j.index.Records(ctx, j.crawl.Originals)
+		records := j.index.Records(ctx, j.crawl.Originals).NeedingAll()
 		var reads errgroup.Group
 		reads.SetLimit(originalsAtOnce)
 		held := j.newHolding()

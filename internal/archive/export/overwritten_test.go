@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -52,4 +53,22 @@ func TestNoRecordOfAnotherObjectPassesForTheOneThatTheIndexNames(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWhoeverNeedsAllRecordsWaitsForOnlyTheFirstThatIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.New()
+		base, record := sealedPage(s, "base")
+		check(s.Delete(t.Context(), base.files[0].Object))
+		records := archive.NewRecords(t.Context(), s, func(string) archive.Source { return base.crawl().Source }).NeedingAll()
+		began := time.Now()
+		for range originalsAtOnce {
+			if err := records.Read(make([]byte, record.Length), record, 0); !pack.IsDamage(err) {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took > 10*time.Second {
+			t.Errorf("failing took %v", took)
+		}
+	})
 }

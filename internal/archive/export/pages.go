@@ -86,7 +86,7 @@ func pages(from, until string) text {
 		return func(yield func(chunk, error) bool) {
 			ctx, cancel := context.WithCancel(j.ctx)
 			defer cancel()
-			p := &pageReader{records: archive.NewRecords(ctx, j.store, j.sourceOf)}
+			p := &pageReader{records: archive.NewRecords(ctx, j.store, j.sourceOf).NeedingAll()}
 			listing{from: from, until: until, weigh: j.weighPage, stream: p.stream}.chunks(j, key)(yield)
 		}
 	}
