@@ -28,7 +28,7 @@ func TestContractOfPublicLinks(t *testing.T) {
 	t.Parallel()
 	binary := program(t)
 	together(t, func(t *testing.T) *installation { return plan(t, binary) }, map[string]func(*installation){
-		"blocks outlast faults": blocksOutlastFaults, "slow readers": slowReaders,
+		"blocks outlast faults": blocksOutlastFaults, "slow readers": slowReaders, "damage is reported": publicDamageIsReported,
 	})
 }
 
@@ -66,6 +66,20 @@ func (in *installation) firstAnswers(when, path string, want int) {
 		})
 		same(in.T, name+" "+when, status, want)
 	}
+}
+
+func publicDamageIsReported(in *installation) {
+	in.repeats, in.coordinatorFlags = true, strings.Fields("--keep-ended 1s")
+	path := in.publish(in.web.site("rotten.test", routes{"/": html("the article")}))
+	eventually(in.T, "the crawl has retired", func() bool { return len(objects(in.dir, "store/ended")) > 0 })
+	files, _ := filepath.Glob(in.path("store/warc/*/*.warc.gz"))
+	for _, file := range files {
+		noError(in.T, os.Remove(file))
+	}
+	eventually(in.T, "a stranger's request has given the crawl its warning", func() bool {
+		ask("http://"+in.publicAddress("c1"), "", "GET", path, "")
+		return in.poll("/v1/crawls?warning=damaged").number("crawls.#") == 1
+	})
 }
 
 func blocksOutlastFaults(in *installation) {

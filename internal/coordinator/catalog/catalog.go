@@ -158,6 +158,7 @@ func (c Catalog) stored(ctx context.Context, ids []string, choose func(map[strin
 		return err
 	})
 	if errors.Is(err, someLost) {
+		c.noteLost(entries, records)
 		err = nil
 	}
 	return entries, records, err

@@ -165,6 +165,8 @@ func (s *search) searchDamaged(ctx context.Context) error {
 				} else {
 					s.found[c.ID] = c
 				}
+			} else if c.Record == nil && s.Tenant == "" && !s.Ledger.IsGone(c.ID) { // The alert sends the operator here.
+				s.add(c.ID)
 			}
 		}
 		if err != nil || len(s.found) > s.Limit {

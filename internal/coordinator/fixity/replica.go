@@ -29,6 +29,8 @@ import (
 
 const (
 	probeInterval = 10 * time.Second
+	// After hangPatience without an answer to a probe, all calls to the replica are given up.
+	hangPatience = time.Minute
 	// lagPatience is how long the replica may be behind before the ledger says so.
 	lagPatience = 3 * time.Second
 	debtsAtOnce = 4096
@@ -44,6 +46,7 @@ type Replica struct {
 type replicator struct {
 	*keeper
 	copiers, restorers *crew
+	leash              *leash
 	probed             time.Time
 
 	mu        sync.Mutex
@@ -56,13 +59,13 @@ type replicator struct {
 
 func (k *keeper) startReplicating(ctx context.Context) {
 	r := &replicator{
-		keeper: k, copiers: k.newCrew("bring the replica up to date"), restorers: k.newCrew("restore a damaged object"),
+		keeper: k, leash: newLeash(k.Replica.Store), copiers: k.newCrew("bring the replica up to date"), restorers: k.newCrew("restore a damaged object"),
 		copied: map[string]rules.Copyables{}, resting: map[string]time.Time{}, waiting: map[string]time.Time{}, tried: map[string]time.Time{},
 	}
 	if record, _ := k.Ledger.Replica(); record.GetBehindSince() != 0 {
 		r.inherited = time.Unix(0, record.BehindSince)
 	}
-	k.replica = newSide(k.Replica.Store, r.answers)
+	k.replica = newSide(r.leash, func(ctx context.Context) error { return r.answers(ctx, r.leash) })
 	k.running.Go(func() {
 		_ = r.connect(ctx) // at once, so that the term's first check can restore
 		k.repeat(ctx, "reach the replica", r.connect)
@@ -92,17 +95,33 @@ func (o Options) ReplicaInUse(ctx context.Context, l *ledger.Ledger) (store.Stor
 	if record, _ := l.Replica(); o.Replica == nil || record.GetStore() != o.Replica.Name || !record.Claimed {
 		return nil, nil
 	}
-	return o.Replica.Store, o.answers(ctx)
+	return o.Replica.Store, o.answers(ctx, o.Replica.Store)
 }
 
-func (o Options) answers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+func (o Options) answers(ctx context.Context, replica store.Store) error {
+	ctx, cancel := context.WithTimeout(ctx, hangPatience)
 	defer cancel()
 	identity, err := o.identity()
 	if err != nil {
 		return err
 	}
-	return store.CheckClaim(ctx, o.Replica.Store, identity)
+	return store.CheckClaim(ctx, replica, identity)
+}
+
+// probe is the one call that waits for as long as the replica hangs, since each such call may keep a thread.
+func (r *replicator) probe(ctx context.Context) error {
+	overdue := time.AfterFunc(hangPatience, func() {
+		r.replicaIsUp.Store(false)
+		r.leash.setHanging(true)
+		r.complain(ctx, "reach the replica", errHangs)
+	})
+	err := r.answers(ctx, r.Replica.Store)
+	if !overdue.Stop() {
+		return errHangs
+	} else if err == nil {
+		r.leash.setHanging(false)
+	}
+	return err
 }
 
 // connect claims a replica that is new. From then on one without the claim is away, like a folder that is not mounted.
@@ -125,7 +144,7 @@ func (r *replicator) connect(ctx context.Context) error {
 		if r.probed.IsZero() {
 			store.Bind(r.Replica.Store, identity, r.Log.With("store", "replica"))
 		}
-		if r.probed, err = time.Now(), r.answers(ctx); errors.Is(err, store.ErrForeign) {
+		if r.probed, err = time.Now(), r.probe(ctx); errors.Is(err, store.ErrForeign) {
 			err = fmt.Errorf("%w; if it is lost, name another folder or prefix with --replica", err)
 		}
 	}

@@ -56,7 +56,7 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 	if err = b.end(ctx, err); err == nil && b.found.Restored > 0 {
 		err = r.Ledger.AskToVerify(ctx, id, c.Record.Tenant)
 	}
-	if err = errors.Join(err, r.answers(ctx)); err != nil {
+	if err = errors.Join(err, r.replica.answers(ctx)); err != nil {
 		return err
 	} else if b.refused.Load() { // There may be room at any moment, and until then the replica has the only copy.
 		return store.ErrFull

@@ -202,7 +202,9 @@ func (r *request) archive(crawl string) archive.Source {
 		if err != nil {
 			return archive.Manifest{}, err
 		}
-		return catalog.Manifest(c), nil
+		m := catalog.Manifest(c)
+		m.Damaged = r.cfg.Catalog.DamageReporter(crawl, r.cfg.Log)
+		return m, nil
 	}
 }
 

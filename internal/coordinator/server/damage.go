@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,12 +25,7 @@ const heldBytes = 32 << 10
 
 // damageReporter returns what gives a crawl the warning damaged.
 func (s *Server) damageReporter(id string) archive.DamageReporter {
-	return func(ctx context.Context, place *wire.Ref) {
-		s.cfg.Log.Warn("an object is damaged or missing", "crawl", id, "object", place.Object, "offset", place.Offset)
-		if err := s.cfg.Ledger.NoteDamage(ctx, id, place); err != nil {
-			s.cfg.Log.Warn("cannot give a damaged crawl its warning", "crawl", id, "error", err)
-		}
-	}
+	return s.cfg.Catalog.DamageReporter(id, s.cfg.Log)
 }
 
 // damageWarning tells of the gaps that sealing has left, and of the objects in which readers have met damage.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -25,6 +26,9 @@ func (k *Keeper) forgetHealed(ctx context.Context) error {
 	defer cancel()
 	for _, id := range k.cfg.Ledger.SomeDamaged(healedAtOnce) {
 		for _, place := range k.cfg.Ledger.Damage(id) {
+			if catalog.IsSegment(place) {
+				continue
+			}
 			if !archive.IsSound(ctx, k.cfg.Store, place) && k.mayNeed(ctx, id, place) {
 				break // The warning names this one, so the others can wait.
 			}
@@ -33,7 +37,7 @@ func (k *Keeper) forgetHealed(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return catalog.Catalog{Ledger: k.cfg.Ledger, Cache: catalog.Unheard(), Store: k.cfg.Store}.ForgetRestored(ctx, k.cfg.Term)
 }
 
 // mayNeed is false for a pack that the crawl's log no longer names. That may have been restored, sealed and collected since the last look.

@@ -326,3 +326,53 @@ func TestAnObjectIsRestoredSoonAfterAFullStoreHasRoom(t *testing.T) {
 		}
 	})
 }
+
+// Calls to a folder on a server that has gone heed no context.
+func TestAReplicaWhoseCallsNeverReturnHoldsUpNoCheckForLong(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		h := v.ofEveryKind("library")
+		v.awaitReplica()
+		back := time.Now().Add(10 * time.Minute)
+		v.replica.SetHook(func(storetest.Call) (none storetest.Fault) { time.Sleep(time.Until(back)); return none })
+		if found := v.verify(h.id, "library"); time.Until(back) < 8*time.Minute || found.Objects == 0 || found.Replicated+found.Damaged > 0 {
+			v.Errorf("%v before the replica was back, a check found %v", time.Until(back), found)
+		}
+		v.ofEveryKind("library")
+		time.Sleep(time.Until(back))
+		v.awaitReplica()
+		if found := v.verify(h.id, "library"); found.Replicated != found.Objects {
+			v.Errorf("afterwards a check found %v", found)
+		}
+	})
+}
+
+func TestALostRecordCountsAsDamageUntilItIsRestoredOrDeleted(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.period = 10 * time.Minute
+		h, deleted := v.ofEveryKind("library"), v.ofEveryKind("library")
+		time.Sleep(time.Hour)
+		names, _ := v.objects("ended/segments/")
+		sound := map[string][]byte{}
+		for _, name := range names {
+			sound[name] = must(store.Read(v.ctx, v.store, name))
+			check(v.store.Delete(v.ctx, name))
+		}
+		v.forget()
+		v.lead()
+		damaged := func(n int) func() bool { return func() bool { return v.ledger.Stats().Fixity.Damaged == n } }
+		v.until("the patrol has counted both", damaged(2))
+		time.Sleep(time.Minute)
+		if page := must(v.catalog.Search(v.ctx, ledger.Query{Limit: 10}, catalog.Filter{Warning: crawl.WarnDamaged})); len(page.Crawls) != 2 {
+			v.Errorf("the operator's list of damaged crawls has %d", len(page.Crawls))
+		}
+		check(v.catalog.DeleteDamaged(v.ctx, deleted.id, nil))
+		v.until("the deleted one no longer counts", damaged(1))
+		for name, data := range sound {
+			check(store.Write(v.ctx, v.store, name, data))
+		}
+		v.until("the restored one no longer counts", damaged(0))
+		must(v.catalog.Crawl(v.ctx, h.id))
+	})
+}

@@ -1,0 +1,63 @@
+package catalog
+
+// Whoever finds a crawl's record lost notes its segment as damage to that crawl, so that the operator is alerted.
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// noteTimeout keeps a ledger that is away from delaying the reader for long.
+const noteTimeout = 2 * time.Second
+
+// IsSegment reports whether a damaged place is that of a crawl's record.
+func IsSegment(place *wire.Ref) bool { return strings.HasPrefix(place.Object, segmentsPrefix) }
+
+func (c Catalog) noteLost(entries map[string]*wire.CatalogEntry, records map[string][]byte) {
+	places := map[string]*wire.Ref{}
+	for id, e := range entries {
+		if records[id] == nil && !c.Ledger.IsGone(id) && !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) {
+			places[id] = &wire.Ref{Object: e.Segment}
+		}
+	}
+	// Not the reader's context, which would make this a change of its caller's.
+	ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
+	defer cancel()
+	_ = c.Ledger.NoteDamages(ctx, places) // or else the next reader will
+}
+
+// ForgetRestored takes that note from the crawls whose records the store has again. The Cache must be a new one.
+func (c Catalog) ForgetRestored(ctx context.Context, term *ledger.Term) error {
+	noted := slices.DeleteFunc(c.Ledger.DamagedCrawls(), func(id string) bool { return !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) })
+	for ids := range slices.Chunk(noted, oldAtOnce) {
+		entries, records, err := c.stored(ctx, ids, nil)
+		for _, id := range ids {
+			for _, place := range c.Ledger.Damage(id) {
+				if err == nil && IsSegment(place) && (records[id] != nil || entries[id] == nil || c.Ledger.IsGone(id)) {
+					err = term.ForgetDamage(ctx, id, place)
+				}
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DamageReporter returns what gives a crawl the warning damaged, and so has a replica restore it.
+func (c Catalog) DamageReporter(id string, log *slog.Logger) archive.DamageReporter {
+	return func(ctx context.Context, place *wire.Ref) {
+		log.Warn("an object is damaged or missing", "crawl", id, "object", place.Object, "offset", place.Offset)
+		if err := c.Ledger.NoteDamage(ctx, id, place); err != nil {
+			log.Warn("cannot give a damaged crawl its warning", "crawl", id, "error", err)
+		}
+	}
+}
