@@ -20,5 +20,26 @@ func (p *Position) Concluded(c *Conclusion) *Position {
 	for _, warning := range c.Warnings {
 		p.Warnings = append(slices.DeleteFunc(p.Warnings, func(old *Warning) bool { return old.Code == warning.Code }), warning)
 	}
+	maps.DeleteFunc(p.Skips, func(_ string, count int64) bool { return count == 0 })
+	p.Warnings = slices.DeleteFunc(p.Warnings, func(w *Warning) bool { return w.Count == 0 && slices.Contains(c.Warnings, w) })
 	return p
+}
+
+// Undoing returns the conclusion that leads back to this position from another one. It is nil if that changes nothing.
+func (p *Position) Undoing(c *Conclusion) *Conclusion {
+	if p == nil || len(c.GetWarnings()) == 0 {
+		return nil
+	}
+	back := &Conclusion{Skips: map[string]int64{}}
+	for skip := range c.Skips {
+		back.Skips[skip] = p.Skips[skip]
+	}
+	for _, warning := range c.Warnings {
+		old := &Warning{Code: warning.Code}
+		if i := slices.IndexFunc(p.Warnings, func(w *Warning) bool { return w.Code == warning.Code }); i >= 0 {
+			old = p.Warnings[i]
+		}
+		back.Warnings = append(back.Warnings, old)
+	}
+	return back
 }

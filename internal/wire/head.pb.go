@@ -159,6 +159,7 @@ type Head struct {
 	Copies          []string               `protobuf:"bytes,23,rep,name=copies,proto3" json:"copies,omitempty"`                                           // the addresses of the holder and the standby at its last commit, if it had one
 	Slow            bool                   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                                              // its requests can outlast a short lease, if their worker freezes
 	HeldSince       int64                  `protobuf:"varint,27,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`                   // in Unix seconds: no later than when its holder began from the head
+	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
 	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,9 +287,70 @@ func (x *Head) GetHeldSince() int64 {
 	return 0
 }
 
+func (x *Head) GetUnconcluded() *Conclusion {
+	if x != nil {
+		return x.Unconcluded
+	}
+	return nil
+}
+
 func (x *Head) GetWitnessed() *Head {
 	if x != nil {
 		return x.Witnessed
+	}
+	return nil
+}
+
+// A Conclusion counts the links that limits have left out. It enters the position only if
+// the crawl does finish, since a user may have lifted them meanwhile, and no count may fall.
+type Conclusion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Skips         map[string]int64       `protobuf:"bytes,1,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Warnings      []*Warning             `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conclusion) Reset() {
+	*x = Conclusion{}
+	mi := &file_head_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conclusion) ProtoMessage() {}
+
+func (x *Conclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conclusion.ProtoReflect.Descriptor instead.
+func (*Conclusion) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Conclusion) GetSkips() map[string]int64 {
+	if x != nil {
+		return x.Skips
+	}
+	return nil
+}
+
+func (x *Conclusion) GetWarnings() []*Warning {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -306,7 +368,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +380,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +393,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{2}
+	return file_head_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Gap) GetStart() int64 {
@@ -372,7 +434,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +446,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +459,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{3}
+	return file_head_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Losses) GetPoints() int32 {
@@ -493,7 +555,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +567,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +580,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{4}
+	return file_head_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Position) GetSequence() int64 {
@@ -724,7 +786,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +798,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +811,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Import) GetList() *Ref {
@@ -847,7 +909,7 @@ type ImportList struct {
 
 func (x *ImportList) Reset() {
 	*x = ImportList{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +921,7 @@ func (x *ImportList) String() string {
 func (*ImportList) ProtoMessage() {}
 
 func (x *ImportList) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +934,7 @@ func (x *ImportList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportList.ProtoReflect.Descriptor instead.
 func (*ImportList) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportList) GetPages() []*Ref {
@@ -911,7 +973,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +985,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +998,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportFile) GetNumber() int64 {
@@ -1048,7 +1110,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1122,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1135,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportRange) GetAfter() *ImportCursor {
@@ -1103,7 +1165,7 @@ type ImportCursor struct {
 
 func (x *ImportCursor) Reset() {
 	*x = ImportCursor{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1177,7 @@ func (x *ImportCursor) String() string {
 func (*ImportCursor) ProtoMessage() {}
 
 func (x *ImportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1190,7 @@ func (x *ImportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCursor.ProtoReflect.Descriptor instead.
 func (*ImportCursor) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportCursor) GetPart() int64 {
@@ -1173,7 +1235,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1247,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1260,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Need) GetCrawl() string {
@@ -1247,7 +1309,7 @@ type LastRequest struct {
 
 func (x *LastRequest) Reset() {
 	*x = LastRequest{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1321,7 @@ func (x *LastRequest) String() string {
 func (*LastRequest) ProtoMessage() {}
 
 func (x *LastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1334,7 @@ func (x *LastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
 func (*LastRequest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LastRequest) GetEndedUnixMs() int64 {
@@ -1299,7 +1361,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1373,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1386,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Added) GetObjects() []string {
@@ -1346,7 +1408,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1420,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1433,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -1407,7 +1469,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1481,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1494,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -1469,7 +1531,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1543,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1556,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Warning) GetCode() string {
@@ -1536,7 +1598,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1610,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1623,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -1599,7 +1661,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1673,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1686,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -1767,7 +1829,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1841,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1854,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -1875,7 +1937,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1949,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1962,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -1924,7 +1986,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +1998,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2011,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -2010,7 +2072,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2084,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2097,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2098,7 +2160,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2172,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2185,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2164,7 +2226,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2238,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2251,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2309,7 +2371,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2383,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2396,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -2370,7 +2432,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2444,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2457,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -2436,7 +2498,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2510,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2523,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Cookie) GetName() string {
@@ -2533,7 +2595,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2607,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2620,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -2602,7 +2664,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2676,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2689,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Control) GetUrl() string {
@@ -2677,7 +2739,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2751,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2764,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -2801,7 +2863,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2875,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2888,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -2951,7 +3013,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3025,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3038,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3027,7 +3089,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3101,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3114,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3108,7 +3170,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3182,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3195,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3246,7 +3308,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3320,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3333,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -3305,7 +3367,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3379,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3392,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -3351,7 +3413,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3425,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3438,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -3409,7 +3471,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3483,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3496,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -3497,7 +3559,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3571,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3584,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Owner) GetTenant() string {
@@ -3554,7 +3616,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3628,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3641,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -3627,7 +3689,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xd7\x03\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\x90\x04\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -3643,8 +3705,17 @@ const file_head_proto_rawDesc = "" +
 	"\x06copies\x18\x17 \x03(\tR\x06copies\x12\x12\n" +
 	"\x04slow\x18\x19 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
-	"held_since\x18\x1b \x01(\x03R\theldSince\x12-\n" +
-	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"K\n" +
+	"held_since\x18\x1b \x01(\x03R\theldSince\x127\n" +
+	"\vunconcluded\x18) \x01(\v2\x15.fairshare.ConclusionR\vunconcluded\x12-\n" +
+	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"\xae\x01\n" +
+	"\n" +
+	"Conclusion\x126\n" +
+	"\x05skips\x18\x01 \x03(\v2 .fairshare.Conclusion.SkipsEntryR\x05skips\x12.\n" +
+	"\bwarnings\x18\x02 \x03(\v2\x12.fairshare.WarningR\bwarnings\x1a8\n" +
+	"\n" +
+	"SkipsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
@@ -3995,121 +4066,126 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
 	(*Head)(nil),         // 2: fairshare.Head
-	(*Gap)(nil),          // 3: fairshare.Gap
-	(*Losses)(nil),       // 4: fairshare.Losses
-	(*Position)(nil),     // 5: fairshare.Position
-	(*Import)(nil),       // 6: fairshare.Import
-	(*ImportList)(nil),   // 7: fairshare.ImportList
-	(*ImportFile)(nil),   // 8: fairshare.ImportFile
-	(*ImportRange)(nil),  // 9: fairshare.ImportRange
-	(*ImportCursor)(nil), // 10: fairshare.ImportCursor
-	(*Need)(nil),         // 11: fairshare.Need
-	(*LastRequest)(nil),  // 12: fairshare.LastRequest
-	(*Added)(nil),        // 13: fairshare.Added
-	(*OutsideHost)(nil),  // 14: fairshare.OutsideHost
-	(*SeedListRef)(nil),  // 15: fairshare.SeedListRef
-	(*Warning)(nil),      // 16: fairshare.Warning
-	(*Log)(nil),          // 17: fairshare.Log
-	(*LogEntry)(nil),     // 18: fairshare.LogEntry
-	(*Sweep)(nil),        // 19: fairshare.Sweep
-	(*HeldLinks)(nil),    // 20: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 21: fairshare.HeldPage
-	(*Renders)(nil),      // 22: fairshare.Renders
-	(*SpilledPages)(nil), // 23: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 24: fairshare.RenderPage
-	(*Redirects)(nil),    // 25: fairshare.Redirects
-	(*SiteCookies)(nil),  // 26: fairshare.SiteCookies
-	(*Cookie)(nil),       // 27: fairshare.Cookie
-	(*HostHistory)(nil),  // 28: fairshare.HostHistory
-	(*Control)(nil),      // 29: fairshare.Control
-	(*Tries)(nil),        // 30: fairshare.Tries
-	(*Trouble)(nil),      // 31: fairshare.Trouble
-	(*Span)(nil),         // 32: fairshare.Span
-	(*RobotsRules)(nil),  // 33: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 34: fairshare.SealedFile
-	(*Layout)(nil),       // 35: fairshare.Layout
-	(*Volume)(nil),       // 36: fairshare.Volume
-	(*Digests)(nil),      // 37: fairshare.Digests
-	(*Manifest)(nil),     // 38: fairshare.Manifest
-	(*Owner)(nil),        // 39: fairshare.Owner
-	(*Shelf)(nil),        // 40: fairshare.Shelf
-	nil,                  // 41: fairshare.Position.SkipsEntry
-	nil,                  // 42: fairshare.Position.TriesEntry
-	nil,                  // 43: fairshare.Position.ShallowerEntry
-	nil,                  // 44: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 45: fairshare.HostHistory.TroublesEntry
-	nil,                  // 46: fairshare.HostHistory.TriesEntry
+	(*Conclusion)(nil),   // 3: fairshare.Conclusion
+	(*Gap)(nil),          // 4: fairshare.Gap
+	(*Losses)(nil),       // 5: fairshare.Losses
+	(*Position)(nil),     // 6: fairshare.Position
+	(*Import)(nil),       // 7: fairshare.Import
+	(*ImportList)(nil),   // 8: fairshare.ImportList
+	(*ImportFile)(nil),   // 9: fairshare.ImportFile
+	(*ImportRange)(nil),  // 10: fairshare.ImportRange
+	(*ImportCursor)(nil), // 11: fairshare.ImportCursor
+	(*Need)(nil),         // 12: fairshare.Need
+	(*LastRequest)(nil),  // 13: fairshare.LastRequest
+	(*Added)(nil),        // 14: fairshare.Added
+	(*OutsideHost)(nil),  // 15: fairshare.OutsideHost
+	(*SeedListRef)(nil),  // 16: fairshare.SeedListRef
+	(*Warning)(nil),      // 17: fairshare.Warning
+	(*Log)(nil),          // 18: fairshare.Log
+	(*LogEntry)(nil),     // 19: fairshare.LogEntry
+	(*Sweep)(nil),        // 20: fairshare.Sweep
+	(*HeldLinks)(nil),    // 21: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 22: fairshare.HeldPage
+	(*Renders)(nil),      // 23: fairshare.Renders
+	(*SpilledPages)(nil), // 24: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 25: fairshare.RenderPage
+	(*Redirects)(nil),    // 26: fairshare.Redirects
+	(*SiteCookies)(nil),  // 27: fairshare.SiteCookies
+	(*Cookie)(nil),       // 28: fairshare.Cookie
+	(*HostHistory)(nil),  // 29: fairshare.HostHistory
+	(*Control)(nil),      // 30: fairshare.Control
+	(*Tries)(nil),        // 31: fairshare.Tries
+	(*Trouble)(nil),      // 32: fairshare.Trouble
+	(*Span)(nil),         // 33: fairshare.Span
+	(*RobotsRules)(nil),  // 34: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 35: fairshare.SealedFile
+	(*Layout)(nil),       // 36: fairshare.Layout
+	(*Volume)(nil),       // 37: fairshare.Volume
+	(*Digests)(nil),      // 38: fairshare.Digests
+	(*Manifest)(nil),     // 39: fairshare.Manifest
+	(*Owner)(nil),        // 40: fairshare.Owner
+	(*Shelf)(nil),        // 41: fairshare.Shelf
+	nil,                  // 42: fairshare.Conclusion.SkipsEntry
+	nil,                  // 43: fairshare.Position.SkipsEntry
+	nil,                  // 44: fairshare.Position.TriesEntry
+	nil,                  // 45: fairshare.Position.ShallowerEntry
+	nil,                  // 46: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 47: fairshare.HostHistory.TroublesEntry
+	nil,                  // 48: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
-	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
-	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
-	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
-	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	41, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	13, // 6: fairshare.Position.added:type_name -> fairshare.Added
-	42, // 7: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	16, // 8: fairshare.Position.warnings:type_name -> fairshare.Warning
-	12, // 9: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	14, // 10: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	11, // 11: fairshare.Position.needs:type_name -> fairshare.Need
-	43, // 12: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
-	6,  // 13: fairshare.Position.import:type_name -> fairshare.Import
-	1,  // 14: fairshare.Import.list:type_name -> fairshare.Ref
-	8,  // 15: fairshare.Import.open:type_name -> fairshare.ImportFile
-	1,  // 16: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	8,  // 17: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	44, // 18: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	1,  // 19: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	10, // 20: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	9,  // 21: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	10, // 22: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	10, // 23: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	18, // 24: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	40, // 25: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	32, // 26: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	33, // 27: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	32, // 28: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	32, // 29: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	40, // 30: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	28, // 31: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	26, // 32: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	25, // 33: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	22, // 34: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	20, // 35: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	19, // 36: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	21, // 37: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	24, // 38: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	23, // 39: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 40: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	27, // 41: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	45, // 42: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	46, // 43: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	29, // 44: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 45: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 46: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 47: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 48: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	37, // 49: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 50: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	35, // 51: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	1,  // 52: fairshare.Layout.spans:type_name -> fairshare.Ref
-	34, // 53: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 54: fairshare.Manifest.head:type_name -> fairshare.Head
-	34, // 55: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 56: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	31, // 57: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	30, // 58: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	6,  // 0: fairshare.Head.position:type_name -> fairshare.Position
+	5,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	4,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
+	3,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
+	2,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
+	42, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	17, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
+	43, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	1,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
+	14, // 9: fairshare.Position.added:type_name -> fairshare.Added
+	44, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	17, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
+	13, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	15, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	12, // 14: fairshare.Position.needs:type_name -> fairshare.Need
+	45, // 15: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	7,  // 16: fairshare.Position.import:type_name -> fairshare.Import
+	1,  // 17: fairshare.Import.list:type_name -> fairshare.Ref
+	9,  // 18: fairshare.Import.open:type_name -> fairshare.ImportFile
+	1,  // 19: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	9,  // 20: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	46, // 21: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	1,  // 22: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	11, // 23: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	10, // 24: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	11, // 25: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	11, // 26: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	19, // 27: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	41, // 28: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	33, // 29: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	34, // 30: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	33, // 31: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	33, // 32: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	41, // 33: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	29, // 34: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	27, // 35: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	26, // 36: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	23, // 37: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	21, // 38: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	20, // 39: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	22, // 40: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	25, // 41: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	24, // 42: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 43: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	28, // 44: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	47, // 45: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	48, // 46: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	30, // 47: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 48: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 49: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 50: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 51: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	38, // 52: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 53: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	36, // 54: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	1,  // 55: fairshare.Layout.spans:type_name -> fairshare.Ref
+	35, // 56: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 57: fairshare.Manifest.head:type_name -> fairshare.Head
+	35, // 58: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 59: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	32, // 60: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	31, // 61: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4123,7 +4199,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

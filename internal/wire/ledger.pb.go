@@ -1270,60 +1270,6 @@ func (x *Commit) GetConclusion() *Conclusion {
 	return nil
 }
 
-// A Conclusion counts the links that limits have left out. It enters the position only if
-// the crawl does finish, since a user may have lifted them meanwhile, and no count may fall.
-type Conclusion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Skips         map[string]int64       `protobuf:"bytes,1,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Warnings      []*Warning             `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Conclusion) Reset() {
-	*x = Conclusion{}
-	mi := &file_ledger_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Conclusion) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Conclusion) ProtoMessage() {}
-
-func (x *Conclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Conclusion.ProtoReflect.Descriptor instead.
-func (*Conclusion) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Conclusion) GetSkips() map[string]int64 {
-	if x != nil {
-		return x.Skips
-	}
-	return nil
-}
-
-func (x *Conclusion) GetWarnings() []*Warning {
-	if x != nil {
-		return x.Warnings
-	}
-	return nil
-}
-
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*CommitResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each commit, in order
@@ -1333,7 +1279,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1291,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1304,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitReply) GetResults() []*CommitResult {
@@ -1389,7 +1335,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1347,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1360,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitResult) GetRejected() bool {
@@ -1485,7 +1431,7 @@ type Recollections struct {
 
 func (x *Recollections) Reset() {
 	*x = Recollections{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1443,7 @@ func (x *Recollections) String() string {
 func (*Recollections) ProtoMessage() {}
 
 func (x *Recollections) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1456,7 @@ func (x *Recollections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollections.ProtoReflect.Descriptor instead.
 func (*Recollections) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recollections) GetGroup() uint64 {
@@ -1548,7 +1494,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1506,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1519,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recollection) GetCrawl() string {
@@ -1739,15 +1685,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04slow\x18\x19 \x01(\bR\x04slow\x125\n" +
 	"\n" +
 	"conclusion\x18\x1a \x01(\v2\x15.fairshare.ConclusionR\n" +
-	"conclusion\"\xae\x01\n" +
-	"\n" +
-	"Conclusion\x126\n" +
-	"\x05skips\x18\x01 \x03(\v2 .fairshare.Conclusion.SkipsEntryR\x05skips\x12.\n" +
-	"\bwarnings\x18\x02 \x03(\v2\x12.fairshare.WarningR\bwarnings\x1a8\n" +
-	"\n" +
-	"SkipsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +
+	"conclusion\"@\n" +
 	"\vCommitReply\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xf7\x01\n" +
 	"\fCommitResult\x12\x1a\n" +
@@ -1790,7 +1728,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
@@ -1809,51 +1747,47 @@ var file_ledger_proto_goTypes = []any{
 	(*Assignment)(nil),        // 14: fairshare.Assignment
 	(*CommitRequest)(nil),     // 15: fairshare.CommitRequest
 	(*Commit)(nil),            // 16: fairshare.Commit
-	(*Conclusion)(nil),        // 17: fairshare.Conclusion
-	(*CommitReply)(nil),       // 18: fairshare.CommitReply
-	(*CommitResult)(nil),      // 19: fairshare.CommitResult
-	(*Recollections)(nil),     // 20: fairshare.Recollections
-	(*Recollection)(nil),      // 21: fairshare.Recollection
-	nil,                       // 22: fairshare.RenewRequest.HeldEntry
-	nil,                       // 23: fairshare.RenewReply.NewerEntry
-	nil,                       // 24: fairshare.WatchRequest.KnownEntry
-	nil,                       // 25: fairshare.Conclusion.SkipsEntry
-	(*Head)(nil),              // 26: fairshare.Head
-	(*Owner)(nil),             // 27: fairshare.Owner
-	(*SeedListRef)(nil),       // 28: fairshare.SeedListRef
-	(*Position)(nil),          // 29: fairshare.Position
-	(*Warning)(nil),           // 30: fairshare.Warning
-	(*Gap)(nil),               // 31: fairshare.Gap
+	(*CommitReply)(nil),       // 17: fairshare.CommitReply
+	(*CommitResult)(nil),      // 18: fairshare.CommitResult
+	(*Recollections)(nil),     // 19: fairshare.Recollections
+	(*Recollection)(nil),      // 20: fairshare.Recollection
+	nil,                       // 21: fairshare.RenewRequest.HeldEntry
+	nil,                       // 22: fairshare.RenewReply.NewerEntry
+	nil,                       // 23: fairshare.WatchRequest.KnownEntry
+	(*Head)(nil),              // 24: fairshare.Head
+	(*Owner)(nil),             // 25: fairshare.Owner
+	(*SeedListRef)(nil),       // 26: fairshare.SeedListRef
+	(*Position)(nil),          // 27: fairshare.Position
+	(*Conclusion)(nil),        // 28: fairshare.Conclusion
+	(*Gap)(nil),               // 29: fairshare.Gap
 }
 var file_ledger_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
 	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	22, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
-	23, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
-	24, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	21, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
+	22, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
+	23, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
 	14, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	26, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
-	27, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
-	28, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
+	24, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
+	25, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
+	26, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
 	16, // 9: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	29, // 10: fairshare.Commit.position:type_name -> fairshare.Position
+	27, // 10: fairshare.Commit.position:type_name -> fairshare.Position
 	0,  // 11: fairshare.Commit.ending:type_name -> fairshare.Ending
-	17, // 12: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
-	25, // 13: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
-	30, // 14: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	19, // 15: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	31, // 16: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
-	21, // 17: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
-	26, // 18: fairshare.Recollection.head:type_name -> fairshare.Head
-	26, // 19: fairshare.Recollection.last:type_name -> fairshare.Head
-	26, // 20: fairshare.Recollection.at_stop:type_name -> fairshare.Head
-	12, // 21: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	12, // 22: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	28, // 12: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
+	18, // 13: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	29, // 14: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	20, // 15: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
+	24, // 16: fairshare.Recollection.head:type_name -> fairshare.Head
+	24, // 17: fairshare.Recollection.last:type_name -> fairshare.Head
+	24, // 18: fairshare.Recollection.at_stop:type_name -> fairshare.Head
+	12, // 19: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	12, // 20: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1868,7 +1802,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

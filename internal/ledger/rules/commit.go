@@ -127,7 +127,7 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 		record.State, record.Reason = string(crawl.Paused), commit.Reason
 		if commit.Ending == wire.Ending_FINISH {
 			record.State, record.Finished = string(crawl.Finished), t.env.Now.UnixNano()
-			head.Position = head.Position.Concluded(commit.Conclusion)
+			head.Position, head.Unconcluded = head.Position.Concluded(commit.Conclusion), head.Position.Undoing(commit.Conclusion)
 		}
 		t.putCrawl(c.id, record, head)
 	}

@@ -109,6 +109,7 @@ func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	if crawl.State(record.State).Ended() {
 		t.keepBounds(id, record)
 	}
+	head = unconcluded(record, head)
 	t.putRecord(id, record)
 	t.put(keyHead+id, head)
 	old := t.crawls[id]
@@ -166,7 +167,7 @@ func copyHead(h *wire.Head) *wire.Head {
 	head := &wire.Head{
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps, Slow: h.Slow,
-		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince,
+		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince, Unconcluded: h.Unconcluded,
 	}
 	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
 	return head

@@ -30,6 +30,16 @@ func (t *Tx) unfinished(c *crawlState) *crawlState {
 	return &running
 }
 
+// unconcluded takes what a finish has counted out of the head of a crawl that is no longer finished.
+func unconcluded(record *wire.CrawlRecord, head *wire.Head) *wire.Head {
+	if head.GetUnconcluded() == nil || crawl.State(record.State) == crawl.Finished {
+		return head
+	}
+	head = copyHead(head)
+	head.Position, head.Unconcluded = head.Position.Concluded(head.Unconcluded), nil
+	return head
+}
+
 // takeFinishBack undoes what followed from a crawl's finish, and returns the state that users know.
 func (t *Tx) takeFinishBack(c *crawlState, next *wire.CrawlRecord) crawl.State {
 	for _, name := range t.webhooks.ofCrawl[c.id] {

@@ -19,7 +19,8 @@ func (s *set) finishUnseen(h *holding, term *ledger.Term) {
 	l := s.members[0]
 	must(l.Commit(s.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
 		Crawl: h.id, Token: h.token, Epoch: h.epoch, Version: h.version, Generation: 1, Ending: wire.Ending_FINISH,
-		Position: &wire.Position{Sequence: 1, Saved: 1, Discovered: 1, ArchiveBytes: 1, Log: []*wire.Ref{{Object: "data/00000001/w-1"}}},
+		Position:   &wire.Position{Sequence: 1, Saved: 1, Discovered: 1, ArchiveBytes: 1, Log: []*wire.Ref{{Object: "data/00000001/w-1"}}},
+		Conclusion: &wire.Conclusion{Skips: map[string]int64{"max_bytes": 30}, Warnings: []*wire.Warning{{Code: "crawl_limit_reached", Count: 30}}},
 	}}}))
 	must(l.Seal(s.ctx, &wire.SealRequest{Crawl: h.id, File: &wire.SealedFile{Object: "warc/a", Length: 1, Crcs: []uint32{0}}, Epoch: term.Epoch}))
 	must(0, term.DropLogs(s.ctx, []string{h.id}))
@@ -71,6 +72,9 @@ func TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway(t *testing.T)
 			}
 			if len(must(l.Crawl(s.ctx, h.id)).Head.Position.Log) == 0 {
 				t.Errorf("the crawl is %s, and has no log to go on from", state)
+			}
+			if p := must(l.Crawl(s.ctx, h.id)).Head.Position; len(p.Skips)+len(p.Warnings) > 0 {
+				t.Errorf("the crawl is %s, and has kept what its finish counted: %v", state, p)
 			}
 		})
 	}

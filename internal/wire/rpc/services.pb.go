@@ -821,6 +821,7 @@ func (x *QuietRequest) GetLeases() []string {
 type QuietReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	QuietNs       []int64                `protobuf:"varint,1,rep,packed,name=quiet_ns,json=quietNs,proto3" json:"quiet_ns,omitempty"` // for each, in order
+	NowNs         int64                  `protobuf:"varint,2,opt,name=now_ns,json=nowNs,proto3" json:"now_ns,omitempty"`              // by this coordinator's clock
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +861,13 @@ func (x *QuietReply) GetQuietNs() []int64 {
 		return x.QuietNs
 	}
 	return nil
+}
+
+func (x *QuietReply) GetNowNs() int64 {
+	if x != nil {
+		return x.NowNs
+	}
+	return 0
 }
 
 type RelayRequest struct {
@@ -1057,10 +1065,11 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x05 \x01(\tR\n" +
 	"waitingFor\"&\n" +
 	"\fQuietRequest\x12\x16\n" +
-	"\x06leases\x18\x01 \x03(\tR\x06leases\"'\n" +
+	"\x06leases\x18\x01 \x03(\tR\x06leases\">\n" +
 	"\n" +
 	"QuietReply\x12\x19\n" +
-	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs\"\xc4\x01\n" +
+	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs\x12\x15\n" +
+	"\x06now_ns\x18\x02 \x01(\x03R\x05nowNs\"\xc4\x01\n" +
 	"\fRelayRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12;\n" +
