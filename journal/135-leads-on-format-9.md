@@ -4,11 +4,20 @@ These were seen once, or only read, by independent checks. None has been reprodu
 
 | where | the lead |
 |---|---|
-| the store | Coordinators compare their stores for only 1.5 s. On a slow store one that leads to a copy may never be outvoted |
-| the store | Lost records leave `crawls_damaged` at 0. A download whose base is lost takes 2.9 s for each original to fail |
-| the store | A seed list's upload to a slow store took 93 s with three coordinators |
-| the replica | A hanging replica may stall `verify`, and a leader that is cut from it may copy nothing. Unsealed extents may count twice against the capacity |
 | scope | A script's redirect after five seconds makes another site a seed |
 | isolation | Headers of 250 KB cost neighbours 37%. Public replay of huge headers looks unpaid |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
+
+## The store and the replica
+These have been followed up.
+
+| the lead | what came of it |
+|---|---|
+| On a slow store, a coordinator that leads to a copy is never outvoted | Bug [150](bugs/150-copy-on-slow-store.md) |
+| Lost records leave `crawls_damaged` at 0 | Bug [371](bugs/371-lost-records-raise-no-alert.md) |
+| A download whose base is lost fails slowly | Bug [372](bugs/372-lost-originals-fail-slowly.md) |
+| A hanging replica stalls `verify` | Bug [370](bugs/370-hanging-replica-stalls-verify.md) |
+| A seed list's upload to a slow store took 93 s | Not reproduced. With three coordinators, 200,000 seeds were confirmed in 6.7 s at 0.5 s for each request. At 2 s they got a 503 after 21 s, as a list of three did after 4 s |
+| A leader that is cut from the replica copies nothing | True, by reading. It is a replica that is away: the lag and its alert show it, and the guide names the leader's route. To hand the lead over would let a replica disturb every crawl |
+| Unsealed extents count twice against the capacity | True of a folder's estimate, by reading, and not of `--store-capacity`. The estimate keeps room to copy all unsealed records, although extents stay where they are. That is slack: it pauses the largest tenant a little before a disk is 90% full |

@@ -97,6 +97,8 @@ type Coordinator struct {
 	catalog   catalog.Catalog
 	marks     *store.Marks
 	witness   atomic.Pointer[witness.Witness] // set by Run
+
+	mayBeOnCopy atomic.Bool // see samestore.go
 }
 
 // New returns a Coordinator that is yet to Run.
@@ -109,7 +111,8 @@ func New(parts Parts) *Coordinator {
 	retired := catalog.NewCache(parts.Upkeep.CacheBytes)
 	cipher := ledger.Cipher{Secret: parts.Secret, OldSecret: parts.OldSecret}
 	c.ledger = ledger.New(ledger.Config{
-		MaxRunning: parts.MaxRunning, StoreCapacity: parts.StoreCapacity, Retirements: retired, Cipher: cipher, OperatorToken: parts.OperatorToken, Coordinators: c.quietAskers(), Log: parts.Log,
+		MaxRunning: parts.MaxRunning, StoreCapacity: parts.StoreCapacity, Retirements: retired, Cipher: cipher, OperatorToken: parts.OperatorToken,
+		Coordinators: c.quietAskers(), Clocks: c.clockAskers(), Log: parts.Log,
 	})
 	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == parts.Address })
 	parts.Fixity.Cluster = c.identity
@@ -120,7 +123,7 @@ func New(parts Parts) *Coordinator {
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
 	c.catalog = catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}
-	downloads := archive.Share(parts.Store, downloadBytes)
+	downloads := archive.Share(uploads{parts.Store, c}, downloadBytes)
 	c.server = server.New(server.Config{
 		Ledger: c.ledger, CheckContact: c.ledger.CheckContact, Catalog: c.catalog, Store: downloads, Network: parts.Network,
 		Observer: c.observer, Exports: export.New(downloads), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,

@@ -132,6 +132,7 @@ func Run(ctx context.Context, cfg Config) error {
 		StoreCapacity:   cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
+	c.mayBeOnCopy.Store(true)
 	nodeServer := security.NewServer()
 	c.Register(nodeServer)
 
@@ -251,15 +252,14 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 	defer m.Close()
 	joined.Store(m)
 	identity.Store(new(m.Status().Cluster))
-	shared, err := c.compareStores(ctx)
-	if err != nil {
+	if errors.Is(c.compareStoresFor(ctx, comparePatience), errOutvoted) {
 		return errStaysOut
 	}
 	cfg.Log.Info("serving", "api", cfg.Advertise)
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	if !shared {
-		tasks.Go(func() error { return c.keepComparing(ctx) })
+	if c.mayBeOnCopy.Load() {
+		tasks.Go(func() error { return c.compareStores(ctx) })
 	}
 	tasks.Go(func() error { return c.Run(ctx, &kv.Etcd{Client: m.Client()}, m.IsLeader) })
 	tasks.Go(func() error {

@@ -2,15 +2,17 @@ package coordinator
 
 // After a move of the store, a coordinator that still names the old one would confirm uploads that the cluster lacks. So each
 // looks for the others' marks in its own store (see store.Marks), and stays out unless most of those that it has heard share that.
+// One that cannot tell yet serves all the same, since the store may be away, but confirms no upload.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -18,74 +20,106 @@ import (
 )
 
 const (
-	// comparePatience is how long a coordinator that starts waits for the others' marks, which it cannot get while the store is away.
+	// comparePatience is how long a coordinator waits for the others' marks before it serves, and for further ones before it is outvoted.
 	comparePatience = 1500 * time.Millisecond
 	comparePause    = 25 * time.Millisecond
+	// uploadPatience is how long an upload waits for the comparison to end.
+	uploadPatience = 30 * time.Second
 )
 
 var errOutvoted = fmt.Errorf("%w: the other coordinators use another copy of it; check --store", store.ErrForeign)
 
-// compareStores reports whether it has seen that most coordinators share this one's store. If not, it may fail with errOutvoted.
-func (c *Coordinator) compareStores(ctx context.Context) (shared bool, _ error) {
-	ctx, decided := context.WithTimeout(ctx, comparePatience)
-	defer decided()
-	var same, different atomic.Int32
+// compareStores returns nil once most coordinators are known to share this one's store, however long that takes.
+// It fails with errOutvoted, or with ctx.
+func (c *Coordinator) compareStores(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
-	half := int32(len(c.addresses) / 2)
+	defer calls.Wait()
+	defer cancel()
+	votes := make(chan bool, len(c.addresses))
 	for _, address := range c.addresses {
-		if address == c.parts.Address {
-			continue
+		if address != c.parts.Address {
+			calls.Go(func() { c.compareWith(ctx, address, votes) })
 		}
-		calls.Go(func() {
-			for lacked, more := false, true; more; more = wait.Sleep(ctx, comparePause) {
-				reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(ctx, &wire.IdentifyRequest{WantsMark: true})
-				if reply.GetMark() == "" {
-					continue
-				}
-				switch err := store.CheckMark(ctx, c.parts.Store, reply.Mark); {
-				case err == nil:
-					if same.Add(1) >= half {
-						decided()
-					}
-					return
-				case !errors.Is(err, store.ErrCopy):
-				case lacked: // The first time, it may have been only one gateway.
-					different.Add(1)
-					return
-				default:
-					lacked = true
-				}
+	}
+	began := time.Now()
+	for same, different := 0, 0; same < len(c.addresses)/2; {
+		var outvoted <-chan time.Time
+		if different > same { // On a slow store the other votes take longer too.
+			outvoted = time.After(min(comparePatience+time.Since(began), 4*comparePatience))
+		}
+		select {
+		case shared := <-votes:
+			if shared {
+				same++
+			} else {
+				different++
 			}
-		})
+		case <-outvoted:
+			return errOutvoted
+		case <-ctx.Done():
+			if different > same {
+				return errOutvoted
+			}
+			return ctx.Err()
+		}
 	}
-	if calls.Wait(); same.Load() >= half {
-		return true, nil
-	} else if different.Load() > same.Load() {
-		return false, errOutvoted
-	}
-	return false, nil
+	c.mayBeOnCopy.Store(false)
+	return nil
 }
 
-// keepComparing goes on until the store is known to be shared, or not to be.
-func (c *Coordinator) keepComparing(ctx context.Context) error {
-	for wait.Sleep(ctx, comparePatience) {
-		if shared, err := c.compareStores(ctx); shared || err != nil {
-			return err
+// compareWith sends whether one coordinator shares this one's store, unless ctx ends first.
+func (c *Coordinator) compareWith(ctx context.Context, address string, votes chan<- bool) {
+	lacked := false
+	for try := 0; try == 0 || wait.Sleep(ctx, time.Duration(min(try, 8))*comparePause); try++ {
+		asking, cancel := context.WithTimeout(ctx, uploadPatience)
+		reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(asking, &wire.IdentifyRequest{WantsMark: true})
+		if cancel(); reply.GetMark() == "" {
+			continue
 		}
+		err := store.CheckMark(ctx, c.parts.Store, reply.Mark)
+		lacks := errors.Is(err, store.ErrCopy)
+		if err == nil || lacks && lacked { // The first time, it may have been only one gateway.
+			votes <- err == nil
+			return
+		}
+		lacked = lacked || lacks
 	}
-	return nil
 }
 
 // awaitSameStore returns once this coordinator is no longer outvoted, and false if ctx ends first.
 func (c *Coordinator) awaitSameStore(ctx context.Context) bool {
 	var reminder wait.Reminder
-	for err := errOutvoted; err != nil; _, err = c.compareStores(ctx) {
+	for err := errOutvoted; errors.Is(err, errOutvoted); err = c.compareStoresFor(ctx, uploadPatience) {
 		if reminder.Due() {
 			c.parts.Log.Error("this coordinator stays out of the cluster", "because", err)
 		}
-		if !wait.Sleep(ctx, comparePatience) {
+		if ctx.Err() != nil {
 			return false
 		}
 	}
 	return ctx.Err() == nil
+}
+
+func (c *Coordinator) compareStoresFor(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.compareStores(ctx)
+}
+
+// uploads is the store as the API uses it.
+type uploads struct {
+	store.Store
+	c *Coordinator
+}
+
+// Put succeeds only once the store is known to be that of the others.
+func (u uploads) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	err := u.Store.Put(ctx, name, data, size)
+	for began := time.Now(); err == nil && u.c.mayBeOnCopy.Load(); {
+		if !wait.Sleep(ctx, comparePause) || time.Since(began) > uploadPatience {
+			return fmt.Errorf("%w: this coordinator has yet to find that the others share its store", ledger.ErrUnavailable)
+		}
+	}
+	return err
 }

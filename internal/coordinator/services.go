@@ -46,7 +46,7 @@ func (s ledgerService) Beat(_ context.Context, request *wire.BeatRequest) (*wire
 }
 
 func (s ledgerService) Quiet(_ context.Context, request *rpc.QuietRequest) (*rpc.QuietReply, error) {
-	reply := new(rpc.QuietReply)
+	reply := &rpc.QuietReply{NowNs: time.Now().UnixNano()}
 	for _, quiet := range s.ledger.Quiet(request.Leases) {
 		reply.QuietNs = append(reply.QuietNs, int64(quiet))
 	}
@@ -65,6 +65,23 @@ func (c *Coordinator) quietAskers() (askers []ledger.AskQuiet) {
 				quiet = append(quiet, time.Duration(ns))
 			}
 			return quiet
+		})
+	}
+	return askers
+}
+
+// clockAskers returns the ledger's way to the other coordinators' clocks.
+func (c *Coordinator) clockAskers() (askers []ledger.AskClock) {
+	for _, address := range c.addresses {
+		if address == c.parts.Address {
+			continue
+		}
+		askers = append(askers, func(ctx context.Context) time.Time {
+			reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Quiet(ctx, &rpc.QuietRequest{})
+			if reply.GetNowNs() == 0 {
+				return time.Time{}
+			}
+			return time.Unix(0, reply.NowNs)
 		})
 	}
 	return askers

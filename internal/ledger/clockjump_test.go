@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -31,7 +33,38 @@ func TestNoRunIsMadeOrPrunedWhileTheLeadersClockHasJumpedAhead(t *testing.T) {
 	})
 }
 
-// It may as well be a correction, after which schedules must go on.
+func TestRunsGoByATimeThatMostClocksHaveReached(t *testing.T) {
+	behind := func(by time.Duration) ledger.AskClock {
+		return func(context.Context) time.Time { return time.Now().Add(-by).Round(0) }
+	}
+	silent := func(context.Context) time.Time { return time.Time{} }
+	for name, test := range map[string]struct {
+		others []ledger.AskClock
+		wait   time.Duration
+	}{
+		"all agree":                      {[]ledger.AskClock{behind(0), behind(time.Second)}, 0},
+		"the leader's is ahead":          {[]ledger.AskClock{behind(20 * time.Minute), behind(20 * time.Minute)}, 20 * time.Minute},
+		"it is ahead, and one is silent": {[]ledger.AskClock{behind(20 * time.Minute), silent}, 20 * time.Minute},
+		"another's is behind":            {[]ledger.AskClock{behind(20 * time.Minute), behind(0)}, 0},
+		"the others' are ahead":          {[]ledger.AskClock{behind(-time.Hour), behind(-time.Hour)}, 0},
+	} {
+		simulate(t, options{clocks: test.others}, func(c *cluster) {
+			l := c.ledgers[0]
+			id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now().Add(time.Minute))).ID
+			if time.Sleep(test.wait + 55*time.Second); must(l.Schedule(c.ctx, id)).Runs.Crawl != "" {
+				t.Errorf("%s: the run is early", name)
+			}
+			if time.Sleep(7 * time.Second); must(l.Schedule(c.ctx, id)).Runs.Crawl == "" {
+				t.Errorf("%s: the run is late", name)
+			}
+			if lead := time.Since(l.AgreedTime()); (lead - test.wait).Abs() > 3*time.Second {
+				t.Errorf("%s: pruning goes by a time that is %v earlier", name, lead)
+			}
+		})
+	}
+}
+
+// A lone coordinator has nobody to ask. It may as well be a correction, after which schedules must go on.
 func TestAClockThatStaysAheadMakesNoRunEarly(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		acted := c.afterJump()

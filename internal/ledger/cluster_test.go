@@ -30,6 +30,7 @@ type cluster struct {
 type options struct {
 	maxRunning int
 	seed       uint64
+	clocks     []ledger.AskClock
 }
 
 func simulate(t *testing.T, opts options, test func(*cluster)) {
@@ -45,7 +46,7 @@ func simulate(t *testing.T, opts options, test func(*cluster)) {
 		}()
 		for i := range uint64(3) {
 			client := c.kv.Client(3*opts.seed + i)
-			l := ledger.New(ledger.Config{MaxRunning: opts.maxRunning, Log: slog.New(slog.DiscardHandler)})
+			l := ledger.New(ledger.Config{MaxRunning: opts.maxRunning, Clocks: opts.clocks, Log: slog.New(slog.DiscardHandler)})
 			c.clients, c.ledgers = append(c.clients, client), append(c.ledgers, l)
 			c.tasks.Go(func() {
 				if err := l.Run(ctx, client); ctx.Err() == nil {

@@ -82,7 +82,9 @@ type Config struct {
 	StoreCapacity int64
 	// Coordinators has one entry for each, this one included. Without any, every lease lasts for timing.LeaseTTL.
 	Coordinators []AskQuiet
-	Log          *slog.Logger
+	// Clocks has one entry for each other coordinator.
+	Clocks []AskClock
+	Log    *slog.Logger
 }
 
 // Ledger is one coordinator's access to the ledger. It is safe for concurrent use, and works
@@ -98,6 +100,8 @@ type Ledger struct {
 	coordinators []AskQuiet
 	beats        beats
 	clock        steadyClock
+	clocks       []AskClock
+	clockVote    atomic.Pointer[clockVote]
 
 	applicants    chan *applicant
 	random        *rand.Rand
@@ -136,6 +140,7 @@ func New(config Config) *Ledger {
 		applicants:    make(chan *applicant, kv.Backlog),
 		random:        rand.New(sharedSource{}),
 		coordinators:  config.Coordinators,
+		clocks:        config.Clocks,
 		beats:         beats{forgot: time.Now(), last: map[string]time.Time{}},
 	}
 	l.SetLoads(nil)
@@ -153,6 +158,7 @@ func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 	defer cancel()
 	admission.Go(func() { l.runAdmission(ctx) })
 	admission.Go(func() { l.clock.follow(ctx, l.log) })
+	admission.Go(func() { l.followClocks(ctx) })
 	return l.mirror.Run(ctx, data, l.renewals, l.commits, l.control)
 }
 

@@ -74,9 +74,9 @@ func (l *Ledger) Schedules(ctx context.Context, query Query) ([]Schedule, error)
 	return read(ctx, l, func(s *rules.State) ([]Schedule, error) { return s.Schedules(query), nil })
 }
 
-// PruningSchedules returns those whose runs are deleted at some age, and none while the clock has jumped ahead.
+// PruningSchedules returns those whose runs are deleted at some age, and none while the clock is in doubt.
 func (l *Ledger) PruningSchedules() []Schedule {
-	if l.clock.isAhead() {
+	if l.doubtsClock() {
 		return nil
 	}
 	return view(l, (*rules.State).PruningSchedules)
@@ -101,14 +101,17 @@ func (term *Term) makeRuns(ctx context.Context) error {
 	paces := &wait.Paces{PerSecond: runsPerSecond, Burst: runBurst}
 	allow := func(tenant string) bool { return paces.Of(tenant).Allow() }
 	for began := time.Now(); wait.Sleep(ctx, time.Until(began.Add(runInterval))); {
-		began = time.Now()
-		due := view(term.ledger, func(s *rules.State) []Schedule { return s.DueSchedules(began, allow) })
-		if len(due) == 0 || term.ledger.clock.isAhead() {
+		if began = time.Now(); term.ledger.doubtsClock() {
+			continue
+		}
+		now := term.ledger.AgreedTime()
+		due := view(term.ledger, func(s *rules.State) []Schedule { return s.DueSchedules(now, allow) })
+		if len(due) == 0 {
 			continue
 		}
 		next := make(map[string]time.Time, len(due))
 		for _, s := range due {
-			next[s.ID] = term.nextRun(s, began)
+			next[s.ID] = term.nextRun(s, now)
 		}
 		err := updateSome(ctx, term, due, func(t *rules.Tx, rest []Schedule) (n int) {
 			t.Admit(func(a *rules.Admission) { n = untilFull(t, rest, func(s Schedule) { a.Run(s, newID(), next[s.ID]) }) })

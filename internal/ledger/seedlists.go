@@ -69,9 +69,9 @@ func (l *Ledger) AddSeeds(ctx context.Context, id, key, list string, signedIn []
 
 // DropSeedLists closes the lists that have expired, and forgets those that nothing needs. It reports whether there were any of the latter.
 func (term *Term) DropSeedLists(ctx context.Context) (bool, error) {
-	expired := view(term.ledger, func(s *rules.State) []string { return s.ExpiredSeedLists(time.Now()) })
-	if term.ledger.clock.isAhead() {
-		expired = nil
+	var expired []string
+	if !term.ledger.doubtsClock() {
+		expired = view(term.ledger, func(s *rules.State) []string { return s.ExpiredSeedLists(term.ledger.AgreedTime()) })
 	}
 	if err := updateEach(ctx, term, expired, rules.HeadsPerTxn, (*rules.Tx).CloseSeedList); err != nil {
 		return false, err

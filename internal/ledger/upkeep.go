@@ -101,9 +101,10 @@ func (term *Term) DropFiles(ctx context.Context) error {
 
 // ExpireRequests forgets the idempotency keys that were first used before a time, unless their crawls are in the ledger.
 func (term *Term) ExpireRequests(ctx context.Context, before time.Time) error {
-	if term.ledger.clock.isAhead() {
+	if term.ledger.doubtsClock() {
 		return nil
 	}
+	before = before.Add(-term.ledger.clockLead())
 	keys := view(term.ledger, func(s *rules.State) []rules.Leftover { return s.LeftoverRequests(before) })
 	return updateEach(ctx, term, keys, rules.KeysPerTxn, (*rules.Tx).Drop)
 }

@@ -11,7 +11,7 @@ Still wrong: If most coordinators restart at once while the store is away, none 
 
 **Fix.** A restarted coordinator asks the others for the heads that it lacks, and for whether they hide a finish or a pause. It takes an answer only for the revisions at which it asked.
 
-The second part was not attempted. Two restarted disks may both be old, and only the store can tell. A survivor could be trusted if it was the leader, but that needs a way to convene without opening an epoch.
+The second part cannot be mended without wrong answers, not even if the leader survives. It sees two others fall silent, and return seconds later with logs that agree with its own. It sees just the same in another history: it was cut from them and from the store, they elected a leader and had the store confirm a token's deletion, then they came back on disks from the moment of the cut, and the store went away. To serve in the first history is to accept a deleted token, and to show counts that have fallen, in the second. Only the store tells the two apart, so the coordinators wait for it.
 
 **Cost.** None.
 

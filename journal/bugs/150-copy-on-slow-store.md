@@ -1,0 +1,15 @@
+# 150. A coordinator on a slow copy of the store is never outvoted
+
+Status: mended
+
+**Found by** following up [a lead](../135-leads-on-format-9.md) of an independent check.
+
+**Showed as** 26 confirmed seed lists in 40 s, none of which the cluster's store had. The copy took half a second for each request.
+
+**Cause.** Each comparison of the stores was given up after 1.5 s and begun afresh, and a coordinator that could not tell confirmed uploads.
+
+**Fix.** A comparison goes on until it has a verdict. Until most coordinators are known to share its store, a coordinator confirms no upload. It still answers other calls, since it cannot tell a slow store from one that is away.
+
+**Cost.** A coordinator that has just started, and reaches too few of the others' port for nodes, answers uploads with 503 after 30 s.
+
+**Test.** `TestACoordinatorOnACopyConfirmsNoUploadAndIsOutvotedHoweverSlowTheStore` in `internal/coordinator`.
