@@ -74,7 +74,7 @@ func (c WarningCode) Advice() string {
 	case WarnNotRendered:
 		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages first. Or they were passed over for being like others that loaded nothing: crawl again with render set to all."
 	case WarnRenderIncomplete:
-		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay."
+		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay. If a seed's script leaves for a site that you want, add that as a seed."
 	case WarnNotCaptured:
 		return "These pages make requests that were not sent, such as WebSockets, or POSTs that might change something. What they would show from the answers is missing. " +
 			"If the site's owner says that its POSTs are harmless, crawl it again with posts set to all."

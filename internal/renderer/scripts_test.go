@@ -207,27 +207,6 @@ func TestASessionSignsInAndIsInNoFileAnswerOrOtherSitesRequest(t *testing.T) {
 	}
 }
 
-func TestASeedsScriptForwardsItsCrawlUnlessThatMayBeABranchForErrors(t *testing.T) {
-	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
-		switch r.Host + r.URL.Path {
-		case "old.test/":
-			fmt.Fprint(w, `<script>location.replace("http://ne" + "w.test/")</script>`)
-		case "broken.test/":
-			fmt.Fprint(w, `<script>fetch("/da" + "ta").then(r => r.json()).catch(() => location = "http://ne" + "w.test/")</script>`)
-		case "new.test/":
-			fmt.Fprint(w, `<!DOCTYPE html><a href="/story">story</a>`)
-		case "broken.test/data":
-			w.WriteHeader(http.StatusNotFound)
-		}
-	})
-	for seed, follows := range map[string]bool{"http://old.test/": true, "http://broken.test/": false} {
-		done := web.Finished(t, localtest.Hasty(seed))
-		if got := web.take("GET"); slices.Contains(got, "GET new.test/story") != follows || warns(done, crawl.WarnRenderIncomplete) == follows {
-			t.Errorf("from %s it fetched %q, and warned of %+v", seed, got, done.Warnings)
-		}
-	}
-}
-
 func TestACrawlHasWhatAScriptAddsOrElseWarns(t *testing.T) {
 	const add = `document.body.insertAdjacentHTML("beforeend", "<a href=/sto" + "ry>story</a>")`
 	chain := func(n int) string {

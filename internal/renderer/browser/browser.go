@@ -110,7 +110,7 @@ type Result struct {
 	Needed     []string       // the scripts that it asked for, and their data, whether or not it got them
 	Links      []Link         // of the final DOM
 	Forward    string         // where it first goes by itself
-	Misled     bool           // Its scripts had lacked something by then, so that may be a branch for errors.
+	Misled     bool           // That may be no move, but an advertisement, or a branch for errors since its scripts had lacked something.
 	Cut        string         // the first bound or flaw that may have cost it content, although it could go on
 	Routes     []string       // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
 	Uncaptured []string       // examples of what no crawl can save, such as "POST https://example.org/graphql"
@@ -236,6 +236,7 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	t.intercept()
 	t.open()
 	t.load()
+	t.judgeForward()
 	t.harvest()
 	if page.isClicked() {
 		t.click()

@@ -31,6 +31,7 @@ func (t *tab) run(steps ...time.Duration) {
 // advance runs the page's clock. It skips to the next timer whenever the page has nothing to do, and stands still during requests.
 func (t *tab) advance(budget time.Duration) {
 	t.given += budget
+	defer t.requests.locked(func() { t.requests.ran += budget })
 	params := emulation.SetVirtualTimePolicyParams{Policy: "pauseIfNetworkFetchesPending", Budget: new(float64(budget.Milliseconds())), MaxVirtualTimeTaskStarvationCount: 100}
 	if t.requests.holdsAny() {
 		params.Policy = "advance"

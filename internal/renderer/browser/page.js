@@ -127,6 +127,11 @@
     return [own, ...all.flatMap((e) => (real(e, "contentDocument") ? describe(real(e, "contentDocument")) : []))];
   };
 
+  const linkedHosts = () => {
+    const leaves = (e) => /^a(rea)?$/.test(e.localName) && /^http/.test(e.href) && e.href.split("#")[0] !== real(document, "URL").split("#")[0];
+    return [...new Set(elements(document).filter(leaves).map((a) => a.hostname))];
+  };
+
   const isReadable = window.frameElement !== null;
 
   // A navigation stops the parser for good, even if the page then stays.
@@ -187,6 +192,7 @@
     scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
     choked: () => choked,
     fallbacks,
+    linkedHosts,
     sought: () => [...sought].join(" "),
   });
   Object.defineProperty(window, "__fairshare", { value: tools });

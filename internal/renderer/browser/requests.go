@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/chromedp/cdproto/fetch"
 
@@ -125,10 +126,12 @@ type requests struct {
 
 	mu        sync.Mutex
 	navigated bool
-	lacks     bool   // Its scripts have gone without something that a visitor's would get.
-	choked    bool   // A script has tried to read markup as JSON.
-	leaves    int    // among the resources
-	lastGoal  string // where the page has last tried to go by itself
+	lacks     bool          // Its scripts have gone without something that a visitor's would get.
+	choked    bool          // A script has tried to read markup as JSON.
+	leaves    int           // among the resources
+	lastGoal  string        // where the page has last tried to go by itself
+	ran       time.Duration // on its clock, before the present step
+	leftLate  bool          // It could be read before it first tried to leave.
 	resources map[identity]*resource
 	asked     map[string]bool // their keys
 	order     []*resource
@@ -223,9 +226,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			return empty(http.StatusNoContent)
 		}
 		if r.navigated { // The page wants to leave. This answer keeps it here, and the other page gets its own render.
-			if own, _ := crawl.SplitRoute(r.page.URL); url != own && r.found.Forward == "" {
-				r.found.Forward, r.found.Misled = url, r.lacks
-			}
+			r.noteForward(url)
 			r.lastGoal = url
 			r.link(url, crawl.HopLink)
 			r.route(url + q.Request.URLFragment)
