@@ -323,6 +323,11 @@ func TestWhatAScriptLoadsInPlaceOfAPictureThatTheSiteLacksIsSaved(t *testing.T) 
 		`Object.assign(new Image, {src: "/lar" + "ge/2.gif"}).addEventListener("error", other)`,
 		`document.body.innerHTML = "<img onerror=other() src=/lar" + "ge/3.png>"`,
 		`addEventListener("error", other, true); document.body.innerHTML = "<img src=/lar" + "ge/4.svg>"`,
+		`Object.assign(new Image, {src: "/lar" + "ge/5.jpg"}).addEventListener("error", other)`,
+		`document.addEventListener("error", other, {capture: 1}); document.body.innerHTML = "<img src=/lar" + "ge/6.webp>"`,
+		`Object.assign(new Image, {src: "/lar" + "ge/7.avif"}).decode().catch(other)`,
+		`document.body.innerHTML = top == self ? "<iframe src=?framed></iframe>" : "<img onerror=other() src=/lar" + "ge/8.png>"`,
+		`document.body.innerHTML = "<button>Show more</button>"; document.body.firstChild.onclick = () => document.body.innerHTML = "<img onerror=other() src=/lar" + "ge/9.jpg>"`,
 	}
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		var n int

@@ -1,7 +1,6 @@
 # 486. What a script loads when a picture fails is lost
 
-Status: partly mended
-Still wrong: A picture that a script loads in place of a missing JPEG, PNG, WebP or AVIF is not saved if the script uses `addEventListener` for that, or runs in a frame.
+Status: mended
 
 **Found by** an independent check of the fixes for signed-in crawls and the renderer.
 
@@ -9,8 +8,8 @@ Still wrong: A picture that a script loads in place of a missing JPEG, PNG, WebP
 
 **Cause.** Since 802 every picture that is still to come has a stand-in, which never fails, and its 404 brought no further round.
 
-**Fix.** A picture with an `onerror` brings another round. So does any but a JPEG, PNG, WebP or AVIF by its name, if the page listens for pictures' errors in another way, or it lies in a frame.
+**Fix.** If a page listens for pictures' errors in any way, each picture that is still to come brings another round, also one that a click has asked for. So does any picture in a frame. A first fix spared JPEG, PNG, WebP and AVIF unless they had an `onerror`, and lost their fallbacks.
 
-**Cost.** One more round for such pages. A fallback for those four kinds is still not found through `addEventListener` or in a frame: some frameworks add a listener to every picture, so that would cost most of their pages a round.
+**Cost.** One more round for such pages, which are most of those of frameworks that add a listener to every picture.
 
-**Test.** `TestWhatAScriptLoadsInPlaceOfAPictureThatTheSiteLacksIsSaved` in `internal/renderer`. `lab/bugs/scripts/capture/486-listener_of_photograph.py` shows the rest.
+**Test.** `TestWhatAScriptLoadsInPlaceOfAPictureThatTheSiteLacksIsSaved` in `internal/renderer`.

@@ -81,20 +81,15 @@
   });
 
   // A picture's stand-in never fails, so we must know whether a script waits for that.
-  const watched = new Set();
   let listens = false;
   const onerror = Object.getOwnPropertyDescriptor(HTMLElement.prototype, "onerror").set;
   Object.defineProperty(HTMLElement.prototype, "onerror", {
-    set: new Proxy(onerror, { apply: (set, self, args) => (args[0] && self.localName === "img" && ((listens = true), watched.add(self)), Reflect.apply(set, self, args)) }),
+    set: new Proxy(onerror, { apply: (set, self, args) => ((listens ||= Boolean(args[0]) && self.localName === "img"), Reflect.apply(set, self, args)) }),
   });
   EventTarget.prototype.addEventListener = new Proxy(EventTarget.prototype.addEventListener, {
-    apply: (add, self, args) => ((listens ||= args[0] === "error" && (self?.localName === "img" || args[2] === true || args[2]?.capture === true)), Reflect.apply(add, self, args)),
+    apply: (add, self, args) => ((listens ||= args[0] === "error" && (self?.localName === "img" || args[2] === true || Boolean(args[2]?.capture))), Reflect.apply(add, self, args)),
   });
   HTMLImageElement.prototype.decode = new Proxy(HTMLImageElement.prototype.decode, { apply: (decode, self) => ((listens = true), Reflect.apply(decode, self, [])) });
-  const fallbacks = () => {
-    const inMarkup = elements(document).filter((e) => e.localName === "img" && e.hasAttribute("onerror"));
-    return { listens, watched: [...watched, ...inMarkup].map((e) => e.currentSrc || e.src).filter((url) => /^http/.test(url)) };
-  };
 
   const scrollDown = (e) => {
     const before = e.scrollTop;
@@ -191,7 +186,7 @@
     visit: () => ({ url: real(document, "URL"), parsed, stored: stored() }),
     scripts: () => performance.getEntriesByType("resource").filter((e) => e.initiatorType === "script").map((e) => e.name),
     choked: () => choked,
-    fallbacks,
+    listens: () => listens || elements(document).some((e) => e.localName === "img" && e.hasAttribute("onerror")),
     linkedHosts,
     sought: () => [...sought].join(" "),
   });

@@ -258,8 +258,8 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	routed := prompted && q.isCall() && r.pressed.isRouted(url) && (r.pressed.rank == rankLink || url != r.pressed.Link)
 	res.Again = res.Again || !q.isLeaf() && !routed && q.header().Get("Next-Router-Prefetch") == "" // That leads only to further prefetches, other ones on each page.
 	res.awaited = res.awaited || !prompted && (q.ResourceType == "Font" || q.ResourceType == "Media")
-	if q.ResourceType == "Image" && !prompted {
-		res.isImage, res.awaited = true, res.awaited || !mainFrame && !IsPicture(url) // We do not ask a frame what it listens for.
+	if q.ResourceType == "Image" {
+		res.isImage, res.awaited = true, res.awaited || !mainFrame // We do not ask a frame what it listens for.
 	}
 	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"
@@ -402,20 +402,12 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	return params
 }
 
-// awaitPictures gives the page another round for those whose stand-ins may hide an error for which a script waits: the ones with
-// an onerror, and if it listens otherwise, all but plain photographs, to each of which some frameworks add a listener.
-func (r *requests) awaitPictures(watched []string, listens bool) {
+// awaitPictures gives the page another round for those that are still to come. Their stand-ins may hide an error for which a script waits.
+func (r *requests) awaitPictures() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, raw := range watched {
-		if url, err := weburl.Normalize(raw); err == nil {
-			if res := r.resources[identity{key: r.page.key(r.page.Session.Hide(url))}]; res != nil && res.isImage {
-				res.awaited = true
-			}
-		}
-	}
 	for _, res := range r.order {
-		res.awaited = res.awaited || res.isImage && listens && !IsPicture(res.URL)
+		res.awaited = res.awaited || res.isImage
 	}
 }
 

@@ -320,12 +320,10 @@ func (t *tab) noteScripts() {
 	choked := false
 	t.evaluate("__fairshare.choked()", &choked)
 	t.requests.locked(func() { t.requests.choked = t.requests.choked || choked })
-	var pictures struct {
-		Watched [maxURLs]string
-		Listens bool
+	listens := false
+	if t.evaluate("__fairshare.listens()", &listens); listens {
+		t.requests.awaitPictures()
 	}
-	t.evaluate("__fairshare.fallbacks()", &pictures)
-	t.requests.awaitPictures(slices.DeleteFunc(pictures.Watched[:], func(url string) bool { return url == "" }), pictures.Listens)
 	var selectors string
 	t.evaluate("__fairshare.sought()", &selectors)
 	t.sought += " " + selectors
