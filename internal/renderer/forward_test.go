@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -57,5 +58,56 @@ func TestASeedThatLeavesLateHasMovedOnlyIfItIsANotice(t *testing.T) {
 		if got := web.take("GET"); slices.Contains(got, "GET new.test/story") != c.moved || warns(done, crawl.WarnRenderIncomplete) == c.moved {
 			t.Errorf("%s: it fetched %q, and warned of %+v", c.page, got, done.Warnings)
 		}
+	}
+}
+
+func TestASeedHasMovedUnlessAnErrorIsWhyItLeaves(t *testing.T) {
+	const counts = `fetch("/api/event", {method: "POST", body: "{}"})`
+	cases := []struct {
+		script string
+		moved  bool
+	}{
+		{counts + `.catch(() => 0); setTimeout(leave, 3000)`, true},
+		{counts + `; leave()`, true},
+		{`fetch("/con" + "fig").catch(() => 0); setTimeout(leave, 3000)`, true},
+		{counts + `.catch(leave)`, false},
+		{`fetch("/con" + "fig").then(r => r.ok || setTimeout(leave, 3000))`, false},
+		{`const x = new XMLHttpRequest; x.open("GET", "/con" + "fig", false); try { x.send() } finally { x.status == 200 || leave() }`, false},
+	}
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		var n int
+		if _, err := fmt.Sscanf(r.RequestURI, "/page%d", &n); err == nil {
+			fmt.Fprintf(w, `<!DOCTYPE html><p>We have moved.<script>function leave() { location = "http://new.test/" }; %s</script>`, cases[n].script)
+		} else if r.Host+r.URL.Path == "new.test/" {
+			fmt.Fprint(w, `<!DOCTYPE html><a href="/story">story</a>`)
+		} else {
+			http.NotFound(w, r)
+		}
+	})
+	for i, c := range cases {
+		done := web.Finished(t, localtest.Hasty(fmt.Sprint("http://old.test/page", i)))
+		if got := web.take("GET"); slices.Contains(got, "GET new.test/story") != c.moved || warns(done, crawl.WarnRenderIncomplete) == c.moved {
+			t.Errorf("%s: it fetched %q, and warned of %+v", c.script, got, done.Warnings)
+		}
+	}
+}
+
+func TestAFileThatAPageHandsOutIsSavedWhereverItLies(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.Host + r.URL.Path {
+		case "a.test/":
+			for _, goal := range []string{"a.test/deep.pdf", "cdn.test/report.pdf", "cdn.test/page.html", "cdn.test/logout.action"} {
+				fmt.Fprintf(w, `<a href="/get?%s">report</a>`, goal)
+			}
+		case "a.test/get":
+			fmt.Fprintf(w, `<script>setTimeout(() => location = "http://%s", 1000)</script>`, r.URL.RawQuery)
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Scope.MaxDepth = api.Nullable[int]{Sent: true, Value: new(1)}
+	web.Finished(t, request)
+	got := web.take("GET")
+	if !slices.Contains(got, "GET a.test/deep.pdf") || !slices.Equal(got[len(got)-3:], []string{"GET a.test/robots.txt", "GET cdn.test/report.pdf", "GET cdn.test/robots.txt"}) {
+		t.Errorf("it fetched %q", got)
 	}
 }

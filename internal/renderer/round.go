@@ -12,7 +12,6 @@ import (
 	"unicode"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
@@ -103,11 +102,11 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 			return err
 		}
 	}
-	result, err := j.archive.load(ctx, browser.Page{
+	result, err := j.load(ctx, browser.Page{
 		Crawl: j.archive.job.Crawl, URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
 		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope,
 		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session,
-	}, j.archive)
+	})
 	if errors.Is(err, browser.ErrPage) { // It may do better once it has what it missed.
 		result.Cut, err = err.Error(), nil
 	}
@@ -182,11 +181,6 @@ func series(url string) string {
 	return weburl.Origin(url) + strings.Join(strings.FieldsFunc(weburl.RequestURI(url)+" ", unicode.IsDigit), "0")
 }
 
-// mayMoveTo reports whether the page is a seed whose script may give it a new home at a URL, as a redirect would.
-func (j *round) mayMoveTo(url string) bool {
-	return j.from.IsSeed() && j.Page.Url == j.from.URL && url != j.from.URL && !(urlwords.ActionRule{SignedIn: true}).Matches([]byte(url))
-}
-
 // report puts into the reply what the browser has found, as far as that is in scope and not known.
 func (j *round) report(result browser.Result) {
 	var fresh, tooDeep crawl.LinksBuilder
@@ -230,12 +224,8 @@ func (j *round) report(result browser.Result) {
 		}
 	}
 	for _, link := range result.Links {
-		if link.URL == result.Forward && link.Hop == crawl.HopLink && j.mayMoveTo(link.URL) {
-			if !result.Misled {
-				link.Hop = crawl.HopRedirect
-			} else if !j.inScope(link.URL, link.Hop) {
-				j.Incomplete = true
-			}
+		if link.URL == result.Forward && link.Hop == crawl.HopLink {
+			link.Hop = j.hopOfForward(result)
 		}
 		add(link, "")
 	}

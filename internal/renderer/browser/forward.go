@@ -42,3 +42,24 @@ func (t *tab) judgeForward() {
 		r.locked(func() { r.found.Misled = true })
 	}
 }
+
+// runToForward draws nothing, since a page whose calls are open may have no frames.
+func (t *tab) runToForward() {
+	for step, hasLeft := 0, false; step < 2*maxSteps && !hasLeft && t.mayGoOn(); step++ {
+		t.advance(stepTime)
+		t.await(t.idle)
+		t.requests.locked(func() { hasLeft = t.requests.found.Forward != "" })
+	}
+}
+
+// spareError holds a failing call back under NoErrors, unless the page stands still for it. Otherwise it notes the lack.
+func (r *requests) spareError(q request) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.page.NoErrors && q.isCall() && !slices.ContainsFunc(r.blocked, func(b request) bool { return b.RequestID == q.RequestID }) {
+		r.held = append(r.held, q)
+		return true
+	}
+	r.lacks = true
+	return false
+}

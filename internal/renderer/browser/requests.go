@@ -176,7 +176,9 @@ func (r *requests) answer(ctx context.Context, tools *devTools, q request, answe
 		r.cut("it loads more than %d MiB at once, or %d MiB in all", maxBodyBytes>>20, 4*maxBodyBytes>>20)
 	}
 	if q.isCall() && (answer.status == 0 || answer.status >= http.StatusBadRequest) || !q.isLeaf() && answer.toCome {
-		r.locked(func() { r.lacks = true })
+		if r.spareError(q) {
+			return
+		}
 	}
 	if q.Request.Method == http.MethodOptions && answer.status != 0 && q.header().Get("Origin") != "" && !r.page.grantsLeave(q, answer) {
 		r.cannotCapture(q.header().Get("Access-Control-Request-Method"), q.Request.URL)
@@ -205,13 +207,13 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		return empty(http.StatusNoContent)
 	case len(url) > crawl.MaxURLBytes:
 		if !q.isLeaf() {
-			r.cannotCapture(q.Request.Method, url)
+			r.refuse(q, url)
 		}
 		return empty(0)
 	}
 	details, ok := r.page.details(q, url)
 	if !ok || len(details.Get(crawl.ScriptHeaders)) > maxHeaderBytes {
-		r.cannotCapture(q.Request.Method, url)
+		r.refuse(q, url)
 		if q.ResourceType == "Document" {
 			return empty(http.StatusNoContent)
 		}
@@ -232,7 +234,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 			r.route(url + q.Request.URLFragment)
 			return empty(http.StatusNoContent)
 		}
-		r.navigated = true
+		r.navigated, r.ran = true, 0
 	}
 	key, asScript := r.page.keyOf(url, details), apart(url, details)
 	res, prompted := r.resources[identity{key, asScript.Get(crawl.Apart)}], r.isPrompted(q, url)
@@ -422,6 +424,14 @@ func (r *requests) cannotCapture(method, url string) {
 	defer r.mu.Unlock()
 	r.found.noteUncaptured(method, url)
 	r.lacks = true
+}
+
+// refuse is cannotCapture for a request that is to fail. A call is lacked only once it has.
+func (r *requests) refuse(q request, url string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.found.noteUncaptured(q.Request.Method, url)
+	r.lacks = r.lacks || !q.isCall()
 }
 
 func (r *Result) noteUncaptured(method, url string) {

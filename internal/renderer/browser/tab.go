@@ -248,6 +248,10 @@ func (t *tab) load() {
 }
 
 func (t *tab) runLoaded() {
+	if t.page.NoErrors {
+		t.runToForward()
+		return
+	}
 	t.advance(stepTime)
 	t.await(t.idle)
 	t.run(stepTime, 2*stepTime, 8*stepTime)

@@ -1,0 +1,50 @@
+package renderer
+
+// This file decides what it means for a crawl that a page goes elsewhere by itself.
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
+)
+
+// load runs the page. A seed that leaves after a call has failed is run once more without that error, which shows whether it is the cause.
+func (j *round) load(ctx context.Context, page browser.Page) (browser.Result, error) {
+	result, err := j.archive.load(ctx, page, j.archive)
+	if err != nil || !result.Misled || !j.mayMoveTo(result.Forward) {
+		return result, err
+	}
+	page.NoErrors, page.Clicks = true, ""
+	spared, err := j.archive.load(ctx, page, j.archive)
+	if errors.Is(err, browser.ErrPage) {
+		return result, nil
+	}
+	result.Misled = spared.Misled || spared.Forward != result.Forward
+	return result, err
+}
+
+// mayMoveTo reports whether the page is a seed whose script may give it a new home at a URL, as a redirect would.
+func (j *round) mayMoveTo(url string) bool {
+	return j.from.IsSeed() && j.Page.Url == j.from.URL && url != j.from.URL && !mayAct(url)
+}
+
+func mayAct(url string) bool { return urlwords.ActionRule{SignedIn: true}.Matches([]byte(url)) }
+
+// hopOfForward returns a link's, unless a seed has moved, or the page hands out a file to which no link would be followed.
+func (j *round) hopOfForward(result browser.Result) crawl.Hop {
+	url := result.Forward
+	if j.mayMoveTo(url) && !result.Misled {
+		return crawl.HopRedirect
+	}
+	switch link, skip := j.judge(url, crawl.HopLink); {
+	case skip == "" && !link.Unchecked:
+	case crawl.IsNamedLikeAFile(url) && !mayAct(url) && j.inScope(url, crawl.HopEmbed):
+		return crawl.HopEmbed
+	case skip != "" && j.mayMoveTo(url):
+		j.Incomplete = true
+	}
+	return crawl.HopLink
+}
