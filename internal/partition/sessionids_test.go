@@ -37,3 +37,22 @@ func TestASwitchGoesWithoutTheSeedsSession(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn(t *testing.T) {
+	const site = "http://h0.test"
+	for cookie, want := range map[string]string{"id=f00d4711": homePage + " " + site + "/search", "__cf_bm=f00d4711": "", "agreed=yes": ""} {
+		b, got := newBench(t, func(*crawl.Spec) {}), map[string]string{}
+		b.site = func(task *wire.Task) *wire.Result {
+			switch got[task.Url] = crawl.Details(task.Details).Get(crawl.WayToIDs); task.Url {
+			case homePage:
+				return b.redirecting(task, site+"/search", cookie)
+			case site + "/search":
+				return linking(crawl.HopLink, site+"/search?sort=title", site+"/search?page=2")
+			}
+			return &wire.Result{Status: 200}
+		}
+		if b.runToEnd(); got[site+"/search?sort=title"] != want || got[site+"/search?page=2"] != "" {
+			t.Errorf("after %s the ways are %q", cookie, got)
+		}
+	}
+}

@@ -29,6 +29,12 @@ func (p Pair) IsID() bool {
 	return namesSession(p.Name) || len(p.Value) >= minIDBytes && !isWord(p.Value)
 }
 
+// mayHoldState is false for the ids of counters and bot filters, which begin with an underscore.
+func mayHoldState(c *wire.Cookie) bool {
+	name := strings.TrimPrefix(strings.TrimPrefix(c.Name, "__Host-"), "__Secure-")
+	return namesSession(name) || !strings.HasPrefix(name, "_") && Pair{name, c.Value}.IsID()
+}
+
 const (
 	plainWords    = `lang|language|locale|langue|sprache|idioma|lingua|taal|iaith|currency|waehrung|moneda`
 	languageWords = plainWords + `|lng|hl|culture|curr|cur|devise` // These may also be a longitude, a highlight or a cursor.
