@@ -95,6 +95,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	if err != nil {
 		return err
 	}
+	scripts := slices.DeleteFunc(slices.Clone(embeds), func(url string) bool { return !namesScript(url) })
 	if j.Page.Rounds == 0 && len(j.Page.Missed) == 0 {
 		embeds = slices.DeleteFunc(embeds, func(url string) bool { return browser.IsPicture(url) || !j.inScope(url, crawl.HopEmbed) })
 		if missing, _, err := j.archive.check(ctx, embeds); err != nil || len(missing) > 0 {
@@ -105,7 +106,8 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	result, err := j.load(ctx, browser.Page{
 		Crawl: j.archive.job.Crawl, URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
 		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope,
-		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session,
+		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session, Texts: j.texts(ctx, terms.Session, scripts),
+		SignedOut: func(name string) bool { return terms.Session.SignsIn() && j.archive.isSignedOut(ctx, name) },
 	})
 	if errors.Is(err, browser.ErrPage) { // It may do better once it has what it missed.
 		result.Cut, err = err.Error(), nil

@@ -1,7 +1,7 @@
 # 487. A members' page that is named like a switch is saved as a redirect to the front page
 
 Status: partly mended
-Still wrong: A members' page that is named like a switch of the language is saved as a redirect, with a warning, if the site gives strangers a cookie and sends them back.
+Still wrong: A members' page that is named like a switch of the language is saved as a redirect, with a warning, if the site gives strangers a session and sends them back.
 
 **Found by** an independent check of the fixes for signed-in crawls and the renderer.
 
@@ -9,7 +9,8 @@ Still wrong: A members' page that is named like a switch of the language is save
 
 **Cause.** The fix for 441 took any redirect to `/` for a switch's.
 
-**Fix.** A switch must set a cookie to remember a stranger's choice. Without one, such a link is asked for again with the session. With one it may be either, and the session could change its user's language, so it is held back and the crawl warns.
+**Fix.** A switch must set a cookie that can remember a stranger's choice, which a bare flag or a bot filter's id cannot. Without one, such a link is asked for again with the session.
+With a new session it may be either, and nothing that a stranger can ask tells which: a switch whose effect only members see answers every stranger's request as the page does. Only the user's session would show it, and by then a switch has changed the account. So the session is held back, and the crawl warns.
 
 **Cost.** A switch under a doubtful name that sets nothing for a stranger gets the session. Others warn `session_not_sent`.
 

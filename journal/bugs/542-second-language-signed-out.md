@@ -9,8 +9,9 @@ Still wrong: A signed-in crawl saves a page's own `?lang=fr` signed out, with th
 
 **Cause.** Such a link gets nothing of the session, and any redirect within the host was excused.
 
-**Fix.** The crawl warns unless the redirect leads back. The link still goes signed out: with the session it may switch the user's account, and with it every later page and run. A seed does get the session.
+**Fix.** The crawl warns unless the redirect leads back, also if it is signed in by a `Cookie` header. A seed does get the session.
+The link still goes signed out, and no rule can do better. Take two members' sites that send every stranger to `/login`. On one, `?lang=fr` is a page. On the other it stores French in the account. They answer alike until that link is sent with the session, and then the second has changed, for every later page and run. Switching back would take the earlier language and its link, which neither site need show.
 
 **Cost.** None.
 
-**Test.** `TestASwitchThatTurnsAStrangerAwayIsWarnedOf` in `internal/worker/pipeline`, which also has the expected failure.
+**Test.** `TestASwitchThatTurnsAStrangerAwayIsWarnedOf` in `internal/worker/pipeline`, which also has the expected failure, and `TestACookieHeaderThatASwitchGoesWithoutIsWarnedOf`.

@@ -35,6 +35,16 @@ func Block(record io.Reader) (io.Reader, error) {
 	return io.LimitReader(text, length-int64(skipped)), err
 }
 
+// HasField reports whether a record's header can be read, and has a field.
+func HasField(record io.Reader, name string) bool {
+	member, err := gzip.NewReader(record)
+	if err != nil {
+		return false
+	}
+	fields, err := ReadFields(bufio.NewReader(member))
+	return err == nil && fields[strings.ToLower(name)] != ""
+}
+
 // ErrSegment is for a record that has only a part of its block. The rest may lie in any other file.
 var ErrSegment = errors.New("a capture is split into segments, which are not joined")
 

@@ -93,9 +93,11 @@ type Page struct {
 	Takes  func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to
 	Blank  bool                                 // Its scripts build all that it shows.
 
-	Posts   string                // as in crawl.Spec. If it is empty, requests have none of their scripts' headers either
-	AtSeeds func(url string) bool // whether a URL is at the host of a seed
-	Session *signin.Session       // nil in a crawl without secrets
+	Posts     string                 // as in crawl.Spec. If it is empty, requests have none of their scripts' headers either
+	AtSeeds   func(url string) bool  // whether a URL is at the host of a seed
+	SignedOut func(name string) bool // whether the Archive's response was asked for without the session's cookies. It may be nil
+	Texts     [][]byte               // for Session.ForPages
+	Session   *signin.Session        // nil in a crawl without secrets
 }
 
 // An Archive holds one crawl's responses.

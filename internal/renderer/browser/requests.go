@@ -96,8 +96,9 @@ type response struct {
 	header http.Header
 	body   []byte
 
-	toCome  bool // The archive lacks it so far.
-	tooMuch bool // All or a part of it is beyond the bounds.
+	signedOut bool // see Page.SignedOut
+	toCome    bool // The archive lacks it so far.
+	tooMuch   bool // All or a part of it is beyond the bounds.
 }
 
 // size is about what a response costs to keep, and to send. A site can give it tens of thousands of fields.
@@ -335,7 +336,9 @@ func (r *requests) read(ctx context.Context, name string) (response, error) {
 		return response{}, err
 	}
 	defer saved.Close()
-	return r.decode(saved)
+	answer, err := r.decode(saved)
+	answer.signedOut = answer.leave() != "" && r.page.SignedOut != nil && r.page.SignedOut(name)
+	return answer, err
 }
 
 func (r *requests) decode(saved io.Reader) (answer response, err error) {
@@ -364,6 +367,9 @@ func (p Page) grantsLeave(q request, answer response) bool {
 // voidsLeave reports whether we keep from another origin an answer that the site lets it read.
 func (p Page) voidsLeave(q request, answer response) bool {
 	url, _ := weburl.Normalize(q.Request.URL) // as in grantsLeave
+	if answer.signedOut && p.Session.MayReadSignedOut(url, q.header().Get("Origin")) {
+		return false
+	}
 	return !q.showsNothing() && !p.grantsLeave(q, answer) && p.Session.VoidsLeave(url, q.header(), answer.header)
 }
 

@@ -8,7 +8,7 @@ import (
 // sessionScript gives a document what scripts may see of the crawl's session, unless an earlier one of the render has
 // set that. It returns "" if there is nothing. Cookies lose their time limits, since the page's clock is not the browser's.
 func (p Page) sessionScript() string {
-	shown := p.Session.ForPages()
+	shown := p.Session.ForPages(p.Texts...)
 	if len(shown.Cookies)+len(shown.Origins) == 0 {
 		return ""
 	}

@@ -32,8 +32,9 @@ type Provenance struct {
 	Cookie     string // that the site had set for its request, unless the crawl is signed in
 
 	// In a crawl that is signed in, Redact takes the secrets out of a response's head, and Storage is for a viewer: see package signin.
-	Redact  func(head string) string
-	Storage string
+	Redact    func(head string) string
+	Storage   string
+	SignedOut bool // It was asked for without the session's cookies, so that any script may read it.
 
 	// Earlier is the URL's entry in the crawl Base, if there is one. A response with the same payload becomes a revisit.
 	Base    string

@@ -81,6 +81,9 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, search
 	h.AddDigest("WARC-Payload-Digest", payloadDigest)
 	h.Add("Content-Type", responseType(x))
 	p.addTo(h)
+	if p.SignedOut {
+		h.Add(warc.FieldSignedOut, "true")
+	}
 	if x.Live {
 		h.Add(warc.FieldLive, "true")
 		e.Detail = index.DetailLive

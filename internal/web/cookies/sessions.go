@@ -101,6 +101,12 @@ func SwitchesBack(link, page, target string) bool {
 	return namesTarget(link, target) || OnlySwitches(link, page) && (target == page || pathOf(target) == "/")
 }
 
+// MayRemember reports whether a cookie can keep what a link has chosen. A bare flag cannot, nor the id of a counter or a bot filter.
+func MayRemember(c *wire.Cookie) bool {
+	isFlag := slices.Contains([]string{"1", "true", "yes"}, c.Value)
+	return mayHoldState(c) || namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
+}
+
 // MayTurnAway reports whether a redirect that SwitchesBack may as well be that of a page for members, which sends strangers away.
 func MayTurnAway(link, page, target string) bool {
 	return MayBePage(link, page) && !namesTarget(link, target) && !hasVerb(pathOf(link))

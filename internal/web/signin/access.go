@@ -59,11 +59,12 @@ func Switches(e crawl.Entry) bool {
 
 // IsNoSwitch reports whether a link that got nothing of the session as a switch has shown itself to be a page, since it has not sent its
 // visitor back, or has sent them to the front page without a cookie by which to remember a choice. The target is that of its redirect, or empty.
-func IsNoSwitch(e crawl.Entry, target string, setsCookie bool) bool {
+func (s *Session) IsNoSwitch(e crawl.Entry, target string, set cookies.List) bool {
 	if !Switches(e) || !cookies.MayBePage(e.URL, e.Via) {
 		return false
 	}
-	return target == "" || !cookies.SwitchesBack(e.URL, e.Via, target) || !setsCookie && cookies.MayTurnAway(e.URL, e.Via, target) && pathIsRoot(target)
+	remembers := slices.ContainsFunc(set, func(c *wire.Cookie) bool { return s.siteOf(e.URL).credentials[c.Name] || cookies.MayRemember(c) })
+	return target == "" || !cookies.SwitchesBack(e.URL, e.Via, target) || !remembers && cookies.MayTurnAway(e.URL, e.Via, target) && pathIsRoot(target)
 }
 
 func pathIsRoot(url string) bool {
@@ -171,6 +172,24 @@ func (s *Session) VoidsLeave(url string, asked, answer http.Header) bool {
 		return s.hasCookiesBeyond(url, origin)
 	}
 	return s.trust.IsHome(url) || s.hasCookiesBeyond(url, origin)
+}
+
+// IsOpenToAll reports whether a script's request is to be made again without the session's cookies, as a browser would have
+// made it, so that the script may read the answer.
+func (s *Session) IsOpenToAll(e crawl.Entry, header func(name string) string) bool {
+	asked, answer := http.Header{}, http.Header{}
+	for name, value := range e.Details.Headers() {
+		asked.Set(name, value)
+	}
+	for _, name := range []string{"Access-Control-Allow-Origin", "Access-Control-Allow-Credentials"} {
+		answer.Set(name, header(name))
+	}
+	return s.MayReadSignedOut(e.URL, asked.Get("Origin")) && e.Details.Get(crawl.OpenToAll) == "" && s.VoidsLeave(e.URL, asked, answer)
+}
+
+// MayReadSignedOut is false where the crawl's pages may need the user's answer, and where a stranger's script might get one that a key has opened.
+func (s *Session) MayReadSignedOut(url, origin string) bool {
+	return !s.trust.IsHome(url) && (s.isHomeOrigin(origin) || !s.trust.IsNearHome(url))
 }
 
 // hasCookiesBeyond reports whether the answer to a URL may have been given for a cookie that does not go to an origin at home too.

@@ -54,14 +54,24 @@ func (s *Session) Sign(now time.Time, r *fetch.Request, e crawl.Entry, set cooki
 			secret = secret.Merged(cookies.List{c})
 		}
 	}
+	if e.Details.Get(crawl.OpenToAll) != "" {
+		secret, signed.HeldBack = nil, false
+	}
 	all := s.seal.Open(secret.Pairs(now, r.URL))
 	r.SignedIn, r.Secret = true, len(all) > 0
 	given := cookies.ParsePairs(r.Headers.Get("Cookie"))
 	all = append(all, s.seal.Open(anonymous.Pairs(now, r.URL)).Without(all).Without(given)...)
-	addScriptsCookies(r, all)
+	if r.Cookie = all.String(); e.Details.Get(crawl.OpenToAll) == "" {
+		addScriptsCookies(r, all)
+	}
 	if signed.access >= shared {
 		r.Reveal = s.standIns().revealAt(r.URL)
 	}
+	sent := r.URL
+	if r.Reveal != nil {
+		sent = r.Reveal(sent)
+	}
+	signed.HeldBack = signed.HeldBack || s.standIns().spoiled.Replace(sent) != sent // The site had written a credential there.
 	return signed
 }
 

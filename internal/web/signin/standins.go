@@ -17,6 +17,7 @@ type standIns struct {
 	hide        *replacer         // for what findSecrets finds
 	words       map[string]string // for what findWords finds
 	credentials *replacer         // for what findCredentials finds
+	spoiled     *replacer         // takes the stand-ins of those out
 	reveal      map[destination]*replacer
 	headers     *replacer         // reveals their secrets. All the seeds' sites share it, since they may be thousands
 	stored      map[string]string // by origin: see Storage
@@ -57,7 +58,7 @@ func (s *Session) makeStandIns() *standIns {
 	for _, c := range s.given.Cookies {
 		domain, wide := strings.CutPrefix(c.Domain, ".")
 		isPlain := !c.Secure && (s.trust.IsHome("http://"+domain+"/") || wide && s.trust.IsNearHome("http://"+domain+"/"))
-		if note(destinations(domain, isPlain), c.Name, c.Value, true); c.HTTPOnly && secrets[c.Value] != "" {
+		if note(destinations(domain, isPlain), c.Name, c.Value, true); c.HTTPOnly && secrets[c.Value] != "" && !s.isOnlyAnID(c) {
 			credentials["="+c.Value] = "=" + secrets[c.Value] // Elsewhere in a URL it may be the name of the page that was last read.
 		}
 	}
@@ -87,6 +88,11 @@ func (s *Session) makeStandIns() *standIns {
 		}
 	}
 	made.hide, made.credentials = newReplacer(secrets), newReplacer(credentials)
+	spoiled := map[string]string{}
+	for secret, standIn := range credentials {
+		spoiled[standIn] = secret
+	}
+	made.spoiled = newReplacer(spoiled)
 	made.headers = newReplacer(revealed[anySeed])
 	delete(revealed, anySeed)
 	for d, secrets := range revealed {
@@ -105,6 +111,12 @@ func (s *Session) makeStandIns() *standIns {
 		}
 	}
 	return made
+}
+
+// isOnlyAnID reports whether a cookie names something, such as a workspace, while another one signs its user in.
+func (s *Session) isOnlyAnID(c crawl.SessionCookie) bool {
+	site := s.sites[crawl.RegisteredDomain(strings.TrimPrefix(c.Domain, "."))]
+	return site.hasNamedCredential && (namesThing(c.Name) || isUUID(c.Value) && !speaksOfAccess(c.Name))
 }
 
 // publicWords are those in the names of the session's hosts, and of the items that pages get.
@@ -242,15 +254,21 @@ func (s *standIns) hideAll(text string) string {
 }
 
 // ForPages returns what scripts can read of the session, with stand-ins for its secrets.
-func (s *Session) ForPages() (shown crawl.Session) {
+// A cookie's plain word is none if the texts of the page and its scripts have it.
+func (s *Session) ForPages(texts ...[]byte) (shown crawl.Session) {
 	if s == nil {
 		return shown
 	}
 	hide := s.standIns().hideAll
+	written := s.writtenIn(texts)
 	for _, c := range s.given.Cookies {
-		if c.Value = hide(c.Value); !c.HTTPOnly && (s.needOf(c) <= shared || s.trust.IsHome("https://"+strings.TrimPrefix(c.Domain, ".")+"/")) {
-			shown.Cookies = append(shown.Cookies, c)
+		if !s.isForPages(c) {
+			continue
 		}
+		if !written[c.Value] || !hasPlainValue(c) {
+			c.Value = hide(c.Value)
+		}
+		shown.Cookies = append(shown.Cookies, c)
 	}
 	for _, o := range s.given.Origins {
 		if !s.trust.IsHome(o.Origin + "/") {
@@ -285,7 +303,7 @@ func (s *Session) Forget() { s.made.Store(nil) }
 
 func (s *standIns) size() int {
 	const entryBytes = 96
-	bytes := s.hide.size() + s.credentials.size() + s.headers.size()
+	bytes := s.hide.size() + s.credentials.size() + s.spoiled.size() + s.headers.size()
 	for _, texts := range []map[string]string{s.words, s.stored, s.names} {
 		for key, text := range texts {
 			bytes += entryBytes + len(key) + len(text)

@@ -131,7 +131,7 @@ func findWords(name, value string, isCookie bool, found func(string)) {
 	walk(name, value, false, func(name, value string, isMember bool) {
 		name = name[max(0, len(name)-16):]
 		named, isPhrase := namesSecret(name) || namesCode(name), isPhrase(unescaped(value))
-		if isFlagOrTime(value) || isSetting(name+"="+value) || strings.Contains(value, "eyJ") || !named && !isPhrase && strings.ContainsAny(unescaped(value), " /") {
+		if isFlagOrTime(value) || isSetting(name+"="+value) || strings.Contains(value, "eyJ") || !named && (isLocale(value) || !isPhrase && strings.ContainsAny(unescaped(value), " /")) {
 			return
 		}
 		isSecret := func(w string) bool {
@@ -167,7 +167,7 @@ var isAnswer = regexp.MustCompile(`^(?i:accept(ed)?|agreed?|allow(ed)?|granted|d
 func findCredentials(name, value string, found func(string)) {
 	walk(name, value, false, func(name, value string, _ bool) {
 		name = name[max(0, len(name)-64):]
-		if !namesSecret(name) && !signsIn.MatchString(name) || strings.HasPrefix(unescaped(value), "/") || strings.Contains(unescaped(value), "://") {
+		if !namesCredential(name) || strings.HasPrefix(unescaped(value), "/") || strings.Contains(unescaped(value), "://") {
 			return
 		}
 		var secrets []string
@@ -180,5 +180,21 @@ func findCredentials(name, value string, found func(string)) {
 		}
 	})
 }
+
+// namesCredential is false for the id of a member or an author, which sites write into the URLs of what is theirs.
+func namesCredential(name string) bool {
+	return !namesThing(name) && (namesSecret(name) || signsIn.MatchString(name))
+}
+
+// namesThing reports whether a name is that of an id, and has no word that speaks of signing in.
+func namesThing(name string) bool {
+	return endsInID(name) && !speaksOfAccess(name)
+}
+
+var (
+	endsInID       = regexp.MustCompile(`([_.-](?i:(uu|gu)?ids?)|[a-z](Ids?|ID|Uuid|Guid)|(?i:memberid|authorid|author))$`).MatchString
+	speaksOfAccess = regexp.MustCompile(`(?i)sess|token|jwt|log(in|ged)|remember|access|secret|key|ticket|auth($|[^o])|authori[sz]`).MatchString
+	isUUID         = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`).MatchString
+)
 
 var namesUser = regexp.MustCompile(`(?i)(user|name|e?mail)$`).MatchString

@@ -27,6 +27,8 @@ func askAgain(r *response) *wire.Result {
 	switch sizes := strings.Fields(details.Get(crawl.EndedAt)); {
 	case r.isPrivate:
 		return again(details.With(crawl.NoSignOn, "1"))
+	case r.isOpenToAll:
+		return again(details.With(crawl.OpenToAll, "1"))
 	case r.isNoSwitch:
 		return again(details.With(crawl.NoSwitch, "1"))
 	case details.Get(crawl.Method) != "" && r.Status < http.StatusBadRequest: // It may have changed something.

@@ -31,11 +31,12 @@ type response struct {
 	earlier index.Entry  // of its URL in the crawl's base; empty if there is none
 	slow    bool         // it may need several turns at the CPU, and wait between them
 
-	heldBack   bool          // its request lacked a part of the session that is for its host
-	isPrivate  bool          // it may show an account that the user never asked for, and must not be kept
-	isNoSwitch bool          // it was asked for signed out as a switch of the language, and is a page
-	signedOut  bool          // it shows that the crawl's session has ended
-	processed  chan struct{} // unless nil, it is closed once the page has been delivered or dropped
+	heldBack    bool          // its request lacked a part of the session that is for its host
+	isPrivate   bool          // it may show an account that the user never asked for, and must not be kept
+	isNoSwitch  bool          // it was asked for signed out as a switch of the language, and is a page
+	isOpenToAll bool          // its script could read it only as a stranger's
+	signedOut   bool          // it shows that the crawl's session has ended
+	processed   chan struct{} // unless nil, it is closed once the page has been delivered or dropped
 
 	disk      *bulkhead.Allocation
 	memory    *memory.Charge
@@ -58,6 +59,7 @@ func (r *response) provenance() capture.Provenance {
 	}
 	if s := r.terms.Session; s.SignsIn() {
 		from.Redact, from.Storage = s.Redactor(entry), s.Storage(r.URL)
+		from.SignedOut = entry.Details.Get(crawl.OpenToAll) != ""
 	} else {
 		from.Cookie = r.cookie
 	}

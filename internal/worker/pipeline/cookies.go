@@ -27,10 +27,13 @@ func (v *visit) addCookies(request *fetch.Request, r *response) signin.Signed {
 		} else if entry.Via == "" && !request.AsPage { // A retry does not know who had embedded it.
 			entry.Details = entry.Details.With(crawl.ScriptHeaders, "Origin: null\n")
 		}
+		headers := len(request.Headers)
 		if signin.Switches(entry) {
 			maps.DeleteFunc(request.Headers, func(name, _ string) bool { return strings.EqualFold(name, "Cookie") })
 		}
-		return s.Sign(now, request, entry, v.cookies.Merged(task.Cookies).Merged(v.renewed))
+		signed := s.Sign(now, request, entry, v.cookies.Merged(task.Cookies).Merged(v.renewed))
+		signed.HeldBack = signed.HeldBack || len(request.Headers) < headers
+		return signed
 	}
 	request.Cookie = cmp.Or(withOwnIDs(task), v.cookies.Header(now, task.Url))
 	fresh := cookies.ParsePairs(request.Cookie)
@@ -54,7 +57,10 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 		if r.isPrivate = s.IsPrivate(signed, target != "", r.Header); r.isPrivate {
 			return
 		}
-		if r.isNoSwitch = !r.task.Robots && signin.IsNoSwitch(partition.EntryOf(r.task), target, len(r.cookies) > 0); r.isNoSwitch {
+		if r.isOpenToAll = request.Script.IsScripted() && !v.mayChange(r.task) && s.IsOpenToAll(partition.EntryOf(r.task), r.Header); r.isOpenToAll {
+			return
+		}
+		if r.isNoSwitch = !r.task.Robots && s.IsNoSwitch(partition.EntryOf(r.task), target, r.cookies); r.isNoSwitch {
 			return
 		}
 		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL) || isTurnedAway(r.task, target))

@@ -81,19 +81,29 @@ func TestOnlyASwitchOfTheLanguageGoesWithoutTheUsersSession(t *testing.T) {
 }
 
 func TestAPageThatSendsStrangersToTheFrontIsNoSwitch(t *testing.T) {
-	for _, setsCookie := range []bool{false, true} {
+	for cookie, mayRemember := range map[string]bool{"": false, "visit=1": false, "__cf_bm=f00d4711": false, "lang=1": true, "l=german": true, "PHPSESSID=f00d4711": true} {
 		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Cookie") == "" {
-				if setsCookie {
-					w.Header().Set("Set-Cookie", "visit=1")
-				}
+				w.Header().Set("Set-Cookie", cookie)
 				http.Redirect(w, r, "/", http.StatusFound)
 			}
 		}, func(t *testing.T, r *rig) {
 			got := r.crawl("c", signedIn).ask(&wire.Task{Url: "http://a.test/docs/language/de", Via: "http://a.test/contents", Path: "L"}).Result
-			if (got.Status == http.StatusOK) == setsCookie || (len(got.Warnings) > 0) != setsCookie {
-				t.Errorf("if it sets a cookie (%t), it gets %d and the warnings %v", setsCookie, got.Status, got.Warnings)
+			if (got.Status == http.StatusOK) == mayRemember || (len(got.Warnings) > 0) != mayRemember {
+				t.Errorf("if it sets %q, it gets %d and the warnings %v", cookie, got.Status, got.Warnings)
 			}
 		})
 	}
+}
+
+func TestACookieHeaderThatASwitchGoesWithoutIsWarnedOf(t *testing.T) {
+	withRig(t, ample(t), func(http.ResponseWriter, *http.Request) {}, func(t *testing.T, r *rig) {
+		c := r.crawl("c", func(s *crawl.Spec, _ *Options) { s.Headers = crawl.Headers{"Cookie": "sid=HIDDEN-1"} })
+		for link, warns := range map[string]bool{"/a?language=English": true, "/a?format=Book": false} {
+			got := c.ask(&wire.Task{Url: "http://a.test" + link, Via: "http://a.test/a", Path: "LL"}).Result.Warnings
+			if slices.Contains(got, string(crawl.WarnSessionNotSent)) != warns {
+				t.Errorf("%s warns %v", link, got)
+			}
+		}
+	})
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A members' page is named like a switch, and sends strangers to the front page with a cookie. Control: without one."""
+"""A members' page is named like a switch, and sends strangers to the front page with a session of their own. Control: without one."""
 from _capture import *
 rig.start()
 
@@ -8,7 +8,7 @@ def answer(r):
     if r.path == "/":
         return TEXT + "<a href=/docs/language/de>Lessons</a>"
     if r.path == "/docs/language/de":
-        return "WANTED" if "sid" in cookies_of(r) else (302, {"Location": "/", **({} if r.host == "control.test" else {"Set-Cookie": "visit=1"})}, "")
+        return "WANTED" if "sid" in cookies_of(r) else (302, {"Location": "/", **({} if r.host == "control.test" else {"Set-Cookie": "sid=0ther4711"})}, "")
 
 
 Web(answer)
