@@ -1,6 +1,7 @@
 package renderer_test
 
 import (
+	"archive/zip"
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
@@ -114,20 +115,41 @@ func TestEachSecretGoesOnlyWhereItBelongsByAnyWayAndIsInNoOutput(t *testing.T) {
 			}
 		}
 	}
-	outputs := map[string][]byte{"the answer": fmt.Append(nil, done, done.Session)}
-	for _, format := range []string{"warc", "cdxj", "log"} {
-		var output bytes.Buffer
-		must(web.Operator.Download(t.Context(), client.Download{Crawl: done.ID, Format: format, To: &output}))
-		outputs[format] = output.Bytes()
+	wantInNoOutput(t, web.Cluster, done, "HIDDEN")
+}
+
+// wantInNoOutput searches a crawl's status and downloads, and all the cluster's files, among which is its nodes' log.
+func wantInNoOutput(t *testing.T, cluster *localtest.Cluster, done api.Crawl, secrets ...string) {
+	t.Helper()
+	outputs := map[string][]byte{}
+	for _, name := range []string{"", "/warc", "/wacz", "/cdxj", "/log", "/text", "/report", "/activity"} {
+		request := must(http.NewRequestWithContext(t.Context(), "GET", cluster.URL+"/v1/crawls/"+done.ID+name, nil))
+		request.Header.Set("Authorization", "Bearer "+cluster.Token)
+		answer := must(http.DefaultClient.Do(request))
+		outputs[name] = must(io.ReadAll(answer.Body))
+		if answer.Body.Close(); answer.StatusCode != http.StatusOK {
+			t.Fatalf("%s: %s", name, answer.Status)
+		}
 	}
-	outputs["warc"] = must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(outputs["warc"])))))
-	filepath.WalkDir(web.Dir, func(path string, _ fs.DirEntry, _ error) error {
+	for _, file := range must(zip.NewReader(bytes.NewReader(outputs["/wacz"]), int64(len(outputs["/wacz"])))).File {
+		outputs[file.Name] = must(io.ReadAll(must(file.Open())))
+	}
+	filepath.WalkDir(cluster.Dir, func(path string, _ fs.DirEntry, _ error) error {
 		outputs[path], _ = os.ReadFile(path) // It may be a folder, or gone.
 		return nil
 	})
+	if len(outputs[filepath.Join(cluster.Dir, localtest.LogFile)]) == 0 {
+		t.Error("the nodes have logged nothing")
+	}
 	for name, text := range outputs {
-		if at := bytes.Index(text, []byte("HIDDEN")); at >= 0 {
-			t.Errorf("%s has %.60s", name, text[max(0, at-20):])
+		if packed, err := gzip.NewReader(bytes.NewReader(text)); err == nil {
+			unpacked, _ := io.ReadAll(packed) // A pack has other sections after its records.
+			text = append(text, unpacked...)
+		}
+		for _, secret := range secrets {
+			if at := bytes.Index(text, []byte(secret)); at >= 0 {
+				t.Errorf("%s has %.60s", name, text[max(0, at-20):])
+			}
 		}
 	}
 }

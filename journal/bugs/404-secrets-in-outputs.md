@@ -9,7 +9,8 @@ Still wrong: A value that reads as a setting, a path, an id or a plain word stil
 
 **Cause.** Links were kept unredacted, and only words that looked random got stand-ins.
 
-**Fix.** Links and titles are redacted before they are kept. A word gets a stand-in unless it is known to be something else. So do the words of a phrase, and values of any length under names such as `pin` or `pw`. What is left cannot be hidden without breaking the scripts that go by it, such as those that choose a language or a plan.
+**Fix.** Links and titles are redacted before they are kept. A word gets a stand-in unless it is known to be something else. So do the words of a phrase, and values of any length under names such as `pin` or `pw`.
+No rule can mend the rest. `{"k": "swordfish"}` may be a password, or the name of a colour scheme by which the page's script chooses what to load, and the session's file is the same for both. A stand-in loses the second site's content ([456](456-settings-scrambled.md)), and the word itself can be scrambled and sent on by the first site's script, past any filter. Such a script reads the same word in its user's own browser.
 
 **Cost.** A script may meet a stand-in for a harmless setting.
 

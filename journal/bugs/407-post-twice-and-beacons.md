@@ -9,7 +9,7 @@ Still wrong: A request that changes a site is sent if nothing in it or its page 
 
 **Cause.** An aborted request is queued again, and only the renderer knew beacons.
 
-**Fix.** Workers leave beacons out too. A POST that may change a site is not repeated after an error. Failing it when it is aborted did not mend suspensions, since the partition has closed by then. So each has a visit to itself, and the partition fails those that are still lent before its last commit. No rule can tell a request that changes a site from one that reads, if neither its words nor its page show it.
+**Fix.** Workers leave beacons out too. A POST that may change a site is not repeated after an error. Failing it when it is aborted did not mend suspensions, since the partition has closed by then. So each has a visit to itself, and the partition fails those that are still lent before its last commit. No rule can tell a request that changes a site from one that reads, if neither its words nor its page show it: two sites can serve the same bytes, while `GET /v?id=7` counts a vote at one and gives an article at the other. To withhold it at the first is to lose every script's data, and by RFC 9110, 9.2.1, a client is not accountable for what a GET changes.
 
 **Cost.** Such a POST has one try.
 

@@ -63,6 +63,17 @@ func Parse(now time.Time, url string, headers iter.Seq[string]) (set List) {
 	return set
 }
 
+// Overflow reports whether Parse lacks room for some.
+func Overflow(now time.Time, url string, headers iter.Seq[string]) bool {
+	room := maxListBytes
+	for header := range headers {
+		if room -= size(cmp.Or(parse(now, url, header), new(wire.Cookie))); room < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // parse follows RFC 6265bis. Package net/http refuses names, values and dates that sites use and browsers take.
 func parse(now time.Time, url, header string) *wire.Cookie {
 	pair, rest, _ := strings.Cut(header, ";")

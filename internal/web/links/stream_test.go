@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 func streamed(contentType, body string) Document {
@@ -81,6 +82,21 @@ func TestASearchThatIsCutShortSaysSo(t *testing.T) {
 	} {
 		if _, summary := findIn(streamed(c.contentType, c.body)); summary.CutShort != c.cutShort {
 			t.Errorf("document %d is cut short: %t", i, summary.CutShort)
+		}
+	}
+}
+
+type spaces struct{}
+
+func (spaces) Read(p []byte) (int, error) { return copy(p, strings.Repeat(" ", len(p))), nil }
+
+func TestAPDFIsSearchedUpToItsBoundAndBeyondItSaysSo(t *testing.T) {
+	long.Only(t)
+	for padding, whole := range map[int64]bool{maxPDFBytes - 100: true, maxPDFBytes: false} {
+		file := io.MultiReader(strings.NewReader("%PDF-1.4\n"), io.LimitReader(spaces{}, padding), strings.NewReader("1 0 obj<</URI(last)>>endobj\n"))
+		got, summary := findIn(Document{URL: dir, ContentType: "application/pdf", Stream: func(limit int64, use func(io.Reader)) { use(io.LimitReader(file, limit)) }})
+		if (got == "L:last") != whole || summary.CutShort == whole {
+			t.Errorf("after %d bytes it finds %q, and is cut short: %t", padding, got, summary.CutShort)
 		}
 	}
 }

@@ -52,6 +52,7 @@ func (v *visit) addCookies(request *fetch.Request, r *response) signin.Signed {
 // takeCookies notes those that a response sets, and what it shows of the session.
 func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Signed) {
 	r.cookies = cookies.Parse(r.Began, r.URL, r.Headers("Set-Cookie"))
+	r.forgets = !r.task.Robots && v.terms.Spec.Retry.WasSeed(partition.EntryOf(r.task)) && cookies.Overflow(r.Began, r.URL, r.Headers("Set-Cookie"))
 	if s := v.terms.Session; s.SignsIn() {
 		target := capture.RedirectTarget(r.Exchange)
 		if r.isPrivate = s.IsPrivate(signed, target != "", r.Header); r.isPrivate {

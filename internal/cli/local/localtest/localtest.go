@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,9 @@ func Site(t testing.TB) (connectTo string) {
 
 // Seed is where a site of so many pages begins.
 func Seed(host string, pages int) string { return fmt.Sprintf("http://%s/%d/1", host, pages) }
+
+// LogFile, in a cluster's Dir, has all that its nodes log.
+const LogFile = "nodes.log"
 
 // Cluster is an embedded cluster that reaches a Site.
 type Cluster struct {
@@ -95,7 +99,14 @@ func start(t testing.TB, connectTo, browserProgram string) *Cluster {
 	t.Helper()
 	dir := t.TempDir()
 	// Not the test's own log, which is lost if an etcd that gives up ends the process.
-	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})).With("test", t.Name())
+	all, err := os.Create(filepath.Join(dir, LogFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { all.Close() })
+	log := slog.New(slog.NewMultiHandler(
+		slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}), slog.NewTextHandler(all, &slog.HandlerOptions{Level: slog.LevelDebug}),
+	)).With("test", t.Name())
 	embedded, err := local.Embed(t.Context(), dir, worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{connectTo}, Log: log}, renderer.Config{Program: browserProgram, Browsers: 2, Log: log})
 	if err != nil {
 		t.Fatal(err)
