@@ -56,3 +56,25 @@ func TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageThatIsTurnedAwayGetsTheCookiesOfItsSitesOtherSeeds(t *testing.T) {
+	const section, article = homePage + "news", homePage + "news/1"
+	b := newBench(t, func(spec *crawl.Spec) { spec.Seeds = []string{homePage, section} })
+	var got []string
+	b.site = func(task *wire.Task) *wire.Result {
+		switch task.Url {
+		case homePage:
+			return &wire.Result{Status: 200, Cookies: cookies.Parse(b.now, task.Url, slices.Values([]string{"id=f00d4711", "lang=cy"}))}
+		case section:
+			return linking(crawl.HopLink, article)
+		case article:
+			if got = append(got, string(task.Cookie)); crawl.Details(task.Details).Get(crawl.InnerCookies) == InnerCookiesKept {
+				return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, WantsCookies: true, Details: task.Details}
+			}
+		}
+		return &wire.Result{Status: 200}
+	}
+	if b.runToEnd(); !slices.Equal(got, []string{"", "id=f00d4711"}) {
+		t.Errorf("the article was asked for with %q", got)
+	}
+}
