@@ -11,7 +11,7 @@ Still wrong: `discovered` stays too low if a large crawl is cancelled while its 
 
 **Fix.** Such a crawl's outputs and its retry get 503 until the store has its last head. Showing at least the number of its seeds was built and undone: repeated seeds make that too high, and `TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults` rightly failed. Adding the unread ones counted 3,583 twice, since a commit can fall into a batch. To read them all would delay the end of a crawl of three pages by minutes.
 
-The late links were not attempted. Only a holder can count them, so either the cancel would not end while no worker is left, or a count that users take for final would grow later.
+The late links were not attempted. Only a holder can count them, so either the cancel would not end while no worker is left, or a count that users take for final would grow later. The ledger cannot add them itself either: they are unsieved, so only the seen-set tells how many are distinct, and a count that is too high could never be taken back.
 
 **Cost.** No download of a crawl that was cancelled in an outage, until that ends.
 
