@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
@@ -46,14 +48,18 @@ func (r *run) awaitSpill(u *user) {
 	}
 }
 
-// judgeStandstill bounds the time, from then until now, in which the first crawl had no request open.
-func (r *run) judgeStandstill(from, most time.Duration) {
-	var longest time.Duration
+// standstill is the longest time, from then until now, in which the first crawl had no request open.
+func (r *run) standstill(from time.Duration) (longest time.Duration) {
 	for _, q := range append(r.web.requests(), request{site: r.users[0].site, start: r.now()}) {
 		if q.site == r.users[0].site {
 			longest, from = max(longest, q.start-from), max(from, q.end)
 		}
 	}
+	return longest
+}
+
+func (r *run) judgeStandstill(from, most time.Duration) {
+	longest := r.standstill(from)
 	if r.t.Logf("the crawl stood still for %v", longest); longest > most {
 		r.breach("the crawl stood still for %v", longest)
 	}
@@ -112,6 +118,32 @@ func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsA
 			from := r.now()
 			r.endure(12*second, dropCalls(func(from, to, _ string) bool { return slices.Contains(both, from+nodePort) && !isWorker(to) }, true))
 			r.judgeStandstill(from, timing.LeaseTTL+2*second)
+		})
+		r.awaitCrawls()
+	})
+}
+
+// Its max_slots keep it from ever making up for that.
+func TestACrawlFetchesOnThoughItsHolderAndStandbyDieWhileTheStoreIsAway(t *testing.T) {
+	long.Only(t)
+	forSeeds(t, 1, oneLargeCrawl, func(r *run, _ *dice) {
+		r.awaitSpill(r.users[0])
+		r.during("the store is away, and both die", func() {
+			defer r.impose(failStore(everyone))()
+			r.heads.mu.Lock()
+			both := r.heads.latest[r.users[0].crawlID()].Copies
+			r.heads.mu.Unlock()
+			for _, address := range both {
+				r.process(nodeOf(address)).kill()
+				defer r.start(nodeOf(address))
+			}
+			from := r.now()
+			r.sleep(12 * second)
+			var breach error
+			if still := r.standstill(from); still > timing.LeaseTTL+2*second {
+				breach = fmt.Errorf("the crawl stood still for %v", still)
+			}
+			knownbug.Shows(t, "713", breach)
 		})
 		r.awaitCrawls()
 	})

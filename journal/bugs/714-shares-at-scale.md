@@ -1,16 +1,24 @@
 # 714. Shares fall short at scale
 
-Status: open
-Still wrong: Shares fall short on 1,000 workers, on busy cores, at shared hosts and beside wide crawls.
+Status: partly mended
+Still wrong: Shares fall short on 1,000 workers, on busy cores, at shared hosts, and beside wide crawls on workers of one core.
 
 **Found by** an independent check.
 
-**Showed as** shares fall short on 1,000 workers, on busy cores, at shared hosts and beside wide crawls.
+**Showed as** shares that fall short in those four cases. In the last, one tenant submits some 160 crawls of 45,000 hosts each to four workers. Another's eight polite crawls kept 86% to 90% of their speed, and its crawl of 16 connections 86% to 93%, in three runs.
 
-**Cause.** Not traced.
+**Cause.** Only the last case was traced, and it has two.
+- The smallest crawls were booked first on their holders. Dozens of the first tenant's were each smaller than the crawl of 16 slots, which was therefore lent, and moved twice in four seconds. It has no connection to spare, so it could not make up for that.
+- The polite crawls wait for the CPU. A worker's one thread was 92% busy in a trace, and Go's collector held it for 7 ms at a time on average, and up to 22. Commits of frontiers held it for up to 16 ms.
+  The leader withholds no slots for this, since it counts only waits that other processes cause.
 
-**Fix.** None has been tried. Reproduce it with small nodes on one machine.
+**Fix.** A crawl's place in that order now counts its tenant's smaller crawls on the same holder too. The crawl of 16 connections then kept 96%.
 
-**Cost.** None.
+The second cause stays. With two threads for each worker the polite crawls kept 98%, in one run. That was not kept, since it only gives the workers more cores.
+The miss on 1,000 workers was not reproduced.
 
-**Test.** None yet.
+**Cost.** A second sort in each plan, of the crawls that may be lent.
+
+**Test.** `TestATenantsManySmallCrawlsDoNotPushAnothersCrawlOffItsHolder` in `internal/share`.
+These are expected to fail: `TestWorkersLetGoOfWaitsThatTheyCannotShorten` there, and `TestEveryCrawlGetsItsShareWhateverTheDelays` and `TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow` in `internal/gate`.
+None shows the wait for the collector, or 1,000 workers.
