@@ -174,7 +174,10 @@ func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
 	case s.matcher.Match(s.exclude, url):
 		return link, SkipExcluded
 	case s.reaches(from, url, hop):
-		return link, s.checkWay(from, link)
+		if skip := s.checkWay(from, link); skip != "" {
+			return link, skip
+		}
+		return s.askLists(from, link), ""
 	}
 	if s.mayBeListed(from, url, hop) {
 		switch s.checkWay(from, link) {

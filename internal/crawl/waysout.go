@@ -12,13 +12,13 @@ import (
 func (l Links) AsOnlyWaysOut(seed string) Links {
 	left := 0
 	for link := range l.Each() {
-		if link.Unchecked {
+		if (Entry{}).MayLose(link) {
 			left++
 		}
 	}
 	var marked LinksBuilder
 	for link := range l.Each() {
-		if link.Unchecked {
+		if (Entry{}).MayLose(link) {
 			link.Details = link.Details.With(WayOut, strconv.Itoa(left)+" "+seed)
 			left, seed = left-1, ""
 		}

@@ -82,7 +82,7 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 	from, links := p.judgeRendered(page, reply)
 	found, left := p.addLinks(from, links), p.leftOut(from, reply.Skips)
 	for link := range crawl.Links(reply.Links).Each() {
-		left.Outside = left.Outside || link.Unchecked // The frontier may refuse it.
+		left.Outside = left.Outside || from.MayLose(link)
 	}
 	left.ByScripts = left.Outside || len(reply.Skips) > 0
 	p.rereads.Note(left)

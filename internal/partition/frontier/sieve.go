@@ -234,6 +234,10 @@ func (s *sieve) fitToScope(l *link, v verdict) bool {
 	if v&outOfScope == 0 {
 		return true
 	}
+	if !l.from.MayLose(l.Link) {
+		l.Details = l.Details.With(crawl.Listed, "")
+		return true
+	}
 	takes := s.cfg.Scope.TakesAsEmbed(l.Hop)
 	l.Hop = crawl.HopEmbed
 	return takes
@@ -276,7 +280,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		var targets []Target
 		var deadEnds []string
 		err := s.visit(j, b, func(l link) {
-			if l.kind != tooDeep {
+			if l.kind != tooDeep && l.from.MayLose(l.Link) {
 				all |= found.verdicts[position]
 			}
 			isNew := false

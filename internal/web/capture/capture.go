@@ -72,7 +72,7 @@ func (f *Found) Skip(why crawl.Skip, links int64) {
 func (f *Found) refuse(from crawl.Entry, link crawl.Link, why crawl.Skip) {
 	url := link.URL
 	f.Skip(why, 1)
-	if (why == crawl.SkipDepth || link.Unchecked) && len(f.TooDeep.Links()) < crawl.MaxTooDeepBytes {
+	if (why == crawl.SkipDepth || from.MayLose(link)) && len(f.TooDeep.Links()) < crawl.MaxTooDeepBytes {
 		f.TooDeep.AddLink(crawl.Link{URL: url, Hop: crawl.HopLink, Unchecked: link.Unchecked})
 	}
 	if why != crawl.SkipScope || len(f.Outside) == crawl.MaxOutsideHosts {
@@ -352,5 +352,5 @@ func isFramedPage(from crawl.Entry, doc links.Document, scope *crawl.Scope) bool
 	if !from.IsEmbed() || !strings.Contains(strings.ToLower(doc.ContentType), "html") {
 		return false
 	}
-	return crawl.RegisteredDomain(weburl.Host(from.URL)) != crawl.RegisteredDomain(weburl.Host(from.Via)) && scope.Covers(from.URL)
+	return scope.HasFrame(from)
 }

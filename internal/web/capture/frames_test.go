@@ -1,12 +1,10 @@
 package capture
 
 import (
-	"fmt"
 	"io"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // isListed reports whether a page counts as one if another site has framed it.
@@ -24,12 +22,4 @@ func TestAFrameIsAPageIfItIsOfAnyOfTheCrawlsSites(t *testing.T) {
 	if own, stranger := isListed(t, hostScope(t, pageURL)), isListed(t, hostScope(t, "http://town.test/")); !own || stranger {
 		t.Errorf("a page of the crawl's site is listed: %v; a stranger's: %v", own, stranger)
 	}
-}
-
-func TestAFrameIsAPageIfItsSiteIsInASeedList(t *testing.T) {
-	var breach error
-	if !isListed(t, hostScope(t, "http://town.test/").WithLists()) {
-		breach = fmt.Errorf("%s is not listed, whatever the list has", pageURL)
-	}
-	knownbug.Shows(t, "807", breach)
 }

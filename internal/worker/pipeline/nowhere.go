@@ -20,7 +20,7 @@ func warnIfItLeadsNowhere(spec *crawl.Spec, page crawl.Entry, result *wire.Resul
 	leaves, isUnsure := len(result.Outside) > 0, false
 	for _, links := range []crawl.Links{result.Links, result.TooDeep} {
 		for link := range links.Each() {
-			if link.Unchecked {
+			if page.MayLose(link) {
 				leaves, isUnsure = leaves || string(weburl.HostBytes(link.URL)) != weburl.Host(page.URL), true
 			} else if link.Hop != crawl.HopEmbed {
 				return
