@@ -3,12 +3,15 @@ package cli
 // This file fits a node's defaults to its machine, or to its cgroup.
 
 import (
+	"context"
 	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/harborlight/fairshare/internal/sys/collector"
 )
 
 const (
@@ -49,14 +52,12 @@ func (m machine) browsers() int {
 // tuneForCoordinator sets Go's runtime up for a small heap and many tiny calls, unless the
 // environment says otherwise. With many cores, the scheduler wastes CPU looking for work. With
 // too few, every call waits while the garbage collector takes two or three of them.
-func tuneForCoordinator() {
-	const cores, gcPercent = 8, 300
+func tuneForCoordinator(ctx context.Context) {
+	const cores = 8
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > cores {
 		runtime.GOMAXPROCS(cores)
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
+	go collector.Pace{PercentOfScanned: 500, MostPercentOfLive: 300}.Keep(ctx)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(thisMachine().memoryBytes)
 	}

@@ -105,7 +105,7 @@ func coordinatorCommand() *cobra.Command {
 			if _, ok := cfg.Peers[cfg.Name]; !ok && len(cfg.Peers) > 0 {
 				return usageError("--peers must list every coordinator, this one (%s) included", cfg.Name)
 			}
-			tuneForCoordinator()
+			tuneForCoordinator(cmd.Context())
 			member.IgnoreProxies()
 			cfg.Log, cfg.Restart = logs.logger().With("node", cfg.Name), member.RestartProcess
 			return stopped(cmd.Context(), coordinator.Run(cmd.Context(), cfg))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/collector"
 	"github.com/harborlight/fairshare/internal/sys/filelock"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -30,7 +31,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	go paceCollector(life)
+	go collector.Pace{PercentOfScanned: 100, MostPercentOfLive: 100}.Keep(life)
 	evidence, err := keepEvidence(life, cfg)
 	if err != nil {
 		cfg.Log.Warn("if this worker dies, it will not know why", "error", err)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A crawl's settings take about ten times their size of each coordinator, so a tenant's 256 MiB of the ledger are 2.5 GiB.
+"""A crawl's settings take about five times their size of each coordinator, so a tenant's 256 MiB of the ledger are 1.3 GiB.
 
 Promises: B9 and Q1.
 Trigger: 60 crawls, each with 1,000 seeds of 1 KB.
