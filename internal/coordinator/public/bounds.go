@@ -32,6 +32,7 @@ const (
 	// What work costs. A read costs the store more than it does us.
 	requestCost, readCost = 200 * time.Microsecond, time.Millisecond
 	rowCost, byteCost     = 3 * time.Microsecond, 5 * time.Nanosecond
+	headByteCost          = 20 * byteCost
 	// A request pays once it owes a turn's worth.
 	turn = time.Millisecond
 )

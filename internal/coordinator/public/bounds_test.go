@@ -2,7 +2,9 @@ package public
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -60,5 +62,25 @@ func TestOnlyAProxyNearbySaysWhoIsAsking(t *testing.T) {
 	}
 	if own := queue("192.0.2.1", ""); queue("10.0.0.1", "192.0.2.9, 192.0.2.1") != own || queue("192.0.2.1", "192.0.2.2") != own {
 		t.Error("a reader has got into another's queue")
+	}
+}
+
+func TestAReaderPaysForALongHeadAndForFraming(t *testing.T) {
+	for response, least := range map[string]time.Duration{
+		strings.Repeat("a:b\n", 60_000) + "\n": 20 * time.Millisecond,
+		"Transfer-Encoding: chunked\r\n\r\n" + strings.Repeat("1;an-extension\r\nx\r\n", 100_000) + "0\r\n\r\n": 5 * time.Millisecond,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b, began := newBounds(4), time.Now()
+			b.work.AllowN(began, b.work.Burst())
+			r := request{ctx: t.Context(), account: &account{all: b, own: &b.addresses[0]}}
+			saved, err := r.openPaid(strings.NewReader("HTTP/1.1 200 OK\r\n"+response), nil)
+			if err == nil {
+				_, err = io.Copy(io.Discard, saved.Payload)
+			}
+			if err != nil || time.Since(began) < least {
+				t.Errorf("%.20q took a turn of %v: %v", response, time.Since(began), err)
+			}
+		})
 	}
 }

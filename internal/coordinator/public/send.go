@@ -71,7 +71,7 @@ func (r *request) send(c *collection.Capture, l link) error {
 	if !saved.Chunked {
 		header.Set("Content-Length", strconv.FormatInt(size, 10)) // That is less if the site broke off.
 	}
-	body := &skipper{Reader: paidReader{saved.Payload, r.ctx, r.account}, size: size}
+	body := &skipper{Reader: saved.Payload, size: size}
 	if ranges := r.Header.Get("Range"); saved.Status == http.StatusOK && !saved.Chunked && !strings.Contains(ranges, ",") && header["Content-Encoding"] == nil {
 		http.ServeContent(r.reply, r.Request, "", time.Time{}, body)
 		return body.err
@@ -107,9 +107,22 @@ func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
 	} else if err != nil {
 		return fetch.Saved{}, err
 	} else if c.IsImported() {
-		return fetch.OpenSaved(response, &fetch.Foreign{Bytes: c.Bytes, Cut: c.Truncated != "", Reopen: read})
+		return r.openPaid(response, &fetch.Foreign{Bytes: c.Bytes, Cut: c.Truncated != "", Reopen: read})
 	}
-	return fetch.OpenSaved(response, nil)
+	return r.openPaid(response, nil)
+}
+
+// openPaid charges for all of a response that is read, since its head and its framing can outweigh what is sent.
+func (r *request) openPaid(response io.Reader, foreign *fetch.Foreign) (fetch.Saved, error) {
+	if foreign != nil {
+		reopen := foreign.Reopen
+		foreign.Reopen = func() (io.Reader, error) {
+			again, err := reopen()
+			return paidReader{again, r.ctx, r.account}, err
+		}
+	}
+	saved, err := fetch.OpenSaved(paidReader{response, r.ctx, r.account}, foreign)
+	return saved, cmp.Or(err, r.account.pay(r.ctx, time.Duration(saved.HeadBytes)*headByteCost))
 }
 
 // fragmentOf returns that of a Location, with its mark.

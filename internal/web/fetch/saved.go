@@ -41,6 +41,8 @@ type Saved struct {
 	Header  http.Header // the well-formed fields, with any transfer coding but chunked as a Content-Encoding
 	Chunked bool
 	Payload io.Reader // without chunk framing
+
+	HeadBytes int
 }
 
 // A Foreign is what the index says of the body of a response that another program has saved.
@@ -86,7 +88,7 @@ func OpenSaved(wire io.Reader, foreign *Foreign) (Saved, error) {
 		first.next(start)
 		framing.chunked = first.state != broken
 	}
-	saved := Saved{x.Status, x.fields(), framing.chunked, rest}
+	saved := Saved{x.Status, x.fields(), framing.chunked, rest, len(head)}
 	if framing.chunked {
 		saved.Payload = &dechunker{framing: framing, wire: rest}
 	}
