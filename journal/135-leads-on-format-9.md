@@ -5,7 +5,6 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | where | the lead |
 |---|---|
 | scope | A script's redirect after five seconds makes another site a seed |
-| isolation | Headers of 250 KB cost neighbours 37%. Public replay of huge headers looks unpaid |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
 

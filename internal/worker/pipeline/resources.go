@@ -64,6 +64,7 @@ type Resources struct {
 	disk       *bulkhead.Disk
 	matching   sync.Map // see matchers
 	preparing  sync.Map // see prepare
+	headLines  *wait.Paces
 	workspaces [sizeClasses]*bulkhead.Scheduler
 	searches   int
 }
@@ -72,6 +73,7 @@ type Resources struct {
 func NewResources(cfg Config) *Resources {
 	cores := runtime.GOMAXPROCS(0)
 	return &Resources{
+		headLines:  &wait.Paces{PerSecond: headLinesPerSecond, Burst: headLinesPerSecond},
 		Slots:      newSlots(cfg.Slots),
 		CPU:        bulkhead.NewScheduler(cores, cores, maxOverruns, cfg.Poller),
 		Memory:     cfg.Memory,

@@ -169,6 +169,9 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	if errors.Is(err, fetch.ErrWithheld) {
 		return false
 	}
+	if err == nil {
+		defer p.restForHead(v, r.Head())
+	}
 	v.lastEnd, v.end.TookNs = time.Now(), nil
 	if partition.IsPage(task) {
 		v.pageEnd = v.lastEnd
