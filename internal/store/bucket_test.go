@@ -174,3 +174,27 @@ func TestTheLedgerFindsRoomInABucketThatIsFarBeyondItsQuota(t *testing.T) {
 		knownbug.Shows(t, "307", err)
 	})
 }
+
+func TestASnapshotGetsTheReserveAlthoughSmallerObjectsStillFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket, snapshot := t.Context(), withQuota{storetest.New(), 19 << 20}, make([]byte, 2<<20)
+		coordinator, worker := boundTo(t, bucket), boundTo(t, bucket)
+		if err := store.Write(ctx, coordinator, store.LedgerPrefix+"first", snapshot); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		putSmall := func(s store.Store, folder string) error {
+			return store.Write(ctx, s, fmt.Sprint(folder, time.Now().Unix()), []byte{1})
+		}
+		for began := time.Now(); store.Write(ctx, coordinator, store.LedgerPrefix+"second", snapshot) != nil; time.Sleep(7 * time.Second) {
+			if err := errors.Join(putSmall(coordinator, store.LedgerPrefix), putSmall(worker, "data/")); err != nil || time.Since(began) > time.Minute {
+				t.Fatalf("the snapshot finds no room, and small objects get %v", err)
+			}
+		}
+		_ = putSmall(worker, "data/") // With this one it learns that the reserve is spent.
+		time.Sleep(time.Second)
+		if err := putSmall(worker, "data/"); !errors.Is(err, store.ErrFull) {
+			t.Errorf("a worker that was never refused goes on into the ledger's room: %v", err)
+		}
+	})
+}

@@ -1,7 +1,7 @@
 package store
 
 // A bucket keeps room for the ledger's copy as a folder does (reserve.go), in objects of noise. They are deleted when
-// the bucket refuses that copy, and an empty one says so. A node that is new, or has been refused, then stores nothing else until it has put all back.
+// the bucket refuses that copy, and an empty one says so. A node that sees it stores nothing else until it has put all back.
 // How many those are is in the name of another empty object, which stays.
 
 import (
@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -26,18 +28,29 @@ const (
 	pieceBytes    = minReserveBytes
 	// spendAfter gives all busy workers the time to be refused too, so that they leave the room alone.
 	spendAfter = 2 * time.Second
-	// refillEvery is the least time between two tries to put the reserve back.
+	// needLasts is how long a refusal counts. The ledger tries a snapshot again well within that.
+	needLasts = time.Minute
+	// refillEvery is the least time between two tries to put the reserve back, or to see whether it is spent.
 	refillEvery, refillTimeout = 2 * time.Second, 30 * time.Second
 )
 
 func pieceName(i int64) string { return fmt.Sprintf("%s%03d", ReservePrefix, i) }
 
+// A need is for room for an object that may use the reserve. Smaller ones that still fit do not meet it.
+type need struct {
+	bytes int64
+	since time.Time
+}
+
 // A bucketReserve is what one process knows of it.
 type bucketReserve struct {
 	intact atomic.Bool               // it has been found unspent, and no upload has been refused since
-	needed atomic.Pointer[time.Time] // since when all that may use it has been refused
-	pieces atomic.Int64              // that are known to be there
-	wanted atomic.Int64              // the most pieces that an upload has called for
+	seenAt atomic.Pointer[time.Time] // when that was last looked up
+	needed atomic.Pointer[need]
+	pieces atomic.Int64 // that are known to be there
+	wanted atomic.Int64 // the most pieces that an upload has called for
+
+	spending singleflight.Group // so that both copies of a snapshot get the room
 
 	busy    sync.Mutex // held to spend it, or to put it back
 	triedAt time.Time
@@ -53,7 +66,13 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 		if err := s.awaitReserve(ctx); err != nil {
 			return fmt.Errorf("put %s: %w", name, err)
 		}
+		s.reserve.seenAt.Store(new(time.Now()))
 		s.reserve.intact.Store(true)
+	}
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	if at := s.reserve.seenAt.Load(); time.Since(*at) >= refillEvery && s.reserve.seenAt.CompareAndSwap(at, new(time.Now())) {
+		looking.Go(func() { s.noticeSpending(ctx) })
 	}
 	err := s.put(ctx, name, data, size)
 	if errors.Is(err, ErrFull) {
@@ -62,17 +81,37 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	return err
 }
 
+// noticeSpending is for a node that stores too little to have been refused. It runs beside an upload, so as not to delay it.
+func (s *s3) noticeSpending(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, refillEvery)
+	defer cancel()
+	if _, err := Read(ctx, s, spentMarker); err == nil {
+		s.reserve.intact.Store(false)
+	}
+}
+
+// noteRefusal returns for how long room has been needed.
+func (r *bucketReserve) noteRefusal(size int64) time.Duration {
+	if n := r.needed.Load(); n != nil && time.Since(n.since) < needLasts {
+		return time.Since(n.since)
+	}
+	r.needed.Store(&need{size, time.Now()})
+	return 0
+}
+
 func (s *s3) putWithReserve(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	r := &s.reserve
 	err := s.put(ctx, name, data, size)
 	if errors.Is(err, ErrFull) {
-		r.needed.CompareAndSwap(nil, new(time.Now()))
-		if since := r.needed.Load(); since != nil && time.Since(*since) >= spendAfter && s.spendReserve(ctx) == nil {
+		if r.noteRefusal(size) < spendAfter {
+			return err
+		}
+		if _, unspent, _ := r.spending.Do("", func() (any, error) { return nil, s.spendReserve(ctx) }); unspent == nil {
 			return s.put(ctx, name, data, size)
 		}
 	} else if wanted := min(1+reservedSnapshots*size/pieceBytes, maxReserveBytes/pieceBytes); err == nil {
-		if size > 0 { // A mark fits where the ledger does not.
-			r.needed.Store(nil)
+		if n := r.needed.Load(); n != nil && size >= n.bytes {
+			r.needed.CompareAndSwap(n, nil)
 		}
 		for known := r.wanted.Load(); known < wanted && !r.wanted.CompareAndSwap(known, wanted); {
 			known = r.wanted.Load()

@@ -156,20 +156,40 @@ func (s objects) encode(o object, entries []kv.Entry) ([]byte, error) {
 	return pack.AppendChecksum(data), err
 }
 
+// put stores every copy of an object. If the store is full, it makes what room it can.
 func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
 	data, err := s.encode(o, entries)
 	if err != nil {
 		return err
 	}
+	lacking, err := s.putCopies(ctx, o.names(), data)
+	if !errors.Is(err, store.ErrFull) {
+		return err
+	}
+	if again, failure := s.makeRoom(ctx, o); !again || failure != nil {
+		return errors.Join(err, failure)
+	}
+	_, err = s.putCopies(ctx, lacking, data)
+	return err
+}
+
+// putCopies returns the names under which it has failed to store data.
+func (s objects) putCopies(ctx context.Context, names []string, data []byte) ([]string, error) {
 	ctx, cancel := withTimeout(ctx, int64(len(data)))
 	defer cancel()
+	failed := make([]string, len(names))
 	var puts errgroup.Group
-	for _, name := range o.names() {
+	for i, name := range names {
 		puts.Go(func() error {
-			return s.repeats.do(ctx, func(ctx context.Context) error { return store.Write(ctx, s.store, name, data) })
+			err := s.repeats.do(ctx, func(ctx context.Context) error { return store.Write(ctx, s.store, name, data) })
+			if err != nil {
+				failed[i] = name
+			}
+			return err
 		})
 	}
-	return puts.Wait()
+	err := puts.Wait()
+	return slices.DeleteFunc(failed, func(name string) bool { return name == "" }), err
 }
 
 // get reads whichever copy is sound. Its error is one of isLost only if both copies are lost.

@@ -6,7 +6,6 @@ package witness
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -192,9 +190,7 @@ func (r *recorder) announce(ctx context.Context, current record, to int64) error
 
 // store returns nil only if every later epoch is sure to find the object.
 func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) error {
-	if err := r.objects.put(ctx, o, entries); errors.Is(err, store.ErrFull) && o.kind == kindSnapshot {
-		return errors.Join(err, r.objects.dropOldEpochs(ctx))
-	} else if err != nil {
+	if err := r.objects.put(ctx, o, entries); err != nil {
 		return err
 	}
 	return r.objects.checkOpen(ctx, o.epoch)
@@ -272,7 +268,9 @@ func (r *recorder) compact(ctx context.Context) error {
 		return err
 	}
 	r.verified = time.Now()
-	spare, err := r.objects.makeSpare(ctx, slices.DeleteFunc(dataOf(current.epoch(), all), isStale), current.Witnessed)
+	known := append(slices.Clone(all), stored)
+	isUnfit := func(o object) bool { return isStale(o) || o.isAbandoned(known) }
+	spare, err := r.objects.makeSpare(ctx, slices.DeleteFunc(dataOf(current.epoch(), all), isUnfit), current.Witnessed)
 	if err != nil {
 		r.compacted = 0 // This snapshot can be the next one's spare.
 	} else {

@@ -124,7 +124,7 @@ func TestRestartsPileUpNoSnapshotsInAStoreThatIsTooFullToCompact(t *testing.T) {
 			return storetest.Fault{}
 		})
 		time.Sleep(10 * time.Second)
-		if left := s.objects("snapshot"); len(left) < 2 || strings.Split(left[0], "/")[1] != strings.Split(left[len(left)-2], "/")[1] {
+		if left := s.objects("snapshot"); len(left) != 2 {
 			t.Errorf("the snapshots are %v, want the last and a spare", left)
 		}
 		var empty ledgertest.Disk

@@ -93,29 +93,3 @@ func (s objects) load(ctx context.Context, data []object) (map[string][]byte, er
 	}
 	return values, err
 }
-
-// dropOldEpochs makes room in a full store, where compacting cannot, since it begins with another snapshot. It deletes
-// the data of epochs before those that have the last sound snapshot and a spare. No restore reads those, and each restart adds one.
-func (s objects) dropOldEpochs(ctx context.Context) error {
-	all, err := s.list(ctx)
-	if err != nil {
-		return err
-	}
-	needsSpare := true
-	for data := latest(all); len(data) > 0; data = latest(all) {
-		all = slices.DeleteFunc(all, func(o object) bool { return !o.hasData() || o.epoch.number >= data[0].epoch.number })
-		picked, err := chain(data)
-		if len(all) == 0 || err != nil || slices.ContainsFunc(picked, func(o object) bool { return o.copies < 2 }) {
-			continue
-		}
-		if err := s.verify(ctx, picked...); err != nil {
-			return err
-		}
-		isSnapshot := func(o object) bool { return o.kind == kindSnapshot }
-		if !needsSpare || slices.ContainsFunc(withoutLastSnapshot(data), isSnapshot) {
-			return s.deleteIf(ctx, all, object.hasData)
-		}
-		needsSpare = false
-	}
-	return nil
-}
