@@ -23,6 +23,7 @@ import (
 type condition struct {
 	call     func(from, to, method string, f *rpctest.Fault)
 	store    func(node string, op storetest.Op, f *storetest.Fault)
+	noRoom   func(name string) bool // for an upload
 	garble   func(node string) bool // a read of the store
 	steadily bool                   // it garbles the same bit of each
 	ledger   func(node string, f *ledgertest.Faults)
@@ -180,6 +181,9 @@ func (c *cluster) storeOf(p *process) store.Store {
 		for _, cond := range c.weather.current() {
 			if cond.store != nil {
 				cond.store(p.node, call.Op, &f)
+			}
+			if cond.noRoom != nil && call.Op == storetest.Put && cond.noRoom(call.Name) {
+				f.Err = store.ErrFull
 			}
 		}
 		return f

@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
@@ -114,6 +117,45 @@ func TestDeletingACrawlMakesRoomInAFullStore(t *testing.T) {
 			}
 			lift()
 		}
+	})
+}
+
+func TestDeletingMakesRoomForAnEpochsFirstSnapshot(t *testing.T) {
+	noWatchers := func(r *run) { r.users = nil } // They would miss the crawl.
+	forSeeds(t, 2, noWatchers, func(r *run, d *dice) {
+		<-r.finished
+		r.finished = nil // so that it is not judged
+		u := newUser(r.cluster, d, 0)
+		u.site.latency = max(u.site.latency, second)
+		created, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+			return b.CreateCrawl(ctx, u.caller(), u.spec, "key")
+		})
+		if u.id = created.ID; err != nil {
+			r.breach("the crawl is refused: %v", err)
+			return
+		}
+		hasFiles := func() bool {
+			return slices.ContainsFunc(r.objects.Objects(), func(o store.Object) bool { return strings.HasPrefix(o.Name, archive.Folder(u.id)) })
+		}
+		for !hasFiles() && r.sleep(100*ms) {
+		}
+		if got, err := try(r.cluster, u.status); err != nil || got.State != crawl.Running {
+			r.breach("the crawl is %s when it has its first file: %v", got.State, err)
+		}
+		lift := r.impose(condition{noRoom: func(name string) bool {
+			return !strings.HasSuffix(name, "/claim") && !strings.HasSuffix(name, "/closed")
+		}})
+		r.kv.Convene(r.kv.Disk())
+		r.sleep(10 * second)
+		if got, err := u.status(r.ctx, r.process("c0").api); err == nil {
+			r.breach("a crawl is shown without a snapshot: %v", got)
+		}
+		_, _ = r.process("c0").api.CancelCrawl(r.ctx, u.caller(), u.id) // It takes effect, but its counts cannot be shown.
+		err = r.process("c0").api.DeleteCrawl(r.ctx, u.caller(), u.id)
+		if r.sleep(time.Minute); hasFiles() {
+			r.breach("the crawl still has files, and deleting it gave %v", err)
+		}
+		lift()
 	})
 }
 

@@ -18,7 +18,25 @@ func (l *Ledger) Crawl(ctx context.Context, id string) (Crawl, error) {
 	if err := l.Sync(ctx); err != nil {
 		return Crawl{}, err
 	}
-	return l.show(ctx, id)
+	c, err := l.show(ctx, id)
+	if errors.Is(err, ErrUnavailable) && ctx.Value(unshownKey{}) != nil && l.StoreIsFull() {
+		return view2(l, func(s *rules.State) (Crawl, error) { return s.Unshown(id) })
+	}
+	return c, err
+}
+
+type unshownKey struct{}
+
+// Unshown returns the context for a call that looks a crawl up only to change or delete it. After a convening no crawl can be shown
+// until the store has a snapshot, for which only deleting may make room. So such a call finds it anyway, if the store is full.
+func Unshown(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unshownKey{}, true)
+}
+
+// StoreIsFull reports whether the store refuses the ledger's changes for lack of room.
+func (l *Ledger) StoreIsFull() bool {
+	w := l.witness.Load()
+	return w != nil && (*w).StoreIsFull()
 }
 
 // show describes a crawl after a barrier or a write, which has brought the mirror up to date.
@@ -123,8 +141,7 @@ func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, d
 	if err := l.awaitShown(ctx, func(s *rules.State) bool { return s.StopIsShown(c.ID) }); err != nil {
 		return err
 	}
-	w := l.witness.Load()
-	full := w != nil && (*w).StoreIsFull()
+	full := l.StoreIsFull()
 	asked, err := l.askStore(ctx, c.ID, checkStore)
 	if err != nil {
 		return err

@@ -111,7 +111,7 @@ func (s *Server) cancel(ctx context.Context, id, key string) (ledger.Crawl, erro
 // canCommit reports whether a crawl's holder reaches the store, as far as is known. No answer waits long for one that does not.
 func (s *Server) canCommit(id string) bool {
 	c, known := s.cfg.Ledger.CachedCrawl(id)
-	return !known || !s.cfg.Observer.StoreFailsFor(c)
+	return !s.cfg.Ledger.StoreIsFull() && (!known || !s.cfg.Observer.StoreFailsFor(c))
 }
 
 // A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.
@@ -128,7 +128,7 @@ func (s *Server) unended(ctx context.Context, caller Caller, id string) (ledger.
 }
 
 func (s *Server) change(ctx context.Context, caller Caller, id string, do write) (api.Crawl, error) {
-	if _, err := s.unended(ctx, caller, id); err != nil {
+	if _, err := s.unended(ledger.Unshown(ctx), caller, id); err != nil {
 		return api.Crawl{}, err
 	}
 	c, err := do(ctx, id, caller.Key)

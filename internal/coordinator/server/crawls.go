@@ -190,6 +190,7 @@ func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *deleteCrawl
 
 // DeleteCrawl forgets a crawl that has ended, and its archive.
 func (s *Server) DeleteCrawl(ctx context.Context, caller Caller, id string) error {
+	ctx = ledger.Unshown(ctx)
 	c, err := s.owned(ctx, caller, id)
 	if errors.Is(err, pack.ErrDamaged) {
 		return s.deleteDamaged(ctx, caller, id)

@@ -55,6 +55,16 @@ func (c Crawl) HasChangeKey(key string) bool {
 // ErrNoCrawl is the ErrNotFound of crawls.
 var ErrNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
 
+// Unshown is Crawl for a caller that shows nobody the result, which therefore need not be witnessed.
+func (s *State) Unshown(id string) (Crawl, error) {
+	c := s.crawls[id]
+	if c == nil || s.witnessedHead(c) != nil {
+		return s.Crawl(id)
+	}
+	latest := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id], Relabelled: s.catalog.root.GetRelabelled()}
+	return s.Labelled(latest, s.collections.labels[id]), nil
+}
+
 // Crawl describes a crawl of any tenant.
 func (s *State) Crawl(id string) (Crawl, error) {
 	c := s.crawls[id]
