@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** A full bucket holds one more epoch until a compaction succeeds.
 
-**Test.** `TestRestartsPileUpNoSnapshotsInAStoreThatIsTooFullToCompact` in `internal/ledger/witness`, which now wants a spare, and nothing of earlier epochs.
+**Test.** `TestRestartsPileUpNoSnapshotsInAStoreThatIsTooFullToCompact` in `internal/ledger/witness`, which wants exactly two snapshots. [390](390-restarts-wedge-a-full-bucket.md) has since replaced the rule about epochs.
