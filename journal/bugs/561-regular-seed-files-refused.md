@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** The fix for bug 513 took each such cell for the end of a URL, and `nId` for a table's label.
 
-**Fix.** A row that has a cell for each heading is in doubt only if it ends as no cell would, and as the table's other rows do not. An id is no label.
+**Fix.** A row that has a cell for each heading is in doubt only if it ends as no cell would, and as the table's other rows do not. A name like `nId` before a number is no label. Taking any long number for an id let tables with postcodes pass for URLs.
 
-**Cost.** A URL that ends in `,report.pdf`, pasted under a table of two named columns, is cut at its comma.
+**Cost.** One or two URLs that end like `,report.pdf`, pasted under a table with just as many named columns, are cut at their commas.
 
 **Test.** `TestRegularFilesAreNotTakenForJoinedOnes` in `internal/crawl/seedfile`.

@@ -39,7 +39,7 @@ var (
 	labels = regexp.MustCompile(`^(\d*[,;|])*(\pL+|\d{4}-\d\d-\d\d)([,;|][\pL\d-]*)*$`)
 	dated  = regexp.MustCompile(`\pL[,;|]\d{4}-\d\d-\d\d([,;|]|$)`)
 	// ids matches what news sites put behind a title, such as nId,712.
-	ids = regexp.MustCompile(`(^|[,;|])(\p{Ll}+\p{Lu}\pL*[,;|]\d+|\d{5,})$`)
+	ids = regexp.MustCompile(`^\p{Ll}+\p{Lu}\pL*,\d+$`)
 )
 
 // mayBeOfTable is for a line of a list.
@@ -64,8 +64,12 @@ func (l layout) mayBeOfList(row row) (may, is bool) {
 		return false, false
 	}
 	isOdd := hasTail(cells) && !l.hasTails
-	if len(cells) == l.named && (!isOdd || !hasPlainTail(cells) || documentName.MatchString(trim(cells[len(cells)-1]))) {
+	switch last := trim(cells[len(cells)-1]); {
+	case len(cells) != l.named:
+	case !isOdd, plainValue.MatchString(last) && !hasPlainTail(cells):
 		return false, false // It has a cell for each heading, and nothing that a cell would not have.
+	case documentName.MatchString(last):
+		return l.isPlain, false
 	}
 	return len(cells) < l.width || l.isPlain && (isOdd || hasPlainTail(cells)), isOdd && (len(cells) != l.width || hasPlainTail(cells))
 }
@@ -85,6 +89,8 @@ func hasTail(cells []string) bool {
 
 // plainTail matches those of urlTail that are no title, date or amount, as Node.js, Jan/2020 and 4.5 are.
 var plainTail = regexp.MustCompile(`[,;|]_[^,;|]*$|(=|%[[:xdigit:]]{2})[^,;|]*$|/$|\.([sx]?html?|php|aspx?|jsp|cfm|pdf|xml|jpe?g|png|gif)$|\d\.\d+,-?\d+\.\d+z?$`)
+
+var plainValue = regexp.MustCompile(`(?i)^(#?n/a|[-\d.]+%?)$`)
 
 var documentName = regexp.MustCompile(`^\pL[\pL\d_.-]*\.(pdf|xml|jpe?g|png|gif)$`)
 

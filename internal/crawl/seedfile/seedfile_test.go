@@ -311,7 +311,7 @@ func TestRegularFilesAreNotTakenForJoinedOnes(t *testing.T) {
 	} {
 		var want []string
 		text := c.header + "\n" + lines(16, func(i int) string {
-			if i < 12 {
+			if i < 12 || i < 15 && c.later == "report.pdf" { // Three in a row may be URLs.
 				want = append(want, fmt.Sprintf("http://a.org/%d/", i))
 				return want[i] + "," + c.usual
 			}
@@ -322,7 +322,13 @@ func TestRegularFilesAreNotTakenForJoinedOnes(t *testing.T) {
 			t.Errorf("%q gives %q, %v", c.header, seeds, err)
 		}
 	}
-	for _, url := range []string{"http://a.org/news-title,nId,71%d", "http://a.org/title,politics,712345%d"} {
+	table := "URL,Title,Owner\n" + lines(15, func(i int) string { return fmt.Sprintf("http://a.org/%d/,The paper,City hall", i) })
+	for row, before := range map[string]string{"news,Berlin,1011%d": "", "news,weekly,2024-01-02,23456%d": "", "title,%d,artykul.dhtml": table, "z%d,Q,Photo.jpg": table} {
+		if seeds, _, err := read(strings.NewReader(before + lines(5, func(i int) string { return fmt.Sprintf("http://a.org/"+row, i) }))); err == nil {
+			t.Errorf("%s gives %q", row, seeds)
+		}
+	}
+	for _, url := range []string{"http://a.org/news-title,nId,71%d", "http://a.org/film,vId,712345%d"} {
 		list := lines(5, func(i int) string { return fmt.Sprintf(url, i) })
 		if seeds, _, err := read(strings.NewReader(list)); !slices.Equal(seeds, strings.Fields(list)) {
 			t.Errorf("%s gives %q, %v", url, seeds, err)
