@@ -1,8 +1,7 @@
 package novelty
 
 // This file tells numbered folders that never end from those of a catalogue, where both print their paths and so have new numbers.
-// A filter offers all that its parent did but itself, and a page with relative links offers the very same. So does a
-// timetable from each stop to each other, and a tree whose levels are numbered alike, but only for a level or a few.
+// A filter offers all that its parent did but itself. So does a timetable from each stop to each other, but only for a level or two.
 
 import (
 	"bytes"
@@ -14,11 +13,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// What each level adds to a trail's repeats, and when the numbers in its URL stop counting.
-const (
-	sameOffer, smallerOffer = 1, 2
-	endlessRepeats          = maxNumberedLevels
-)
+// After endlessRepeats such levels in a row, the numbers in a URL stop counting.
+const endlessRepeats = 3
 
 // compareOffers sets the page's repeats.
 func (t *Tracker) compareOffers(p *page) {
@@ -29,12 +25,8 @@ func (t *Tracker) compareOffers(p *page) {
 	key := func(url string, offer uint64) uint64 {
 		return p.key(offerKey, mix(xxh3.HashString(strings.TrimSuffix(url, "/")), offer))
 	}
-	switch name := nameBelow([]byte(p.Entry.URL), p.Entry.Via); {
-	case name == 0:
-	case t.marks.has(key(p.Entry.Via, offer)):
-		p.own.repeats = p.parent.repeats + sameOffer
-	case t.marks.has(key(p.Entry.Via, offer+name)):
-		p.own.repeats = p.parent.repeats + smallerOffer
+	if name := nameBelow([]byte(p.Entry.URL), p.Entry.Via); name != 0 && t.marks.has(key(p.Entry.Via, offer+name)) {
+		p.own.repeats = p.parent.repeats + 1
 	}
 	t.marks.keep(key(p.Entry.URL, offer))
 }
