@@ -27,7 +27,7 @@ type Retry struct {
 	Referers map[string]string `json:"referers,omitempty" hidden:"true"` // by URL, where its origin's would give it more or less of a session than it had
 
 	// Lead is what to add to a depth here, to compare it with the links on a way in one of Of. Each crawl counts from its
-	// own seeds, and a way is taken to begin at the deepest. It is absent without a max_depth.
+	// own seeds, and a way is taken to begin at the deepest. It has only crawls that max_depth has cut short.
 	Lead map[string]int `json:"lead,omitempty" hidden:"true"`
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -114,6 +115,9 @@ func leadOver(old ledger.Crawl, retried []string, shallowest int) map[string]int
 	for _, seeds := range old.Spec.Retry.Depths {
 		leads[old.ID] = min(leads[old.ID], shallowest-int(seeds.Depth))
 	}
+	if at := old.Head.GetPosition(); at.GetSkips()[string(crawl.SkipDepth)] == 0 && !slices.ContainsFunc(at.GetWarnings(), isOfDepth) {
+		clear(leads) // Its pages lead to nothing more.
+	}
 	for id, lead := range old.Spec.Retry.Lead {
 		if slices.Contains(retried, id) {
 			leads[id] = lead + shallowest
@@ -121,6 +125,8 @@ func leadOver(old ledger.Crawl, retried []string, shallowest int) map[string]int
 	}
 	return leads
 }
+
+func isOfDepth(w *wire.Warning) bool { return w.Code == string(crawl.WarnDepthLimit) }
 
 func (p *retryPlan) archiveOf(c ledger.Crawl) export.Crawl {
 	return p.server.exportableOf(c, p.server.NeededManifests(Caller{Tenant: c.Record.Tenant}, c.ID))

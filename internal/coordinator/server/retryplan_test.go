@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // movedTree is a tree of pages in a member's folder, to which a seed has moved. Each also links to a stranger's folder.
@@ -159,4 +160,37 @@ func TestARetryKnowsAShorterWayToAFailureThatWasFoundLater(t *testing.T) {
 	if asked := site.endRound(); !slices.Equal(asked, []string{"a.test/bad", "a.test/last", "a.test/list"}) {
 		t.Errorf("the retry asked for %v", asked)
 	}
+}
+
+// askedByRetry returns what a retry asks for, if a failure has hidden the shorter of two ways to a page.
+func askedByRetry(t *testing.T, maxDepth int) []string {
+	site := &mendingSite{pages: map[string]string{}, broken: map[string]int{"a.test/short": 1}}
+	for _, link := range [][2]string{{"", "short"}, {"", "one"}, {"one", "two"}, {"two", "hub"}, {"short", "hub"}, {"hub", "last"}} {
+		site.pages["a.test/"+link[0]] += "<a href=/" + link[1] + "></a>"
+	}
+	server := httptest.NewServer(site)
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty("http://a.test/")
+	request.Scope.MaxDepth = api.Nullable[int]{Sent: true, Value: &maxDepth}
+	first := cluster.Finished(t, request)
+	site.endRound()
+	retried(t, cluster, first.ID)
+	return site.endRound()
+}
+
+func TestARetryAsksForNoSavedPageIfMaxDepthHasLeftNothingOut(t *testing.T) {
+	t.Parallel()
+	if asked := askedByRetry(t, 20); len(asked) != 1 {
+		t.Errorf("it asked for %v", asked)
+	}
+}
+
+func TestARetryRisksNoErrorForASavedPageOnAShorterWay(t *testing.T) {
+	t.Parallel()
+	var breach error
+	if asked := askedByRetry(t, 3); slices.Contains(asked, "a.test/hub") {
+		breach = fmt.Errorf("it asked for %v", asked)
+	}
+	knownbug.Shows(t, "660", breach)
 }
