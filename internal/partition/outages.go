@@ -1,6 +1,6 @@
 package partition
 
-// This file keeps the time of our own outages out of max_seconds, embed_wait_s and the patience with hosts.
+// This file keeps the time of our own outages out of max_seconds, embed_wait_s, and the patience with hosts and with the targets of redirects.
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ type outages struct {
 	anyAt    time.Time // up to when the outage has been taken off the running time
 
 	stalled time.Duration // likewise, of Config.Stalled
+	lost    time.Duration // to them all, since expireTargets has last looked
 }
 
 func (p *Partition) stalled() time.Duration {
@@ -40,7 +41,7 @@ func (p *Partition) discountOutages(now time.Time) {
 	if !o.anyAt.IsZero() {
 		lost, o.anyAt = now.Sub(o.anyAt), time.Time{}
 	}
-	p.limits.began = p.limits.began.Add(lost)
+	p.limits.began, o.lost = p.limits.began.Add(lost), o.lost+lost
 	if p.inOutage() {
 		o.anyAt = now
 	}

@@ -284,3 +284,33 @@ func TestASeedThatIsAddedTwiceIsFetchedAgainOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldRedirectWaitsOutAnOutageOfOurs(t *testing.T) {
+	const check = "http://h0.test/check?"
+	for _, halts := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS = 1000 })
+			b.site = func(task *wire.Task) *wire.Result {
+				switch page, isCheck := strings.CutPrefix(task.Url, check); {
+				case task.Url == homePage:
+					return linking(crawl.HopLink, articles(3)...)
+				case isCheck:
+					return b.redirecting(task, page, "seen=1; Path=/")
+				case !task.Robots && cookieOf(task, "seen") == "":
+					return b.redirecting(task, check+task.Url)
+				}
+				return &wire.Result{Status: 200}
+			}
+			b.stepUntil(func() bool { return len(b.p.redirects.held) > 0 })
+			b.halted, b.webDown = halts, !halts
+			b.idle(2 * maxRedirectWait)
+			b.halted, b.webDown = false, false
+			b.stepUntil(b.hasEnded)
+			for _, url := range articles(3) {
+				if b.archived()[url] != 1 {
+					t.Errorf("halts %v: %s is not among %v", halts, url, b.archived())
+				}
+			}
+		})
+	}
+}

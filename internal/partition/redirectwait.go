@@ -82,12 +82,17 @@ func (p *Partition) takeSieved(now time.Time) {
 	}
 }
 
-// expireTargets stops waiting for those that are getting no nearer. Time does not count while
+// expireTargets stops waiting for those that are getting no nearer. Time does not count in our own outages, while
 // the seeds are read, while the target's host is serving the URLs before it, or while an earlier holder's redirects are being asked for again.
 func (p *Partition) expireTargets(now time.Time) {
 	all := &p.redirects
-	if len(all.awaited) == 0 {
+	p.discountOutages(now)
+	lost := p.outages.lost
+	if p.outages.lost = 0; len(all.awaited) == 0 {
 		return
+	}
+	for key, to := range all.awaited {
+		all.renew(key, to.since.Add(min(lost, now.Sub(to.since))))
 	}
 	for _, r := range all.held {
 		h := p.queue.hosts[weburl.Host(r.result.Redirect.Target)]
