@@ -4,6 +4,14 @@ These were seen once, or only read, by independent checks. None has been reprodu
 
 | where | the lead |
 |---|---|
+| limits | Raising `max_pages` just as it is reached twice left pages `not_rendered`. Lowering and lifting it twice saved a page behind a check of cookies as its redirect |
+| limits | A change that takes a finish back may double `crawl_limit_reached` |
+| added seeds | One that an exclusion covers failed without a warning, and its links stayed missing once that was lifted |
+| scripts | A form whose action is `javascript:` no longer runs, without a warning |
+| sessions | A seed that redirects to a sibling host lost its cookie for the whole domain. A sibling's own cookie was held back from some of its files, and sign-on services with unusual URLs failed. All warn |
+| retries | A retry does not try the old cookie if a stranger gets 404, and saves that without a warning |
+| proxies | Behind one that passes no half-close on, seven pages of equal size took 6 s instead of 1 |
+| collections | A released signed-in run may lack embeds that it borrows from a withheld one. The upgrade may unlist segments of DASH films |
 | scope | A script's redirect after five seconds makes another site a seed |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.

@@ -28,7 +28,7 @@ func withPrintViews(articles int) func(*wire.Task) *wire.Result {
 
 func isPrintView(url string) bool { return strings.HasSuffix(url, "/print") }
 
-func isFresh(url string) bool { return strings.Contains(url, "?") }
+func isFresh(url string) bool { return strings.Contains(url, "fairshare-check") }
 
 // withMaxAge is what a worker makes of pages that a cache may keep.
 func withMaxAge(task *wire.Task) wire.Answer {
@@ -82,10 +82,13 @@ func TestAnOutageBehindACacheLosesNoPage(t *testing.T) {
 	for name, c := range map[string]struct {
 		answer         func(*wire.Task) wire.Answer
 		ignoresQueries bool
+		knowsPaths     bool // and so says 404 by itself
 	}{
-		"without a trace": {answer: answerTo},
-		"with max-age":    {answer: withMaxAge},
-		"that says so":    {func(*wire.Task) wire.Answer { return wire.Answer_CACHED_PAGE }, true},
+		"without a trace":       {answer: answerTo},
+		"with max-age":          {answer: withMaxAge},
+		"that says so":          {func(*wire.Task) wire.Answer { return wire.Answer_CACHED_PAGE }, true, false},
+		"whose key is the path": {answer: withMaxAge, ignoresQueries: true},
+		"that knows the files":  {answer: withMaxAge, knowsPaths: true},
 	} {
 		for _, articles := range []int{1, 4, 20} {
 			for _, crashEvery := range []time.Duration{time.Hour, 23 * time.Second} {
@@ -93,7 +96,7 @@ func TestAnOutageBehindACacheLosesNoPage(t *testing.T) {
 					w := newTroubledWeb(t, 1, 50, nil)
 					w.site, w.answer = withPrintViews(articles), c.answer
 					w.status = func(url string, at time.Duration) int {
-						return statusIf(at < 10*time.Minute && (isPrintView(url) || isFresh(url) && !c.ignoresQueries), 502)
+						return statusIf(at < 10*time.Minute && (isPrintView(url) || isFresh(url) && !(c.ignoresQueries && strings.Contains(url, "?")) && !(c.knowsPaths && !strings.Contains(url, "?"))), 502)
 					}
 					w.crashEvery(crashEvery)
 					w.crawl(20 * time.Minute)

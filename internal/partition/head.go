@@ -40,9 +40,14 @@ func (p *Partition) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTes
 	}
 	test := &hostTest{plan.Test, t.Control(), t.item.Entry}
 	served := test.url
-	if test.kind == trouble.FreshTest {
+	switch {
+	case test.kind == trouble.FreshTest:
 		served = t.FreshControl()
 		test.url = withFreshQuery(served, now)
+	case test.kind == trouble.PathTest && t.Page().MayBeAtFault():
+		test.url = freshSibling(t.FreshControl(), now)
+	case test.kind == trouble.PathTest: // A gateway may have another server for the page's folder.
+		test.url = freshSibling(t.item.URL, now)
 	}
 	switch {
 	case test.kind == trouble.RobotsTest && p.robotsBind(t.item.Entry):
@@ -65,6 +70,12 @@ func withFreshQuery(url string, now time.Time) string {
 	return url + separator + "fairshare-check=" + strconv.FormatInt(now.UnixMicro(), 36)
 }
 
+func freshSibling(url string, now time.Time) string {
+	path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
+	path = strings.TrimSuffix(path, "/")
+	return weburl.Origin(url) + path[:max(strings.LastIndexByte(path, '/'), 0)] + "/fairshare-check-" + strconv.FormatInt(now.UnixMicro(), 36)
+}
+
 // isStillAllowed reports whether a URL that was served is known not to have been excluded or forbidden since.
 func (p *Partition) isStillAllowed(url string) bool {
 	if excluded, known := p.excludedAtOnce(url); excluded || !known {
@@ -83,7 +94,7 @@ func (p *Partition) startTest(now time.Time, l *loan, turn *gate.Turn, h *host, 
 	p.lastID++
 	lent.Tasks = []*wire.Task{{
 		Id: p.lastID, Url: test.url, Path: test.failed.Path, Seed: test.failed.Seed,
-		Head: true, Robots: test.kind == trouble.RobotsTest, Fresh: test.kind == trouble.FreshTest, Retry: true, TimeoutNs: int64(testTimeout),
+		Head: true, Robots: test.kind == trouble.RobotsTest, Fresh: test.kind >= trouble.FreshTest, Retry: true, TimeoutNs: int64(testTimeout),
 	}}
 	p.hostChanged(now, h)
 	return lent

@@ -25,7 +25,7 @@ const (
 	timeOut    = -2  // after 10 s, or the task's time-out
 	hang       = -3  // for a minute, or for the task's time-out
 	dropped    = -4  // a reset, which at a first try looks like the closing of an idle connection
-	unreadable = -5  // an answer that is not HTTP
+	unreadable = -5  // an answer beyond our bounds
 	brokenOff  = 206 // a good response that ends too soon
 )
 

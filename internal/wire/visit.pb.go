@@ -304,7 +304,7 @@ type Task struct {
 	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                  // it has had a Retry-After. The first one is no try, and so is never saved
 	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                          // a try has failed, so this one gets a new connection
 	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                            // it only tests the host, with a HEAD unless it is robots.txt. It is alone in its visit, is never among those tried, and gets no Result
-	Fresh         bool                   `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`                          // it is a HEAD whose query no cache has seen
+	Fresh         bool                   `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`                          // it is a HEAD whose URL no cache has seen
 	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                           // a body that breaks off at this place again is the site's answer
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                    // it is a robots.txt whose sitemaps the crawl wants as links
 	Cookie        []byte                 `protobuf:"bytes,90,opt,name=cookie,proto3" json:"cookie,omitempty"`                         // the value of that header, unless the visit has the cookies
@@ -681,7 +681,7 @@ type Failure struct {
 	RetryAfter    bool                   `protobuf:"varint,6,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	Broke         *Break                 `protobuf:"bytes,7,opt,name=broke,proto3" json:"broke,omitempty"`                           // set if the status was good
 	HasResult     bool                   `protobuf:"varint,4,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"` // its task is the last of those tried. Otherwise it is the one after them
-	Unreadable    bool                   `protobuf:"varint,16,opt,name=unreadable,proto3" json:"unreadable,omitempty"`               // the site answered, but not in HTTP, or with a header beyond our bounds
+	Unreadable    bool                   `protobuf:"varint,16,opt,name=unreadable,proto3" json:"unreadable,omitempty"`               // the site answered in HTTP, but beyond our bounds
 	Unsent        bool                   `protobuf:"varint,15,opt,name=unsent,proto3" json:"unsent,omitempty"`                       // the worker refused the address, or sent the site nothing for another reason of its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

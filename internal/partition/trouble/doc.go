@@ -18,7 +18,7 @@
 // controls, since the try before the last (page.go). A control is a new page. If there is none, it is a HEAD
 // for a page that the host has served (head.go, controls.go). An answer for robots.txt is none, since
 // many sites serve that while they are down. But if it fails, the host is down whatever a HEAD says.
-// A cache may answer a HEAD while its site is down. So if the trouble lasts, the HEAD gets a query that no cache has seen.
+// A cache may answer a HEAD while its site is down. So if the trouble lasts, HEADs get a query and a path that no cache has seen.
 //
 // The last try waits for more controls than the second, so that a host cannot flap in step with them.
 // Each failure that turns out to have been the host's earns all its pages more tries. A 429 is never a try.

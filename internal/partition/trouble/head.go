@@ -36,6 +36,9 @@ const (
 	RobotsTest
 	// FreshTest is a HEAD with a query that no cache has seen. It follows a HeadTest that a cache may have answered.
 	FreshTest
+	// PathTest is a HEAD for a path that nobody has seen, and must agree with a FreshTest. Neither does alone: a
+	// cache may ignore queries, and a gateway may know by itself that it lacks a file.
+	PathTest
 )
 
 // A headOutcome is what the latest HEAD has shown. The numbers are stored.
@@ -53,10 +56,11 @@ const (
 type blindness uint8
 
 const (
-	notBlind   blindness = iota
-	byCache              // a FreshTest may do better
-	byRefusal            // or it was a FreshTest
-	byGarbling           // and an unreadable answer has been a control since
+	notBlind    blindness = iota
+	byCache               // a FreshTest may do better
+	byCachesKey           // a FreshTest has been served, so a PathTest is next
+	byRefusal             // or nothing passes the cache
+	byGarbling            // and an unreadable answer has been a control since
 )
 
 // heads is what is known of a host's answers to HEAD.
@@ -93,7 +97,7 @@ func (h *heads) noteLasting() {
 	h.lasting = true
 }
 
-func (h *heads) wantFresh() bool { return h.lasting && h.blind == byCache }
+func (h *heads) wantFresh() bool { return h.lasting && (h.blind == byCache || h.blind == byCachesKey) }
 
 // wantAnyAnswer reports whether an unreadable answer would do as a control.
 func (h *heads) wantAnyAnswer() bool { return h.lasting && h.blind != notBlind && h.doubts < maxDoubts }
@@ -133,6 +137,9 @@ func headAt(p *Page) time.Time {
 func (h *Host[T]) dueTest(now time.Time, s Supply) (int, Test) {
 	if i := slices.IndexFunc(h.Retries, func(t T) bool { return !headAt(t.Page()).After(now) && h.wantsHead(t) }); i >= 0 {
 		if h.heads.wantFresh() && h.Retries[i].FreshControl() != "" {
+			if h.heads.blind == byCachesKey {
+				return i, PathTest
+			}
 			return i, FreshTest
 		}
 		return i, HeadTest
@@ -171,12 +178,16 @@ func (h *Host[T]) RobotsTestFailed(now time.Time, f *Failure) {
 
 // HeadServed notes that the site itself has served a HEAD for url. It returns the pages whose records have changed.
 func (h *Host[T]) HeadServed(now time.Time, v Visit, url string) (changed []T) {
+	if v.test == FreshTest {
+		h.heads.latest, h.heads.blind = headUnknown, byCachesKey
+		return nil
+	}
 	h.heads.doubts++
 	h.heads.latest = headBlind
 	origin := weburl.Origin(url)
 	for _, t := range h.Retries {
 		p, sameSite := t.Page(), isAtOrigin(t.Control(), origin)
-		if sameSite && p.isSuspect() && p.addControls(v.Began, 1, p.cause != upstream || v.test == FreshTest) {
+		if sameSite && p.isSuspect() && p.addControls(v.Began, 1, p.cause != upstream || v.test == PathTest) {
 			changed = append(changed, t)
 			if p.vouched {
 				h.heads.latest = headServed

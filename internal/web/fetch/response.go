@@ -22,15 +22,14 @@ const (
 	framingSlackBytes = 64 << 10
 )
 
-// An Unreadable is an answer that a site has given, and of which no response can be made.
+var errNotHTTP = errors.New("not an HTTP response")
+
+// An Unreadable is an answer in HTTP that is beyond our bounds. Unlike other noise, it does not come from a server that is down.
 type Unreadable string
 
 func (u Unreadable) Error() string { return string(u) }
 
-const (
-	errNotHTTP  Unreadable = "not an HTTP response"
-	errInterims Unreadable = "too many interim responses"
-)
+const errInterims Unreadable = "too many interim responses"
 
 var errHugeHeader = Unreadable(fmt.Sprintf("header exceeds %d bytes", maxHeadBytes))
 

@@ -34,15 +34,15 @@ func answerOf(x *fetch.Exchange) wire.Answer {
 	return own
 }
 
-// answerToTest is answerOf for a task that only tests its host. No cache has a copy for a fresh query, unless it
-// ignores queries. A site that redirects such a query, or does not know it, has read it just as one that serves the page.
+// answerToTest is answerOf for a task that only tests its host. No cache should have a copy for a fresh URL.
+// A site that does not know it has read it, just as one that serves a page. But a redirect is often a gateway's.
 func answerToTest(x *fetch.Exchange, task *wire.Task) wire.Answer {
 	switch {
 	case !task.Fresh:
 		return answerOf(x)
 	case x.SaysCached():
 		return wire.Answer_CACHED
-	case x.Status < http.StatusBadRequest, x.Status == http.StatusNotFound:
+	case x.Status/100 == 2, x.Status == http.StatusNotFound:
 		return wire.Answer_PAGE
 	}
 	return wire.Answer_OTHER

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -32,7 +33,7 @@ func TestAHeadHasNoResultAndSaysWhatItShowed(t *testing.T) {
 func TestAFreshHeadShowsTheSiteUnlessACacheOrARefusalAnswers(t *testing.T) {
 	for head, want := range map[string]wire.Answer{
 		"200 OK\r\nCache-Control: max-age=600\r\nVia: 1.1 gateway": wire.Answer_PAGE,
-		"301 Moved\r\nLocation: /a":                                wire.Answer_PAGE,
+		"301 Moved\r\nLocation: /a":                                wire.Answer_OTHER,
 		"404 Not Found":                                            wire.Answer_PAGE,
 		"200 OK\r\nAge: 3":                                         wire.Answer_CACHED,
 		"200 OK\r\nX-Cache: STALE":                                 wire.Answer_CACHED,
@@ -50,8 +51,8 @@ func TestAFreshHeadShowsTheSiteUnlessACacheOrARefusalAnswers(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAnswerThatWasGivenIsUnreadable(t *testing.T) {
-	for response, want := range map[string]bool{"Fatal error in line 3\r\n\r\n": true, "HTTP/1.1 99999 What\r\n\r\n": true, "HTTP/1.1 200 OK\r\nContent-Le": false} {
+func TestOnlyAnAnswerBeyondOurBoundsIsUnreadable(t *testing.T) {
+	for response, want := range map[string]bool{strings.Repeat("HTTP/1.1 100 Continue\r\n\r\n", 100): true, "No database\r\n\r\n": false, "HTTP/1.1 200 OK\r\nContent-Le": false} {
 		withRig(t, ample(t), nil, func(t *testing.T, r *rig) {
 			r.verbatim = response
 			p := r.crawl("c")
