@@ -114,8 +114,8 @@ func (t *Tracker) addNumbers(p *page, dry, rearranged bool) bool {
 // happen to look like a year, but then others of its shape have not.
 func (t *Tracker) hasDateInURL(p *page) bool {
 	if calendar := p.key(dateKey, p.at.shape); p.at.dates == 0 && len(p.at.numbers) > 1 {
-		if p.parent.basis == byOtherDates || p.at.turnsYear(&p.via) || t.marks.has(calendar) {
-			t.marks.keep(calendar)
+		if p.parent.basis == byOtherDates || p.at.turnsYear(&p.via) || t.scores.get(calendar) > 0 {
+			t.scores.put(calendar, 1) // A mark could collide, and would then cost the site all its pages of this shape.
 			p.own.basis = byOtherDates
 			return true
 		}
