@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 func TestCancelledCrawlHasCountedEveryLinkOfItsSavedPages(t *testing.T) {
@@ -30,5 +31,28 @@ func TestCancelledCrawlHasCountedEveryLinkOfItsSavedPages(t *testing.T) {
 	got := u.want(200, "GET "+path, "")
 	if saved, discovered := count(got, "saved"), count(got, "discovered"); discovered != 1+saved*linksEach {
 		t.Errorf("it has saved %v pages, and discovered %v", saved, discovered)
+	}
+}
+
+// Its answer may be the first that the user gets.
+func TestARepeatedCancelWaitsOutTheHolder(t *testing.T) {
+	asked := make(chan struct{}, 1)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case asked <- struct{}{}:
+		default:
+		}
+		w.Header().Set("Content-Type", "text/html")
+		fmt.Fprintf(w, `<a href="%sx"></a>`, r.URL.Path)
+	}))
+	t.Cleanup(site.Close)
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	u := user{t, cluster.URL, cluster.Token}
+	path := u.submit(`{"seeds": ["http://endless.test/p"], "scope": {"skip_traps": false}}`)
+	<-asked
+	u.want(200, "POST "+path+"/cancel", "")
+	began := time.Now()
+	if u.want(200, "POST "+path+"/cancel", ""); time.Since(began) < timing.AwaitHolderFor {
+		t.Errorf("it was answered after %v", time.Since(began))
 	}
 }

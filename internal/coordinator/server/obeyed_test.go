@@ -7,16 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// A worker also stops by itself once its news is old, which hides these waits from the fault tests.
-
+// A worker also stops by itself once its news is old, which hides this wait from the fault tests.
 func TestAChangeWaitsOutAHolderThatCannotBeAsked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		knowsNoHolder := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
@@ -30,19 +27,6 @@ func TestAChangeWaitsOutAHolderThatCannotBeAsked(t *testing.T) {
 			began := time.Now()
 			if _, err := change(t.Context(), "c", ""); err != nil || time.Since(began) != want {
 				t.Errorf("under token %d the answer took %v, want %v: %v", token, time.Since(began), want, err)
-			}
-		}
-	})
-}
-
-func TestARepeatedCancelWaitsOutTheHolder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for ago, want := range map[time.Duration]time.Duration{0: timing.AwaitHolderFor, time.Hour: 0} {
-			var c api.Crawl
-			c.State, c.StartedAt, c.FinishedAt = crawl.Cancelled, new(time.Now().Add(-2*time.Hour)), new(time.Now().Add(-ago))
-			began := time.Now()
-			if awaitStop(t.Context(), c); time.Since(began) != want {
-				t.Errorf("%v after the cancel the answer took %v, want %v", ago, time.Since(began), want)
 			}
 		}
 	})
