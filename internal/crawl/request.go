@@ -48,8 +48,6 @@ const (
 	NoSwitch      Detail = 54 // it is named like a switch of the language, but has not answered like one
 	Withheld      Detail = 57 // the names of the seed's cookies that it goes without
 	NeedsIDs      Detail = 58 // it has fared worse without those
-	WayToIDs      Detail = 70 // the seed's URLs that are yet to be asked for, so that it has ids of its own in their place
-	OwnIDs        Detail = 71 // a semicolon, and those that it has got
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go
 	NoAction      Detail = 56 // its URL is named like an action, but its label is that of a record

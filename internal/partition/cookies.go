@@ -4,11 +4,9 @@ package partition
 // are in the jar, and those of its own redirects, which are in its chain. So no link changes another page.
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -20,17 +18,14 @@ func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 		p.cookies.Add(now, cookies.Member, t.host.name, p.terms.Session.Renewed(t.item.URL, result.Cookies))
 	}
 	switch set := cookies.List(result.Cookies); {
-	case !p.spec.SharesCookies() && t.lookup == nil && p.spec.Retry.WasSeed(t.item.Entry):
-		p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
-		if result.Outcome == wire.Outcome_CAPTURED && !p.terms.Session.SignsIn() {
-			p.cookies.NoteWay(cookies.FromSeed(t.item.Seed), t.item.URL)
-		}
 	case len(set) == 0:
 		return
 	case p.spec.SharesCookies():
 		p.cookies.Add(now, cookies.Everyone, t.host.name, set)
 	case t.lookup != nil && result.RobotsRedirect != "":
 		p.cookies.Add(now, cookies.Robot, t.host.name, set)
+	case t.lookup == nil && p.spec.Retry.WasSeed(t.item.Entry):
+		p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
 	}
 	limit := cookies.LargeJar
 	if p.spec.SharesCookies() {
@@ -71,7 +66,7 @@ func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) 
 // maySwitch reports whether a task could change, in the site's own memory of the seed's visitor, how later pages are shown.
 func (p *Partition) maySwitch(t *task) bool {
 	e := t.item.Entry
-	return t.lookup == nil && !p.spec.SharesCookies() && e.Via != "" && !e.IsSeed() && !e.IsEmbed() && cookies.MaySwitch(e.URL, e.Via)
+	return t.lookup == nil && !p.spec.SharesCookies() && e.Via != "" && !e.IsSeed() && !e.IsEmbed() && cookies.MaySwitch(e.URL)
 }
 
 // switchesBack reports whether a task's redirect only returns from a switch.
@@ -93,10 +88,4 @@ func (p *Partition) cookiesOf(now time.Time, t *task, apart bool) cookies.List {
 		return list
 	}
 	return list.With(now, chainOf(t.item.Entry).Cookies)
-}
-
-// wayToIDs returns the URLs at which a task that goes apart can get ids of its own. Its turn is only for its own origin.
-func (p *Partition) wayToIDs(t *task) []string {
-	way := slices.Clone(p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name))
-	return slices.DeleteFunc(way, func(url string) bool { return weburl.Origin(url) != weburl.Origin(t.item.URL) })
 }

@@ -58,9 +58,6 @@ func (p *Partition) withInnerCookies(now time.Time, t *task) cookies.List {
 		}
 	}
 	t.item.Details = t.item.Details.With(crawl.Withheld, strings.Join(withheld, " "))
-	if len(withheld) > 0 && t.item.Details.Get(crawl.OwnIDs) == "" {
-		t.item.Details = t.item.Details.With(crawl.WayToIDs, strings.Join(p.wayToIDs(t), " "))
-	}
 	inner := p.innerCookies.For(cookies.Inner, t.host.name)
 	if len(inner) == 0 && !apart || t.lookup != nil || t.checkKey != 0 {
 		return own

@@ -14,6 +14,7 @@ func TestASwitchGoesWithoutTheSeedsSession(t *testing.T) {
 	for link, want := range map[string]string{
 		"/?lang=cy": "", "/?sprache=welsh": "", "/lang/cy": "", "/setlang.php?id=2": "", "/b?currency=EUR": "", "/?mobile=1": "",
 		"/?page=2": "f00d4711", "/b?view=full": "f00d4711", "/b?page=all": "f00d4711", "/?view=full": "f00d4711", "/languages/welsh": "f00d4711",
+		"/?page=2&sort=title": "f00d4711", "/?page=about": "f00d4711", "/b?state=CA": "f00d4711", "/?sort=id": "f00d4711", "/?view=list": "f00d4711",
 	} {
 		b := newBench(t, func(*crawl.Spec) {})
 		var got []string
@@ -34,25 +35,6 @@ func TestASwitchGoesWithoutTheSeedsSession(t *testing.T) {
 		}
 		if b.runToEnd(); !slices.Equal(got, []string{want + " yes"}) {
 			t.Errorf("%s got %q", link, got)
-		}
-	}
-}
-
-func TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn(t *testing.T) {
-	const site = "http://h0.test"
-	for cookie, want := range map[string]string{"id=f00d4711": homePage + " " + site + "/search", "__cf_bm=f00d4711": "", "agreed=yes": ""} {
-		b, got := newBench(t, func(*crawl.Spec) {}), map[string]string{}
-		b.site = func(task *wire.Task) *wire.Result {
-			switch got[task.Url] = crawl.Details(task.Details).Get(crawl.WayToIDs); task.Url {
-			case homePage:
-				return b.redirecting(task, site+"/search", cookie)
-			case site + "/search":
-				return linking(crawl.HopLink, site+"/search?sort=title", site+"/search?page=2")
-			}
-			return &wire.Result{Status: 200}
-		}
-		if b.runToEnd(); got[site+"/search?sort=title"] != want || got[site+"/search?page=2"] != "" {
-			t.Errorf("after %s the ways are %q", cookie, got)
 		}
 	}
 }

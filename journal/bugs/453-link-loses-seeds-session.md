@@ -1,15 +1,17 @@
 # 453. A link that may switch is saved as a stranger's page
 
-Status: mended
+Status: partly mended
+Still wrong: A link that names a language or the like, and a page that speaks of free articles, can be saved as a stranger sees them, without a warning, if the site keeps a search or a pass in the seed's session.
 
 **Found by** an independent check of capture.
 
 **Showed as** an empty form for `search.php?page=2&sort=title` in a catalogue that keeps the seed's search in its session, English pages after a seed with `?lang=cy`, and blurred scans under a footer that says "Subscribe to read". None gave a warning.
 
-**Cause.** Since [502](502-language-in-session.md) such requests go without the seed's ids. They lost all that the site keeps under those, and no comparison of answers could tell.
+**Cause.** Since [502](502-language-in-session.md) such requests go without the seed's ids, and lose all that the site keeps under those. Any word or code as a parameter's value was enough.
 
-**Fix.** They come from a second visitor, who has also come straight from the seed. The jar keeps the URLs by which the first got its ids. The worker asks for those again, a turn for each, saves nothing of them, and sends the ids that it gets. A wrong guess that a link switches now costs a request, and no content. Narrowing the guess would only have moved the loss to other links.
+**Fix.** A parameter counts only if its name is that of a choice, such as `lang`.
+A second visitor, who first asks for the seed again and goes with the ids that it gets there, mended all these cases ([the patch](../experiments/453-a-second-visitor.patch)). It was taken out, since it fetches a saved page again for every such link. A seed that had come to answer 503 also held those links up.
 
-**Cost.** On a site whose seed gives out ids, the seed and up to three of its redirects are asked for again before each such request. The log's `SiteCookies` has a new field. Ids that another origin has given out, or that a crawl had before this change, cannot be had again, so there the stranger's answer is compared as before.
+**Cost.** A switch such as `?l=cy` is missed, as bug 502 says.
 
-**Test.** `TestARequestThatGoesApartGetsItsOwnIDsFromTheSeed` in `internal/worker/pipeline`, `TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn` in `internal/partition`, and `TestTheWayToAVisitorsIDsOutlivesItsHolder` in `internal/web/cookies`.
+**Test.** `TestASwitchGoesWithoutTheSeedsSession` in `internal/partition`. `lab/bugs/scripts/capture/453-stranger_stands.py` shows the rest.

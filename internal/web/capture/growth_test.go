@@ -135,7 +135,7 @@ func parsers(t *testing.T) map[string]growth.Parser {
 			urlwords.Barest(string(url))
 			urlwords.IsBeacon(url)
 			urlwords.LabelSignsOut(url, []byte(text))
-			cookies.MaySwitch(string(url), pageURL)
+			cookies.MaySwitch(string(url))
 		})},
 		"requests' bodies": {Starts: `|{|[|{"query":"|--b` + "\r\n", Fragments: jsonWords + "|--b\r\nContent-Disposition: form-data; name=a\r\n\r\nb\r\n", End: `"}`, Parse: plainly(func(text string) {
 			for _, kind := range []string{"application/json", "application/x-www-form-urlencoded", "multipart/form-data; boundary=b"} {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -46,18 +45,11 @@ type key struct {
 type site struct {
 	key
 	list    List
-	way     []string // see NoteWay
-	used    int64    // the jar's count of uses then
-	changed bool     // since the last Take
+	used    int64 // the jar's count of uses then
+	changed bool  // since the last Take
 }
 
-func (s *site) size() int {
-	bytes := cookieBytes + len(s.name) + s.list.Size()
-	for _, url := range s.way {
-		bytes += len(url)
-	}
-	return bytes
-}
+func (s *site) size() int { return cookieBytes + len(s.name) + s.list.Size() }
 
 func byUse(a, b *site) int { return cmp.Compare(a.used, b.used) }
 
@@ -78,27 +70,8 @@ func (j *Jar) For(visitor Visitor, host string) List {
 // Add takes the cookies that a host has set. Trim must follow.
 func (j *Jar) Add(now time.Time, visitor Visitor, host string, set List) {
 	if len(set) > 0 {
-		j.put(&site{key: key{visitor, strings.Clone(siteOf(host))}, list: j.For(visitor, host).With(now, set), way: j.Way(visitor, host), changed: true})
+		j.put(&site{key: key{visitor, strings.Clone(siteOf(host))}, list: j.For(visitor, host).With(now, set), changed: true})
 	}
-}
-
-// maxWay has room for a seed and its redirects within a site.
-const maxWay = 4
-
-// NoteWay takes a URL that a visitor has asked for, if it has an id by then. Another can get ids of its own by asking for the same. Trim must follow.
-func (j *Jar) NoteWay(visitor Visitor, url string) {
-	s := j.sites[key{visitor, siteOf(weburl.Host(url))}]
-	if s != nil && len(s.way) < maxWay && slices.ContainsFunc(s.list, mayHoldState) {
-		j.put(&site{key: s.key, list: s.list, way: append(slices.Clip(s.way), strings.Clone(url)), changed: true})
-	}
-}
-
-// Way returns what NoteWay has taken at a host's site.
-func (j *Jar) Way(visitor Visitor, host string) []string {
-	if s := j.sites[key{visitor, siteOf(host)}]; s != nil {
-		return s.way
-	}
-	return nil
 }
 
 func (j *Jar) put(s *site) {
@@ -134,7 +107,7 @@ func (j *Jar) Trim(limit int) (seedsSites []string) {
 func (j *Jar) Take(all bool) (taken []*wire.SiteCookies) {
 	for _, s := range slices.SortedFunc(maps.Values(j.sites), byUse) {
 		if all || s.changed {
-			taken, s.changed = append(taken, &wire.SiteCookies{Site: s.name, Visitor: int64(s.visitor), Cookies: s.list, Way: s.way}), false
+			taken, s.changed = append(taken, &wire.SiteCookies{Site: s.name, Visitor: int64(s.visitor), Cookies: s.list}), false
 		}
 	}
 	return taken
@@ -143,7 +116,7 @@ func (j *Jar) Take(all bool) (taken []*wire.SiteCookies) {
 // Restore applies what Take returned.
 func (j *Jar) Restore(taken []*wire.SiteCookies) {
 	for _, s := range taken {
-		j.put(&site{key: key{Visitor(s.Visitor), s.Site}, list: s.Cookies, way: s.Way})
+		j.put(&site{key: key{Visitor(s.Visitor), s.Site}, list: s.Cookies})
 	}
 	j.Trim(LargeJar)
 }

@@ -29,12 +29,6 @@ func (p Pair) IsID() bool {
 	return namesSession(p.Name) || len(p.Value) >= minIDBytes && !isWord(p.Value)
 }
 
-// mayHoldState is false for the ids of counters and bot filters, which begin with an underscore.
-func mayHoldState(c *wire.Cookie) bool {
-	name := strings.TrimPrefix(strings.TrimPrefix(c.Name, "__Host-"), "__Secure-")
-	return namesSession(name) || !strings.HasPrefix(name, "_") && Pair{name, c.Value}.IsID()
-}
-
 const (
 	plainWords    = `lang|language|locale|langue|sprache|idioma|lingua|taal|iaith|currency|waehrung|moneda`
 	languageWords = plainWords + `|lng|hl|culture|curr|cur|devise` // These may also be a longitude, a highlight or a cursor.
@@ -45,10 +39,9 @@ const (
 var (
 	namesSession = regexp.MustCompile(`(?i)sess|sid$`).MatchString
 	isWord       = regexp.MustCompile(`^[a-z]{1,10}$`).MatchString
-	// On a link to another page, these mostly say which page that is.
+	// These mostly say which page a link leads to.
 	namesView      = regexp.MustCompile(`(?i)^(view|mode|layout|style|edition|store|region|country)$`).MatchString
 	isStyle        = regexp.MustCompile(`(?i)mobile|desktop|dark|light|contrast`).MatchString
-	showsAll       = regexp.MustCompile(`(?i)^(all|full|fulltext|whole|complete|single|print)$`).MatchString
 	namesLanguage  = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + languageWords + `)(_?(id|code))?$`).MatchString
 	namesItPlainly = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + plainWords + `)(_?(id|code))?$`).MatchString
 	namesChoice    = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + choiceWords + `)(_?(id|code))?$`).MatchString
@@ -62,18 +55,12 @@ var (
 	isLanguagesID = regexp.MustCompile(`(?i)^(\d{1,4}|[a-z]{3}|[a-z]+(ish|sch|lsh|nch|tch|ese|ian|man|bic|eek)|cymraeg|gaeilge|fran.ais|espa.ol|italiano|nederlands|svenska|polski)$`).MatchString
 )
 
-// MaySwitch reports whether a link of a page may choose how the site shows its other pages. It errs towards yes.
-func MaySwitch(link, page string) bool {
+// MaySwitch reports whether a link may choose how the site shows its other pages.
+func MaySwitch(link string) bool {
 	if name := path.Base(pathOf(link)); isSwitchsPath(pathOf(link)) || len(name) == len("cy") && isLanguageOrCurrency(name) {
 		return true
 	}
-	return hasParameter(link, func(name, value string) bool {
-		isCode := isLanguageOrCurrency(value) && (len(value) != len("EUR") || value == strings.ToUpper(value)) // "all" and "top" are currencies too.
-		if pathOf(link) == pathOf(page) {
-			return isCode || (namesChoice(name) || isWord(value)) && !showsAll(value)
-		}
-		return isCode || namesChoice(name) && (!namesView(name) || isStyle(value))
-	})
+	return hasParameter(link, func(name, value string) bool { return namesChoice(name) && (!namesView(name) || isStyle(value)) })
 }
 
 // OnlySwitches reports whether a link of a page is named as if it did no more than choose a language or the like.
@@ -104,7 +91,9 @@ func SwitchesBack(link, page, target string) bool {
 // MayRemember reports whether a cookie can keep what a link has chosen. A bare flag cannot, nor the id of a counter or a bot filter.
 func MayRemember(c *wire.Cookie) bool {
 	isFlag := slices.Contains([]string{"1", "true", "yes"}, c.Value)
-	return mayHoldState(c) || namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
+	name := strings.TrimPrefix(strings.TrimPrefix(c.Name, "__Host-"), "__Secure-")
+	isOwnID := namesSession(name) || !strings.HasPrefix(name, "_") && Pair{name, c.Value}.IsID()
+	return isOwnID || namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
 }
 
 // MayTurnAway reports whether a redirect that SwitchesBack may as well be that of a page for members, which sends strangers away.

@@ -35,7 +35,7 @@ func (v *visit) addCookies(request *fetch.Request, r *response) signin.Signed {
 		signed.HeldBack = signed.HeldBack || len(request.Headers) < headers
 		return signed
 	}
-	request.Cookie = cmp.Or(withOwnIDs(task), v.cookies.Header(now, task.Url))
+	request.Cookie = cmp.Or(string(task.Cookie), v.cookies.Header(now, task.Url))
 	fresh := cookies.ParsePairs(request.Cookie)
 	if r.oldSent, r.oldHeld = oldCookies(&v.terms.Spec.Retry, task, fresh); len(r.oldSent) > 0 {
 		request.Cookie = slices.Concat(r.oldSent, fresh).String()

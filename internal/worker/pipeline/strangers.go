@@ -1,7 +1,7 @@
 package pipeline
 
-// Some requests go without the ids that their seed got: see cookies/sessions.go. Those may be what opens the site, and
-// ownids.go cannot always get others. So a stranger's answer stands only if it shows that it is as good as the seed's visitor's would be.
+// Some requests go without the ids that their seed got: see cookies/sessions.go. That is a guess, and those ids may be
+// what opens the site. So a stranger's answer stands only if it shows that it is as good as the seed's visitor's would be.
 
 import (
 	"net/http"
@@ -42,8 +42,7 @@ func (r *response) needsIDs() bool {
 	}
 	// A site that gives any stranger the same kinds of id has given the seed's visitor nothing more.
 	isLacking := func(name string) bool {
-		return !slices.ContainsFunc(r.cookies, func(c *wire.Cookie) bool { return c.Name == name }) &&
-			!slices.ContainsFunc(ownIDs(r.task), func(c cookies.Pair) bool { return c.Name == name })
+		return !slices.ContainsFunc(r.cookies, func(c *wire.Cookie) bool { return c.Name == name })
 	}
 	return r.Status/100 == 4 || r.Status/100 == 2 && !cookies.OnlySwitches(e.URL, e.Via) && slices.ContainsFunc(withheld, isLacking)
 }

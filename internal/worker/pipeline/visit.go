@@ -160,8 +160,8 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	if p.opts.FirstRequest != nil {
 		p.firstRequest.Do(p.opts.FirstRequest)
 	}
-	start, step := time.Now(), stepToIDs(task)
-	r, err := p.get(v, cmp.Or(step, task))
+	start := time.Now()
+	r, err := p.get(v, task)
 	if located, ok := errors.AsType[fetch.Located](err); ok {
 		v.end.Address = located.Address.String()
 		return false
@@ -191,12 +191,8 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	v.busy += elapsed
 	v.end.Refused = isRefusal(r, err)
 	var again *wire.Result
-	switch {
-	case err != nil, task.Head:
-	case step == nil:
+	if err == nil && !task.Head {
 		again = askAgain(r)
-	case !crawl.IsTrouble(r.Status):
-		again = afterStep(task, r)
 	}
 	switch {
 	case err != nil:
