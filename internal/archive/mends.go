@@ -76,7 +76,7 @@ func (m mending) loan(ctx context.Context) ([]int64, error) {
 			} else if lacks {
 				m.lent[strings.Clone(e.URL)], taken[e.Offset], runs.runs = true, true, append(runs.runs, run{e.Offset, e.End()})
 				urls, err := m.leadsTo(&e)
-				if err != nil {
+				if err != nil && !isDamage(err) { // A record that cannot be replayed leads nowhere.
 					return nil, err
 				}
 				for _, url := range urls[:min(len(urls), maxSearched-len(m.named))] {

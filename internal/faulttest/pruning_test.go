@@ -3,6 +3,7 @@ package faulttest
 // These tests are of what keep_days may take, and of what stays public when a run that has mended another leaves.
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // publicBodies returns what the public gets for each capture of a URL.
@@ -294,4 +296,44 @@ func TestKeepDaysTakesNoSoundCaptureInFavourOfADamagedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMendedStyleSheetThatCannotBeReadUnlistsNoOtherEmbed(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{special: map[string][2]string{
+			"/":      {"text/html", `<a href=/story>Story</a>`},
+			"/story": {"text/html", `<img src=/pic.jpg><link rel=stylesheet href=/site.css>`},
+		}})
+		n.edit(func() { o.broken["/pic.jpg"], o.broken["/site.css"] = http.StatusForbidden, http.StatusForbidden })
+		n.crawl(o, onlyNew)
+		n.edit(func() { clear(o.broken) })
+		later := n.crawl(o, onlyNew)
+		n.await("its file is lost", func() bool {
+			for _, object := range n.store.Objects() {
+				if strings.HasPrefix(object.Name, "warc/"+later.ID) && strings.HasSuffix(object.Name, ".warc.gz") {
+					return n.store.Delete(n.ctx, object.Name) == nil
+				}
+			}
+			return false
+		})
+		time.Sleep(time.Minute)
+		n.delete(later)
+		time.Sleep(time.Minute)
+		n.wantCaptures(o.url("/pic.jpg"), 1)
+	})
+}
+
+func TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser(t *testing.T) {
+	var breach error
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{})
+		says := func(text string) func() {
+			return func() { o.special = map[string][2]string{"/": {"text/html", "<title>News</title>" + text}} }
+		}
+		n.pruneRuns(o, `"name": "weekly"`, says("Pay to read on."), says("The mayor has resigned."), says("This name is parked."))
+		if !strings.Contains(n.publicBodies(o.url("/")), "mayor") {
+			breach = errors.New("its only capture is gone")
+		}
+	})
+	knownbug.Shows(t, "286", breach)
 }

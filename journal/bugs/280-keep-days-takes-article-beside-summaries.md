@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Both measures compared whole pages, so enough change anywhere hid the article.
 
-**Fix.** Two tests that other text cannot outweigh. An edition stays if the later one lacks more than 70 words of one passage, which is the text between two links that stand alone, or a string of JSON. It also stays if the earlier and the later one share a sentence of four words or more that it lacks. Feeds are exempt, since their articles have pages of their own.
+**Fix.** Two tests that other text cannot outweigh. An edition stays if the later one lacks more than 70 words of one passage, which is the text between two links that stand alone and have letters, or between two URLs of pages in JSON. Cutting at every such link and string lost articles with footnotes, photographs or blocks of data. It also stays if the earlier and the later one share a sentence of four words or more that it lacks. Feeds are exempt, since their articles have pages of their own.
 
 Keeping every edition with any text of its own would need no number, but would thin no real front page.
 

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Format 8 noted that a run had mended others, but not which.
 
-**Fix.** When such a run leaves, the pages that it fetched embeds for are looked up in its collection. When any crawl moves, its failed embeds are looked up there. Loans are then found as for new runs.
+**Fix.** When such a run leaves, the pages that it fetched embeds for are looked up in its collection. When any crawl moves, its failed embeds are looked up there. Loans are then found as for new runs. A run whose index is damaged lends nothing, or it could never be erased.
 
 **Cost.** A move reads the crawl's index, and makes up to 5,000 lookups. If a crawl of format 8 was cut short before it asked for an embed, and then moves, the embed stays behind with the run that fetched it.
 

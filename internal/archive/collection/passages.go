@@ -10,6 +10,8 @@ import (
 	"unicode"
 
 	"golang.org/x/net/html"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 const (
@@ -76,49 +78,67 @@ func countWords(text string) (words int) {
 	return words + unspaced/2
 }
 
-// passagesOf returns the stretches of text between the links of a page or the items of a feed, and those of the strings in JSON.
-func passagesOf(body string) (passages []string) {
+// passagesOf returns the stretches of text between the ways to other pages: a page's links, a feed's items, or the URLs in JSON.
+func passagesOf(body string) []string {
+	var s splitter
 	data := []string{body}
 	if !json.Valid([]byte(body)) {
-		passages, data = splitAtLinks(body)
+		data = s.readMarkup(body)
 	}
 	for _, text := range data {
-		tokens := json.NewDecoder(strings.NewReader(text))
-		tokens.UseNumber()
-		for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
-			if markup, _ := token.(string); strings.Contains(markup, "<") {
-				inner, _ := splitAtLinks(markup)
-				passages = append(passages, inner...)
-			} else if markup != "" {
-				passages = append(passages, markup)
-			}
-		}
+		s.cut()
+		s.readData(text[max(strings.IndexAny(text, "{["), 0):]) // A script may assign it.
 	}
-	return passages
+	s.cut()
+	return s.passages
 }
 
-// splitAtLinks passes over a link that has text on both sides, as those within an article have.
-func splitAtLinks(markup string) (passages, scripts []string) {
-	var passage strings.Builder
-	cut := func() {
-		if passage.Len() > 0 {
-			passages = append(passages, passage.String())
-			passage.Reset()
+type splitter struct {
+	passages []string
+	passage  strings.Builder
+}
+
+func (s *splitter) cut() {
+	if s.passage.Len() > 0 {
+		s.passages = append(s.passages, s.passage.String())
+		s.passage.Reset()
+	}
+}
+
+// readData passes over single words, which are keys and ids.
+func (s *splitter) readData(data string) {
+	tokens := json.NewDecoder(strings.NewReader(data))
+	tokens.UseNumber()
+	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
+		switch text, _ := token.(string); {
+		case strings.Contains(text, "<"):
+			s.readMarkup(text)
+		case countWords(text) > 1:
+			s.passage.WriteString(text + "\n")
+		case strings.Contains(text, "/") && !crawl.IsNamedLikeAFile("http://host/"+text):
+			s.cut()
 		}
 	}
+}
+
+// readMarkup passes over the links that articles have: those with text on both sides, and those without letters, as of footnotes and photographs.
+func (s *splitter) readMarkup(markup string) (scripts []string) {
 	const words = "#words"
-	previous := "" // a tag, or words
+	var previous string              // a tag, or words
+	var standsAlone, hasLetters bool // the latest link
 	for tokens := html.NewTokenizer(strings.NewReader(markup)); ; {
 		switch kind := tokens.Next(); kind {
 		case html.ErrorToken:
-			cut()
-			return passages, scripts
+			return scripts
 		case html.TextToken:
 			if text := strings.TrimSpace(string(tokens.Text())); previous == "script" {
 				scripts = append(scripts, text)
 			} else if text != "" && previous != "style" {
-				passage.WriteString(text + "\n")
-				previous = words
+				if hasLetters = strings.ContainsFunc(text, unicode.IsLetter); hasLetters && standsAlone {
+					s.cut()
+				}
+				s.passage.WriteString(text + "\n")
+				previous, standsAlone = words, standsAlone && !hasLetters
 			}
 		case html.StartTagToken, html.EndTagToken:
 			name, _ := tokens.TagName()
@@ -126,8 +146,14 @@ func splitAtLinks(markup string) (passages, scripts []string) {
 			if kind == html.EndTagToken {
 				tag = "/" + tag
 			}
-			if tag == "a" && previous != words || previous == "/a" || tag == "item" || tag == "entry" || tag == "loc" {
-				cut()
+			if previous == "/a" && hasLetters || tag == "item" || tag == "entry" || tag == "loc" {
+				s.cut()
+			}
+			switch tag {
+			case "a":
+				standsAlone, hasLetters = previous != words, false
+			case "/a":
+				standsAlone = false
 			}
 			previous = tag
 		}

@@ -14,7 +14,7 @@ func TestAnArticleIsToldFromTeasersWhateverChangesBesideIt(t *testing.T) {
 		return all
 	}
 	const page, teaser = "<main>%s</main><a href=/>Home</a>%s", "<article><h2><a href=/x>%s</a></h2>\n<p>%s</p><i>By Ann Lee</i></article>"
-	const data, item = `{"body": %q, "more": [%s 1e999]}`, `{"title": %q, "excerpt": "<p>%s</p>"},`
+	const data, item = `{"body": %q, "more": [%s 1e999]}`, `{"url": "/x", "title": %q, "excerpt": "<p>%s</p>"},`
 	story, wall := text("story", 100), "<aside><a href=/pay>Subscribe to read on</a></aside>"
 	for _, c := range []struct {
 		name, frame, teaser string
@@ -30,6 +30,11 @@ func TestAnArticleIsToldFromTeasersWhateverChangesBesideIt(t *testing.T) {
 		{"three articles", page, teaser, [3]string{text("a", 100), story, text("b", 100)}, true},
 		{"a line between paywalls", page, teaser, [3]string{wall, "He resigned.", wall}, true},
 		{"an article full of links", page, teaser, [3]string{"", strings.ReplaceAll(story, ". ", " <a href=/y>there</a>.<p>"), ""}, true},
+		{"footnotes", page, teaser, [3]string{"", strings.ReplaceAll(story, ". ", ".<sup><a href=#n>[1]</a></sup><p>"), ""}, true},
+		{"photographs", page, teaser, [3]string{"", strings.ReplaceAll(story, ". ", ".<figure><a href=/z><img></a></figure><p>"), ""}, true},
+		{"a live blog", page, teaser, [3]string{"", strings.ReplaceAll(story, ". ", ".<div><a href=#p>10:05</a><p>"), ""}, true},
+		{"blocks of data", `{"body": ["%s"], "more": [%s 0]}`, item, [3]string{"", strings.ReplaceAll(story, ". ", `.", "/a.jpg", "`), ""}, true},
+		{"an article in a script's state", "<script>window.state = " + data + ";</script>", item, [3]string{"", story, ""}, true},
 		{"an article without spaces", page, teaser, [3]string{"", strings.Repeat("市议会昨天通过了新的预算。", 15), ""}, true},
 		{"an article in data", data, item, [3]string{"", "<p>" + story, ""}, true},
 		{"an article in a page's data", "<script type=application/json>" + data + "</script>", item, [3]string{"", story, ""}, true},

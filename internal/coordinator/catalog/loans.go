@@ -79,15 +79,15 @@ func (m *match) matchEmbeds(ctx context.Context) (err error) {
 			return err
 		})
 	}
-	unnoted, unread := m.unnotedMenders(ctx)
-	for _, mender := range append(menders, unnoted...) {
+	for _, mender := range menders {
 		err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, mender, id)))
 	}
-	mended, unknown := m.mended(ctx)
-	for _, borrower := range mended {
-		err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, id, borrower)))
+	for _, need := range m.crawl.Head.GetPosition().GetNeeds() {
+		if need.Mends {
+			err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, id, need.Crawl)))
+		}
 	}
-	return errors.Join(err, unread, unknown)
+	return errors.Join(err, m.matchUnnoted(ctx))
 }
 
 func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {

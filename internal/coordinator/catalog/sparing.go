@@ -29,7 +29,7 @@ func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*arch
 	})
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(copiesReadAtOnce)
-	copies := &copyReader{indexes: x.indexes, records: x.indexes.Records(ctx, x.archiveOf)}
+	copies := &copyReader{indexes: x.indexes, records: x.indexes.Records(ctx, x.archiveOf), large: make(chan struct{}, 1)}
 	var mu sync.Mutex
 	err := x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
 		spare, unread, err := pruning.CanSpare(ctx, e)
@@ -57,7 +57,8 @@ func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*arch
 type copyReader struct {
 	indexes           *archive.Index
 	records           *archive.Records
-	unmarked, unsound sync.Map // sets of crawls
+	unmarked, unsound sync.Map      // sets of crawls
+	large             chan struct{} // is held for a record of several pieces, since two would drop each other's span at each
 }
 
 func (r *copyReader) isSound(ctx context.Context, c *collection.Capture) (sound bool, err error) {
@@ -74,7 +75,10 @@ func (r *copyReader) canRead(ctx context.Context, record archiveindex.Place) (_ 
 		damaged, err = r.indexes.IsMarkedDamaged(ctx, id)
 	}
 	if !damaged && err == nil {
-		r.unmarked.Store(id, true)
+		if r.unmarked.Store(id, true); record.Length > copyPieceBytes {
+			r.large <- struct{}{}
+			defer func() { <-r.large }()
+		}
 		_, err = io.Copy(io.Discard, struct{ io.Reader }{r.records.Reader(record, copyPieceBytes)}) // Its WriteTo could read smaller pieces.
 	}
 	if damaged || pack.IsDamage(err) || errors.Is(err, ledger.ErrNoCrawl) {

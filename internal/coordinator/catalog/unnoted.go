@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -18,15 +19,24 @@ func mendsUnnoted(c ledger.Crawl) bool {
 	return c.Head.GetPosition().GetMends() && !slices.ContainsFunc(c.Head.Position.Needs, (*wire.Need).GetMends)
 }
 
-// mended returns the crawls that the crawl may have mended.
-func (m *match) mended(ctx context.Context) (ids []string, _ error) {
+// matchUnnoted passes over damage. No loan is known here, and a crawl that stayed unmatched could never be erased.
+func (m *match) matchUnnoted(ctx context.Context) error {
+	menders, unread := m.unnotedMenders(ctx)
+	mended, unknown := m.unnotedMended(ctx)
+	failures := []error{unread, unknown}
+	for _, mender := range menders {
+		failures = append(failures, unlessGone(m.lendEmbeds(ctx, mender, m.crawl.ID)))
+	}
+	for _, borrower := range mended {
+		failures = append(failures, unlessGone(m.lendEmbeds(ctx, m.crawl.ID, borrower)))
+	}
+	return errors.Join(slices.DeleteFunc(failures, pack.IsDamage)...)
+}
+
+// unnotedMended returns the crawls that one of format 8 may have mended.
+func (m *match) unnotedMended(ctx context.Context) (ids []string, _ error) {
 	if !mendsUnnoted(m.crawl) {
-		for _, need := range m.crawl.Head.GetPosition().GetNeeds() {
-			if need.Mends {
-				ids = append(ids, need.Crawl)
-			}
-		}
-		return ids, nil
+		return nil, nil
 	}
 	pages, err := m.indexes.MendedPages(ctx, Manifest(m.crawl))
 	if err != nil {
@@ -55,7 +65,7 @@ func (m *match) unnotedMenders(ctx context.Context) (ids []string, _ error) {
 		return nil, nil
 	}
 	failed, err := m.indexes.FailedEmbeds(ctx, Manifest(m.crawl))
-	if err != nil && !pack.IsDamage(err) { // Every crawl that moves is asked, and one that stayed unmatched could never be erased.
+	if err != nil {
 		return nil, err
 	}
 	first := map[string]bool{}
