@@ -12,6 +12,8 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | retries | A retry does not try the old cookie if a stranger gets 404, and saves that without a warning |
 | proxies | Behind one that passes no half-close on, seven pages of equal size took 6 s instead of 1 |
 | collections | A released signed-in run may lack embeds that it borrows from a withheld one. The upgrade may unlist segments of DASH films |
+| the recorded check | [Five breaches](../lab/reports/recorded-check.md) of rows 20, 78, 145 and 174, each in one run of ten |
+| slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 | scope | A script's redirect after five seconds makes another site a seed |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.

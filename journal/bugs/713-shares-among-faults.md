@@ -1,16 +1,39 @@
 # 713. Shares and starts fall short among faults
 
-Status: open
-Still wrong: Among faults, shares can fall to 87%, and starts take 6 s.
+Status: partly mended
+Still wrong: Among faults, shares can fall to 89%, or 82% on busy cores, and starts take up to 7 s.
 
 **Found by** an independent check.
 
-**Showed as** among faults, shares can fall to 87%, and starts take 6 s.
+**Showed as** shares of 87% and starts of 6 s in the strict check. `giant2` fell short in every run that missed a share.
 
-**Cause.** Not traced.
+**Cause.** Every plan of four storms was logged, and its lags held against the sites' record. `giant2` fell up to 488 slot-seconds behind the other giants, while its lag was mostly under 150, and theirs said much the same for their shares.
+- A lag counted what buckets earned. But credit ends with its loan, and debts are forgiven. A tenant of twenty giants used up to 4% more than it earned, and the slow giant up to 26%, while `giant2` used up to 4% less.
+- A new leader took lags only from grants of more than no slots. `giant2` is the largest, and often had none on its holder.
+- After a restart of all nodes, the crawls that were loaded first took all slots, and the others were owed nothing.
+- A stall was repaid at the planned share. But small crawls leave slots unused, so its rivals had really had up to 40% more.
+- A tenant's crawl was repaid by everybody, although that tenant's other crawls had taken its slots.
 
-**Fix.** None has been tried. Begin with the losses of `giant2`.
+**Fix.** A lag counts what is used, give or take one request. A stall is repaid at what a unit of weight really got meanwhile, also from a leader's first plan on, and by the tenant's own crawls if those took the slots. Any grant passes its lag on.
+The changes were measured only together. In 16 simulated storms, the worst single giant had 95.2% as much as the tenant of many in the median, and now has 98.6%; in the worst storm, 85.6% and 91.2%.
+On real processes, with `--strict --with all --calm 85`, four runs side by side:
 
-**Cost.** None.
+| seed | `giant2` before | after | worst share after | start p99 before; after | rows broken before; after |
+|---|---|---|---|---|---|
+| 71301 | 88.0% | 92.4% | 92.2% | 6.2; 3.1 s | 6, 8; 8 |
+| 71302 | 87.5% | 93.2% | 90.9% | 2.0; 2.7 s | 6, 8, 35; 8 |
+| 71303 | 90.7% | 94.0% | 93.1% | 0.9; 1.5 s | none; none |
+| 71304 | 88.6% | 91.4% | 89.5% | 1.3; 1.4 s | 6; 6 |
 
-**Test.** None yet.
+A form that also measured a crawl's surplus by its use gave `giant2` 91.8% to 95.1% on those seeds, and broke rows 8, 8, 35 and 6. It was no better in simulation, and failed two older tests.
+[Ten new seeds on busy cores](../../lab/reports/recorded-check.md) all failed, and `giant2` fell short in five. Only 91% to 94% of the slots were busy there, which no division can repay.
+
+**What stays.** Nothing was changed for these.
+- A crawl whose demand is met can never be repaid. Restarts of the coordinators cost it 2 to 4 points, and lost holders up to as much again. In 71304 it lost 4 more, since its next holder found no copy of its log while the store was away.
+- Starts were late in three cases. Coordinators that restart at a slow store took 5 s to have a leader. A leader that loses a quarter of its packets keeps the lead, and starts took up to 7 s.
+  A restore with a silent coordinator took 3.4 s: 1.5 in surveys that wait for it, 0.75 for the election, and a second of notice. By reading, `callFirstElection` also waits for the silent one, and so comes too late to save that election's timeout.
+
+**Cost.** In the simulations' calm cases the worst share is 98.7% on average, where it was 98.8%. With the new order of [714](714-shares-at-scale.md), they make about a tenth more loans.
+
+**Test.** The five of `internal/share/repay_test.go`. These two in `internal/faulttest` are expected to fail:
+`TestCrawlsStartInTimeWhileCoordinatorsConveneWithAVerySlowStore` and `TestACrawlFetchesOnThoughItsHolderAndStandbyDieWhileTheStoreIsAway`.
