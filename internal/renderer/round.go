@@ -189,7 +189,8 @@ func (j *round) report(result browser.Result) {
 	j.Skips = map[string]int64{}
 	add := func(link browser.Link, details crawl.Details) (inScope bool) {
 		admitted, skip := j.judge(link.URL, link.Hop)
-		admitted.Details, link.URL = details, crawl.Request{URL: link.URL, Details: details}.Key()
+		admitted.Details = details.With(crawl.Listed, admitted.Details.Get(crawl.Listed))
+		link.URL = crawl.Request{URL: link.URL, Details: details}.Key()
 		if skip == "" && !j.known[link] {
 			j.known[link], j.bytes = true, j.bytes+len(link.URL)+len(details)
 			fresh.AddLink(admitted)

@@ -1,7 +1,7 @@
 # 607. A few broken pages hold a crawl for an hour
 
 Status: partly mended
-Still wrong: Pages that always fail can keep a crawl running for an hour if no `HEAD` shows that their site is well, as when it refuses those or has served a retry nothing.
+Still wrong: Pages that always fail can keep a crawl running for an hour if they are a site's last 60 or more, or if no `HEAD` shows that their site is well, as when it refuses those or has served a retry nothing.
 
 **Found by** an independent check of the known defects.
 
