@@ -9,11 +9,11 @@ Still wrong: Pages that always fail can keep a crawl running for an hour if they
 
 **Cause.** A page with `max-age` was no control, and no HEAD cleared a 502. A site that refuses HEAD had no control at all. Each host on a silent address had to time out by itself.
 
-**Fix.** Three kinds of evidence were added. Each counts only after a minute, so that a restart of one part of a site costs no page.
+**Fix.** Three kinds of evidence were added. The first two count only after a minute, so that a restart of one part of a site costs no page.
 
 - If a cache may have answered a HEAD, the next has a query that no cache has seen, and the one after it such a path. The query alone lost pages in outages behind a real nginx whose key was the path. After a gateway's error the path lies beside the failed page, and so reaches its server. Both obey robots.txt and exclusions. For a gateway's error the first must be for an inner page, since a front page may be the gateway's own. Believing the plain HEAD was rejected, since a cache that leaves no trace serves it while its site is down.
 - Where HEADs show nothing, an answer that is beyond our bounds, such as too large a header, is itself a control. Any noise did at first, which cost 51 pages in an outage. At first, pages that only hung up were then left without one, if the others had had their last tries. So at such a site that counts too.
-- Once an address and port have taken no connection for 70 s, a worker dials them once at a time, and its other requests there fail at once (`web/fetch/silent.go`). The opening of a connection has no name in it, so that dial is theirs too. While each such failure was still followed by a rest, 1,000 hosts took over 270 s. They now take 219 s, against 210 s on addresses of their own.
+- Once an address and port have taken no connection for 30 s, a worker dials them once at a time, and its other requests there fail at once (`web/fetch/silent.go`). The opening of a connection has no name in it, so that dial is theirs too. While each such failure was still followed by a rest, 1,000 hosts took over 270 s. With a wait of 70 s they took 219 s, and over 270 s on a busy machine. They now take 169 s there, against 210 s on addresses of their own.
 
 What is left looks just like an outage, to every request that we may make. Only a GET for a saved page could tell some of those cases apart, and the first promise forbids it. A retry could send a HEAD for a page of its old crawl, which is not built.
 

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// longSilence is more than a restart takes, or a firewall's ban of a minute.
-	longSilence = 70 * time.Second
+	// longSilence is three time-outs in a row.
+	longSilence = 3 * ConnectTimeout
 	// leastUnanswered is how long a dial must have waited to show silence. A crawl may allow less, and must not speak for others.
 	leastUnanswered = 3 * time.Second
 	// silenceLapses after the latest dial that has shown it.

@@ -62,8 +62,8 @@ func (b *blackHole) crowd(length, timeout time.Duration) int64 {
 func TestHostsOnALongSilentAddressShareOneTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBlackHole()
-		if spared := b.crowd(time.Minute, time.Hour); spared > 0 {
-			t.Errorf("%d failed untried in the first minute", spared)
+		if spared := b.crowd(25*time.Second, time.Hour); spared > 0 {
+			t.Errorf("%d failed untried at first", spared)
 		}
 		b.crowd(20*time.Second, time.Hour)
 		b.dialed.Store(0)
@@ -92,7 +92,7 @@ func TestNeitherShortTimeOutsNorOldOnesFailAnotherDial(t *testing.T) {
 		}
 		b.crowd(2*time.Minute, time.Hour)
 		time.Sleep(20 * time.Second)
-		if spared := b.crowd(time.Minute, time.Hour); spared > 0 {
+		if spared := b.crowd(25*time.Second, time.Hour); spared > 0 {
 			t.Errorf("%d failed for an old silence", spared)
 		}
 	})
