@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -148,20 +149,40 @@ type quota struct {
 
 func (q *quota) serve(w http.ResponseWriter, r *http.Request, store http.Handler) {
 	q.mu.Lock()
-	size := max(r.ContentLength, 0)
+	size, was := max(r.ContentLength, 0), q.sizes[r.URL.Path]
 	full := r.Method == http.MethodPut && q.used+size > q.limit
 	if !full && (r.Method == http.MethodPut || r.Method == http.MethodDelete) {
-		q.used += size - q.sizes[r.URL.Path]
-		q.sizes[r.URL.Path] = size
+		q.charge(r.URL.Path, size)
 	}
 	q.mu.Unlock()
-	if !full {
+	if !full && r.Method == http.MethodPut {
+		q.upload(w, r, store, was)
+		return
+	} else if !full {
 		store.ServeHTTP(w, r)
 		return
 	}
 	io.Copy(io.Discard, r.Body)
 	w.WriteHeader(http.StatusForbidden)
 	io.WriteString(w, "<Error><Code>QuotaExceeded</Code></Error>")
+}
+
+func (q *quota) charge(path string, size int64) {
+	q.used += size - q.sizes[path]
+	q.sizes[path] = size
+}
+
+// upload gives back the room of one that fails, as it does when a busy node hangs up. No listing shows that, so nobody would delete it.
+func (q *quota) upload(w http.ResponseWriter, r *http.Request, store http.Handler, was int64) {
+	answer := httptest.NewRecorder()
+	if store.ServeHTTP(answer, r); answer.Code != http.StatusOK {
+		q.mu.Lock()
+		q.charge(r.URL.Path, min(was, q.sizes[r.URL.Path]))
+		q.mu.Unlock()
+	}
+	maps.Copy(w.Header(), answer.Header())
+	w.WriteHeader(answer.Code)
+	answer.Body.WriteTo(w)
 }
 
 func (q *quota) leave(room int64) (used int64) {

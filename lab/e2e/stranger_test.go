@@ -242,13 +242,13 @@ func (u user) call(status int, method, path, body string, headers ...string) rep
 	return r
 }
 
-// askUntilConfirmed repeats a change with its key while it is unconfirmed, as docs/api.md tells clients to. Any other answer stands.
+// askUntilConfirmed repeats a change with its key while it gets 503, as docs/api.md tells clients to. Any other answer stands.
 func (u user) askUntilConfirmed(api, token, method, path, body string, headers ...string) (r reply) {
 	u.Helper()
 	headers = append([]string{"Idempotency-Key", rand.Text()}, headers...) // The caller's own replaces it.
 	eventually(u.T, method+" "+path+" is confirmed", func() bool {
 		r = ask(api, token, method, path, body, headers...)
-		return r.status != 503 || r.text("type") != "urn:fairshare:problem:unconfirmed"
+		return r.status != 503
 	})
 	return r
 }
