@@ -117,7 +117,7 @@ func New(parts Parts) *Coordinator {
 	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == parts.Address })
 	parts.Fixity.Cluster = c.identity
 	c.leader = leader.New(leader.Config{
-		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore, HandOver: parts.HandOver,
+		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: uploads{parts.Store, c}, CheckStore: c.checkStore, HandOver: parts.HandOver,
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Fixity: parts.Fixity, Dialer: parts.Dialer, Log: parts.Log,
 		ForgetRenderers: parts.ForgetRenderers,
 	})

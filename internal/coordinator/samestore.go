@@ -2,7 +2,7 @@ package coordinator
 
 // After a move of the store, a coordinator that still names the old one would confirm uploads that the cluster lacks. So each
 // looks for the others' marks in its own store (see store.Marks), and stays out unless most of those that it has heard share that.
-// One that cannot tell yet serves all the same, since the store may be away, but confirms no upload.
+// One that cannot tell yet serves all the same, since the store may be away, but nothing that it stores counts, and no worker gets its mark.
 
 import (
 	"context"
@@ -73,7 +73,7 @@ func (c *Coordinator) compareWith(ctx context.Context, address string, votes cha
 	lacked := false
 	for try := 0; try == 0 || wait.Sleep(ctx, time.Duration(min(try, 8))*comparePause); try++ {
 		asking, cancel := context.WithTimeout(ctx, uploadPatience)
-		reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(asking, &wire.IdentifyRequest{WantsMark: true})
+		reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(asking, &wire.IdentifyRequest{WantsMark: true, Compares: true})
 		if cancel(); reply.GetMark() == "" {
 			continue
 		}
@@ -107,19 +107,26 @@ func (c *Coordinator) compareStoresFor(ctx context.Context, patience time.Durati
 	return c.compareStores(ctx)
 }
 
-// uploads is the store as the API uses it.
+// awaitShared returns nil once the store is known to be that of the others.
+func (c *Coordinator) awaitShared(ctx context.Context) error {
+	for began := time.Now(); c.mayBeOnCopy.Load(); {
+		if !wait.Sleep(ctx, comparePause) || time.Since(began) > uploadPatience {
+			return fmt.Errorf("%w: this coordinator has yet to find that the others share its store", ledger.ErrUnavailable)
+		}
+	}
+	return nil
+}
+
+// uploads is the store for all that a coordinator writes, except its marks.
 type uploads struct {
 	store.Store
 	c *Coordinator
 }
 
-// Put succeeds only once the store is known to be that of the others.
+// Put succeeds only after awaitShared.
 func (u uploads) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
-	err := u.Store.Put(ctx, name, data, size)
-	for began := time.Now(); err == nil && u.c.mayBeOnCopy.Load(); {
-		if !wait.Sleep(ctx, comparePause) || time.Since(began) > uploadPatience {
-			return fmt.Errorf("%w: this coordinator has yet to find that the others share its store", ledger.ErrUnavailable)
-		}
+	if err := u.Store.Put(ctx, name, data, size); err != nil {
+		return err
 	}
-	return err
+	return u.c.awaitShared(ctx)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
@@ -35,9 +36,17 @@ func TestACoordinatorOnACopyConfirmsNoUploadAndIsOutvotedHoweverSlowTheStore(t *
 					c, uploaded := nodes[own], make(chan error)
 					c.mayBeOnCopy.Store(true)
 					go func() { uploaded <- store.Write(context.Background(), uploads{c.parts.Store, c}, "seeds/list", nil) }()
+					marked := make(chan error)
+					go func() {
+						_, err := ledgerService{c}.Identify(t.Context(), &wire.IdentifyRequest{WantsMark: true})
+						marked <- err
+					}()
 					verdict, upload := c.compareStoresFor(t.Context(), time.Hour), <-uploaded
 					if stray := own == "stray"; errors.Is(verdict, errOutvoted) != stray || (upload != nil) != stray {
 						t.Errorf("the verdict is %v, and an upload gave %v", verdict, upload)
+					}
+					if err := <-marked; (err != nil) != (own == "stray") {
+						t.Errorf("a worker that asked for a mark got %v", err)
 					}
 				})
 			})

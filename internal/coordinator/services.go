@@ -117,6 +117,8 @@ func (s ledgerService) Identify(ctx context.Context, request *wire.IdentifyReque
 	if err == nil && request.WantsMark {
 		if reply.Mark, err = s.marks.Fresh(ctx); errors.Is(err, store.ErrFull) { // Workers must start, to help make room.
 			err = nil
+		} else if err == nil && !request.Compares {
+			err = s.awaitShared(ctx)
 		}
 	}
 	return withStatus(reply, err)

@@ -19,8 +19,12 @@ import (
 
 // witnessed returns data with its copy in the store.
 func (c *Coordinator) witnessed(data kv.KV) kv.KV {
+	objects := cmp.Or(c.parts.LedgerStore, c.parts.Store)
+	if objects == c.parts.Store { // One that lies apart must work while the other is too full for marks.
+		objects = uploads{objects, c}
+	}
 	w := witness.New(witness.Config{
-		KV: data, Store: cmp.Or(c.parts.LedgerStore, c.parts.Store), CheckStore: c.checkStore,
+		KV: data, Store: objects, CheckStore: c.checkStore,
 		Coordinators: slices.Sorted(maps.Keys(c.parts.Names)), Tell: c.tellReplaced, Convening: c.parts.Convening, Log: c.parts.Log,
 	})
 	c.witness.Store(w)

@@ -483,6 +483,7 @@ func (*SettleReply) Descriptor() ([]byte, []int) {
 type IdentifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WantsMark     bool                   `protobuf:"varint,1,opt,name=wants_mark,json=wantsMark,proto3" json:"wants_mark,omitempty"`
+	Compares      bool                   `protobuf:"varint,2,opt,name=compares,proto3" json:"compares,omitempty"` // the caller is a coordinator, which gets a mark also from one whose store is in doubt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +521,13 @@ func (*IdentifyRequest) Descriptor() ([]byte, []int) {
 func (x *IdentifyRequest) GetWantsMark() bool {
 	if x != nil {
 		return x.WantsMark
+	}
+	return false
+}
+
+func (x *IdentifyRequest) GetCompares() bool {
+	if x != nil {
+		return x.Compares
 	}
 	return false
 }
@@ -622,10 +630,11 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12 \n" +
 	"\x03log\x18\x03 \x01(\v2\x0e.fairshare.RefR\x03log\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x03R\x05epoch\"\r\n" +
-	"\vSettleReply\"0\n" +
+	"\vSettleReply\"L\n" +
 	"\x0fIdentifyRequest\x12\x1d\n" +
 	"\n" +
-	"wants_mark\x18\x01 \x01(\bR\twantsMark\"W\n" +
+	"wants_mark\x18\x01 \x01(\bR\twantsMark\x12\x1a\n" +
+	"\bcompares\x18\x02 \x01(\bR\bcompares\"W\n" +
 	"\rIdentifyReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -8,8 +8,10 @@ Status: mended
 
 **Cause.** Each comparison of the stores was given up after 1.5 s and begun afresh, and a coordinator that could not tell confirmed uploads.
 
-**Fix.** A comparison goes on until it has a verdict. Until most coordinators are known to share its store, a coordinator confirms no upload. It still answers other calls, since it cannot tell a slow store from one that is away.
+**Fix.** A comparison goes on until it has a verdict. Until most coordinators are known to share its store, nothing that a coordinator stores counts, and it gives workers no mark. It still answers calls, since it cannot tell a slow store from one that is away.
 
-**Cost.** A coordinator that has just started, and reaches too few of the others' port for nodes, answers uploads with 503 after 30 s.
+The first fix held back only users' uploads. An independent check then lost saved pages, through a worker on the same copy.
+
+**Cost.** A coordinator that has just started, and reaches too few of the others' port for nodes, answers uploads with 503 after 30 s, and does no upkeep if it leads.
 
 **Test.** `TestACoordinatorOnACopyConfirmsNoUploadAndIsOutvotedHoweverSlowTheStore` in `internal/coordinator`.
