@@ -107,9 +107,14 @@ func (c *Coordinator) compareStoresFor(ctx context.Context, patience time.Durati
 	return c.compareStores(ctx)
 }
 
+// isOverridden reports whether the operator has told these coordinators to go on without most others. Nothing may then wait for a majority.
+func (c *Coordinator) isOverridden() bool {
+	return c.witness.Load() != nil && c.parts.Convening != nil && c.parts.Convening().Overridden
+}
+
 // awaitShared returns nil once the store is known to be that of the others.
 func (c *Coordinator) awaitShared(ctx context.Context) error {
-	for began := time.Now(); c.mayBeOnCopy.Load(); {
+	for began := time.Now(); c.mayBeOnCopy.Load() && !c.isOverridden(); {
 		if !wait.Sleep(ctx, comparePause) || time.Since(began) > uploadPatience {
 			return fmt.Errorf("%w: this coordinator has yet to find that the others share its store", ledger.ErrUnavailable)
 		}

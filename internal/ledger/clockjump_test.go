@@ -64,6 +64,19 @@ func TestRunsGoByATimeThatMostClocksHaveReached(t *testing.T) {
 	}
 }
 
+func TestAClockThatWasNeverComparedCountsOnlyAfterAnOverride(t *testing.T) {
+	silent := func(context.Context) time.Time { return time.Time{} }
+	for _, overridden := range []bool{false, true} {
+		simulate(t, options{clocks: []ledger.AskClock{silent, silent}, overridden: overridden}, func(c *cluster) {
+			l := c.ledgers[0]
+			id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now())).ID
+			if time.Sleep(time.Minute); (must(l.Schedule(c.ctx, id)).Runs.Crawl != "") != overridden {
+				t.Errorf("overridden: %t, but the run says otherwise", overridden)
+			}
+		})
+	}
+}
+
 // A lone coordinator has nobody to ask. It may as well be a correction, after which schedules must go on.
 func TestAClockThatStaysAheadMakesNoRunEarly(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {

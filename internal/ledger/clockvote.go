@@ -52,7 +52,7 @@ func (l *Ledger) clockLead() time.Duration {
 
 // doubtsClock is true while this clock has jumped ahead, and until it has been compared with the others.
 func (l *Ledger) doubtsClock() bool {
-	return l.clock.isAhead() || len(l.clocks) > 0 && l.clockVote.Load() == nil
+	return l.clock.isAhead() || len(l.clocks) > 0 && l.clockVote.Load() == nil && (l.isOverridden == nil || !l.isOverridden())
 }
 
 // AgreedTime is this coordinator's time, unless that is ahead of most others'.

@@ -31,6 +31,7 @@ type options struct {
 	maxRunning int
 	seed       uint64
 	clocks     []ledger.AskClock
+	overridden bool
 }
 
 func simulate(t *testing.T, opts options, test func(*cluster)) {
@@ -46,7 +47,7 @@ func simulate(t *testing.T, opts options, test func(*cluster)) {
 		}()
 		for i := range uint64(3) {
 			client := c.kv.Client(3*opts.seed + i)
-			l := ledger.New(ledger.Config{MaxRunning: opts.maxRunning, Clocks: opts.clocks, Log: slog.New(slog.DiscardHandler)})
+			l := ledger.New(ledger.Config{MaxRunning: opts.maxRunning, Clocks: opts.clocks, IsOverridden: func() bool { return opts.overridden }, Log: slog.New(slog.DiscardHandler)})
 			c.clients, c.ledgers = append(c.clients, client), append(c.ledgers, l)
 			c.tasks.Go(func() {
 				if err := l.Run(ctx, client); ctx.Err() == nil {

@@ -84,7 +84,9 @@ type Config struct {
 	Coordinators []AskQuiet
 	// Clocks has one entry for each other coordinator.
 	Clocks []AskClock
-	Log    *slog.Logger
+	// IsOverridden reports whether the operator has given up on most of those. It may be nil.
+	IsOverridden func() bool
+	Log          *slog.Logger
 }
 
 // Ledger is one coordinator's access to the ledger. It is safe for concurrent use, and works
@@ -101,6 +103,7 @@ type Ledger struct {
 	beats        beats
 	clock        steadyClock
 	clocks       []AskClock
+	isOverridden func() bool
 	clockVote    atomic.Pointer[clockVote]
 
 	applicants    chan *applicant
@@ -141,6 +144,7 @@ func New(config Config) *Ledger {
 		random:        rand.New(sharedSource{}),
 		coordinators:  config.Coordinators,
 		clocks:        config.Clocks,
+		isOverridden:  config.IsOverridden,
 		beats:         beats{forgot: time.Now(), last: map[string]time.Time{}},
 	}
 	l.SetLoads(nil)

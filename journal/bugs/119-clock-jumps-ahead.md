@@ -11,7 +11,7 @@ Still wrong: If most coordinators' clocks, or a lone one's, stay ahead for over 
 
 **Fix.** Each coordinator compares its wall clock with its monotonic one. While that has jumped ahead, the leader makes and prunes no run, and lets no seed list or key expire. A jump that lasts for ten minutes is believed, since a correction looks the same. If it was wrong all the same, the leader later brings back each run that lies too far ahead, to the first time after the last run's. Runs that old disks had made again are [133](133-reads-show-unconfirmed-changes.md). Workers' clocks were not attempted.
 
-One clock that stays wrong is now outvoted. Each coordinator reads the others' once a second. Runs, pruning and expiry go by the latest time that most clocks have reached, or by the leader's own if that is earlier. None of them happens before most have been read. If most clocks are wrong together, nothing in the cluster tells that from a correction, or from machines that were switched off for as long.
+One clock that stays wrong is now outvoted. Each coordinator reads the others' once a second. Runs, pruning and expiry go by the latest time that most clocks have reached, or by the leader's own if that is earlier. None of them happens before most have been read, except after `ledger override`. If most clocks are wrong together, nothing in the cluster tells that from a correction, or from machines that were switched off for as long.
 
 **Cost.** After a correction forwards, or a machine's sleep, runs wait for ten minutes. While only two of three coordinators answer, the earlier clock counts, so one that is behind delays runs.
 
