@@ -1,6 +1,7 @@
 # 550. Numbered filters that print their numbers do not end
 
-Status: mended
+Status: open
+Still wrong: Filters that are numbered folders, on pages that print those numbers, are taken for a catalogue, and only a limit ends them.
 
 **Found by** an independent check of the fix for bug 504, as a lead.
 
@@ -8,8 +9,8 @@ Status: mended
 
 **Cause.** Each page has new numbers, as the listing of a journal's volume has.
 
-**Fix.** The same numbers in another order do not show a filter, since volume 1 has an issue 2 and volume 2 an issue 1. What a folder offers does (`novelty/folders.go`). The numbers in a URL stop counting once three levels in a row have offered all of their parent's names but their own. With two, a timetable from each stop to each other by way of a third lost 288 of 2,184 pages.
+**Fix.** One was built in db36cb46, and taken back. It stopped counting a URL's numbers once some levels in a row had offered all of their parent's names but their own. With two levels that shop ended after 1,029 pages, but a timetable from each stop to each other by way of a third lost 288 of 2,184 pages. With three, one with a fourth stop lost pages. Any such bound cuts some real tree, whose pages are the same until its leaves. A fix must first follow one way to its end.
 
-**Cost.** Every choice of three filters is still fetched, which is 24,000 pages for 30. Filters whose choice varies from page to page still look like a catalogue.
+**Cost.** None.
 
-**Test.** `internal/web/novelty/folders_test.go`.
+**Test.** `TestNumberedFiltersEndAlthoughPagesPrintThem` in `internal/web/novelty` is expected to fail.

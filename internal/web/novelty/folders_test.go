@@ -27,24 +27,12 @@ func others(names []string, format string, count int) []string {
 	return slices.DeleteFunc(series(format, 100, 100+count), func(name string) bool { return slices.Contains(names, strings.Trim(name, "/")) })
 }
 
-func TestFoldersThatOfferTheirParentsNumbersAgainEndAlthoughTheyPrintThem(t *testing.T) {
-	ends := func(name string, most int64, below func([]string) []string) {
-		endless := func(r request) answer {
-			a := printingItsPath(below)(r)
-			a.real = ""
-			return a
-		}
-		specimen{name, endless, 0, most}.check(t, func(t *testing.T, c *trial) {
-			if c.dropped == 0 {
-				t.Error("it would not warn")
-			}
-		})
+func TestNumberedFiltersEndAlthoughPagesPrintThem(t *testing.T) {
+	var breach error
+	if c := run(t, printingItsPath(func(names []string) []string { return others(names, "%d/", 14) }), modes()[0], 10_000); len(c.queue) > 0 {
+		breach = fmt.Errorf("%d URLs are queued after %d requests", len(c.queue), c.requests)
 	}
-	for _, format := range []string{"%d/", "%d", "f%d/"} {
-		for _, filters := range []int{10, 14} {
-			ends(fmt.Sprint(filters, " filters like ", format), 10_000, func(names []string) []string { return others(names, format, filters) })
-		}
-	}
+	knownbug.Shows(t, "550", breach)
 }
 
 func TestNumberedRelativeLinksEndAlthoughPagesPrintThem(t *testing.T) {

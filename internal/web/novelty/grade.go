@@ -39,10 +39,9 @@ func (t *Tracker) grade(p *page) {
 	if p.flags&isUnread != 0 {
 		return
 	}
-	t.compareOffers(p)
-	isNumbered := t.addNumbers(p, dry || p.own.repeats >= endlessRepeats, rearranged) || items > 0 && p.own.basis == byNothing
+	isNumbered := t.addNumbers(p, dry, rearranged) || items > 0 && p.own.basis == byNothing
 	if newWords || newPictures || newHost {
-		p.own.basis, p.own.repeats = byNothing, 0
+		p.own.basis = byNothing
 		return
 	}
 	p.own.family, p.own.run, p.own.grade = p.parent.family, p.parent.run+1, barren

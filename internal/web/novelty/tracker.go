@@ -69,7 +69,6 @@ const (
 	tableKey
 	linkedShapeKey
 	foldersKey
-	offerKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.

@@ -36,7 +36,6 @@ type trail struct {
 	basis  basis
 
 	withheld uint32 // is 1 if the page has set cookies that its links do not get
-	repeats  uint32 // see folders.go
 }
 
 // A basis is what the numbers in a family's URLs are taken for.
@@ -48,8 +47,8 @@ const (
 	byOtherDates // whose years do not look like years
 )
 
-func (t *trail) fields() [14]*uint32 {
-	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.repeats}
+func (t *trail) fields() [13]*uint32 {
+	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld}
 }
 
 // encode leaves out the zeros at the end, which are most of a fresh page's trail.
