@@ -43,7 +43,7 @@ const (
 	Spared        Detail = 21 // likewise, if it is counted anew: an embed whose link was dropped, or a seed that was added again
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
 	NoSignOn      Detail = 40 // it answered its user with what may be an account, and so is neither a sign-on service nor a file
-	OpenToAll     Detail = 72 // its site lets the script read only what a stranger gets, so it goes without the session's cookies
+	OpenToAll     Detail = 72 // its site lets the script read only what a stranger gets, so it goes without the session's cookies. It has the user's status, or signin.NotOpen
 	Counted       Detail = 41 // the site seems to count what the visitor from the seed has read, so it is asked as by a new one. It has the gist of the first answer
 	NoSwitch      Detail = 54 // it is named like a switch of the language, but has not answered like one
 	Withheld      Detail = 57 // the names of the seed's cookies that it goes without

@@ -5,6 +5,7 @@ package renderer
 import (
 	"context"
 	"errors"
+	"regexp"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
@@ -33,6 +34,9 @@ func (j *round) mayMoveTo(url string) bool {
 
 func mayAct(url string) bool { return urlwords.ActionRule{SignedIn: true}.Matches([]byte(url)) }
 
+// namesDownload knows only endings that no page has, since a page of another host may be its user's account.
+var namesDownload = regexp.MustCompile(`(?i)^[^?]*\.(pdf|epub|rtf|docx?|xlsx?|pptx?|od[tsp]|csv|zip|t?gz|bz2|xz|7z|rar|tar|iso|exe|msi|dmg|deb|rpm|apk|mp[34]|m4[av]|mov|webm|ogg|wav|flac|jpe?g|png|gif|tiff?)($|\?)`).MatchString
+
 // hopOfForward returns a link's, unless a seed has moved, or the page hands out a file to which no link would be followed.
 func (j *round) hopOfForward(result browser.Result) crawl.Hop {
 	url := result.Forward
@@ -41,7 +45,7 @@ func (j *round) hopOfForward(result browser.Result) crawl.Hop {
 	}
 	switch link, skip := j.judge(url, crawl.HopLink); {
 	case skip == "" && !link.Unchecked:
-	case crawl.IsNamedLikeAFile(url) && !mayAct(url) && j.inScope(url, crawl.HopEmbed):
+	case namesDownload(url) && !mayAct(url) && j.inScope(url, crawl.HopEmbed):
 		return crawl.HopEmbed
 	case skip != "" && j.mayMoveTo(url):
 		j.Incomplete = true

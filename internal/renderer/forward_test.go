@@ -96,7 +96,7 @@ func TestAFileThatAPageHandsOutIsSavedWhereverItLies(t *testing.T) {
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		switch r.Host + r.URL.Path {
 		case "a.test/":
-			for _, goal := range []string{"a.test/deep.pdf", "cdn.test/report.pdf", "cdn.test/page.html", "cdn.test/logout.action"} {
+			for _, goal := range []string{"a.test/deep.pdf", "cdn.test/report.pdf", "cdn.test/page.html", "cdn.test/inbox.jsf", "cdn.test/jane.smith", "cdn.test/logout.action"} {
 				fmt.Fprintf(w, `<a href="/get?%s">report</a>`, goal)
 			}
 		case "a.test/get":

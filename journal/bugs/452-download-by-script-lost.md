@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** The fix for [408](408-failed-round-makes-a-seed.md) made every navigation a plain link.
 
-**Fix.** If such a link would not be followed, and is named like a file, it is the page's embed.
+**Fix.** If such a link would not be followed, and has the ending of a document, an archive or a recording, it is the page's embed.
 
-**Cost.** None. A URL that is named like a page or a program stays a link.
+**Cost.** None. Any other URL stays a link: a first fix took `/inbox.jsf` for a file, and archived a private page.
 
 **Test.** `TestAFileThatAPageHandsOutIsSavedWhereverItLies` in `internal/renderer`.

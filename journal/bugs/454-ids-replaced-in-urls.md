@@ -1,7 +1,7 @@
 # 454. An author's or a workspace's id is taken for a credential
 
 Status: partly mended
-Still wrong: An id that is also the value of an HttpOnly cookie is taken for a credential, unless its name or its form shows otherwise. Pages with it in their query get other URLs, and another host's are lost, with a warning.
+Still wrong: An id that is also the value of an HttpOnly cookie is taken for a credential. Pages with it in their query get other URLs, and another host's are lost, with a warning.
 
 **Found by** an independent check of capture.
 
@@ -9,8 +9,8 @@ Still wrong: An id that is also the value of an HttpOnly cookie is taken for a c
 
 **Cause.** Any name with `auth` or `member` in it was a credential's, and so was the value of any HttpOnly cookie.
 
-**Fix.** A name that ends in `id`, and does not speak of signing in, is a thing's. So is a UUID under a plain name, if another HttpOnly cookie is named as the credential. A request that still has a credential's stand-in in its URL warns `session_not_sent`. Any other random value of an HttpOnly cookie may be a second credential, and is held back.
+**Fix.** A name that ends in `id`, and does not speak of signing in, is a thing's. A request that still has a credential's stand-in in its URL warns `session_not_sent`. Any random value of an HttpOnly cookie is still held back from queries. Sparing ids beside a named credential was tried, and leaked `sso_id` beside `JSESSIONID`.
 
-**Cost.** A second credential that is such a UUID stays in the URLs into which its site writes it.
+**Cost.** A credential that is named `member_id` stays in the URLs into which its site writes it, unless it is HttpOnly and in a query.
 
 **Test.** `TestTheIDOfAThingStaysInItsURLs` in `internal/web/signin`, which also has the expected failure.

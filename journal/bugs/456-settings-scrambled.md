@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Since [404](404-secrets-in-outputs.md) a word gets a stand-in unless it is known to be something else.
 
-**Fix.** A locale is no secret. Nor is a cookie's plain word, if the page or a script that its markup names has that word anyway. A name such as `pw` overrules both.
+**Fix.** A locale is no secret. Nor is a cookie's plain word, if the page or a script that its markup names has that word anyway, as a string or a key. A name such as `pw` overrules both.
 
 **Cost.** Each round reads those scripts once more, if the session has such a cookie. A word that only the site's data or a later script has still gets a stand-in.
 

@@ -187,6 +187,15 @@ func (s *Session) IsOpenToAll(e crawl.Entry, header func(name string) string) bo
 	return s.MayReadSignedOut(e.URL, asked.Get("Origin")) && e.Details.Get(crawl.OpenToAll) == "" && s.VoidsLeave(e.URL, asked, answer)
 }
 
+// NotOpen is the crawl.OpenToAll of a URL that has turned a stranger away after all.
+const NotOpen = "no"
+
+// GoesSignedOut reports whether a request is the one that IsOpenToAll has called for.
+func GoesSignedOut(e crawl.Entry) bool {
+	state := e.Details.Get(crawl.OpenToAll)
+	return state != "" && state != NotOpen
+}
+
 // MayReadSignedOut is false where the crawl's pages may need the user's answer, and where a stranger's script might get one that a key has opened.
 func (s *Session) MayReadSignedOut(url, origin string) bool {
 	return !s.trust.IsHome(url) && (s.isHomeOrigin(origin) || !s.trust.IsNearHome(url))

@@ -40,11 +40,10 @@ type Session struct {
 
 // A site is one that has a part of the session.
 type site struct {
-	cookies            cookies.List
-	needs              map[*wire.Cookie]access // the least that gets each of them
-	credentials        map[string]bool         // the names of those that seem to sign in
-	hasNamedCredential bool                    // which scripts cannot read
-	stores             map[string]bool         // the hosts that have localStorage
+	cookies     cookies.List
+	needs       map[*wire.Cookie]access // the least that gets each of them
+	credentials map[string]bool         // the names of those that seem to sign in
+	stores      map[string]bool         // the hosts that have localStorage
 }
 
 // New returns nil for a crawl without secrets.
@@ -109,7 +108,6 @@ func (s *site) add(c crawl.SessionCookie, need access) {
 		Name: c.Name, Value: c.Value, Domain: domain, Path: c.Path, HostOnly: !wide, Secure: c.Secure, ExpiresUnix: cmp.Or(int64(c.Expires), math.MaxInt64),
 	}
 	s.cookies, s.needs[cookie] = append(s.cookies, cookie), need
-	s.hasNamedCredential = s.hasNamedCredential || c.HTTPOnly && namesCredential(c.Name) && !csrf.MatchString(c.Name)
 	// The cookies of analytics and of bot filters begin with an underscore, and come and go.
 	named, own := signsIn.MatchString(c.Name), !strings.HasPrefix(c.Name, "_")
 	if named && c.HTTPOnly || own && (named || c.HTTPOnly) {

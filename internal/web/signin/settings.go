@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -22,7 +21,8 @@ func (s *Session) isForPages(c crawl.SessionCookie) bool {
 
 func hasPlainValue(c crawl.SessionCookie) bool {
 	isHidden := len(c.Value) >= minWordBytes && !isFlagOrTime(c.Value) && !isAnswer(c.Value)
-	return isHidden && isTerm(c.Value) && !isNumber(c.Value) && !namesSecret(c.Name) && !namesCode(c.Name) && !signsIn.MatchString(c.Name)
+	mayOpen := namesSecret(c.Name) || namesCode(c.Name) || signsIn.MatchString(c.Name) || speaksOfAccess(c.Name) || strings.Contains(strings.ToLower(c.Name), "pass")
+	return isHidden && isTerm(c.Value) && !isNumber(c.Value) && !mayOpen
 }
 
 // HasPlainWords reports whether ForPages has any use for texts.
@@ -41,12 +41,15 @@ func (s *Session) plainWords() (words []string) {
 	return words
 }
 
-// writtenIn returns those of the plain words that stand alone in some text.
+// literals matches a word that is a whole string, or a key.
+var literals = regexp.MustCompile(`["'][\w-]{4,}["']|[{,]\s*\w{4,}:`)
+
+// writtenIn returns those of the plain words that some text has as code, and not merely as prose.
 func (s *Session) writtenIn(texts [][]byte) map[string]bool {
 	words, written := s.plainWords(), map[string]bool{}
-	parts := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '_' && r != '-' }
 	for _, text := range texts {
-		for w := range bytes.FieldsFuncSeq(text, parts) {
+		for _, literal := range literals.FindAll(text, -1) {
+			w := bytes.TrimSpace(literal[1 : len(literal)-1])
 			if i, found := slices.BinarySearch(words, string(w)); found {
 				written[words[i]] = true
 			}

@@ -54,14 +54,14 @@ func (s *Session) Sign(now time.Time, r *fetch.Request, e crawl.Entry, set cooki
 			secret = secret.Merged(cookies.List{c})
 		}
 	}
-	if e.Details.Get(crawl.OpenToAll) != "" {
+	if GoesSignedOut(e) {
 		secret, signed.HeldBack = nil, false
 	}
 	all := s.seal.Open(secret.Pairs(now, r.URL))
 	r.SignedIn, r.Secret = true, len(all) > 0
 	given := cookies.ParsePairs(r.Headers.Get("Cookie"))
 	all = append(all, s.seal.Open(anonymous.Pairs(now, r.URL)).Without(all).Without(given)...)
-	if r.Cookie = all.String(); e.Details.Get(crawl.OpenToAll) == "" {
+	if r.Cookie = all.String(); !GoesSignedOut(e) {
 		addScriptsCookies(r, all)
 	}
 	if signed.access >= shared {

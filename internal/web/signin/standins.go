@@ -58,7 +58,7 @@ func (s *Session) makeStandIns() *standIns {
 	for _, c := range s.given.Cookies {
 		domain, wide := strings.CutPrefix(c.Domain, ".")
 		isPlain := !c.Secure && (s.trust.IsHome("http://"+domain+"/") || wide && s.trust.IsNearHome("http://"+domain+"/"))
-		if note(destinations(domain, isPlain), c.Name, c.Value, true); c.HTTPOnly && secrets[c.Value] != "" && !s.isOnlyAnID(c) {
+		if note(destinations(domain, isPlain), c.Name, c.Value, true); c.HTTPOnly && secrets[c.Value] != "" {
 			credentials["="+c.Value] = "=" + secrets[c.Value] // Elsewhere in a URL it may be the name of the page that was last read.
 		}
 	}
@@ -111,12 +111,6 @@ func (s *Session) makeStandIns() *standIns {
 		}
 	}
 	return made
-}
-
-// isOnlyAnID reports whether a cookie names something, such as a workspace, while another one signs its user in.
-func (s *Session) isOnlyAnID(c crawl.SessionCookie) bool {
-	site := s.sites[crawl.RegisteredDomain(strings.TrimPrefix(c.Domain, "."))]
-	return site.hasNamedCredential && (namesThing(c.Name) || isUUID(c.Value) && !speaksOfAccess(c.Name))
 }
 
 // publicWords are those in the names of the session's hosts, and of the items that pages get.

@@ -194,7 +194,6 @@ func namesThing(name string) bool {
 var (
 	endsInID       = regexp.MustCompile(`([_.-](?i:(uu|gu)?ids?)|[a-z](Ids?|ID|Uuid|Guid)|(?i:memberid|authorid|author))$`).MatchString
 	speaksOfAccess = regexp.MustCompile(`(?i)sess|token|jwt|log(in|ged)|remember|access|secret|key|ticket|auth($|[^o])|authori[sz]`).MatchString
-	isUUID         = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`).MatchString
 )
 
 var namesUser = regexp.MustCompile(`(?i)(user|name|e?mail)$`).MatchString

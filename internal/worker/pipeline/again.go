@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -28,7 +29,9 @@ func askAgain(r *response) *wire.Result {
 	case r.isPrivate:
 		return again(details.With(crawl.NoSignOn, "1"))
 	case r.isOpenToAll:
-		return again(details.With(crawl.OpenToAll, "1"))
+		return again(details.With(crawl.OpenToAll, strconv.Itoa(r.Status)))
+	case strings.HasPrefix(details.Get(crawl.OpenToAll), "2") && r.Status/100 != 2 && !crawl.IsTrouble(r.Status):
+		return again(details.With(crawl.OpenToAll, signin.NotOpen))
 	case r.isNoSwitch:
 		return again(details.With(crawl.NoSwitch, "1"))
 	case details.Get(crawl.Method) != "" && r.Status < http.StatusBadRequest: // It may have changed something.

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -60,7 +61,7 @@ func (r *response) provenance() capture.Provenance {
 	}
 	if s := r.terms.Session; s.SignsIn() {
 		from.Redact, from.Storage = s.Redactor(entry), s.Storage(r.URL)
-		from.SignedOut = entry.Details.Get(crawl.OpenToAll) != ""
+		from.SignedOut = signin.GoesSignedOut(entry)
 	} else {
 		from.Cookie = r.cookie
 	}
