@@ -1,6 +1,6 @@
 package partition
 
-// Some pages are served only to a visitor who has been to another, which is not its own seed. What such inner pages set must not
+// Some pages are served only to a visitor who has been to another, which is not the seed. What such inner pages set must not
 // change how others are archived (cookies.go). So it is kept apart, and sent only to a URL that has turned a request away without it.
 
 import (
@@ -24,7 +24,7 @@ const maxFutile = 20
 
 // keepInnerCookies takes those of a page that is being saved.
 func (p *Partition) keepInnerCookies(now time.Time, t *task, set cookies.List) {
-	if len(set) == 0 || p.spec.SharesCookies() || t.item.IsEmbed() {
+	if len(set) == 0 || p.spec.SharesCookies() || t.item.IsEmbed() || p.spec.Retry.WasSeed(t.item.Entry) {
 		return
 	} else if p.maySwitch(t) && cookies.OnlySwitches(t.item.URL, t.item.Via) {
 		set = set.WithoutIDs()

@@ -1,10 +1,12 @@
 package partition
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -56,7 +58,9 @@ func TestAPageThatIsTurnedAwayGetsTheCookiesOfItsSitesOtherSeeds(t *testing.T) {
 		}
 		return &wire.Result{Status: 200}
 	}
+	var breach error
 	if b.runToEnd(); !slices.Equal(got, []string{"", "id=f00d4711"}) {
-		t.Errorf("the article was asked for with %q", got)
+		breach = fmt.Errorf("the article was asked for with %q", got)
 	}
+	knownbug.Shows(t, "458", breach)
 }

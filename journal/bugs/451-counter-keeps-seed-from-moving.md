@@ -1,6 +1,7 @@
 # 451. A seed that has moved is not followed if it also counts its visitors
 
-Status: mended
+Status: partly mended
+Still wrong: A seed that forwards only once its counter's POST has ended is not followed, with the warning `render_incomplete`.
 
 **Found by** an independent check of capture.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** One more run in each round of such a seed. A seed that leaves after a time-out of its own counts as moved.
 
-**Test.** `TestASeedHasMovedUnlessAnErrorIsWhyItLeaves` in `internal/renderer`.
+**Test.** `TestASeedHasMovedUnlessAnErrorIsWhyItLeaves` in `internal/renderer`. `lab/bugs/scripts/capture/451-leaves_after_counter.py` shows the rest.

@@ -24,7 +24,7 @@ const (
 	Everyone Visitor = 0  // in a crawl that shares all its cookies
 	Robot    Visitor = -1 // asks for robots.txt
 	Member   Visitor = -2 // has the credentials of the crawl's session, as sites have renewed them
-	Inner    Visitor = -3 // has been to all pages
+	Inner    Visitor = -3 // has been to all pages but the seeds
 )
 
 // FromSeed returns the visitor who came from the seed with that number.
