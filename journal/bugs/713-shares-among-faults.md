@@ -27,6 +27,7 @@ On real processes, with `--strict --with all --calm 85`, four runs side by side:
 
 A form that also measured a crawl's surplus by its use gave `giant2` 91.8% to 95.1% on those seeds, and broke rows 8, 8, 35 and 6. It was no better in simulation, and failed two older tests.
 [Ten new seeds on busy cores](../../lab/reports/recorded-check.md) all failed, and `giant2` fell short in five. Only 91% to 94% of the slots were busy there, which no division can repay.
+Three more, with three cores each, all kept their shares: `giant2` had 92.7% to 94.8%, and the worst 91.0%. One of them missed its starts.
 
 **What stays.** Nothing was changed for these.
 - A crawl whose demand is met can never be repaid. Restarts of the coordinators cost it 2 to 4 points, and lost holders up to as much again. In 71304 it lost 4 more, since its next holder found no copy of its log while the store was away.
