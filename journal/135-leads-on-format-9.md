@@ -30,3 +30,5 @@ These have been followed up.
 | A seed list's upload to a slow store took 93 s | Not reproduced. With three coordinators, 200,000 seeds were confirmed in 6.7 s at 0.5 s for each request. At 2 s they got a 503 after 21 s, as a list of three did after 4 s |
 | A leader that is cut from the replica copies nothing | True, by reading. It is a replica that is away: the lag and its alert show it, and the guide names the leader's route. To hand the lead over would let a replica disturb every crawl |
 | Unsealed extents count twice against the capacity | True of a folder's estimate, by reading, and not of `--store-capacity`. The estimate keeps room to copy all unsealed records, although extents stay where they are. That is slack: it pauses the largest tenant a little before a disk is 90% full |
+| pruning | With a replica, after most coordinators had been killed and paused, `keep_days` deleted its runs but thinned no repeat within 100 calm seconds. So it was before the fixes of 280 to 285. Nothing was lost, and the cause is not known
+| pruning | A deleted run that lends an embed and has a damaged record was not thinned within 200 s, and nothing warned of the damage |
