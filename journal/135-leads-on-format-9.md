@@ -32,3 +32,6 @@ These have been followed up.
 | Unsealed extents count twice against the capacity | True of a folder's estimate, by reading, and not of `--store-capacity`. The estimate keeps room to copy all unsealed records, although extents stay where they are. That is slack: it pauses the largest tenant a little before a disk is 90% full |
 | pruning | With a replica, after most coordinators had been killed and paused, `keep_days` deleted its runs but thinned no repeat within 100 calm seconds. So it was before the fixes of 280 to 285. Nothing was lost, and the cause is not known
 | pruning | A deleted run that lends an embed and has a damaged record was not thinned within 200 s, and nothing warned of the damage |
+| cookies | With 1,000 sites, the jar for inner pages' cookies overflowed, and about 400 pages were saved as 403 |
+| a full bucket | An upload can slip in between the deletion of the reserve and its marker. A clause of `TestContractOfGateways` once saved a page so, on busy cores |
+| the checks | Row 3 of `lab/promises` rejects the HEADs that [607](bugs/607-broken-pages-hold-crawl.md) sends past caches. Three clauses of `TestContractOfTheWitness` still want 201 while the store is away |

@@ -217,7 +217,7 @@ func fullStore(s shell) {
 	} {
 		host := fmt.Sprintf("cramped%d.test", i)
 		j, finish := u.lasting(host)
-		q.leave(-1 << 20)
+		q.leave(-5 << 20) // so that it stays full if the reserve of 4 MiB is spent
 		eventually(s.T, "it says that the store is full", func() bool { return j.get("").text("standing.limit") == "store_full" })
 		late := u.submit(fmt.Sprintf("http://late%d.test/", i), hasty)
 		u.read()
