@@ -34,7 +34,6 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 		p.addOwnRecord(record.Bytes(), entry.Append(nil))
 	}
 	p.settle(t)
-	p.expectRetry(t.item.Entry)
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
 	if why == crawl.FailRobots && p.spec.Politeness.Robots == crawl.RobotsLinks {

@@ -102,11 +102,6 @@ func wentWrong(result *wire.Result) bool {
 	return crawl.IsWorthARetry(int(result.Status)) || result.Truncated || novelty.Sketch(result.Sketch).IsChallenge()
 }
 
-// expectRetry follows a page that has gone wrong. Shorter ways matter from then on, since its retry may reach max_depth.
-func (p *Partition) expectRetry(e crawl.Entry) {
-	p.rereads.Note(reread.LeftOut{TooDeep: p.spec.Scope.MindsDepth() && !e.IsEmbed()})
-}
-
 // Failed says that the archive has only a record of why one of the job's pages was given up.
 func (r *Rereading) Failed(page int, why crawl.Skip, detail string) {
 	r.locked(func(p *Partition) {

@@ -23,9 +23,6 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		p.warnOfFolder(t.item.URL, result.Links)
 	}
 	p.warnOfResponse(t.item.Entry, result, redirects)
-	if wentWrong(result) {
-		p.expectRetry(t.item.Entry)
-	}
 	p.watchSession(t.item.Entry, result)
 	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
 	if !p.plantLateLinks(t, result) {
