@@ -88,6 +88,7 @@ func ledgerStoreIsAdded(in *installation) {
 	apart := "--ledger-store=file://" + in.path("apart")
 	in.convene(apart)
 	in.awaitService()
+	in.repeats = false // It must be confirmed before it has made room.
 	in.call(204, "DELETE", "/v1/crawls/"+hog.id, "")
 	finish()
 

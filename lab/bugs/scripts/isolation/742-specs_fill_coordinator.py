@@ -14,15 +14,15 @@ web()
 cluster, CRAWLS = Cluster("--workers", "1"), 60
 
 
-def trial(name, seeds, padding, times):
+def trial(name, seeds, padding):
     tenant, before = cluster.tenant(name), cluster.peak["c0"]
     for i in range(CRAWLS):
         urls = ["http://%s%d.test/%d%s" % (name, i, n, "x" * padding) for n in range(seeds)]
         cluster.raw("POST", "/v1/crawls", {"seeds": urls, "politeness": {"delay_ms": 60_000}}, token=tenant)
     print("%s: the coordinator grew by %d MiB" % (name, cluster.peak["c0"] - before))
-    return cluster.peak["c0"] - before > times * CRAWLS
+    return cluster.peak["c0"] - before > 3 * CRAWLS
 
 
-if trial("c", 38_000, 0, 4):
+if trial("c", 38_000, 0):
     rig.end(2, "UNDECIDED: the control takes too much too")
-rig.verdict(trial("t", 1000, 970, 3), "a coordinator under %d crawls with 1 MB of seeds" % CRAWLS)
+rig.verdict(trial("t", 1000, 970), "a coordinator under %d crawls with 1 MB of seeds" % CRAWLS)
