@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/growth"
 )
 
 func TestCostlyPatternsAreRefusedBeforeTheyAreParsed(t *testing.T) {
@@ -14,12 +16,10 @@ func TestCostlyPatternsAreRefusedBeforeTheyAreParsed(t *testing.T) {
 		{"(?:" + strings.Repeat("ab", 1500) + "){1000}"}, {"(?:" + strings.Repeat("(?:ab)*", 500) + "){1000}"},
 		slices.Repeat([]string{strings.Repeat("(?i)", 1000)}, 20),
 	} {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
+		allocated := growth.Meter()
 		_, err := CheckPatterns(texts)
-		runtime.ReadMemStats(&after)
-		if err == nil || after.TotalAlloc-before.TotalAlloc > 4<<20 {
-			t.Errorf("%.30s: %v, after allocating %d KiB", texts[0], err, (after.TotalAlloc-before.TotalAlloc)>>10)
+		if err == nil || allocated() > 4<<20 {
+			t.Errorf("%.30s: %v, after allocating %d KiB", texts[0], err, allocated()>>10)
 		}
 	}
 	if i, err := CheckPatterns([]string{`\\pL`, `(?i)\.pdf$`, `%C3%A9`, `\x41`}); err != nil {

@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +22,7 @@ import (
 	"github.com/chromedp/cdproto/target"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/growth"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/web/links"
 )
@@ -395,12 +395,10 @@ func TestAHostilePageCostsOurOwnProcessLittle(t *testing.T) {
 	} {
 		s := scripted(script)
 		s.whole, s.live[home+"fields"] = true, "HTTP/1.1 200 OK\r\n"+strings.Repeat("a:b\r\n", 40_000)+"\r\n"
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
+		allocated := growth.Meter()
 		_, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, s)
-		runtime.ReadMemStats(&after)
-		allocated := (after.TotalAlloc - before.TotalAlloc) >> 20
-		if t.Logf("%s: %d MiB, %v", name, allocated, err); allocated > 300 {
+		mib := allocated() >> 20
+		if t.Logf("%s: %d MiB, %v", name, mib, err); mib > 300 {
 			t.Errorf("%s made us allocate too much", name)
 		}
 	}

@@ -11,13 +11,13 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/growth"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/web/robots"
@@ -161,15 +161,13 @@ func TestABombIsHeavyAndOnlyItsStartIsSearched(t *testing.T) {
 	if x := exchange(t, response); x.Size() > fetch.MemoryBytes || !Heavy(x) {
 		t.Errorf("%d bytes, heavy: %v", x.Size(), Heavy(x))
 	}
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
+	allocated := growth.Meter()
 	found, _ := search(t, response)
-	runtime.ReadMemStats(&after)
 	if want := []string{"L http://site.test/dir/first", "L http://site.test/dir/last"}; !slices.Equal(found, want) {
 		t.Errorf("found %q", found)
 	}
-	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 5*links.MaxBytes {
-		t.Errorf("allocated %d MiB", allocated>>20)
+	if bytes := allocated(); bytes > 5*links.MaxBytes {
+		t.Errorf("allocated %d MiB", bytes>>20)
 	}
 }
 

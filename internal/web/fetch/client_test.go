@@ -17,6 +17,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/growth"
 )
 
 func newClient(t testing.TB, cfg Config) *Client {
@@ -305,13 +307,11 @@ func TestAnEndlessBodyIsSpooledUpToItsLimitInLittleMemory(t *testing.T) {
 	}}
 	dir := t.TempDir()
 	client, req := newClient(t, Config{SpoolDir: dir}), Request{URL: s.listen(t), MaxBodyBytes: limit}
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
+	allocated := growth.Meter()
 	x := mustFetch(t, client, req)
 	size, err := io.Copy(io.Discard, x.Payload())
-	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; size != limit || err != nil || x.Truncated != TruncatedLength || allocated > 2*MemoryBytes {
-		t.Errorf("%d bytes, truncated %q, %d allocated: %v", size, x.Truncated, allocated, err)
+	if bytes := allocated(); size != limit || err != nil || x.Truncated != TruncatedLength || bytes > 2*MemoryBytes {
+		t.Errorf("%d bytes, truncated %q, %d allocated: %v", size, x.Truncated, bytes, err)
 	}
 
 	x.wire.file.Truncate(1000)

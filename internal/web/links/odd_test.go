@@ -3,7 +3,6 @@ package links
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/korean"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/growth"
 )
 
 func encodeIn(t *testing.T, e encoding.Encoding, text string) string {
@@ -107,15 +107,14 @@ func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {
 		{"text/html", `<meta name=robots content="`}, {"text/html", `<meta charset="`}, {"text/css", `p{b:url("`}, {"audio/mpegurl", "#EXTM3U\n#EXT-X-\n"},
 	} {
 		doc := Document{URL: dir, ContentType: c[0], Body: []byte(c[1] + strings.Repeat("\x80\xff", MaxBytes/2-50) + `">`)}
-		var before, after runtime.MemStats // No test of this package runs beside another.
-		runtime.ReadMemStats(&before)
+		allocated := growth.Meter() // No test of this package runs beside another.
 		new(Finder).Find(doc, func(url []byte, _ crawl.Hop) {
 			if len(url) <= crawl.MaxURLBytes {
 				t.Errorf("%q: found %s", c, url)
 			}
 		})
-		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 2*MaxBytes {
-			t.Errorf("%q: %d MiB were allocated", c, (after.TotalAlloc-before.TotalAlloc)>>20)
+		if allocated() > 2*MaxBytes {
+			t.Errorf("%q: %d MiB were allocated", c, allocated()>>20)
 		}
 	}
 }
@@ -128,16 +127,15 @@ func TestAnyNumberOfDataAttributesOfOneElementAreEmbeds(t *testing.T) {
 		}
 		doc, found := Document{URL: dir, ContentType: "text/html", Body: append(body, '>')}, 0
 		var want []byte
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
+		allocated := growth.Meter()
 		new(Finder).Find(doc, func(url []byte, hop crawl.Hop) {
 			want = append(strconv.AppendInt(append(want[:0], dir...), int64(found), 10), ".jpg"...)
 			if hop == crawl.HopEmbed && bytes.Equal(url, want) {
 				found++
 			}
 		})
-		if runtime.ReadMemStats(&after); found != images || after.TotalAlloc-before.TotalAlloc > MaxBytes/2 {
-			t.Errorf("it finds %d images of %d, and allocates %d KiB", found, images, (after.TotalAlloc-before.TotalAlloc)>>10)
+		if found != images || allocated() > MaxBytes/2 {
+			t.Errorf("it finds %d images of %d, and allocates %d KiB", found, images, allocated()>>10)
 		}
 	}
 }

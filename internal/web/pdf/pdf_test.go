@@ -7,14 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 
 	"pgregory.net/rapid"
+
+	"github.com/harborlight/fairshare/internal/sys/growth"
 )
 
 func file(objects ...string) string {
@@ -104,10 +104,7 @@ func TestAnyPartOfALinkMayBeAnObjectOfItsOwn(t *testing.T) {
 
 func TestAHostileFileTakesBoundedWorkAndSaysWhatItHides(t *testing.T) {
 	const last = "<</URI(/last)>>"
-	most := uint64(8 * maxDecodedBytes)
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		most *= 2 // With the race detector, a bytes.Buffer allocates twice each time that it grows.
-	}
+	const most = 8 * maxDecodedBytes
 	bomb := packed(strings.Repeat(" ", 2*maxStreamBytes))
 	for name, c := range map[string]struct {
 		file string
@@ -120,12 +117,10 @@ func TestAHostileFileTakesBoundedWorkAndSaysWhatItHides(t *testing.T) {
 		"wrong offsets":  {file("<</Type/ObjStm/First 999>>stream\n1 0 \nendstream", last), false},
 		"encrypted":      {file("<</URI(\x01\x9c\x80)>>", last) + "trailer <</Encrypt 9 0 R>>", false},
 	} {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
+		allocated := growth.Meter()
 		got, all := linksIn(strings.NewReader(c.file))
-		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; all != c.all || !slices.Equal(got, []string{"/last"}) || allocated > most {
-			t.Errorf("%s: found %q, all: %t, with %d bytes in all", name, got, all, allocated)
+		if bytes := allocated(); all != c.all || !slices.Equal(got, []string{"/last"}) || bytes > most {
+			t.Errorf("%s: found %q, all: %t, with %d bytes in all", name, got, all, bytes)
 		}
 	}
 }
