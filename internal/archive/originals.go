@@ -110,7 +110,7 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 		for _, part := range parts {
 			need += part.end - part.start
 		}
-		kept := all[:n]
+		kept, sealed := all[:n], all[0].SealedUnix
 		if all = all[n:]; len(needed.runs) > 0 && IsWorthThinning(need, size) && need <= maxThinnedBytes {
 			if kept, err = copyRuns(ctx, s, m, prefix, parts); err != nil {
 				return nil, false, err
@@ -118,7 +118,9 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 			changed = true
 		}
 		for _, f := range kept {
-			files = append(files, &wire.SealedFile{Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs, Layout: f.Layout})
+			files = append(files, &wire.SealedFile{
+				Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs, Layout: f.Layout, SealedUnix: sealed, Md5: f.Md5, Sha1: f.Sha1,
+			})
 		}
 	}
 	return files, changed, nil
@@ -130,6 +132,8 @@ func keptPrefix(crawl string, size int64) string {
 	return fmt.Sprintf("%skept-%d-", Folder(crawl), size)
 }
 
+func isCopy(crawl, object string) bool { return strings.HasPrefix(object, Folder(crawl)+"kept-") }
+
 // isLateCopy reports whether an object was copied from files that have since been thinned to size bytes.
 func isLateCopy(crawl, object string, size int64) bool {
 	var before int64
@@ -139,7 +143,7 @@ func isLateCopy(crawl, object string, size int64) bool {
 
 // IsEarlyCopy reports whether an object was copied from these very files. The next thinning may choose its name, so it is never garbage.
 func IsEarlyCopy(crawl, object string, files []*wire.SealedFile) bool {
-	return strings.HasPrefix(object, Folder(crawl)+"kept-") && !isLateCopy(crawl, object, sizeOf(files))
+	return isCopy(crawl, object) && !isLateCopy(crawl, object, sizeOf(files))
 }
 
 func sizeOf(files []*wire.SealedFile) (size int64) {

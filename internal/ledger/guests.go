@@ -108,3 +108,8 @@ func (l *Ledger) NoteMatched(ctx context.Context, id string, read *wire.Guest, l
 func (term *Term) RestartReaders(ctx context.Context) error {
 	return term.update(ctx, (*rules.Tx).RestartReaders)
 }
+
+// Borrowed is rules.State.Borrowed.
+func (l *Ledger) Borrowed(id string) map[string]*wire.Need {
+	return view(l, func(s *rules.State) map[string]*wire.Need { return s.Borrowed(id) })
+}

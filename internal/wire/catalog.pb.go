@@ -426,7 +426,7 @@ type CatalogEntry struct {
 	Charged       int64                  `protobuf:"varint,4,opt,name=charged,proto3" json:"charged,omitempty"` // to its tenant
 	Parent        string                 `protobuf:"bytes,5,opt,name=parent,proto3" json:"parent,omitempty"`    // its base or, if that is gone, the nearest crawl before it in its chain
 	Secret        bool                   `protobuf:"varint,6,opt,name=secret,proto3" json:"secret,omitempty"`   // its spec has some
-	Hidden        bool                   `protobuf:"varint,7,opt,name=hidden,proto3" json:"hidden,omitempty"`   // it has been deleted, and has nothing below
+	Hidden        bool                   `protobuf:"varint,7,opt,name=hidden,proto3" json:"hidden,omitempty"`   // it has been deleted, and has nothing below but the name, start and files of a pruned run
 	Tags          []string               `protobuf:"bytes,8,rep,name=tags,proto3" json:"tags,omitempty"`        // its state and its warnings
 	Name          string                 `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	Schedule      string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`

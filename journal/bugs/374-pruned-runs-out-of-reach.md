@@ -1,16 +1,17 @@
 # 374. What `keep_days` keeps is out of reach of the operator's tools
 
-Status: open
-Still wrong: What `keep_days` keeps of a run is not listed by WASAPI, so a backup that had not fetched the run by then lacks it. `list --warning damaged` and `verify` do not find such a run either.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
-**Showed as** a WASAPI list that was given as whole and lacked a pruned run's public article, and an alert for that run's damage which no list explained.
+**Showed as** a WASAPI list that was given as whole and lacked a pruned run's public article, and an alert for that run's damage which no list explained. A late backup of a deduplicated schedule likewise got revisits without their originals.
 
-**Cause.** A pruned run is a deleted crawl that is kept for its collection. Its entry in the catalog has no files, and every route for crawls hides it. The patrol and the replica do cover it, and the log names its damaged objects.
+**Cause.** A pruned run counted as deleted, like one that a user has taken down. Its entry in the catalog had no files, and every route for crawls hid it.
 
-**Fix.** Not built yet. Thinning leaves objects of many runs of records, which have no warcinfo record, no time of sealing, and names that WASAPI's index cannot hold. They would have to become files of their own, without making backups that have the run's first files fetch its records twice. Until then the guide's recipe says to copy `warc/`, which has them.
+**Fix.** The ledger tells the two apart, in `rules.State.IsPruned`. A pruned run keeps its files in the catalog until its collection is deleted. Each object that thinning makes is offered as a WARC file, with a warcinfo record before it. It has the time of the file that it replaces and a later name, so a backup of new files does not fetch it again, and a list that is under way cannot miss it.
 
-**Cost.** None.
+`verify` finds such a run, and damage to its sources shows on it. While it is damaged, and once it has been verified, it can be read and deleted by its id. Otherwise a loss that cannot be mended would raise its alert for ever.
 
-**Test.** Its script in `lab/bugs` is expected to fail.
+**Cost.** A backup that compares names fetches a thinned file beside the one that it has, and a second import of the list then doubles those captures. Runs that format 8 has pruned have lost their names, so the filter `collection` does not find them. If they keep only originals, nothing tells them from deleted ones, and they stay unlisted.
+
+**Test.** Those in `prunedfiles_test.go` of `internal/faulttest`.

@@ -178,6 +178,15 @@ func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, 
 	return found, err
 }
 
+// Remaining is CrawlOf, but also finds what is left of a pruned run.
+func (c Catalog) Remaining(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
+	found, err := c.Needed(ctx, tenant, id)
+	if c.Ledger.IsDiscarded(id) {
+		return ledger.Crawl{}, ledger.ErrNoCrawl
+	}
+	return found, err
+}
+
 // Needed is CrawlOf for a crawl whose pages another needs. It is found although it has been deleted.
 func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Ledger.Crawl(ctx, id)

@@ -196,7 +196,7 @@ func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 			}
 			c.applied.Thinned[id] = left
 			c.hide(id)
-			if err := errors.Join(c.putRecord(now), c.dropOthers(ctx, now)); err != nil {
+			if err := errors.Join(c.refile(ctx, now), c.dropOthers(ctx, now)); err != nil {
 				return err
 			}
 		}

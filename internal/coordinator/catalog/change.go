@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ func (c Catalog) newChange(root *wire.Catalog, shape tree.Shape) *change {
 	return &change{
 		Catalog: c, next: next, writer: tree.NewWriter(c.indexOf(root).Forest, shape, indexPrefix, next.Version),
 		before: map[string]*wire.CatalogEntry{}, after: map[string]*wire.CatalogEntry{}, records: map[string][]byte{},
+		applied: rules.Applied{Filed: map[string]bool{}},
 	}
 }
 
@@ -59,17 +61,14 @@ func (c *change) load(ctx context.Context, ids ...string) error {
 // put adds crawls, or replaces what the catalog has of them.
 func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 	ids, entries := make([]string, len(crawls)), make([]*wire.CatalogEntry, len(crawls))
-	err := tree.Each(len(crawls), func(i int) (err error) {
+	err := tree.Each(len(crawls), func(i int) error {
 		found := crawls[i]
 		e := &wire.CatalogEntry{
 			Tenant: found.Record.Tenant, Charged: rules.ChargedBytes(found.Head), Parent: found.Spec.Base(),
-			Tags: tagsOf(found), Schedule: found.Record.Schedule, StartedUnix: found.Record.Started / int64(time.Second),
+			Tags: tagsOf(found), Schedule: found.Record.Schedule,
 		}
 		ids[i], entries[i], e.HasImported = found.ID, e, found.Spec.IsImport()
-		if e.Files, err = c.filesOf(ctx, found, ""); pack.IsDamage(err) {
-			e.Unlisted, err = true, nil
-		}
-		return err
+		return c.file(ctx, e, found)
 	})
 	if err == nil {
 		err = c.load(ctx, ids...)
@@ -86,18 +85,35 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 	return err
 }
 
-// hide takes a crawl that has been deleted out of all lists.
+// file gives an entry the files of its crawl.
+func (c *change) file(ctx context.Context, e *wire.CatalogEntry, found ledger.Crawl) (err error) {
+	e.StartedUnix = found.Record.Started / int64(time.Second)
+	e.Files, err = c.filesOf(ctx, found, "")
+	if e.Unlisted = pack.IsDamage(err); e.Unlisted {
+		return nil
+	}
+	return err
+}
+
+// hide takes a crawl that has been deleted out of all lists, but leaves a pruned run in those of files.
 func (c *change) hide(id string) {
 	e := c.after[id]
 	c.after[id] = &wire.CatalogEntry{Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Needs: e.Needs, Collection: e.Collection, Hidden: true}
+	if c.applied.Filed[id] = c.Ledger.IsPruned(id); c.applied.Filed[id] {
+		left := c.after[id]
+		left.Name, left.StartedUnix, left.Files = e.Name, e.StartedUnix, e.Files
+		left.Unlisted = e.Unlisted || e.Hidden && len(e.Files) == 0 // until its record has been read
+	}
 }
 
-// putRecord stores a crawl's record with its secrets under the present key. A hidden one loses those, its name and its metadata.
+// putRecord stores a crawl's record with its secrets under the present key. A hidden one loses those and its metadata, and its name with its files.
 func (c *change) putRecord(found ledger.Crawl) error {
 	e, spec := c.after[found.ID], c.Ledger.Cipher().EncryptSpec(found.Spec)
 	if e.Hidden {
-		spec.Metadata = nil
-		spec.Name, spec.Headers, spec.Session, spec.Encrypted = "", nil, nil, ""
+		spec.Metadata, spec.Headers, spec.Session, spec.Encrypted = nil, nil, nil, ""
+		if !c.applied.Filed[found.ID] {
+			spec.Name = ""
+		}
 	}
 	record := found.Record
 	e.Needs = found.Head.GetPosition().GetNeeds()
@@ -119,10 +135,18 @@ func (c *change) rewrite(ctx context.Context, ids []string) error {
 	records, err := c.index().records(ctx, entries)
 	for id, data := range records {
 		if found, damage := decode(id, data); err == nil && damage == nil {
-			err = c.putRecord(found)
+			err = c.refile(ctx, found)
 		}
 	}
 	return err
+}
+
+// refile is putRecord for a crawl whose entry may not have the files that its record has.
+func (c *change) refile(ctx context.Context, found ledger.Crawl) (err error) {
+	if c.applied.Filed[found.ID] {
+		err = c.file(ctx, c.after[found.ID], found)
+	}
+	return errors.Join(err, c.putRecord(found))
 }
 
 // remove takes a crawl out, and closes the gap in its chain.

@@ -109,7 +109,8 @@ func (e *Editor) ApplyDeletions(ctx context.Context) error {
 				c.applied.Removed, err = append(c.applied.Removed, id), c.remove(ctx, id)
 				continue
 			}
-			if c.applied.Hidden = append(c.applied.Hidden, id); c.after[id] != nil && !c.after[id].Hidden {
+			c.applied.Filed[id] = e.Ledger.IsPruned(id)
+			if c.applied.Hidden = append(c.applied.Hidden, id); c.after[id] != nil {
 				c.hide(id)
 				hidden = append(hidden, id)
 			}

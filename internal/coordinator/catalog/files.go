@@ -95,7 +95,7 @@ func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
 		l.keys.From = max(l.keys.From, fileKey(after.SealedUnix, after.Name)+"\x00")
 	}
 	if id := cmp.Or(query.Crawl, idIn(query.Pattern)); id != "" {
-		found, err := c.CrawlOf(ctx, query.Tenant, id)
+		found, err := c.Remaining(ctx, query.Tenant, id)
 		if err != nil && (query.Crawl == "" || errors.Is(err, ledger.ErrNoCrawl)) {
 			err = l.noteUnread(id, err)
 		} else if err == nil {
@@ -108,7 +108,7 @@ func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
 		return FilePage{}, err
 	}
 	err := c.withIndex(ctx, func(index, *wire.Catalog) error {
-		root, hidden := c.Ledger.UnappliedDeletions()
+		root, hidden := c.Ledger.Discards(query.Tenant)
 		return l.fill(ctx, c.indexOf(root), append(hidden, l.relabelled()...))
 	})
 	return l.FilePage, err
@@ -158,24 +158,31 @@ type volumeKey string
 
 // filesOf returns the WARC files of a crawl. It reads no volume that was complete before a key.
 func (c Catalog) filesOf(ctx context.Context, found ledger.Crawl, from string) (files []*wire.CatalogFile, _ error) {
+	offered := func(sealed []*wire.SealedFile) (files []*wire.CatalogFile) {
+		for _, o := range Manifest(found).Offers(sealed, found.Record.GetFinished()/int64(time.Second)) {
+			files = append(files, o.CatalogFile)
+		}
+		return files
+	}
+	var unmerged []*wire.SealedFile
 	for _, top := range found.Files {
+		if top.Parts == nil {
+			unmerged = append(unmerged, top)
+			continue
+		}
 		parts, known := c.Cache.nodes.Get(volumeKey(top.Object)).([]*wire.CatalogFile)
 		if !known && fileKey(top.SealedUnix+1, "") > from {
 			sealed, err := archive.Files(ctx, c.Store, []*wire.SealedFile{top}, func(*wire.SealedFile) bool { return true })
 			if err != nil {
 				return nil, err
 			}
-			for _, f := range sealed {
-				parts = append(parts, &wire.CatalogFile{Name: path.Base(f.Object), Size: f.HeaderBytes + f.Length, SealedUnix: f.SealedUnix, Md5: f.Md5, Sha1: f.Sha1})
-			}
-			if top.Parts != nil {
-				c.Cache.nodes.Put(volumeKey(top.Object), parts, int64(len(parts))*bytesPerFile)
-			}
+			parts = offered(sealed)
+			c.Cache.nodes.Put(volumeKey(top.Object), parts, int64(len(parts))*bytesPerFile)
 		}
 		files = append(files, parts...)
 	}
 	unindexed, err := c.unindexedFiles(ctx, found)
-	return append(files, unindexed...), err
+	return slices.Concat(files, offered(unmerged), unindexed), err
 }
 
 // AwaitsSealing reports whether a crawl has ended, and will have more files than it shows.
@@ -185,7 +192,7 @@ func AwaitsSealing(c ledger.Crawl) bool {
 
 // gather adds the files of a crawl that is at hand.
 func (l *listing) gather(ctx context.Context, c ledger.Crawl) (err error) {
-	if _, seen := l.seen[c.ID]; seen || l.Ledger.IsGone(c.ID) {
+	if _, seen := l.seen[c.ID]; seen || l.Ledger.IsDiscarded(c.ID) {
 		return nil
 	}
 	if c.UnshownSince != 0 && time.Since(time.Unix(c.UnshownSince, 0)) > maxUnshown {
@@ -239,6 +246,7 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 			return err
 		}
 	}
+	ids = append(ids, l.Ledger.Unfiled(l.Tenant)...)
 	err := l.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		unlisted, err := x.idsUnder(ctx, unlistedPrefix(l.Tenant))
 		ids = append(ids, unlisted...)
@@ -252,7 +260,7 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 			return nil
 		})
 		for i := 0; err == nil && i < len(some); i++ {
-			if l.Ledger.IsGone(some[i]) {
+			if l.Ledger.IsDiscarded(some[i]) {
 				continue
 			} else if err = l.noteUnread(some[i], errs[i]); errs[i] == nil {
 				err = l.gather(ctx, l.Ledger.Labelled(found[i], l.labels[some[i]]))

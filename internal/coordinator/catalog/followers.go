@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -13,6 +14,7 @@ func (c Catalog) Followers(ctx context.Context, id string) ([]string, error) {
 	all, seen := []string{id}, map[string]bool{id: true}
 	for i := 0; i < len(all); i++ {
 		next := append(c.Ledger.Followers(all[i]), c.Ledger.Retries(all[i])...) // first, since crawls move from there
+		next = slices.AppendSeq(next, maps.Keys(c.Ledger.Lent(all[i])))
 		err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 			children, err := x.idsUnder(ctx, childrenPrefix(all[i]))
 			needers, unread := x.idsUnder(ctx, needersPrefix(all[i]))

@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/imported"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -129,11 +128,7 @@ func (c *change) listImported(ctx context.Context, ids []string) error {
 	records, err := c.index().records(ctx, c.after)
 	for id, data := range records {
 		if found, damage := decode(id, data); err == nil && damage == nil && !c.after[id].Hidden {
-			e := c.after[id]
-			if e.Files, err = c.filesOf(ctx, found, ""); pack.IsDamage(err) {
-				e.Unlisted, err = true, nil
-			}
-			e.HasImported = true
+			c.after[id].HasImported, err = true, c.file(ctx, c.after[id], found)
 		}
 	}
 	return err

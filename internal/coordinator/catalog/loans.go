@@ -94,15 +94,15 @@ func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
 	if m.Ledger.IsUnlisted(borrower) {
 		return nil
 	}
-	later, err := m.archiveOf(lender)(ctx)
+	later, err := m.ArchiveOf(lender)(ctx)
 	if err != nil {
 		return err
 	}
-	earlier, err := m.archiveOf(borrower)(ctx)
+	earlier, err := m.ArchiveOf(borrower)(ctx)
 	if err != nil {
 		return err
 	}
-	embeds, err := m.indexes.Mends(ctx, later, earlier, m.archiveOf, decodeTexts, decodeEmbeds)
+	embeds, err := m.indexes.Mends(ctx, later, earlier, m.ArchiveOf, decodeTexts, decodeEmbeds)
 	if len(embeds) > 0 {
 		m.loans.Add(lender, borrower, embeds)
 	}
@@ -124,7 +124,7 @@ func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
 		var needer ledger.Crawl
 		var embeds []int64
 		if needer, err = m.Needed(ctx, "", id); err == nil && crawl.State(needer.Record.State).Ended() {
-			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.archiveOf, decodeTexts)
+			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.ArchiveOf, decodeTexts)
 		}
 		if err = unlessGone(err); len(embeds) > 0 {
 			m.loans.Add(m.crawl.ID, id, embeds)
@@ -251,7 +251,7 @@ func (m *match) capturesOf(crawls ...ledger.Crawl) *collection.Reader {
 	for _, c := range crawls {
 		manifest.Memberships = append(manifest.Memberships, &wire.Membership{Now: &wire.Member{Crawl: c.ID}})
 	}
-	return collection.NewReader(m.indexes, func(context.Context, string) (*wire.CollectionManifest, error) { return manifest, nil }, m.archiveOf, time.Minute)
+	return collection.NewReader(m.indexes, func(context.Context, string) (*wire.CollectionManifest, error) { return manifest, nil }, m.ArchiveOf, time.Minute)
 }
 
 type noRevisits string
@@ -262,7 +262,7 @@ func (m *match) revisits(ctx context.Context, id string) iter.Seq2[*collection.C
 		if m.indexes.Cache().Get(noRevisits(id)) != nil {
 			return
 		}
-		view, err := m.indexes.Latest(ctx, m.archiveOf(id))
+		view, err := m.indexes.Latest(ctx, m.ArchiveOf(id))
 		if err != nil {
 			yield(nil, err)
 			return

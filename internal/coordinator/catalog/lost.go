@@ -23,7 +23,7 @@ func IsSegment(place *wire.Ref) bool { return strings.HasPrefix(place.Object, se
 func (c Catalog) noteLost(entries map[string]*wire.CatalogEntry, records map[string][]byte) {
 	places := map[string]*wire.Ref{}
 	for id, e := range entries {
-		if records[id] == nil && !c.Ledger.IsGone(id) && !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) {
+		if records[id] == nil && !c.Ledger.IsDiscarded(id) && !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) {
 			places[id] = &wire.Ref{Object: e.Segment}
 		}
 	}
@@ -40,7 +40,7 @@ func (c Catalog) ForgetRestored(ctx context.Context, term *ledger.Term) error {
 		entries, records, err := c.stored(ctx, ids, nil)
 		for _, id := range ids {
 			for _, place := range c.Ledger.Damage(id) {
-				if err == nil && IsSegment(place) && (records[id] != nil || entries[id] == nil || c.Ledger.IsGone(id)) {
+				if err == nil && IsSegment(place) && (records[id] != nil || entries[id] == nil || c.Ledger.IsDiscarded(id)) {
 					err = term.ForgetDamage(ctx, id, place)
 				}
 			}

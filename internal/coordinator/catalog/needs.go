@@ -185,10 +185,11 @@ func (c Catalog) captures(indexes *archive.Index, of *wire.CollectionRecord) *co
 	locate := func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
 		return c.Ledger.LocateCollection(ctx, of, damaged)
 	}
-	return collection.NewReader(indexes, locate, c.archiveOf, time.Second)
+	return collection.NewReader(indexes, locate, c.ArchiveOf, time.Second)
 }
 
-func (c Catalog) archiveOf(id string) archive.Source {
+// ArchiveOf finds a crawl's archive as Needed does.
+func (c Catalog) ArchiveOf(id string) archive.Source {
 	return func(ctx context.Context) (archive.Manifest, error) {
 		found, err := c.Needed(ctx, "", id)
 		return Manifest(found), err

@@ -108,11 +108,12 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 		value, _ := proto.Marshal(&wire.Need{Embeds: need.Embeds, Originals: need.Originals, Mends: need.Mends, Exact: need.Exact}) // They are only numbers.
 		rows = append(rows, &tree.Row{Key: needersPrefix(need.Crawl) + id, Value: value})
 	}
+	schedules := slices.Compact([]string{"", e.Schedule})
 	if e.Hidden {
-		return rows, err
+		schedules = nil
 	}
 	for _, tenant := range slices.Compact([]string{"", e.Tenant}) {
-		for _, schedule := range slices.Compact([]string{"", e.Schedule}) {
+		for _, schedule := range schedules {
 			rows = append(rows, &tree.Row{Key: crawlsPrefix(tenant, schedule) + inverted, Value: name, Tags: e.Tags})
 		}
 		if e.Unlisted {

@@ -126,6 +126,10 @@ func (s *search) wants(c ledger.Crawl) bool {
 	return s.Filter == Filter{} || s.matches(new(labelOf(c)))
 }
 
+func (s *search) shows(id string) bool {
+	return !s.Ledger.IsGone(id) || s.damaged[id] && s.Ledger.IsPruned(id)
+}
+
 func (s *search) mayWant(l *wire.Label) bool {
 	var labels crawl.Labels
 	return (s.Collection == "" || s.Collection == l.Collection) && json.Unmarshal(l.Labels, &labels) == nil && strings.Contains(strings.ToLower(labels.Name), s.Name)
@@ -165,7 +169,8 @@ func (s *search) searchDamaged(ctx context.Context) error {
 				} else {
 					s.found[c.ID] = c
 				}
-			} else if c.Record == nil && s.Tenant == "" && !s.Ledger.IsGone(c.ID) { // The alert sends the operator here.
+			} else if c.Record == nil && s.Tenant == "" && !s.Ledger.IsDiscarded(c.ID) { // The alert sends the operator here.
+				s.damaged[c.ID] = true
 				s.add(c.ID)
 			}
 		}
@@ -251,7 +256,7 @@ func (s *search) read(ctx context.Context) (Page, error) {
 			return Page{}, err
 		}
 		for i, c := range some {
-			if c.ID != "" && !s.Ledger.IsGone(c.ID) && (c.Record == nil || s.wants(c)) {
+			if c.ID != "" && s.shows(c.ID) && (c.Record == nil || s.wants(c)) {
 				page.Crawls, size = append(page.Crawls, c), size+sizes[i]
 			}
 			if size > maxPageBytes && i+1 < len(ids) {

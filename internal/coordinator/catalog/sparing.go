@@ -29,7 +29,7 @@ func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*arch
 	})
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(copiesReadAtOnce)
-	copies := &copyReader{indexes: x.indexes, records: x.indexes.Records(ctx, x.archiveOf), large: make(chan struct{}, 1)}
+	copies := &copyReader{indexes: x.indexes, records: x.indexes.Records(ctx, x.ArchiveOf), large: make(chan struct{}, 1)}
 	var mu sync.Mutex
 	err := x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
 		spare, unread, err := pruning.CanSpare(ctx, e)

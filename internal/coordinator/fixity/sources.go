@@ -1,13 +1,14 @@
 package fixity
 
 // A crawl's sources are the other crawls whose records it relies on: for the originals of its revisits, for embeds that it
-// has not fetched, and for all that it is a retry of. A damaged place of a source is noted for each crawl that has records in that object.
+// has not fetched, for its loans, and for all that it is a retry of. A damaged place of a source is noted for each crawl that has records in that object.
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +41,14 @@ func (k *keeper) neededRuns(ctx context.Context, c ledger.Crawl) (map[string]*ar
 			runs[strings.Clone(id)] = new(archive.Runs)
 		}
 		return runs[id]
+	}
+	if k.Ledger.IsUnlisted(c.ID) { // It has only what others need.
+		return runs, nil
+	}
+	for lender, loan := range k.Ledger.Borrowed(c.ID) {
+		if of(lender).AddAll(loan.Embeds); len(loan.Embeds) == 0 { // An import lends all.
+			of(lender).Add(index.Place{Length: math.MaxInt64})
+		}
 	}
 	parts := []ledger.Crawl{c}
 	for _, id := range c.Spec.Retry.Of {
@@ -115,7 +124,7 @@ func (k *keeper) harms(s source) (places []*wire.Ref) {
 
 // borrowDamage makes a crawl's warning agree with what is known of its sources.
 func (k *keeper) borrowDamage(ctx context.Context, id string) error {
-	c, err := k.catalog.Crawl(ctx, id)
+	c, err := k.catalog.Remaining(ctx, "", id)
 	var sources []source
 	if err == nil {
 		sources, err = k.sourcesOf(ctx, c)

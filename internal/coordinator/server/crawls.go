@@ -68,7 +68,7 @@ func (s *Server) owned(ctx context.Context, caller Caller, id string) (ledger.Cr
 
 // Crawl returns one of the caller's crawls.
 func (s *Server) Crawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
-	c, err := s.owned(ctx, caller, id)
+	c, err := s.ownedOrInCare(ctx, caller, id)
 	s.confirmShown(ctx, c)
 	return s.answer(c, err)
 }
@@ -180,7 +180,7 @@ type deleteCrawlInput struct {
 }
 
 func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *deleteCrawlInput) (*struct{}, error) {
-	if _, err := s.owned(ctx, caller, in.ID); errors.Is(err, pack.ErrDamaged) && !in.Discard {
+	if _, err := s.ownedOrInCare(ctx, caller, in.ID); errors.Is(err, pack.ErrDamaged) && !in.Discard {
 		if err := s.cfg.Catalog.CheckRescuable(ctx, in.ID); err != nil {
 			return nil, err
 		}
@@ -191,7 +191,7 @@ func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *deleteCrawl
 // DeleteCrawl forgets a crawl that has ended, and its archive.
 func (s *Server) DeleteCrawl(ctx context.Context, caller Caller, id string) error {
 	ctx = ledger.Unshown(ctx)
-	c, err := s.owned(ctx, caller, id)
+	c, err := s.ownedOrInCare(ctx, caller, id)
 	if errors.Is(err, pack.ErrDamaged) {
 		return s.deleteDamaged(ctx, caller, id)
 	} else if err != nil {

@@ -121,13 +121,13 @@ func asSealed(file *wire.ImportFile) *wire.SealedFile {
 }
 
 // openImported opens a file by its number and its name in WASAPI.
-func (s *Server) openImported(ctx context.Context, caller Caller, in ImportFilePath, name string) (*wire.SealedFile, *archive.Reader, error) {
+func (s *Server) openImported(ctx context.Context, caller Caller, in ImportFilePath, name string) (sha1 []byte, _ *archive.Reader, _ error) {
 	_, file, err := s.storedFile(ctx, caller, in)
 	if err != nil || catalog.ImportedName(in.ID, file) != name {
 		return nil, nil, cmp.Or(err, fmt.Errorf("file %w", ledger.ErrNotFound))
 	}
 	content, err := archive.OpenFile(ctx, s.cfg.Store, asSealed(file), s.damageReporter(in.ID))
-	return asSealed(file), content, err
+	return asSealed(file).Sha1, content, err
 }
 
 // plainFilename keeps of a user's name what any file system and any shell take for plain text.

@@ -43,7 +43,7 @@ func (s *Server) unlessDeleted(ctx context.Context, caller Caller, input any, er
 		return ledger.ErrNoCrawl
 	}
 	if in, ok := input.(interface{ crawlID() string }); ok && errors.Is(err, store.ErrNotFound) {
-		if _, gone := s.owned(ctx, caller, in.crawlID()); errors.Is(gone, ledger.ErrNotFound) {
+		if _, gone := s.ownedOrInCare(ctx, caller, in.crawlID()); errors.Is(gone, ledger.ErrNotFound) {
 			return gone
 		}
 	}

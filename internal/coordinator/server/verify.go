@@ -33,7 +33,7 @@ type verifyReply struct {
 }
 
 func (s *Server) verifyCrawl(ctx context.Context, caller Caller, in *CrawlPath) (*verifyReply, error) {
-	c, err := s.owned(ctx, caller, in.ID)
+	c, err := s.ownedOrPruned(ctx, caller, in.ID)
 	if err == nil {
 		err = s.cfg.Ledger.AskToVerify(ctx, in.ID, c.Record.Tenant)
 	}
@@ -45,7 +45,9 @@ func (s *Server) verifyCrawl(ctx context.Context, caller Caller, in *CrawlPath) 
 	for s.cfg.Ledger.Fixity(in.ID).Verifying && wait.Sleep(patience, verifyPoll) {
 	}
 	answer := &verifyReply{Status: http.StatusOK}
-	if answer.Body, err = s.Crawl(ctx, caller, in.ID); answer.Body.Fixity.Verifying {
+	c, err = s.ownedOrPruned(ctx, caller, in.ID)
+	s.confirmShown(ctx, c)
+	if answer.Body, err = s.answer(c, err); answer.Body.Fixity.Verifying {
 		answer.Status = http.StatusAccepted
 	}
 	return answer, err

@@ -25,7 +25,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // WASAPI is how preservation systems fetch from Archive-It and its like. Its names are theirs.
@@ -156,15 +155,14 @@ func (s *Server) findSealedFiles(ctx context.Context, caller Caller, in *webdata
 	return found, skipped, err
 }
 
-func errLacksFiles(id string) error {
-	return fmt.Errorf("%w: this list lacks files of crawl %s: they have yet to be sealed, its data in the store is damaged, or the store cannot be written; list again, and tell the operator if this lasts", errIncomplete, id)
-}
-
-// listWebdata gives a list that lacks some files one page more, which is an error.
+// listWebdata gives a list that lacks some files one page more, which is an error until they can be had.
 // A client that knows only WASAPI so gets all that can be had, and cannot take it for whole.
 func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[api.WebdataPage], error) {
-	if id := in.cursor.lacks; id != "" && in.cursor.ended {
-		return nil, errLacksFiles(id)
+	if in.cursor.lacks != "" && in.cursor.ended {
+		resumed, err := s.resume(ctx, caller, *in)
+		if in.cursor = resumed; err != nil {
+			return nil, err
+		}
 	}
 	found, skipped, err := s.findSealedFiles(ctx, caller, in)
 	if err != nil {
@@ -175,8 +173,8 @@ func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInpu
 		return nil, err
 	}
 	page := api.WebdataPage{Count: in.cursor.passed + found.Count, RequestURL: in.url.String(), Files: []api.WebdataFile{}, Damaged: found.Damaged}
-	next := cursor{passed: in.cursor.passed + skipped + len(found.Files), lacks: cmp.Or(append(slices.Clip(found.Damaged), in.cursor.lacks, found.Unshown)...)}
-	if next.lacks != "" && in.Page > 1 && len(found.Files) == 0 { // its client counts pages, and would never follow the link
+	next := cursor{passed: in.cursor.passed + skipped + len(found.Files), lacks: in.cursor.lacks, late: in.cursor.late}
+	if next.noteLacks(found); next.lacks != "" && in.Page > 1 && len(found.Files) == 0 { // its client counts pages, and would never follow the link
 		return nil, errLacksFiles(next.lacks)
 	}
 	for _, f := range found.Files {
@@ -206,34 +204,32 @@ type webdataFileInput struct {
 }
 
 func (s *Server) downloadWebdata(ctx context.Context, caller Caller, in *webdataFileInput) (*huma.StreamResponse, error) {
-	file, content, err := s.openFile(ctx, caller, in.ID, in.Filename)
+	sha1, content, err := s.openFile(ctx, caller, in.ID, in.Filename)
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer content.Close()
 		attach(w, warcType, in.Filename)
-		s.serve(w, r, content, content.Size(), cmp.Or(hex.EncodeToString(file.Sha1), in.Filename))
+		s.serve(w, r, content, content.Size(), cmp.Or(hex.EncodeToString(sha1), in.Filename))
 	}), err
 }
 
-func (s *Server) openFile(ctx context.Context, caller Caller, id, filename string) (*wire.SealedFile, *archive.Reader, error) {
+func (s *Server) openFile(ctx context.Context, caller Caller, id, filename string) (sha1 []byte, _ *archive.Reader, _ error) {
 	if number, ok := catalog.ImportedNumber(id, filename); ok {
 		return s.openImported(ctx, caller, ImportFilePath{CrawlPath{ID: id}, number}, filename)
 	}
-	c, err := s.owned(ctx, caller, id)
+	c, err := s.ownedOrPruned(ctx, caller, id)
 	if err != nil {
 		return nil, nil, err
 	}
-	name := archive.Folder(c.ID) + filename
-	start, _ := archive.StartOf(c.ID, name)
-	file, err := archive.FileAt(ctx, s.cfg.Store, c.Files, start)
-	if err != nil {
-		return nil, nil, s.damageReporter(c.ID).Check(ctx, err)
+	m := catalog.Manifest(c)
+	m.Damaged = s.damageReporter(id)
+	offer, content, err := archive.OpenOffer(ctx, s.cfg.Store, m, s.cfg.Catalog.ArchiveOf(id), filename)
+	if content == nil {
+		return nil, nil, cmp.Or(err, fmt.Errorf("file %w", ledger.ErrNotFound))
 	}
-	if file.GetObject() != name {
-		return nil, nil, fmt.Errorf("file %w", ledger.ErrNotFound)
-	}
-	content, err := archive.OpenFile(ctx, s.cfg.Store, file, s.damageReporter(c.ID))
-	return file, content, err
+	return offer.Sha1, content, nil
 }
+
+var errReplaced = fmt.Errorf("%w: keep_days has just replaced a file of this page; ask for it again", errIncomplete)
 
 // addChecksums gives them to a page's files that were sealed without. It returns the names of those that are damaged, or have just been deleted.
 func (s *Server) addChecksums(ctx context.Context, caller Caller, page *catalog.FilePage) (unreadable map[string]bool, _ error) {
@@ -259,6 +255,8 @@ func (s *Server) addChecksums(ctx context.Context, caller Caller, page *catalog.
 	for i, f := range page.Files {
 		if errs[i] == nil {
 			continue
+		} else if s.cfg.Ledger.IsPruned(f.Crawl) && (errors.Is(errs[i], archive.ErrThinned) || errors.Is(errs[i], ledger.ErrNotFound)) {
+			return nil, errReplaced
 		}
 		unreadable[f.Name] = true
 		if err := s.unlessDeleted(ctx, caller, &CrawlPath{ID: f.Crawl}, errs[i]); pack.IsDamage(err) {

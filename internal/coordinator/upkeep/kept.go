@@ -160,7 +160,9 @@ func (e *examiner) thin(ctx context.Context, ids []string, needs map[string]*cat
 		c, err := e.catalog.Needed(ctx, "", id)
 		t, changed := catalog.Thinning{Crawl: c, Remains: needs[id]}, false
 		if err == nil {
-			t.Files, changed, err = archive.Thin(ctx, e.cfg.Store, catalog.Manifest(c), &t.Records)
+			m := catalog.Manifest(c)
+			m.Damaged = e.catalog.DamageReporter(id, e.cfg.Log)
+			t.Files, changed, err = archive.Thin(ctx, e.cfg.Store, m, &t.Records)
 		}
 		if err == nil && !changed && !t.Changed {
 			same = append(same, id)

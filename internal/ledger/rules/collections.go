@@ -50,7 +50,8 @@ func (s *State) setCollection(path string, record *wire.CollectionRecord) {
 		s.collections.paths.edit(record.Tenant, path, edit)
 		s.footprints[record.Tenant] += sign * (bytesPerCrawl + proto.Size(record))
 	}
-	if old := s.collections.byPath[path]; old != nil {
+	old := s.collections.byPath[path]
+	if old != nil {
 		index(old, (*sortedSet).remove, -1)
 		delete(s.collections.byID, old.Id)
 		s.editIndex(old.Id, func(*indexState) {})
@@ -59,6 +60,11 @@ func (s *State) setCollection(path string, record *wire.CollectionRecord) {
 		index(record, (*sortedSet).add, +1)
 		s.collections.byID[record.Id] = record
 		s.editIndex(record.Id, func(*indexState) {})
+	}
+	if old.GetId() != record.GetId() {
+		for _, id := range slices.Concat(s.catalog.prunedIn[old.GetId()], s.catalog.prunedIn[record.GetId()]) {
+			s.indexUnapplied(id)
+		}
 	}
 }
 

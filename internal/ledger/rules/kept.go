@@ -19,16 +19,17 @@ type catalogState struct {
 	kept       map[string]*wire.KeptCrawl
 	keptOf     sortedSets[string]         // by tenant, apart from those that are settled
 	keptIn     sortedSets[string]         // by the collection that has some of their captures
+	prunedIn   sortedSets[string]         // by the collection that they were in
 	needers    sortedSets[string]         // by crawl: those in the ledger that need it
 	readers    sortedSets[string]         // by tenant: the crawls that read their collections, and have not ended
 	doubted    map[string]*wire.KeptCrawl // those that are not known to be needed
-	unapplied  map[string]bool            // deleted crawls that the catalog may still list
+	unapplied  map[string]bool            // deleted crawls that the catalog may list wrongly
 	overlisted map[string]bool            // see HasOverlisted
 }
 
 func newCatalogState() catalogState {
 	return catalogState{
-		keptOf: sortedSets[string]{}, keptIn: sortedSets[string]{}, needers: sortedSets[string]{}, readers: sortedSets[string]{},
+		keptOf: sortedSets[string]{}, keptIn: sortedSets[string]{}, prunedIn: sortedSets[string]{}, needers: sortedSets[string]{}, readers: sortedSets[string]{},
 		kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{}, overlisted: map[string]bool{},
 	}
 }
@@ -59,11 +60,14 @@ func (s *State) indexKept(id string, kept *wire.KeptCrawl, edit func(*sortedSet,
 	if kept.Member != nil {
 		s.catalog.keptIn.edit(kept.Collection, id, edit)
 	}
+	if kept.Pruned && kept.Collection != "" || kept.Member.GetPruned() {
+		s.catalog.prunedIn.edit(kept.Collection, id, edit)
+	}
 }
 
 func (s *State) indexUnapplied(id string) {
 	delete(s.catalog.unapplied, id)
-	if kept, deletion := s.catalog.kept[id], s.deleted[id]; kept != nil && !kept.Hidden || deletion != nil && !deletion.Removed {
+	if kept, deletion := s.catalog.kept[id], s.deleted[id]; kept != nil && (!kept.Hidden || kept.Filed != s.IsPruned(id)) || deletion != nil && !deletion.Removed {
 		s.catalog.unapplied[id] = true
 	}
 }
@@ -209,7 +213,7 @@ func (t *Tx) NoteNeeded(id string, examined Kept) {
 // Catalog returns nil until its first change.
 func (s *State) Catalog() *wire.Catalog { return s.catalog.root }
 
-// UnappliedDeletions returns the catalog, and the deleted crawls that it may still list.
+// UnappliedDeletions returns the catalog, and the deleted crawls that it may list wrongly.
 func (s *State) UnappliedDeletions() (*wire.Catalog, []string) {
 	return s.catalog.root, slices.Collect(maps.Keys(s.catalog.unapplied))
 }
@@ -218,7 +222,8 @@ func (s *State) UnappliedDeletions() (*wire.Catalog, []string) {
 type Applied struct {
 	Labels          map[string]*wire.Label
 	Removed, Hidden []string
-	Doubted         []string // the parents of those that it has removed, and the crawls that are needed less
+	Filed           map[string]bool // for each that it has hidden or thinned: whether it lists its files
+	Doubted         []string        // the parents of those that it has removed, and the crawls that are needed less
 	Thinned         map[string]Thinned
 }
 
@@ -244,6 +249,9 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 	freed := map[string]int64{}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Concat(applied.Hidden, applied.Doubted), maps.Keys(applied.Thinned))))) {
 		t.editKept(id, func(kept *wire.KeptCrawl) {
+			if filed, said := applied.Filed[id]; said {
+				kept.Filed, kept.Pruned = filed, kept.Pruned || kept.Member.GetPruned()
+			}
 			if left, thinned := applied.Thinned[id]; thinned {
 				t.doubtGuest(id)
 				freed[kept.Tenant] += kept.Bytes - left.Bytes

@@ -41,6 +41,15 @@ func mayLend(c Crawl) bool {
 // Lent returns what others have borrowed of a crawl, by their ids.
 func (s *State) Lent(id string) map[string]*wire.Need { return s.collections.guests[id].GetLoans() }
 
+// Borrowed returns what a crawl has borrowed of others, by their ids.
+func (s *State) Borrowed(id string) map[string]*wire.Need {
+	loans := map[string]*wire.Need{}
+	for _, lender := range s.collections.lenders[id] {
+		loans[lender] = s.Lent(lender)[id]
+	}
+	return loans
+}
+
 // IsNarrowed reports whether a crawl's loan, which may be nil, stands in place of its need of the same lender.
 func IsNarrowed(need, loan *wire.Need) bool { return loan != nil && archive.MayBeWidened(need) }
 

@@ -218,6 +218,9 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 		return fmt.Errorf("%w: the crawl is %s; cancel it first", ErrConflict, c.state())
 	}
 	if t.isGone(id) {
+		if !pruned && t.IsPruned(id) {
+			t.discard(doomed)
+		}
 		return nil
 	}
 	current, err := t.current(doomed)
@@ -227,19 +230,13 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	t.depend(keyDependents + record.Tenant)
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
-	kept.Secret = current.Spec.IsSignedIn()
-	lends := mayLend(current)
-	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id) || lends || len(t.Lent(id)) > 0 || t.isWhollyLent(id)
+	kept.Secret, kept.Pruned = current.Spec.IsSignedIn(), pruned
+	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id) || mayLend(current) || len(t.Lent(id)) > 0 || t.isWhollyLent(id)
 	if t.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)
 		kept.Member.Deleted, kept.Member.Pruned = true, true
-	} else if t.doubtGuestsOf(current); needed {
-		t.editGuest(id, kept.Tenant, func(g *wire.Guest) {
-			if t.noteLeft(g, kept.Collection); lends {
-				noteUnmatched(g, kept.Collection)
-			}
-			g.Doubted = true
-		})
+	} else {
+		t.leaveCollection(current, kept, needed)
 	}
 	t.setMember(kept.Collection, id, t.memberOf(current), kept.Member)
 	if needed || kept.Member != nil || t.isBase(doomed) || t.mayHaveRetries(id) {
@@ -248,6 +245,18 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 		t.addRetiredBytes(kept.Tenant, -t.erase(id, kept))
 	}
 	return nil
+}
+
+// leaveCollection puts in doubt what a deleted crawl has borrowed, and what it lends if it may be needed.
+func (t *Tx) leaveCollection(c Crawl, kept *wire.KeptCrawl, needed bool) {
+	if t.doubtGuestsOf(c); needed {
+		t.editGuest(c.ID, kept.Tenant, func(g *wire.Guest) {
+			if t.noteLeft(g, kept.Collection); mayLend(c) {
+				noteUnmatched(g, kept.Collection)
+			}
+			g.Doubted = true
+		})
+	}
 }
 
 // erase deletes a crawl that nothing needs. It returns what must be taken from its tenant's retired bytes.

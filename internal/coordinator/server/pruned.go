@@ -1,0 +1,27 @@
+package server
+
+// A run that keep_days has deleted is not found, except by the calls that look after what remains of it.
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// ownedOrPruned is owned for those calls.
+func (s *Server) ownedOrPruned(ctx context.Context, caller Caller, id string) (ledger.Crawl, error) {
+	if !caller.Operator && caller.Tenant == "" {
+		return ledger.Crawl{}, ledger.ErrNoCrawl
+	}
+	return s.cfg.Catalog.Remaining(ctx, caller.listsFor(""), id)
+}
+
+// ownedOrInCare also finds a pruned run that a list of damage, or the answer to a check, has sent a client to.
+func (s *Server) ownedOrInCare(ctx context.Context, caller Caller, id string) (ledger.Crawl, error) {
+	c, err := s.owned(ctx, caller, id)
+	if errors.Is(err, ledger.ErrNoCrawl) && s.cfg.Ledger.IsInCare(id) {
+		return s.ownedOrPruned(ctx, caller, id)
+	}
+	return c, err
+}

@@ -1,0 +1,56 @@
+package rules
+
+// Nobody has discarded a run that keep_days has deleted. So backups and checks reach what remains of it, until its collection is deleted.
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// IsPruned reports whether a crawl is such a run. That never becomes true again once it has ended.
+func (s *State) IsPruned(id string) bool {
+	kept := s.catalog.kept[id]
+	return (kept.GetPruned() || kept.GetMember().GetPruned()) && (kept.Collection == "" || s.collections.byID[kept.Collection] != nil)
+}
+
+// IsDiscarded reports whether a crawl has been deleted, and is no such run.
+func (s *State) IsDiscarded(id string) bool {
+	return s.IsDeleted(id) || s.IsKept(id) && !s.IsPruned(id)
+}
+
+// IsInCare reports whether a pruned run is damaged, or somebody has had it checked since it was pruned.
+func (s *State) IsInCare(id string) bool {
+	f := s.Fixity(id)
+	return s.IsPruned(id) && (len(s.Damage(id)) > 0 || f.Verifying || f.Last.GetBegan() >= s.catalog.kept[id].At)
+}
+
+// Discards returns the catalog, and the discarded crawls whose files it may still list, of a tenant or of all.
+func (s *State) Discards(tenant string) (*wire.Catalog, []string) {
+	return s.catalog.root, s.unappliedOf(tenant, s.IsDiscarded)
+}
+
+// Unfiled returns the pruned runs whose files the catalog lacks, as those of format 8 do, of a tenant or of all.
+func (s *State) Unfiled(tenant string) []string {
+	return s.unappliedOf(tenant, func(id string) bool { return s.IsPruned(id) && !s.catalog.kept[id].Pruned })
+}
+
+func (s *State) unappliedOf(tenant string, wanted func(id string) bool) (ids []string) {
+	for id := range s.catalog.unapplied {
+		if (tenant == "" || tenant == cmp.Or(s.catalog.kept[id].GetTenant(), s.deleted[id].GetTenant(), tenant)) && wanted(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// discard is Delete for a pruned run.
+func (t *Tx) discard(run Crawl) {
+	kept := proto.CloneOf(t.catalog.kept[run.ID])
+	t.leaveCollection(run, kept, true)
+	t.setMember(kept.Collection, run.ID, kept.Member, nil)
+	kept.Member, kept.Pruned, kept.Needed, kept.Settled = nil, false, false, false
+	t.put(keyKept+run.ID, kept)
+}
