@@ -3,7 +3,6 @@ package faulttest
 // These tests are of what keep_days may take, and of what stays public when a run that has mended another leaves.
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // publicBodies returns what the public gets for each capture of a URL.
@@ -324,7 +322,6 @@ func TestAMendedStyleSheetThatCannotBeReadUnlistsNoOtherEmbed(t *testing.T) {
 }
 
 func TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser(t *testing.T) {
-	var breach error
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{})
 		says := func(text string) func() {
@@ -332,8 +329,41 @@ func TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser(t *testing.T) {
 		}
 		n.pruneRuns(o, `"name": "weekly"`, says("Pay to read on."), says("The mayor has resigned."), says("This name is parked."))
 		if !strings.Contains(n.publicBodies(o.url("/")), "mayor") {
-			breach = errors.New("its only capture is gone")
+			n.Error("its only capture is gone")
 		}
 	})
-	knownbug.Shows(t, "286", breach)
+}
+
+func TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay(t *testing.T) {
+	names := strings.Fields("floods taxes schools buses parks")
+	for name, c := range map[string]struct {
+		article func(o *outlet, path, text string)
+		left    int
+	}{
+		"articles": {func(o *outlet, path, text string) { o.special[path] = [2]string{"text/html", text} }, 2},
+		"articles behind redirects": {func(o *outlet, path, text string) {
+			o.broken[path], o.special[path+"/"] = http.StatusFound, [2]string{"text/html", text}
+		}, 2},
+		"paywalls":     {func(o *outlet, path, _ string) { o.special[path] = [2]string{"text/html", "Pay to read on."} }, 4},
+		"broken links": {func(o *outlet, path, _ string) { o.broken[path] = http.StatusNotFound }, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				o := n.open(outlet{special: map[string][2]string{}})
+				edition := func() {
+					page, feed := fmt.Sprintf("<title>Gazette</title><p>As of 10:%d</p>", o.edition), "<rss><channel>"
+					for _, topic := range names[o.edition : o.edition+2] {
+						c.article(o, "/"+topic, fmt.Sprintf("<title>Row over %[1]s | Gazette</title><p>The <b>council</b> spoke of %[1]s all night, and went home.", topic))
+						page += fmt.Sprintf("<h2><a href=/%[1]s>Row Over %[1]s</a></h2><p>The council spoke of %[1]s all [&hellip;]", topic)
+						feed += fmt.Sprintf("<item><title>Row over %[1]s</title><link>%[2]s</link><guid>tag:%[1]s-x</guid><description><![CDATA[<p>The council spoke of %[1]s</p>]]></description></item>", topic, o.url("/"+topic))
+					}
+					o.special["/"], o.special["/feed/"] = [2]string{"text/html", page}, [2]string{"application/rss+xml", feed + "</channel></rss>"}
+					o.edition++
+				}
+				n.pruneRuns(o, onlyNew, edition, edition, edition, edition)
+				n.wantCaptures(o.url("/"), c.left)
+				n.wantCaptures(o.url("/feed/"), c.left)
+			})
+		})
+	}
 }

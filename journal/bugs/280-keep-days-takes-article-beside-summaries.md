@@ -12,6 +12,6 @@ Status: mended
 
 Keeping every edition with any text of its own would need no number, but would thin no real front page.
 
-**Cost.** A front page that has whole posts, or long tables that change, is no longer thinned. Text of up to 70 words between links, with no notice before and after it, is still taken for a teaser.
+**Cost.** A front page that has whole posts, or long tables that change, is no longer thinned. Text of up to 70 words between links, with no notice before and after it, was still taken for a teaser, until [286](286-short-seed-taken-for-front-page.md) replaced the first test.
 
-**Test.** `TestAnArticleIsToldFromTeasersWhateverChangesBesideIt` in `internal/archive/collection`, and the cases "beside summaries" and "between any pages" of `TestKeepDaysNeedNotRecogniseABadPage` in `internal/faulttest`.
+**Test.** The cases "beside summaries" and "between any pages" of `TestKeepDaysNeedNotRecogniseABadPage` in `internal/faulttest`.

@@ -1,16 +1,17 @@
 # 286. `keep_days` takes a short text at a seed for a teaser
 
-Status: open
-Still wrong: `keep_days` takes a seed for a front page, and thins it, if its own text has at most 70 words between links and no notice comes both before and after it.
+Status: mended
 
 **Found by** trying what the fix for [280](280-keep-days-takes-article-beside-summaries.md) had left.
 
-**Showed as** the loss of a seed's one sentence, between a paywall and a parked domain with the same title.
+**Showed as** the loss of a seed's one sentence, between a paywall and a parked domain with the same title. A feed likewise lost whole articles whose own pages were paywalled or gone.
 
-**Cause.** Nothing in the three captures tells them from the editions of a front page.
+**Cause.** Pruning guessed that short texts, and those of feeds, were copies of other pages. Nothing in the three captures tells that.
 
-**Fix.** None. Keeping every edition with any text of its own would thin no front page, which is what `keep_days` is for.
+**Fix.** It looks. An edition goes only if every four words in a row that it has, and every shorter run, are in the next edition or in a sound capture of a page that it links to. That covers its attributes, comments and scripts too, apart from single words there, which are names and tokens. A page that is itself thinned out cannot vouch for another. The bound of 70 words, the search for passages and the exception for feeds are gone.
 
-**Cost.** None.
+Figures may differ, or no page with a clock could ever go. An edition that alone has over 70 of them stays.
 
-**Test.** `TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser` in `internal/faulttest`.
+**Cost.** A front page stays if a summary or headline that it drops is in no saved article, or if it names the weekday and is that day's last. So does any edition over 3.5 MiB. Pruning reads the pages whose teasers have gone, up to 20,000 for a run.
+
+**Test.** `TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser` and `TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay` in `internal/faulttest`, and `phrases_test.go` in `internal/archive/collection`.

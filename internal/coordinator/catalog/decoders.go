@@ -27,18 +27,23 @@ func decodeWords(response []byte, limit int) []string {
 }
 
 // decodeEmbeds finds what the response from a URL embeds, or redirects to.
-func decodeEmbeds(url string) archive.Decoder {
-	return func(response []byte, limit int) (embeds []string) {
+func decodeEmbeds(url string) archive.Decoder { return decodeURLs(url, crawl.HopLink) }
+
+// decodeLinks finds where it links or redirects to.
+func decodeLinks(url string) archive.Decoder { return decodeURLs(url, crawl.HopEmbed) }
+
+func decodeURLs(url string, except crawl.Hop) archive.Decoder {
+	return func(response []byte, limit int) (urls []string) {
 		status, header, body := fetch.ParseSaved(response, limit)
 		if target, err := weburl.Resolve(url, header.Get("Location")); err == nil && status/100 == 3 {
 			return []string{target}
 		}
 		doc := links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: body, Unrendered: true, Proceed: func() bool { return limit > 0 }}
 		new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
-			if limit -= len(url); hop != crawl.HopLink && limit > 0 && len(url) <= crawl.MaxURLBytes {
-				embeds = append(embeds, string(url))
+			if limit -= len(url); hop != except && limit > 0 && len(url) <= crawl.MaxURLBytes {
+				urls = append(urls, string(url))
 			}
 		})
-		return embeds
+		return urls
 	}
 }

@@ -1,0 +1,146 @@
+package collection
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const (
+	// maxLinked bounds the links that are followed for all of one member's editions.
+	maxLinked = 20_000
+	// maxLasting bounds those of one edition that the next has too. A teaser seldom goes while its link stays.
+	maxLasting   = 200
+	maxRedirects = 3
+)
+
+func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, _ error) {
+	titles := 0
+	isEdition := func(c *Capture) (bool, error) {
+		if hasSameBody(&c.Entry, e) {
+			return true, nil
+		} else if !strings.EqualFold(c.MIME, e.MIME) || sizeGap(&c.Entry, e) > min(c.Bytes, e.Bytes) || titles == maxTitles {
+			return false, nil
+		}
+		titles++
+		return p.hasTitle(ctx, c, e.Title)
+	}
+	next, err := p.find(ctx, e, true, isEdition)
+	if next == nil || hasSameBody(&next.Entry, e) {
+		return next != nil, next, err
+	}
+	first, err := p.find(ctx, e, false, isEdition)
+	if first == nil || hasSameBody(&first.Entry, e) { // A copy may be on its way out in favour of this one.
+		return false, nil, err
+	}
+	spare, err = p.liesBetween(ctx, first, &Capture{Entry: *e, Crawl: p.member.Crawl}, next)
+	return spare, nil, err
+}
+
+// liesBetween reports whether the second of three editions is a mere step from the first to the last, with nothing of its own to say.
+// It is not if the last is much nearer to the first than to it. The site has then gone back to what it had, so the second may
+// be all that was ever really there. Nor is it unless all three can be read as text, to their ends.
+func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture) (bool, error) {
+	p.compared++
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	records := p.reader.index.Records(ctx, p.reader.archives)
+	all := vocabulary{}
+	var words [3]wording
+	for i, c := range []*Capture{first, second, last} {
+		texts, err := records.Texts(c.Crawl, &c.Entry, p.decoders.Words)
+		if err != nil || len(texts) == 0 || max(c.Bytes, int64(len(texts[0]))) > archive.WholeTextBytes {
+			return false, ctx.Err()
+		}
+		for _, text := range texts {
+			all.add(i, text)
+		}
+		words[i] = wordsOf(texts[0])
+	}
+	if all.goBack() || lacksNotice(words[0], words[1], words[2]) {
+		return false, nil
+	}
+	lost := lossOf(words[1])
+	if lost.findInEdition(words[2]); lost.isNone() {
+		return true, nil
+	}
+	for _, url := range p.linksToFollow(records, second, last) {
+		page, err := p.linkedText(ctx, records, url, second)
+		if lost.findInPage(wordsOf(page)); err != nil || lost.isNone() {
+			return err == nil, err
+		}
+	}
+	return false, ctx.Err()
+}
+
+// linksToFollow returns those of an edition, beginning with the ones that the next lacks.
+func (p *Pruning) linksToFollow(records *archive.Records, edition, next *Capture) []string {
+	var gone, lasting []string
+	later, seen := slices.Sorted(slices.Values(p.linksOf(records, next))), map[string]bool{}
+	for _, url := range p.linksOf(records, edition) {
+		if _, lasts := slices.BinarySearch(later, url); !seen[url] && !lasts {
+			gone = append(gone, url)
+		} else if !seen[url] && len(lasting) < maxLasting {
+			lasting = append(lasting, url)
+		}
+		seen[url] = true
+	}
+	return append(gone, lasting...)
+}
+
+func (p *Pruning) linksOf(records *archive.Records, c *Capture) []string {
+	urls, _ := records.Texts(c.Crawl, &c.Entry, p.decoders.LinksAt(c.URL)) // Without them, the edition stays.
+	return urls
+}
+
+// linkedText returns that of the page to which an edition's link leads. It is empty unless that can be read, and will never be thinned out itself.
+func (p *Pruning) linkedText(ctx context.Context, records *archive.Records, url string, edition *Capture) (string, error) {
+	for hops := 0; url != "" && hops <= maxRedirects && p.linked < maxLinked; hops++ {
+		p.linked++
+		c, found, err := p.reader.Nearest(ctx, url, edition.Time, func(c *Capture) (bool, error) {
+			if c.Name() != index.Named(url).Name() || c.IsError() || c.IsRobots() || c.Secret != p.member.Secret || hasEditions(&c.Entry) {
+				return false, nil
+			}
+			return p.reliable.keeps(c)
+		})
+		if !found {
+			return "", err
+		} else if c.Status/100 == 2 {
+			if texts, err := records.Texts(c.Crawl, &c.Entry, p.decoders.Words); err == nil && len(texts) > 0 {
+				return texts[0][:min(len(texts[0]), archive.WholeTextBytes)], nil
+			}
+			break
+		}
+		url = cmp.Or(p.linksOf(records, &c)...)
+	}
+	return "", nil
+}
+
+// hasTitle asks the capture's crawl, since the rows of a URL have no titles.
+func (p *Pruning) hasTitle(ctx context.Context, c *Capture, title string) (_ bool, err error) {
+	v := p.views[c.Crawl]
+	if v == nil {
+		id := strings.Clone(c.Crawl)
+		if v, err = p.reader.index.Latest(ctx, p.reader.archives(id)); err != nil {
+			return false, err
+		} else if len(p.views) == maxTitles {
+			clear(p.views)
+		}
+		p.views[id] = v
+	}
+	logged, found, err := v.Logged(ctx, &c.Entry)
+	return found && logged.Title == title, err
+}
+
+// hasEditions reports whether an entry is of what a run reads to learn what is new: a seed, the data for its scripts, a feed or a sitemap.
+func hasEditions(e *index.Entry) bool {
+	isSeedsData := strings.Trim(e.Hops, string(crawl.HopRedirect)) == string(crawl.HopEmbed) && isContent(e.MIME) && !e.IsHTML()
+	return crawl.Entry{Path: e.Hops}.IsSeed() || e.Kind == index.KindList || isSeedsData
+}
+
+func sizeGap(a, b *index.Entry) int64 { return max(a.Bytes-b.Bytes, b.Bytes-a.Bytes) }
