@@ -151,9 +151,10 @@ func (j *importJob) upload(ctx context.Context, c *client.Client, file *os.File,
 	}
 	key := fmt.Sprintf("%x", digest.Sum(nil))
 	name := clip(printable(strings.ToValidUTF8(info.Name(), "?")), 240)
-	for deleted := 0; ; deleted++ { // Each import of the file that has been deleted has used up a key.
-		made, err := c.ImportFile(ctx, j.request.Collection, name, fmt.Sprint(key, "-", deleted), content, progress)
-		if client.StatusOf(err) != http.StatusNotFound || !strings.Contains(err.Error(), "Idempotency-Key") {
+	for left := 0; ; left++ { // Each import of the file that has been deleted or cancelled, or has left the collection, has used up a key.
+		made, err := c.ImportFile(ctx, j.request.Collection, name, fmt.Sprint(key, "-", left), content, progress)
+		deleted := client.StatusOf(err) == http.StatusNotFound && strings.Contains(err.Error(), "Idempotency-Key")
+		if spent := err == nil && (made.Collection != j.request.Collection || made.State == crawl.Cancelled); !deleted && !spent {
 			return made, err
 		}
 	}

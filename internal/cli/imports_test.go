@@ -13,17 +13,28 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 func TestAFileWhoseImportWasDeletedIsImportedOnlyOnceMore(t *testing.T) {
+	wantImportedOnceMore(t, http.StatusNotFound, client.Problem{Detail: ledger.ErrKeyOfDeleted.Error()})
+}
+
+func TestAFileWhoseImportHasLeftTheCollectionOrWasCancelledIsImportedAgain(t *testing.T) {
+	wantImportedOnceMore(t, http.StatusCreated, api.Crawl{Spec: crawl.Spec{Collection: "other"}})
+	wantImportedOnceMore(t, http.StatusCreated, api.Crawl{State: crawl.Cancelled})
+}
+
+// wantImportedOnceMore takes the answer to the file's first key.
+func wantImportedOnceMore(t *testing.T, status int, old any) {
 	var first atomic.Value
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key := r.Header.Get("Idempotency-Key")
 		var answer any = api.Crawl{ID: key}
 		if first.CompareAndSwap(nil, key); first.Load() == key {
-			w.WriteHeader(http.StatusNotFound)
-			answer = client.Problem{Detail: ledger.ErrKeyOfDeleted.Error()}
+			w.WriteHeader(status)
+			answer = old
 		}
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
@@ -43,7 +54,7 @@ func TestAFileWhoseImportWasDeletedIsImportedOnlyOnceMore(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if made[0].ID != made[1].ID {
+	if made[0].ID == "" || made[0].ID != made[1].ID {
 		t.Errorf("the command made %s, and its repeat %s", made[0].ID, made[1].ID)
 	}
 }
