@@ -173,12 +173,25 @@ func (x *Index) MendedPages(ctx context.Context, m Manifest) (urls []string, _ e
 	return slices.Compact(slices.Sorted(slices.Values(urls))), nil
 }
 
-// FailedEmbeds returns those of a crawl that later runs have tried again.
-func (x *Index) FailedEmbeds(ctx context.Context, m Manifest) ([]index.Entry, error) {
+// Undone returns all of a crawl's Leftovers, and the entries of their seeds.
+func (x *Index) Undone(ctx context.Context, m Manifest) (left, seeds []index.Entry, _ error) {
 	v, err := x.Latest(ctx, m.source)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	left, _, err := v.leftovers(ctx, m.Head.GetPosition(), func() {})
-	return slices.DeleteFunc(left, func(e index.Entry) bool { return !e.IsEmbed() }), err
+	if left, _, err = v.leftovers(ctx, m.Head.GetPosition(), func() {}); len(left) == 0 {
+		return nil, nil, err
+	}
+	numbers := map[int64]bool{}
+	for _, e := range left {
+		numbers[e.Seed] = true
+	}
+	for row, unread := range index.Each(v.Rows(ctx, index.ByOffset)) {
+		if unread != nil {
+			return nil, nil, unread
+		} else if e := index.Decode(row.Value); numbers[e.Seed] && !e.IsRobots() && (crawl.Entry{Path: e.Hops}).IsSeed() {
+			seeds = append(seeds, index.Decode(strings.Clone(row.Value)))
+		}
+	}
+	return left, seeds, err
 }

@@ -169,7 +169,7 @@ func TestAPageKeepsThePictureThatARunOfFormat8HasMended(t *testing.T) {
 	t.Parallel()
 	web, runs := newInternet(t), map[string][2]string{}
 	var mended atomic.Bool
-	names := []string{"deleted", "moved", "left"}
+	names := []string{"deleted", "moved", "left", "cut"}
 	for _, name := range names {
 		web.site(name+".test", routes{"/": html(`<a href="/story">x</a>`), "/story": html(`<img src="/pic.png">`), "/pic.png": func(w http.ResponseWriter, r *http.Request) {
 			respond(map[bool]int{false: 403, true: 200}[mended.Load()], "a picture", "Content-Type", "image/png")(w, r)
@@ -182,7 +182,11 @@ func TestAPageKeepsThePictureThatARunOfFormat8HasMended(t *testing.T) {
 			var ids [2]string
 			for i := range ids {
 				mended.Store(i == 1)
-				c := u.submit("http://"+name+".test/", hasty, `"collection": "news", "only_new": {}`)
+				settings := `"collection": "news", "only_new": {}`
+				if name == "cut" && i == 0 {
+					settings += `, "limits": {"max_pages": 2}`
+				}
+				c := u.submit("http://"+name+".test/", hasty, settings)
 				c.until("finished")
 				ids[i] = c.id
 			}
@@ -192,7 +196,8 @@ func TestAPageKeepsThePictureThatARunOfFormat8HasMended(t *testing.T) {
 	u.call(204, "DELETE", "/v1/crawls/"+runs["deleted"][1], "")
 	u.call(200, "PATCH", "/v1/crawls/"+runs["moved"][1], `{"collection": "other"}`)
 	u.call(200, "PATCH", "/v1/crawls/"+runs["left"][0], `{"collection": "other"}`)
-	for name, collection := range map[string]string{"deleted": "news", "moved": "news", "left": "other"} {
+	u.call(200, "PATCH", "/v1/crawls/"+runs["cut"][0], `{"collection": "other"}`)
+	for name, collection := range map[string]string{"deleted": "news", "moved": "news", "left": "other", "cut": "other"} {
 		eventually(t, "the picture is with the story of "+name, func() bool {
 			return strings.Contains(string(u.cited(collection, "/cdx?filter==status:200&url="+name+".test/pic.png").body), "image/png")
 		})

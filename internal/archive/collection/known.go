@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -213,6 +214,18 @@ func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, e
 		return n < lastRun
 	})
 	return runs, err
+}
+
+// LaterRuns returns the crawls that may have had the one with a seed's capture among their EarlierRuns.
+func (r *Reader) LaterRuns(ctx context.Context, seed *index.Entry) (ids []string, _ error) {
+	for c, err := range r.Scan(ctx, seed.URLKey(), spanOf(seed.ReplayURL()).until, false) {
+		if err != nil || len(ids) > lastRun {
+			return ids, err
+		} else if c.Name() == seed.Name() && (crawl.Entry{Path: c.Hops}).IsSeed() && !slices.Contains(ids, c.Crawl) {
+			ids = append(ids, c.Crawl)
+		}
+	}
+	return ids, nil
 }
 
 // Mended returns the capture by which a later run has made up for an embed that was saved with an error. Its page should be replayed with that.

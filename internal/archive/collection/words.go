@@ -22,7 +22,7 @@ const maxNesting = 4
 type word struct {
 	hash      uint64
 	beginsRun bool
-	isFigure bool
+	isFigure  bool
 	inCode    bool // where one that stands alone is a name or a token
 }
 

@@ -58,27 +58,36 @@ func (m *match) unnotedMended(ctx context.Context) (ids []string, _ error) {
 	return ids, nil
 }
 
-// unnotedMenders returns the runs of format 8 that were the first to get an embed which the crawl had failed to.
+// unnotedMenders returns the runs of format 8 that may have taken up what the crawl has left undone.
 func (m *match) unnotedMenders(ctx context.Context) (ids []string, _ error) {
 	homes := m.formerHomes()
 	if len(homes) == 0 {
 		return nil, nil
 	}
-	failed, err := m.indexes.FailedEmbeds(ctx, Manifest(m.crawl))
+	undone, seeds, err := m.indexes.Undone(ctx, Manifest(m.crawl))
 	if err != nil {
 		return nil, err
 	}
-	first := map[string]bool{}
+	later := map[string]bool{}
 	for _, left := range homes {
-		for _, e := range failed {
+		for _, e := range undone { // keep_days may have taken the mender's seed.
 			if c, found, err := left.Mended(ctx, &collection.Capture{Entry: e, Key: e.URLKey()}, nil); err != nil {
 				return nil, err
 			} else if found {
-				first[strings.Clone(c.Crawl)] = true
+				later[strings.Clone(c.Crawl)] = true
+			}
+		}
+		for _, seed := range seeds {
+			runs, err := left.LaterRuns(ctx, &seed)
+			if err != nil {
+				return nil, err
+			}
+			for _, id := range runs {
+				later[id] = true
 			}
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(first)) {
+	for _, id := range slices.Sorted(maps.Keys(later)) {
 		if c, err := m.Needed(ctx, "", id); unlessGone(err) != nil {
 			return nil, err
 		} else if mendsUnnoted(c) {
