@@ -145,21 +145,21 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 
 type newsroom struct {
 	*testing.T
-	ctx       context.Context
-	tasks     sync.WaitGroup
-	log       *slog.Logger
-	net       *rpctest.Net
-	kv        *ledgertest.Cluster
-	store     *storetest.Store
-	policy    upkeep.Policy
-	fixity    fixity.Options
-	started   int
-	slots     int // of the workers that start from now on, if not the usual
-	kills     map[string]func()
-	dead      sync.Map    // processes
-	full      atomic.Bool // the store has room only for the ledger
-	unsealing atomic.Bool // the store takes no sealed file
-	slow      atomic.Bool // each read of an archive takes a second
+	ctx     context.Context
+	tasks   sync.WaitGroup
+	log     *slog.Logger
+	net     *rpctest.Net
+	kv      *ledgertest.Cluster
+	store   *storetest.Store
+	policy  upkeep.Policy
+	fixity  fixity.Options
+	started int
+	slots   int // of the workers that start from now on, if not the usual
+	kills   map[string]func()
+	dead    sync.Map               // processes
+	full    atomic.Bool            // the store has room only for the ledger
+	refused atomic.Pointer[string] // the store takes no object with this prefix
+	slow    atomic.Bool            // each read of an archive takes a second
 
 	api, public http.Handler
 	token       string
@@ -209,7 +209,7 @@ func (n *newsroom) restart(node string) {
 	objects := n.store.View(func(call storetest.Call) storetest.Fault {
 		if n.full.Load() && call.Op == storetest.Put && !strings.HasPrefix(call.Name, "ledger/") {
 			return storetest.Fault{Err: store.ErrFull}
-		} else if n.unsealing.Load() && call.Op == storetest.Put && strings.HasPrefix(call.Name, "warc/") {
+		} else if prefix := n.refused.Load(); prefix != nil && call.Op == storetest.Put && strings.HasPrefix(call.Name, *prefix) {
 			return storetest.Fault{Err: io.ErrUnexpectedEOF}
 		} else if n.slow.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "warc/") {
 			return storetest.Fault{Delay: second, Err: ctx.Err()}

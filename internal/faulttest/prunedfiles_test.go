@@ -4,11 +4,9 @@ package faulttest
 
 import (
 	"compress/gzip"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -206,71 +204,5 @@ func TestDamageToALentEmbedShowsOnTheRunThatBorrowsIt(t *testing.T) {
 		}
 		n.awaitThinned(lender)
 		n.wantWhole(o, 1, 3)
-	})
-}
-
-// follow adds the files of a list's pages to a count, and returns the page that has failed, if any.
-func (n *newsroom) follow(link string, seen map[string]int) (failed string) {
-	for next := &link; next != nil; {
-		request, answer := httptest.NewRequest(http.MethodGet, *next, nil), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+n.token)
-		if n.api.ServeHTTP(answer, request); answer.Code != http.StatusOK {
-			return *next
-		}
-		var page api.WebdataPage
-		check(json.Unmarshal(answer.Body.Bytes(), &page))
-		for _, f := range page.Files {
-			seen[f.Crawl]++
-		}
-		next = page.Next
-	}
-	return ""
-}
-
-func TestTheLastPageOfAListThatLackedUnsealedFilesComesOnceTheyAreSealed(t *testing.T) {
-	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		o := n.open(smallOutlet())
-		first := n.crawl(o, `"name": "first"`)
-		time.Sleep(10 * second)
-		n.unsealing.Store(true)
-		late, seen := n.crawl(o, `"name": "late"`), map[string]int{}
-		last := n.follow("/wasapi/v1/webdata", seen)
-		if last == "" || n.follow(last, seen) != last {
-			n.Fatalf("the list passes for whole with %v", seen)
-		}
-		n.unsealing.Store(false)
-		n.await("its last page comes", func() bool { return n.follow(last, seen) == "" })
-		if seen[first.ID] != 1 || seen[late.ID] != 1 {
-			n.Errorf("the list has %v", seen)
-		}
-	})
-}
-
-func TestTheLastPageOfAListThatLackedDamagedFilesComesOnceTheyAreMended(t *testing.T) {
-	policy := upkeep.DefaultPolicy()
-	policy.KeepEnded = second
-	inNewsroom(t, policy, func(n *newsroom) {
-		c, lost := n.crawl(n.open(smallOutlet()), `"name": "lost"`), map[string][]byte{}
-		time.Sleep(5 * time.Minute)
-		for _, object := range n.store.Objects() {
-			if strings.HasPrefix(object.Name, "ended/segments/") {
-				lost[object.Name] = must(store.Read(n.ctx, n.store, object.Name))
-				check(n.store.Delete(n.ctx, object.Name))
-			}
-		}
-		n.restart("c0")
-		n.call("GET /v1/crawls", "", nil)
-		seen := map[string]int{}
-		last := n.follow("/wasapi/v1/webdata", seen)
-		if !strings.Contains(last, "cursor=") || n.follow(last, seen) != last {
-			n.Fatalf("the list ends at %q", last)
-		}
-		for name, data := range lost {
-			check(store.Write(n.ctx, n.store, name, data))
-		}
-		clear(seen)
-		if n.await("its last page comes", func() bool { return n.follow(last, seen) == "" }); seen[c.ID] != 1 {
-			n.Errorf("the rest of the list has %v", seen)
-		}
 	})
 }

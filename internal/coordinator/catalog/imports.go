@@ -43,7 +43,7 @@ func (f File) IsRedundant(pattern string) bool {
 
 type importListKey string
 
-// unindexedFiles gives a file the time of the import's end, if it has none of its own. Until then it is not listed.
+// unindexedFiles gives all files the time of the import's end. Until then each has its worker's, which may be long before it is first listed.
 func (c Catalog) unindexedFiles(ctx context.Context, found ledger.Crawl) (listed []*wire.CatalogFile, _ error) {
 	state := found.Head.GetPosition().GetImport()
 	files, err := c.flawedFiles(ctx, state.GetList())
@@ -56,7 +56,7 @@ func (c Catalog) unindexedFiles(ctx context.Context, found ledger.Crawl) (listed
 		files, ended = slices.Concat(files, state.GetOpen()), found.Record.Finished/int64(time.Second)
 	}
 	for _, file := range files {
-		if at := cmp.Or(file.DoneUnix, ended); at != 0 {
+		if at := cmp.Or(ended, file.DoneUnix); at != 0 {
 			listed = append(listed, &wire.CatalogFile{Name: ImportedName(found.ID, file), Size: file.Size, SealedUnix: at})
 		}
 	}

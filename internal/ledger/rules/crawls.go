@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -85,6 +86,9 @@ func (s *State) Crawl(id string) (Crawl, error) {
 	}
 	result.Growing = !s.Showable(id)
 	result.Unwitnessed = !s.HasWitnessed(s.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
+	if c.spec.IsImport() && c.state().Ended() && (s.hidesStop(c) || result.Growing) { // Its unindexed files are dated by its end.
+		result.UnshownSince = c.record.Finished / int64(time.Second)
+	}
 	for i := 0; len(result.Files) < len(s.files[id]) && i < len(s.files[id]); i++ {
 		if file := s.files[id][i]; !slices.Contains(result.Files, file) {
 			result.UnshownSince = min(cmp.Or(result.UnshownSince, file.SealedUnix), file.SealedUnix)
