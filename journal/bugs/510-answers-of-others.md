@@ -1,7 +1,7 @@
 # 510. A surplus response or a proxy's redirect is saved as a page
 
 Status: partly mended
-Still wrong: If a site sends a late second answer that is neither like its first nor a 400 or 500, later pages on that connection can be saved with each other's content.
+Still wrong: If a site answers one request twice, pages of that visit can get each other's content, but only if it then also stalls for a second or hangs up without its last answer.
 
 **Found by** independent checks of the known issues and of other programs' reports.
 
@@ -10,9 +10,18 @@ Still wrong: If a site sends a late second answer that is neither like its first
 **Cause.** A connection is checked for surplus bytes only before it is used again. A proxy's signature was looked for only from status 400 up.
 
 **Fix.** A redirect that Squid has signed, and that has passed only one proxy, is a refusal.
-A response on a kept connection is doubted if it has the content of the one before, or its status, type and size, or is a 400 or a 500. The sending is then ended, and the response stands only if the site hangs up without sending more. Otherwise the URL is asked for on a new connection. Asking again at each doubt was rejected, since it would double the requests for error pages and like pictures.
-No check can end the rest while connections are kept. A site that is one answer ahead sends the same bytes, at the same times, as a sound one whose pages are in that order. They differ only after the connection's last request, when the pages before are saved, and nothing then says where the shift began. That leaves a connection for each request, with a handshake for each page at every sound site.
+A site that is one answer behind differs from a sound one only after the connection's last request. So every response but a connection's first is in doubt, and its page is held back. When the visit ends, we end the sending, and the pages stand if the site hangs up without another answer. Otherwise each is asked for again, on a connection of its own. A POST always gets a new connection.
 
-**Cost.** One more connection for each answer that a site gives to two URLs in a row, and a hash of each body.
+Pages cannot wait for ever behind a later request that hangs, so they stand after a second of that. A site that hangs up while it owes an answer has sent the very bytes of a sound one.
 
-**Test.** `TestAProxysOwnPageIsNeverTheSites`, `TestALateSecondAnswerIsTakenForNoLaterPage` and `TestASiteThatGivesManyURLsOneAnswerIsAskedOnceForEach` in `internal/web/fetch`.
+Two other ways lost. Doubting only errors, and responses like the one before, missed every other second answer. A connection for each request leaves nothing in doubt, but makes every sound site do a handshake for each picture. These are three runs each of `fairshare crawl` at a local nginx, for 6,001 URLs over TLS without a delay:
+
+| | connections | CPU, s |
+|---|---|---|
+| before | 14 to 15 | 3.2 to 3.5 |
+| **a check for each visit** | 374 to 399 | 3.5 to 3.7 |
+| a connection for each request | 6,001 | 7.0 to 7.7 |
+
+**Cost.** A handshake for each visit, or for every second request at a slow site, and so about a tenth more CPU there. A page is delivered up to a visit later, which is about 3 s. Through a proxy's tunnel, plain http takes a connection for each request, as it does without one.
+
+**Test.** `TestAfterASecondAnswerNoPageIsSavedWithAnothersContent` in `lab/e2e`. `TestAProxysOwnPageIsNeverTheSites` and `surplus_test.go` in `internal/web/fetch`.

@@ -176,7 +176,8 @@ func retries(u user) {
 // closedConnection looks to the crawl like a site that closes an idle connection just as a request arrives.
 func closedConnection(u user) {
 	const host = "closing.test"
-	u.submit(u.web.site(host, routes{"/": linksTo("/bad /well"), "/bad": inTurn(raw(""), respond(503, "")), "/well": respond(200, "")}), hasty).finishes(host, "/ /bad /well", 0)
+	closes := respond(404, "", "Connection", "close") // So the seed is its connection's first request, and that is kept for the next visit.
+	u.submit(u.web.site(host, routes{"/robots.txt": closes, "/": linksTo("/bad /well"), "/bad": inTurn(raw(""), respond(503, "")), "/well": respond(200, "")}), hasty).finishes(host, "/ /bad /well", 0)
 	same(u.T, "answers", len(u.web.requests(host, "/bad"))-1, 3)
 }
 

@@ -96,6 +96,8 @@ type Request struct {
 	// Stuck, unless nil, is called if a connection has had no reply for StuckAfter, and no other has had one either.
 	// So it is if a request on a kept connection has not even been acknowledged.
 	Stuck func()
+	// Series is needed if the response is to be saved. See Exchange.Doubt.
+	Series *Series
 
 	forwarded bool // by a proxy, which may have a cache
 }
@@ -112,7 +114,6 @@ type Client struct {
 	idle    *idlePool
 	storage *storage
 	habits  *lru.Cache // by line
-	usual   *lru.Cache // by usualAnswer
 }
 
 // NewClient returns a client, or an error if cfg is malformed.
@@ -125,7 +126,7 @@ func NewClient(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage, habits: lru.New(habitsBytes), usual: lru.New(usualBytes)}, nil
+	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage, habits: lru.New(habitsBytes)}, nil
 }
 
 // Close closes the idle connections, and those in use as their fetches end.
@@ -187,8 +188,16 @@ func (c *Client) exchange(ctx context.Context, req Request, to line, x *Exchange
 			return err
 		}
 	}
+	anew := req.NewConnection || req.Script.Get(crawl.Method) != "" // A POST cannot be sent again, so its answer must not be in doubt.
+	if s := req.Series; s != nil && s.conn != nil {
+		if anew || s.conn.line != to {
+			s.Settle()
+		} else if err := c.roundTrip(ctx, s.conn, reader, req, x); !errors.Is(err, errStale) {
+			return err
+		}
+	}
 	for conn := c.idle.take(to); conn != nil; conn = c.idle.take(to) {
-		if req.NewConnection {
+		if anew {
 			conn.close() // The new one takes its place.
 			break
 		}
@@ -210,12 +219,13 @@ func (c *Client) exchange(ctx context.Context, req Request, to line, x *Exchange
 	return c.roundTrip(ctx, conn, reader, req, x)
 }
 
-// roundTrip uses conn, and then closes it or gives it to the pool.
+// roundTrip uses conn, and then closes it, or gives it to the pool or to the request's series.
 func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader, req Request, x *Exchange) error {
 	if req.MaySend != nil && !req.MaySend() {
 		if conn.close(); conn.releaseHeavy != nil {
 			conn.releaseHeavy()
 		}
+		req.Series.settle(true)
 		return ErrWithheld
 	}
 	// Once, so that the call below waits for one that ctx has begun: a second Close would not.
@@ -224,12 +234,10 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 	if req.Disk != nil {
 		x.wire.reserve = reader.metered(ctx, req.Disk)
 	}
-	endWatch := watchKept(conn, req.Stuck)
+	endWatch, endWait := watchKept(conn, req.Stuck), req.Series.watch()
 	reusable, err := converse(conn, reader, cmp.Or(req.MaxBodyBytes, math.MaxInt64), x)
 	endWatch()
-	if err == nil && c.mayBeSurplus(conn, x) {
-		reusable, err = false, c.checkStep(conn)
-	}
+	endWait()
 	if !stop() {
 		reusable, err = false, ctx.Err()
 	}
@@ -240,16 +248,21 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 		reusable = false
 		defer conn.releaseHeavy()
 	}
+	conn.plainBytes, conn.slowest = conn.plainBytes+x.Size(), max(conn.slowest, x.FirstByte)
+	if s := req.Series; s != nil && err == nil && conn.mayOweAnswer(x) {
+		if s.add(conn, x); !reusable || conn.slowest > s.patience/2 {
+			s.Settle()
+		}
+		return nil
+	}
+	req.Series.settle(!conn.twice && err != errOutOfStep)
 	switch {
 	case reusable:
-		conn.plainBytes += x.Size()
 		c.idle.put(conn)
 	case err != nil:
 		abort()
-	case x.forwarded:
-		conn.socket.Close() // with a reset, or a busy worker's ports for its one proxy would all be in TIME_WAIT
 	default:
-		conn.close()
+		conn.finish()
 	}
 	return err
 }
@@ -301,7 +314,7 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	if x.byHTTP2 {
 		return err == nil && x.Truncated == "", err
 	}
-	return reusable && !x.forwarded, err // See proxy.go.
+	return reusable && (!conn.proxied || conn.records != nil), err // See proxy.go.
 }
 
 // serverTime takes the way there and back off a request's time. To take off too much would shorten the server's rest, and this

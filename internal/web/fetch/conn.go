@@ -31,8 +31,9 @@ type conn struct {
 	reused  bool
 	near    bool // its round trip is too short to matter
 	stray   bool // the site has sent more than was asked for
+	twice   bool // and that may have been a response
 
-	last likeness // of its latest response
+	slowest time.Duration // of its responses' first bytes
 
 	// With TLS:
 	records      *recordReader
@@ -72,6 +73,12 @@ func (c *conn) roundTrip() (d time.Duration) {
 // close ends a connection that has nothing on its way. It skips TLS's close_notify, which could block.
 func (c *conn) close() {
 	c.discardOnClose(false)
+	c.socket.Close()
+}
+
+// finish is close after a request. A proxy gets a reset, or a busy worker's ports for it would all be in TIME_WAIT.
+func (c *conn) finish() {
+	c.discardOnClose(c.proxied)
 	c.socket.Close()
 }
 
@@ -121,7 +128,7 @@ func (c *conn) isQuiet() bool {
 	}
 	var one [1]byte
 	n, err := read(one[:])
-	c.stray = n > 0
+	c.stray, c.twice = n > 0, one[0] == 'H'
 	return n == 0 && isTimeout(err) && (c.records == nil || !c.records.inRecord())
 }
 

@@ -36,6 +36,8 @@ type Exchange struct {
 	Live      bool   // it is truncated because it has no end, so another try would bring no more
 	// NextTrial is set if the response may only be the site's way of refusing its protocol. A request with that Trial goes by the other.
 	NextTrial string
+	// Doubt is nil if the response is surely this request's. Otherwise it must not be saved until it stands.
+	Doubt *Doubt
 
 	sent          []byte // the request
 	headOnly      bool   // it is a HEAD

@@ -3,6 +3,7 @@ package fetch
 // With a proxy, names are still looked up here, since the refusal of private addresses and the politeness for an address
 // need that. Requests go through a tunnel (tunnels.go). Where that is refused, http goes to the proxy itself (RFC 9112, 3.2.2).
 // The proxy gets one such request on a connection. Tinyproxy hangs up after it without notice, or passes the next one on to the site, with its password.
+// A tunnel without TLS carries only one too, since not every proxy passes on the half-close that surplus.go needs.
 
 import (
 	"bytes"

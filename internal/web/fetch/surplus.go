@@ -1,75 +1,139 @@
 package fetch
 
 // A site that answers one request twice may do so only after the next has been sent. Each later response on that connection is then
-// the one before's, and nothing in it shows that. But the last request's answer is still to come. So if a response looks like a second
-// answer, the connection's sending is ended, and the response stands only if the site then hangs up without another word.
+// the one before's, and nothing in it shows that. But the last request's answer is still to come. So only a connection's first
+// response stands at once. The others are in doubt until we have ended the sending, and the site has hung up without another answer.
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"github.com/harborlight/fairshare/internal/archive/warc"
 )
 
 const (
-	// hangUpWait is how long a site may take to hang up. One that takes longer is asked again.
+	// hangUpWait is how long a site may take to hang up, beyond twice the time of its slowest answer. Then its silence counts.
 	hangUpWait = 3 * time.Second
-	usualBytes = 1 << 20
-	// minRemadeBytes is the least that a page with a clock in it has. Shorter bodies often have one size by chance.
-	minRemadeBytes = 32
+	// doubtTime is how long responses wait for the end of the next one, which may hang or be a long download.
+	doubtTime = time.Second
 )
 
-// A likeness is what a response shares with its repetition, and with one that has been made anew and so may have another clock in it.
-type likeness struct {
-	url, content, outline uint64
+// A Doubt is whether some responses of one connection belong to their requests. It is safe for concurrent use.
+type Doubt struct {
+	mu              sync.Mutex
+	settled, stands bool
+	waiting         []func(stands bool)
 }
 
-// A usualAnswer is one that a line has been shown to give to several requests, as it may an error page. It is not doubted again.
-type usualAnswer struct {
-	line line
-	hash uint64
+// Then has act called once the doubt is settled, which may be at once. It must not block.
+func (d *Doubt) Then(act func(stands bool)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.settled {
+		act(d.stands)
+	} else {
+		d.waiting = append(d.waiting, act)
+	}
 }
 
-func (x *Exchange) likeness() likeness {
-	outline := xxh3.HashStringSeed(x.Header("Content-Type"), xxh3.HashStringSeed(x.Header("Location"), uint64(x.Status)))
-	l := likeness{url: xxh3.HashString(x.URL), outline: outline + uint64(x.BodySize())}
-	if l.content = l.outline; x.wire.file == nil {
-		l.content = xxh3.HashSeed(x.wire.tail[len(x.head):], outline)
+func (d *Doubt) settle(stands bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.settled {
+		return
 	}
-	return l
+	for _, act := range d.waiting {
+		act(stands)
+	}
+	d.settled, d.stands, d.waiting = true, stands, nil
 }
 
-// mayBeSurplus notes a response, and reports whether it is like the one before it, or is an error that a program may have sent after that.
-func (c *Client) mayBeSurplus(conn *conn, x *Exchange) bool {
-	if _, isTCP := conn.socket.(*net.TCPConn); !isTCP || x.byHTTP2 || x.Truncated != "" || x.endedByClose {
-		return false
-	}
-	before := conn.last
-	conn.last = x.likeness()
-	isUnusual := func(hash uint64) bool { return c.usual.Get(usualAnswer{conn.line, hash}) == nil }
-	switch {
-	case !conn.reused, conn.last.url == before.url:
-		return false
-	case conn.last.content == before.content:
-		return isUnusual(conn.last.content)
-	}
-	isRemade := conn.last.outline == before.outline && x.BodySize() >= minRemadeBytes
-	isError := x.Status == http.StatusBadRequest || x.Status == http.StatusInternalServerError
-	return (isRemade || isError) && isUnusual(conn.last.outline)
+// A Series is some requests of one goroutine, whose responses are checked together.
+type Series struct {
+	ctx      context.Context
+	idle     *idlePool
+	patience time.Duration // doubtTime
+
+	conn  *conn // that has responses in doubt, between two requests
+	doubt *Doubt
 }
 
-// checkStep uses a connection up, and fails unless its latest response was the last that the site had to give.
-func (c *Client) checkStep(conn *conn) error {
-	_ = conn.stream.SetDeadline(time.Now().Add(hangUpWait)) // The read finds out if it is closed.
-	_ = conn.socket.(*net.TCPConn).CloseWrite()             // Likewise.
-	var next [1]byte
-	if n, err := io.ReadFull(conn.stream, next[:]); n > 0 || isTimeout(err) {
-		return errOutOfStep
+// NewSeries returns one that the caller must Settle. Once ctx has ended, no check is waited for, and its responses do not stand.
+func (c *Client) NewSeries(ctx context.Context) *Series {
+	return &Series{ctx: ctx, idle: c.idle, patience: doubtTime}
+}
+
+// add puts a response in doubt, and keeps its connection.
+func (s *Series) add(conn *conn, x *Exchange) {
+	if s.doubt == nil {
+		s.doubt = new(Doubt)
 	}
-	for _, hash := range []uint64{conn.last.content, conn.last.outline} {
-		c.usual.Put(usualAnswer{conn.line, hash}, true, conn.line.size()+128)
+	s.conn, x.Doubt = conn, s.doubt
+}
+
+// watch lets the responses so far stand if the next takes too long. The caller ends it when that has come or failed.
+func (s *Series) watch() (end func()) {
+	if s == nil || s.doubt == nil {
+		return func() {}
 	}
-	return nil
+	doubt := s.doubt
+	lapse := time.AfterFunc(s.patience, func() { doubt.settle(true) })
+	return func() {
+		if !lapse.Stop() {
+			s.doubt = new(Doubt)
+		}
+	}
+}
+
+// settle is for a connection that has been given up, and so can show no more.
+func (s *Series) settle(stands bool) {
+	if s != nil && s.doubt != nil {
+		s.doubt.settle(stands)
+		s.conn, s.doubt = nil, nil
+	}
+}
+
+// Settle uses up the connection of a series to settle its doubt, and does not wait for that. The series can then go on.
+func (s *Series) Settle() {
+	conn, doubt := s.conn, s.doubt
+	if conn == nil {
+		return
+	}
+	s.conn, s.doubt = nil, nil
+	conn.endSending()
+	go func() {
+		stop := context.AfterFunc(s.ctx, conn.abort)
+		answers, err := conn.answersOnceMore()
+		if answers || isTimeout(err) {
+			s.idle.distrust(conn.line)
+		}
+		stands := stop() && !answers
+		conn.finish()
+		doubt.settle(stands)
+	}()
+}
+
+// mayOweAnswer reports whether x may be another request's, and its own would then be the next thing to read.
+// HTTP/2 names each response's request, and a simulated connection cannot be half closed.
+func (c *conn) mayOweAnswer(x *Exchange) bool {
+	_, isTCP := c.socket.(*net.TCPConn)
+	return isTCP && c.reused && !x.byHTTP2 && !x.headOnly && !x.endedByClose && x.Truncated == ""
+}
+
+// endSending uses TLS's own notice if it can. That passes any proxy, and has the site close first, which spares our port.
+func (c *conn) endSending() {
+	_ = c.stream.SetDeadline(time.Now().Add(hangUpWait + 2*c.slowest)) // The read finds out if it is closed.
+	_ = c.stream.(interface{ CloseWrite() error }).CloseWrite()        // Likewise.
+}
+
+// answersOnceMore does not count stray line ends, nor the 408 with which some sites close.
+func (c *conn) answersOnceMore() (bool, error) {
+	var next [32]byte
+	n, err := io.ReadFull(c.stream, next[:])
+	_, status := warc.StatusLine(string(trimBeforeHead(next[:n])))
+	return status != 0 && status != http.StatusRequestTimeout, err
 }

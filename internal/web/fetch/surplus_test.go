@@ -1,62 +1,145 @@
 package fetch
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
-	"strings"
+	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-func TestALateSecondAnswerIsTakenForNoLaterPage(t *testing.T) {
-	page := func(path, clock string) string { return path + strings.Repeat(" and so on", 4+len(path)) + clock }
-	for name, second := range map[string]string{
-		"the same":  responseWith(page("/twice", "12:00")),
-		"made anew": responseWith(page("/twice", "12:01")),
-		"an error":  "HTTP/1.1 500 Oops\r\nContent-Length: 4\r\n\r\nOops",
-	} {
-		var owed atomic.Pointer[tls.Conn]
-		client := secureClient(t, Config{}, presenting(selfSigned(t, x509.Certificate{}, nil)), func(conn *tls.Conn, path string) {
-			answer := responseWith(page(path, "12:00"))
-			if owed.Load() == conn { // The request's own answer comes only once the client has had its say.
-				io.WriteString(conn, second)
-				io.Copy(io.Discard, io.LimitReader(conn, 1))
-			} else if path == "/twice" {
-				owed.Store(conn)
-			}
+// A stammerer answers each request with its path. After /twice it is one answer behind on that connection.
+type stammerer struct {
+	second, farewell string
+	requests, conns  atomic.Int32
+}
+
+func (s *stammerer) serve(conn net.Conn) {
+	defer conn.Close()
+	s.conns.Add(1)
+	owed := ""
+	for in := bufio.NewReader(conn); ; {
+		r, err := http.ReadRequest(in)
+		if err != nil {
+			io.WriteString(conn, owed+s.farewell)
+			return
+		}
+		s.requests.Add(1)
+		answer := responseWith(r.URL.Path)
+		if owed != "" {
+			answer, owed = owed, answer
+		} else if r.URL.Path == "/twice" {
+			owed = s.second
+		}
+		if r.URL.Path != "/hangs" {
 			io.WriteString(conn, answer)
-		})
-		for _, path := range []string{"/", "/twice", "/news", "/letters"} {
-			x, err := client.Do(t.Context(), Request{URL: "https://a.test" + path})
-			if errors.Is(err, ErrDropped) {
-				x = mustFetch(t, client, Request{URL: "https://a.test" + path, NewConnection: true})
-			} else if err != nil {
-				t.Fatal(err)
-			}
-			if got := text(x.Payload()); got != page(path, "12:00") {
-				t.Errorf("%s: %s got %q", name, path, got)
-			}
-			x.Close()
 		}
 	}
 }
 
-func TestASiteThatGivesManyURLsOneAnswerIsAskedOnceForEach(t *testing.T) {
-	var requests, conns atomic.Int32
-	var last atomic.Pointer[tls.Conn]
-	client := secureClient(t, Config{}, presenting(selfSigned(t, x509.Certificate{}, nil)), func(conn *tls.Conn, _ string) {
-		if requests.Add(1); last.Swap(conn) != conn {
-			conns.Add(1)
-		}
-		io.WriteString(conn, responseWith("No such page."))
-	})
-	for i := range 10 {
-		mustFetch(t, client, Request{URL: fmt.Sprint("https://a.test/", i)})
+// start returns a client, and a series whose doubts never lapse.
+func (s *stammerer) start(t *testing.T, scheme string) (*Client, *Series) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
 	}
-	if requests.Load() != 10 || conns.Load() != 2 {
-		t.Errorf("%d requests on %d connections", requests.Load(), conns.Load())
+	t.Cleanup(func() { listener.Close() })
+	if scheme == "https" {
+		listener = tls.NewListener(listener, presenting(selfSigned(t, x509.Certificate{}, nil)))
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go s.serve(conn)
+		}
+	}()
+	client := newClient(t, Config{ConnectTo: []string{"*=" + listener.Addr().String()}})
+	series := client.NewSeries(t.Context())
+	series.patience = time.Hour
+	return client, series
+}
+
+func stands(x *Exchange) bool {
+	if x.Doubt == nil {
+		return true
+	}
+	verdict := make(chan bool, 1)
+	x.Doubt.Then(func(stands bool) { verdict <- stands })
+	return <-verdict
+}
+
+func TestALateSecondAnswerIsTakenForNoLaterPage(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		for _, second := range []string{responseWith("/twice"), responseWith("Thank you."), "HTTP/1.1 302 Found\r\nLocation: /\r\nContent-Length: 0\r\n\r\n",
+			"HTTP/1.1 500 Oops\r\nConnection: close\r\nContent-Length: 4\r\n\r\nOops"} {
+			for _, paths := range [][]string{{"/twice", "/news"}, {"/", "/twice", "/news", "/letters", "/sport"}} {
+				client, series := (&stammerer{second: second}).start(t, scheme)
+				got := map[string]*Exchange{}
+				for _, path := range paths {
+					got[path] = mustFetch(t, client, Request{URL: scheme + "://a.test" + path, Series: series})
+				}
+				series.Settle()
+				for path, x := range got {
+					if body := text(x.Payload()); stands(x) && body != path {
+						t.Errorf("%s, after %q: %s got %q", scheme, second, path, body)
+					}
+				}
+				for range 2 {
+					if x := mustFetch(t, client, Request{URL: scheme + "://a.test/twice", Series: series}); x.Doubt != nil {
+						t.Errorf("%s, after %q: the site is still asked on kept connections", scheme, second)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestASoundSiteIsAskedOnceForEachURLOnOneConnection(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		for _, farewell := range []string{"", "\r\n", "HTTP/1.1 408 Request Timeout\r\n\r\n"} {
+			site := &stammerer{farewell: farewell}
+			client, series := site.start(t, scheme)
+			var got []*Exchange
+			for i := range 10 {
+				got = append(got, mustFetch(t, client, Request{URL: fmt.Sprint(scheme, "://a.test/", i), Series: series}))
+			}
+			series.Settle()
+			for _, x := range got {
+				if !stands(x) {
+					t.Errorf("%s does not stand before %q", x.URL, farewell)
+				}
+			}
+			if site.requests.Load() != 10 || site.conns.Load() != 1 {
+				t.Errorf("%d requests on %d connections", site.requests.Load(), site.conns.Load())
+			}
+		}
+	}
+}
+
+func TestAResponseDoesNotWaitForALaterOneThatHangs(t *testing.T) {
+	client, series := new(stammerer).start(t, "http")
+	series.patience = doubtTime
+	mustFetch(t, client, Request{URL: "http://a.test/", Series: series})
+	x := mustFetch(t, client, Request{URL: "http://a.test/news", Series: series})
+	go client.Do(t.Context(), Request{URL: "http://a.test/hangs", Series: series, Timeout: time.Hour})
+	if !stands(x) {
+		t.Error("it does not stand")
+	}
+}
+
+func TestTheAnswerToAPostIsNeverInDoubt(t *testing.T) {
+	client, series := (&stammerer{second: responseWith("Thank you.")}).start(t, "http")
+	for _, path := range []string{"/", "/twice"} {
+		mustFetch(t, client, Request{URL: "http://a.test" + path, Series: series})
+	}
+	x := mustFetch(t, client, Request{URL: "http://a.test/order", Series: series, Script: crawl.Details("").With(crawl.Method, "POST")})
+	if body := text(x.Payload()); x.Doubt != nil || body != "/order" {
+		t.Errorf("got %q, in doubt: %v", body, x.Doubt != nil)
 	}
 }

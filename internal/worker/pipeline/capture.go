@@ -147,13 +147,14 @@ const workerBytesPerPage = 512
 // process turns a response into a page, delivers that, and frees what the response held.
 func (p *Pipeline) process(r *response) {
 	records := &recordFile{dir: p.shared.cfg.SpoolDir, memoryBytes: min(max(p.shared.cfg.WorkerBytes/workerBytesPerPage, pack.LargeBytes), pack.SpanBytes)}
+	passedOn := false
 	defer func() {
 		r.Close()
 		r.disk.Release() // only now, since its records take about as much
 		r.leaveWorkspace()
 		records.close()
-		if r.processed != nil {
-			close(r.processed)
+		if !passedOn {
+			r.noteProcessed()
 		}
 	}()
 	page := Page{Result: p.read(r, records)}
@@ -167,6 +168,9 @@ func (p *Pipeline) process(r *response) {
 	if r.terms.Spec.OnlyNew != nil && !r.task.Robots && p.ctx.Err() == nil && page.Result.Outcome == wire.Outcome_CAPTURED {
 		p.keepOnlyNew(r.terms, partition.EntryOf(r.task), page.Result)
 	}
+	if records.isLarge() && !r.awaitVerdict() { // Its upload could not be taken back.
+		page.Result = r.askedAgain()
+	}
 	r.memory.Release()
 	if p.ctx.Err() != nil || !r.task.Unsaved && p.attachRecords(&page, records) != nil {
 		return
@@ -175,7 +179,8 @@ func (p *Pipeline) process(r *response) {
 		r.cpu.Take()
 		r.cpu.Yield()
 	}
-	p.deliver(page)
+	passedOn = true
+	p.deliverIfItStands(r, page, records.isLarge())
 }
 
 // read writes a response's records and finds its links. A page that breaks the parser
@@ -311,7 +316,10 @@ func (p *Pipeline) attachRecords(page *Page, records *recordFile) (err error) {
 	return err
 }
 
-func (p *Pipeline) deliver(page Page) {
+func (p *Pipeline) deliver(page Page) { p.opts.Sink.Deliver(p.charged(page)) }
+
+// charged returns a page as the sink gets it.
+func (p *Pipeline) charged(page Page) Page {
 	if page.Result.Outcome == wire.Outcome_UNRECORDED {
 		p.shared.cfg.DiskFailed()
 	}
@@ -321,5 +329,5 @@ func (p *Pipeline) deliver(page Page) {
 	}
 	page.RecordsCharge = p.memory.Charge(memory.Records, page.Run.Size())
 	page.LinksCharge = p.memory.Charge(memory.Links, page.LinkBytes())
-	p.opts.Sink.Deliver(page)
+	return page
 }

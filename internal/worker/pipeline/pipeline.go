@@ -9,7 +9,7 @@
 //  3. The response waits for its crawl's turn at the CPU, and is then written as records
 //     and searched for links (capture.go). A costly one takes many short turns (slow.go).
 //     If the crawl is deduplicated, the URL is first looked up in its base (earlier.go).
-//  4. The [Page] goes to the pipeline's [Sink].
+//  4. The [Page] goes to the pipeline's [Sink], once its response is known to be its own (doubt.go).
 //
 // A worker has one [Pipeline] for each crawl that it fetches for, and they share one
 // [Resources]. Every resource is bounded and divided among the crawls, so a crawl that

@@ -43,8 +43,10 @@ type visit struct {
 	// The rest belongs to the visit's goroutine.
 	slot     *share.Request // nil while it has none
 	slotAt   time.Time      // when it got that
-	cookies  cookies.List   // as lent, and as its responses have set them since
-	renewed  cookies.List   // the session's credentials, as its responses have set them
+	series   *fetch.Series
+	awaited  []chan struct{} // the deliveries that must come before its end
+	cookies  cookies.List    // as lent, and as its responses have set them since
+	renewed  cookies.List    // the session's credentials, as its responses have set them
 	end      wire.VisitEnd
 	lastSent *wire.Task // the latest that got as far as a connection
 	lastEnd  time.Time  // of its latest request
@@ -66,6 +68,8 @@ func (p *Pipeline) run(v *visit) {
 	defer p.finishWork()
 	defer crash.Recover(p.opts.Sink.Crashed)
 	defer p.endVisit(v)
+	v.series = p.shared.cfg.Fetcher.NewSeries(p.ctx)
+	defer p.endSeries(v)
 	bulkhead.GrowStack()
 	if p.prepare(v.ctx, v.terms.Session) != nil {
 		return
@@ -103,6 +107,9 @@ func (p *Pipeline) endVisit(v *visit) {
 // rest waits before a further request, for the host's sake and for memory, without
 // a slot. Like each of the steps below, it reports whether the visit may go on.
 func (p *Pipeline) rest(v *visit, next *wire.Task) bool {
+	if p.ShouldFlush() || !p.HasMemory() { // Pages in doubt cannot be stored.
+		v.series.Settle()
+	}
 	if v.lent.DelayNs == 0 && p.hasRoom() {
 		return true
 	}
@@ -223,6 +230,7 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.FirstByteNs = int64(r.FirstByte) // Not that of robots.txt, which is often a static file, and much faster than the site's pages.
 		answer := answerOf(r.Exchange)
 		v.end.Answers = append(v.end.Answers, answer)
+		v.awaitCookies(r)
 		p.capture(r)
 		return answer != wire.Answer_FORBIDDEN // A run of those slows the crawl.
 	}
@@ -246,6 +254,7 @@ func isRefusal(r *response, err error) bool {
 func (p *Pipeline) captureRules(v *visit, r *response) {
 	processed := make(chan struct{})
 	r.processed = processed
+	v.series.Settle()
 	p.capture(r)
 	p.swapSlot(v, nil)
 	p.await(v, processed, rulesWait)
@@ -294,7 +303,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 
 func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Tenant, p.opts.Crawl)
-	request.Disk, request.MaySend = disk, func() bool {
+	request.Series, request.Disk, request.MaySend = v.series, disk, func() bool {
 		v.lastSent = task
 		return p.opts.MayRequest()
 	}

@@ -1,0 +1,73 @@
+package pipeline
+
+// A response that may be another request's (fetch.Doubt) is processed like any other, but its page waits here for the verdict.
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// cookiesWait is how long a visit waits at its end for the delivery of cookies that the next one needs.
+const cookiesWait = time.Second
+
+// deliverIfItStands does not wait. The caller says whether it has heard the verdict already.
+func (p *Pipeline) deliverIfItStands(r *response, page Page, judged bool) {
+	if r.Doubt == nil || judged {
+		defer r.noteProcessed()
+		p.deliver(page)
+		return
+	}
+	page = p.charged(page)
+	p.work.Add(1)
+	r.Doubt.Then(func(stands bool) {
+		defer p.finishWork()
+		p.submit(0, func() {
+			defer r.noteProcessed()
+			if !stands {
+				page.RecordsCharge.Release()
+				page.LinksCharge.Release()
+				page = p.charged(Page{Result: r.askedAgain()})
+			}
+			if p.ctx.Err() == nil {
+				p.opts.Sink.Deliver(page)
+			}
+		})
+	})
+}
+
+func (r *response) awaitVerdict() (stands bool) {
+	if r.Doubt == nil {
+		return true
+	}
+	verdict := make(chan bool, 1)
+	r.Doubt.Then(func(stands bool) { verdict <- stands })
+	return <-verdict
+}
+
+func (r *response) askedAgain() *wire.Result {
+	return &wire.Result{Task: r.task.Id, Outcome: wire.Outcome_ASK_AGAIN, Details: r.task.Details}
+}
+
+func (r *response) noteProcessed() {
+	if r.processed != nil {
+		close(r.processed)
+	}
+}
+
+// awaitCookies notes a response in doubt whose cookies may replace those that other URLs are sent with.
+func (v *visit) awaitCookies(r *response) {
+	if r.Doubt != nil && len(r.cookies) > 0 && (v.terms.Spec.SharesCookies() || len(v.renewed) > 0) {
+		r.processed = make(chan struct{})
+		v.awaited = append(v.awaited, r.processed)
+	}
+}
+
+func (p *Pipeline) endSeries(v *visit) {
+	v.series.Settle()
+	deadline := time.Now().Add(cookiesWait)
+	for _, processed := range v.awaited {
+		p.swapSlot(v, nil)
+		p.await(v, processed, time.Until(deadline))
+	}
+}

@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+// The site sends what it owes only once it has the next request, or the end of them, so that no pause shows the surplus.
+func TestAfterASecondAnswerNoPageIsSavedWithAnothersContent(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	twice := func(w http.ResponseWriter, r *http.Request) {
+		conn, stream, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer conn.Close()
+		send := func(body string) {
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		}
+		send("<a href=/news>News</a>")
+		for owed := "Thank you."; ; owed = "This is " + r.URL.Path {
+			r, err = http.ReadRequest(stream.Reader)
+			if send(owed); err != nil {
+				return
+			}
+		}
+	}
+	site := routes{"/robots.txt": respond(404, "", "Connection", "close"), "/": twice, "/news": respond(200, "This is /news")}
+	pages := s.up("--workers", "1").submit(s.web.site("a.test", site), hasty).finishes("a.test", "/ /news", 0)
+	if got := pages["http://a.test/news"].block; !strings.HasSuffix(got, "This is /news") {
+		t.Errorf("it is saved as %q", got)
+	}
+}
