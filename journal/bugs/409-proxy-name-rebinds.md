@@ -10,8 +10,9 @@ Still wrong: A proxy that refuses a tunnel to a checked address gets the name in
 **Cause.** The proxy looked the name up anew.
 
 **Fix.** It is asked for a tunnel to the checked address, for http too. A forwarded request cannot name an address, since a proxy rewrites `Host`. For the rest, the only safe course is to fetch nothing, which would end all crawls of http behind a Squid with its default rules, and all crawls behind a proxy that filters by name.
+At first only a 3xx, 4xx or 501 counted as a refusal, since a site can cause a 5xx by taking no connection. Nothing was then fetched behind a proxy that answers every tunnel with 502, or behind a tinyproxy that routes by name. So a 5xx or a hang-up counts too, if the proxy has granted the node no such tunnel, and fails alike for its own address. One that merely cannot reach itself can thus be made to look a name up, until its first tunnel.
 
 **Cost.** A proxy's rules for names and URLs do not see such tunnels. A webhook by http takes one more connection.
 
-**Test.** `TestAProxyGetsTheAddressThatWasCheckedAndNoNameToLookUp` in `internal/web/fetch`.
+**Test.** `TestAProxyGetsTheAddressThatWasCheckedAndNoNameToLookUp` and `TestAProxyThatFailsEveryTunnelGetsTheNameUntilItHasGrantedOne` in `internal/web/fetch`.
 `TestAProxyThatRefusesTunnelsGetsNoNameToLookUp` is expected to fail.

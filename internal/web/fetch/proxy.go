@@ -37,6 +37,8 @@ type proxy struct {
 	refusals      *lru.Cache             // of tunnels, by HOST:PORT
 	authorization string                 // a whole field with its line's end, or empty
 	server        atomic.Pointer[string] // as it has called itself in the latest of those
+
+	hasGranted, hasGranted80 atomic.Bool // see grantedLike
 }
 
 // parseProxy returns nil for an empty text. Its errors never quote the text, which may have a password.
@@ -109,14 +111,14 @@ func (d *dialer) tunnel(ctx context.Context, target string) (net.Conn, error) {
 func (p *proxy) askForTunnel(socket net.Conn, target string) error {
 	const mostBytes = 16 << 10
 	if _, err := fmt.Fprintf(socket, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n%s\r\n", target, p.authorization); err != nil {
-		return errors.New("the proxy has hung up")
+		return tunnelFailure(0)
 	}
 	var head bytes.Buffer
 	var piece [512]byte
 	for rest := io.LimitReader(socket, mostBytes); headSize(head.Bytes(), 0) == 0; {
 		n, err := rest.Read(piece[:])
 		if head.Write(piece[:n]); err != nil {
-			return errors.New("the proxy has hung up")
+			return tunnelFailure(0)
 		}
 	}
 	switch _, status := warc.StatusLine(head.String()); {
@@ -125,6 +127,8 @@ func (p *proxy) askForTunnel(socket net.Conn, target string) error {
 	case refusesTunnel(status):
 		p.server.Store(new((&Exchange{head: head.String()}).Header("Server")))
 		return fmt.Errorf("%w with %d", errProxyRefuses, status)
+	case status/100 == 5:
+		return tunnelFailure(status)
 	default:
 		return proxyAnswered(status)
 	}
@@ -139,10 +143,10 @@ func refusesTunnel(status int) bool {
 	return status/100 == 3 || status/100 == 4 || status == http.StatusNotImplemented
 }
 
-// hasPassedOn reports whether a response has a Via, and names another server than the proxy's own pages do.
+// hasPassedOn reports whether a response has a Via, and lacks the Server that the proxy's own pages have.
 func (p *proxy) hasPassedOn(x *Exchange) bool {
 	own, server := p.server.Load(), x.Header("Server")
-	return own != nil && server != "" && server != *own && x.Header("Via") != ""
+	return own != nil && server != *own && x.Header("Via") != ""
 }
 
 func proxyAnswered(status int) error {

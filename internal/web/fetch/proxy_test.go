@@ -338,16 +338,24 @@ func TestASitesNamelessBadGatewayIsSavedBehindAProxy(t *testing.T) {
 
 // answeringTunnels returns a client whose proxy gives one answer to each CONNECT, and another to all else.
 func answeringTunnels(t *testing.T, tunnel, other string) *Client {
+	return answering(t, func(r *http.Request) string {
+		if r.Method == http.MethodConnect {
+			return tunnel
+		}
+		return other
+	})
+}
+
+// answering returns a client whose proxy gives these answers, and hangs up in place of an empty one.
+func answering(t *testing.T, answer func(*http.Request) string) *Client {
 	_, client, _ := behindProxy(t, "", "")
 	client.dialer.dial = func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go func() {
 			defer far.Close()
-			answer := other
-			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && r.Method == http.MethodConnect {
-				answer = tunnel
+			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && answer(r) != "" {
+				io.WriteString(far, "HTTP/1.1 "+answer(r)+"\r\nContent-Length: 0\r\n\r\n")
 			}
-			io.WriteString(far, "HTTP/1.1 "+answer+"\r\nContent-Length: 0\r\n\r\n")
 		}()
 		return near, nil
 	}
@@ -356,7 +364,7 @@ func answeringTunnels(t *testing.T, tunnel, other string) *Client {
 
 func TestAProxyThatPutsAViaOnItsOwnBadGatewayIsKnownByItsName(t *testing.T) {
 	const own = "\r\nServer: ATS/9.2\r\nVia: 1.1 proxy"
-	for answer, isSaved := range map[string]bool{"502 No" + own: false, "504 No" + own: false, "504 No\r\nServer: nginx": false, "504 No\r\nServer: nginx\r\nVia: 1.1 proxy": true} {
+	for answer, isSaved := range map[string]bool{"502 No" + own: false, "504 No" + own: false, "502 No\r\nVia: 1.1 proxy": true, "504 No\r\nServer: nginx": false, "504 No\r\nServer: nginx\r\nVia: 1.1 proxy": true} {
 		x, err := answeringTunnels(t, "403 No"+own, answer).Do(t.Context(), Request{URL: "http://public.test/"})
 		if err == nil {
 			x.Close()
@@ -369,12 +377,48 @@ func TestAProxyThatPutsAViaOnItsOwnBadGatewayIsKnownByItsName(t *testing.T) {
 
 func TestAProxyGetsTheNameAfterAnyRefusalButNotAfterAFailureThatASiteCanCause(t *testing.T) {
 	for status, refuses := range map[int]bool{400: true, 403: true, 404: true, 501: true, 407: false, 408: false, 429: false, 500: false, 502: false, 503: false, 504: false} {
-		x, err := answeringTunnels(t, fmt.Sprint(status, " No"), "200 OK").Do(t.Context(), Request{URL: "http://public.test/"})
-		if err == nil {
-			x.Close()
+		for _, toItself := range []string{"200 OK", "403 No"} {
+			client := answering(t, func(r *http.Request) string {
+				switch {
+				case r.Method != http.MethodConnect:
+					return "200 OK"
+				case strings.HasSuffix(r.RequestURI, ":80"):
+					return fmt.Sprint(status, " No")
+				}
+				return toItself
+			})
+			if err := tryPublicSite(t, client); refuses != (err == nil) {
+				t.Errorf("after a %d: %v", status, err)
+			}
 		}
-		if refuses != (err == nil) {
-			t.Errorf("after a %d: %v", status, err)
+	}
+}
+
+func tryPublicSite(t *testing.T, client *Client) error {
+	x, err := client.Do(t.Context(), Request{URL: "http://public.test/"})
+	if err == nil {
+		x.Close()
+	}
+	return err
+}
+
+func TestAProxyThatFailsEveryTunnelGetsTheNameUntilItHasGrantedOne(t *testing.T) {
+	for _, failure := range []string{"500 No", "502 No", "503 No", "504 No", ""} {
+		client := answering(t, func(r *http.Request) string {
+			if r.Method != http.MethodConnect || r.RequestURI == "127.0.0.4:80" {
+				return "200 OK"
+			}
+			return failure
+		})
+		if err := tryPublicSite(t, client); err != nil {
+			t.Errorf("after %q: %v", failure, err)
+		}
+		socket, err := client.dialer.tunnelToHost(t.Context(), "other.test", addresses("127.0.0.4"), "80")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if socket.Close(); tryPublicSite(t, client) == nil {
+			t.Errorf("after %q, a proxy that grants tunnels has got the name", failure)
 		}
 	}
 }
