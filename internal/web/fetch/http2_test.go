@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"io"
 	"log"
@@ -80,7 +81,7 @@ func TestASiteThatTurnsHTTP1AwayGetsTheNextRequestByHTTP2(t *testing.T) {
 // statusAfterTrials asks for a URL as a crawl does, until an answer stands.
 func statusAfterTrials(t *testing.T, client *Client, url string) int {
 	req := Request{URL: url}
-	for range 5 {
+	for range maxTrialFailures + 3 {
 		x, err := client.Do(t.Context(), req)
 		if err == nil {
 			x.Close()
@@ -120,6 +121,58 @@ func TestNoAnswerCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestNoOutageCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
+	for served := 1; served <= 2; served++ {
+		for _, refusal := range []int{403, 302} {
+			for before, longest := range []int32{maxTrialFailures - 1, 3 * maxTrialFailures} {
+				for _, failures := range []int32{1, 2, 3, 4, longest} {
+					var left atomic.Int32
+					site, client, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+						if r.ProtoMajor != served {
+							http.Redirect(w, r, "/elsewhere", refusal)
+						} else if left.Add(-1) >= 0 {
+							w.WriteHeader(http.StatusServiceUnavailable)
+						}
+					}, "h2", "http/1.1")
+					for page := range 4 {
+						if page == before {
+							left.Store(failures)
+						}
+						status := 0
+						for range 4 {
+							if status == 0 {
+								status = statusAfterTrials(t, client, site.URL+"/"+strconv.Itoa(page))
+							}
+						}
+						if status != 200 {
+							t.Errorf("HTTP/%d serves and the other gives %d, with %d failures at page %d: page %d got %d", served, refusal, failures, before, page, status)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAHandshakeThatBreaksOffDoesNotShowThatASiteLacksHTTP2(t *testing.T) {
+	site, client, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor == 1 {
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}, "h2", "http/1.1")
+	dial, dials := client.dialer.dial, 0
+	client.dialer.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if dials++; dials == 2 && err == nil {
+			conn.Close()
+		}
+		return conn, err
+	}
+	if status := statusAfterTrials(t, client, site.URL+"/"); status != 200 {
+		t.Errorf("got %d", status)
 	}
 }
 

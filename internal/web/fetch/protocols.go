@@ -20,7 +20,11 @@ import (
 // ProtocolHTTP2 is the name of that in ALPN and in WARC-Protocol.
 const ProtocolHTTP2 = "h2"
 
-const habitsBytes = 1 << 20
+const (
+	habitsBytes = 1 << 20
+	// maxTrialFailures take about five minutes at a site that is down. The first protocol's answer then stands, for that URL alone.
+	maxTrialFailures = 16
+)
 
 // A habit is what a worker knows of the protocols of a line.
 type habit uint8
@@ -60,20 +64,32 @@ func (x *Exchange) Protocol() string {
 	return "http/" + x.Version()
 }
 
-func (c *Client) habitOf(l line) (known habit) {
+// A record is a line's habit, and which protocols have ever served it. No outage can make a line lack one of those.
+type record struct {
+	habit                    habit
+	servedHTTP1, servedHTTP2 bool
+}
+
+func (r record) hasServed(http2 bool) bool { return http2 && r.servedHTTP2 || !http2 && r.servedHTTP1 }
+
+func (c *Client) recordOf(l line) (known record) {
 	if !isHTTPS(l.origin) {
-		return lacksHTTP2
+		return record{habit: lacksHTTP2}
 	}
-	known, _ = c.habits.Get(l).(habit)
+	known, _ = c.habits.Get(l).(record)
 	return known
 }
 
 // exchangeByHabit chooses the protocol for a request, and learns from its outcome.
 func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) error {
 	l, tried := req.line(), parseTrial(req.Trial)
-	was, to := c.habitOf(l), l
+	known, to := c.recordOf(l), l
+	was := known.habit
 	onTrial := tried.requests > 0 && was != lacksHTTP2 && was != lacksHTTP1
 	if to.offersHTTP2 = was == getsHTTP2 || was == lacksHTTP1; onTrial {
+		if tried.requests == 1 && c.trialFailures(req) >= maxTrialFailures && !known.hasServed(tried.nextByHTTP2) {
+			tried = trial{2, tried.firstStatus, !tried.nextByHTTP2}
+		}
 		to.offersHTTP2 = tried.nextByHTTP2
 	}
 	err := c.exchange(ctx, req, to, x)
@@ -84,7 +100,8 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 	now, failed := was, err != nil || crawl.IsTrouble(x.Status) && !isRefusal(x.Status)
 	switch again := req.NewConnection; { // That is set when a URL is tried again.
 	case failed && onTrial:
-		if tried.requests == 1 && !namesProtocol(tried.firstStatus) && c.failsAgain(req) {
+		otherServes := known.hasServed(!to.offersHTTP2)
+		if tried.requests == 1 && !namesProtocol(tried.firstStatus) && c.failTrial(req, err != nil || otherServes) && err != nil && otherServes {
 			now = lacking(to.offersHTTP2)
 		}
 	case failed && to.offersHTTP2:
@@ -96,22 +113,50 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 			now = getsHTTP2 // If that is refused, a trial leads back.
 		}
 	default:
-		now = c.judgeAnswer(ctx, l, to.offersHTTP2, was, tried, x)
+		now = c.judgeAnswer(ctx, l, to.offersHTTP2, known, tried, x)
 	}
-	if now != was {
-		l.origin = strings.Clone(l.origin)
-		c.habits.Put(l, now, l.size())
-	}
+	c.learn(l, was, now, !failed && x.Status/100 != 3 && !isRefusal(x.Status), x.byHTTP2)
 	return err
 }
 
-// failsAgain notes that a URL's trial has failed, and reports whether one has before.
-func (c *Client) failsAgain(req Request) bool {
+// learn reads the record anew, since other requests may have added to it.
+func (c *Client) learn(l line, was, now habit, served, byHTTP2 bool) {
+	before := c.recordOf(l)
+	after := record{before.habit, before.servedHTTP1 || served && !byHTTP2, before.servedHTTP2 || served && byHTTP2}
+	if now == lacksHTTP1 && after.servedHTTP1 || now == lacksHTTP2 && after.servedHTTP2 {
+		now = unknownHabit
+	}
+	if now != was {
+		after.habit = now
+	}
+	if after != before {
+		l.origin = strings.Clone(l.origin)
+		c.habits.Put(l, after, l.size())
+	}
+}
+
+func (c *Client) trialFailures(req Request) int {
 	l := req.line()
-	l.origin = strings.Clone(req.URL)
-	before := c.habits.Get(l) != nil
-	c.habits.Put(l, unknownHabit, l.size())
-	return before
+	l.origin = req.URL
+	n, _ := c.habits.Get(l).(int)
+	return n
+}
+
+// failTrial notes that a URL's trial has failed, and reports whether that ends it. Two failures do if they look like no outage.
+func (c *Client) failTrial(req Request, blamesProtocol bool) bool {
+	l, n := req.line(), c.trialFailures(req)+1
+	if l.origin = strings.Clone(req.URL); blamesProtocol {
+		n += maxTrialFailures/2 - 1
+	}
+	c.habits.Put(l, n, l.size())
+	return n >= maxTrialFailures
+}
+
+func preferring(http2 bool) habit {
+	if http2 {
+		return getsHTTP2
+	}
+	return servesHTTP1
 }
 
 func lacking(http2 bool) habit {
@@ -127,18 +172,22 @@ func (x *Exchange) mayBeProtocolsFault(err error) bool {
 }
 
 // judgeAnswer returns the line's habit after a response, and sets the response's NextTrial unless it stands.
-func (c *Client) judgeAnswer(ctx context.Context, l line, offered bool, was habit, tried trial, x *Exchange) habit {
+func (c *Client) judgeAnswer(ctx context.Context, l line, offered bool, known record, tried trial, x *Exchange) habit {
+	was := known.habit
 	switch {
 	case was == lacksHTTP2, was == lacksHTTP1:
 	case offered && !x.byHTTP2:
 		return lacksHTTP2
 	case !offered && x.byHTTP2: // The handshake allowed nothing else.
 		return lacksHTTP1
-	case tried.requests == 0 && x.mayRefuseProtocol(was):
+	case tried.requests == 0 && x.mayRefuseProtocol(was != unknownHabit && known.hasServed(x.byHTTP2)):
 		if !x.byHTTP2 && !c.speaksHTTP2(ctx, l) {
 			return lacksHTTP2
 		}
 		x.NextTrial = trial{1, x.Status, !x.byHTTP2}.String()
+		if known.hasServed(!x.byHTTP2) && !known.hasServed(x.byHTTP2) { // Only trouble has led the line here.
+			return preferring(!x.byHTTP2)
+		}
 	case tried.requests == 1 && isRefusal(x.Status) && x.Status != tried.firstStatus && !namesProtocol(tried.firstStatus):
 		x.NextTrial = trial{2, tried.firstStatus, !x.byHTTP2}.String()
 	case x.Status/100 == 3, isRefusal(x.Status):
@@ -161,8 +210,8 @@ func isRefusal(status int) bool {
 	return namesProtocol(status) || slices.Contains([]int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotAcceptable, http.StatusMisdirectedRequest}, status)
 }
 
-// mayRefuseProtocol takes an ordinary redirect at its word, once the site has served something.
-func (x *Exchange) mayRefuseProtocol(known habit) bool {
+// mayRefuseProtocol takes an ordinary redirect at its word, once its protocol has served something.
+func (x *Exchange) mayRefuseProtocol(isProven bool) bool {
 	if x.Status/100 != 3 {
 		return isRefusal(x.Status)
 	}
@@ -171,7 +220,7 @@ func (x *Exchange) mayRefuseProtocol(known habit) bool {
 		path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
 		return strings.TrimPrefix(weburl.Host(url), "www.") + strings.TrimSuffix(path, "/")
 	}
-	return err == nil && place(target) != place(x.URL) && (known == unknownHabit || mentions(place(target), "browser", "unsupported", "upgrade", "legacy", "http1", "http2"))
+	return err == nil && place(target) != place(x.URL) && (!isProven || mentions(place(target), "browser", "unsupported", "upgrade", "legacy", "http1", "http2"))
 }
 
 // speaksHTTP2 finds that out without a request. It keeps the connection for the next.
@@ -182,7 +231,7 @@ func (c *Client) speaksHTTP2(ctx context.Context, l line) bool {
 	conn, err := c.dialer.connectOnce(ctx, l, c.dialer.secure, nil)
 	switch {
 	case err != nil:
-		return errors.Is(err, errConnect) || isTimeout(err) // That may pass, so the next request finds out.
+		return true // That may pass, so the next request finds out.
 	case conn.http2 == nil:
 		conn.close()
 		return false
