@@ -32,7 +32,7 @@ func passedBySeed(check uint64) uint64 { return ^check }
 
 // markChecks lets the links to those pass the frontier's seen-set.
 func (s *redirects) markChecks(links crawl.Links) crawl.Links {
-	if s.likely > 0 {
+	if s.likely+len(s.parked) > 0 {
 		s.noteLinked(links)
 	}
 	if len(s.checks) == 0 {

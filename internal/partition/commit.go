@@ -70,7 +70,6 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.commit.Ending, c.commit.Reason = p.ending()
 		c.commit.Successor = p.successor
 		if c.commit.Ending == wire.Ending_FINISH {
-			p.renders.Abandon()
 			c.commit.Conclusion = p.conclude()
 		} else {
 			p.failOpenPosts(now)

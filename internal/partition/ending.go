@@ -33,7 +33,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case stats.Exhausted && len(p.lateLinks) == 0 && p.renders.Len() == 0 && !p.awaitsRereads(stats):
+	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && !p.awaitsRereads(stats):
 		return wire.Ending_FINISH, p.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier

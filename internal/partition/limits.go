@@ -98,7 +98,7 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 // applyLimits must follow a change of the limits or the lists.
 func (p *Partition) applyLimits(now time.Time) {
 	if p.limits.reached, _ = p.limitReached(now); p.limits.reached == "" {
-		p.limits.example = ""
+		p.limits.example, p.redirects.due = "", true
 	}
 	p.queue.window.terms = 0
 	p.frontier.SetLists(p.lists, p.limits.reached != "")
@@ -108,8 +108,8 @@ func (p *Partition) applyLimits(now time.Time) {
 	p.recallAll()
 }
 
-// conclude is for the crawl's end. Until then the links that are put off may
-// return, and a shorter way may turn up to any URL that max_depth has left out.
+// conclude is for the crawl's end. Until then the links that are put off may return, pages may
+// yet be rendered, and a shorter way may turn up to any URL that max_depth has left out.
 func (p *Partition) conclude() *wire.Conclusion {
 	c := &wire.Conclusion{Skips: map[string]int64{}}
 	warn := func(code crawl.WarningCode, count int64, url string) {
@@ -119,7 +119,17 @@ func (p *Partition) conclude() *wire.Conclusion {
 	if count, url := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
 		warn(crawl.WarnDepthLimit, count, url)
 	}
-	if n, why := p.frontier.CountPutOff(), string(p.limits.reached); n > 0 && why != "" {
+	for code, left := range p.renders.Unrendered() {
+		if i := slices.IndexFunc(p.counts.Warnings, func(w *wire.Warning) bool { return w.Code == string(code) }); i >= 0 {
+			left.Count, left.Example = left.Count+p.counts.Warnings[i].Count, p.counts.Warnings[i].Example
+		}
+		warn(code, left.Count, left.Example)
+	}
+	last := p.redirects.last
+	if n, why := p.frontier.CountPutOff()+int64(len(last)), string(p.limits.reached); n > 0 && why != "" {
+		if len(last) > 0 {
+			p.limits.example = cmp.Or(p.limits.example, last[0].URL)
+		}
 		skips := p.counts.Skips // An earlier format has counted those that it dropped.
 		c.Skips[why] = skips[why] + n
 		warn(crawl.WarnCrawlLimit, skips[string(crawl.StopBytes)]+skips[string(crawl.StopSeconds)]+n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
@@ -223,6 +233,10 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 
 // dropLink leaves no record, since there may be millions.
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
+	if why == p.limits.reached && t.checkKey == 0 && p.redirects.parkStopped(t.item) {
+		p.drop(t)
+		return
+	}
 	p.redirects.stopAt(cmp.Or(t.checkKey, digest(t.item.URL)), why)
 	if why == p.limits.reached && t.checkKey == 0 {
 		p.frontier.Stop(t.item)

@@ -2,8 +2,10 @@ package partition
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -44,4 +46,92 @@ func TestNoLimitSavesAPageAsTheRedirectToItsCheck(t *testing.T) {
 			}
 		}
 	}
+}
+
+// behindChecks is a site whose articles send each new visitor through so many checks of cookies.
+func (b *bench) behindChecks(pages, hops int) {
+	b.site = func(task *wire.Task) (result *wire.Result) {
+		var hop, page int
+		_, err := fmt.Sscanf(task.Url, "http://h0.test/check%d?%d", &hop, &page)
+		switch {
+		case task.Robots:
+			return &wire.Result{Status: 404}
+		case task.Url == homePage:
+			result = linking(crawl.HopLink, articles(pages)...)
+			result.Status = 200
+		case err == nil && hop < hops:
+			result = b.redirecting(task, fmt.Sprintf("http://h0.test/check%d?%d", hop+1, page))
+		case err == nil:
+			result = b.redirecting(task, fmt.Sprint("http://h0.test/article", page), "ok=1; Path=/")
+		case cookieOf(task, "ok") == "":
+			result = b.redirecting(task, "http://h0.test/check1?"+strings.TrimPrefix(task.Url, "http://h0.test/article"))
+		default:
+			result = &wire.Result{Status: 200}
+		}
+		result.RecordBytes = 100
+		return result
+	}
+}
+
+func TestALimitThatIsLiftedLeavesNoTraceOnPagesBehindChecks(t *testing.T) {
+	for seed := range uint64(120) {
+		random := rand.New(rand.NewPCG(seed, 153))
+		b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS = int64(random.IntN(2) * 1000) })
+		b.behindChecks(20, 1+random.IntN(2))
+		steps := func(n int) {
+			for ; n > 0 && b.ending == nil; n-- {
+				b.advance(time.Duration(1+random.IntN(10)) * 100 * time.Millisecond)
+				if b.visit(); random.IntN(10) == 0 {
+					b.takeOver()
+				} else if random.IntN(2) == 0 {
+					b.commit()
+				}
+			}
+		}
+		for range 3 {
+			if steps(random.IntN(8)); b.ending != nil {
+				break
+			}
+			b.change(func(s *crawl.Spec) {
+				if seed%2 == 0 {
+					s.Limits.MaxBytes = new(int64(100))
+				} else {
+					s.Limits.MaxPages = new(b.head.Position.GetSaved() + random.Int64N(3))
+				}
+			})
+			lift := func(s *crawl.Spec) { s.Limits.MaxBytes, s.Limits.MaxPages = nil, nil }
+			if steps(random.IntN(6)); b.ending == nil {
+				b.change(lift)
+			} else {
+				lift(&b.spec)
+				b.overtakeEnd()
+			}
+		}
+		if b.ending == nil {
+			b.runToEnd()
+		}
+		if end := b.head.Position; end.Saved != 21 || end.Discovered != 21 || len(end.Warnings) > 0 || strings.Contains(fmt.Sprint(b.records()), "redirects") {
+			t.Errorf("seed %d: %d are saved of %d, with %v", seed, end.Saved, end.Discovered, end.Warnings)
+		}
+	}
+}
+
+func TestALimitEndsACrawlThatKeepsALinkedCheckForLast(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxBytes = new(int64(1500)) })
+	b.behindChecks(1, 1)
+	checking := b.site
+	b.site = func(task *wire.Task) *wire.Result {
+		var n int
+		if _, err := fmt.Sscanf(task.Url, "http://h0.test/open%d", &n); err != nil && cookieOf(task, "ok") == "" {
+			return checking(task)
+		}
+		result := linking(crawl.HopLink, "http://h0.test/check1?0", fmt.Sprint("http://h0.test/open", n+1))
+		result.Status, result.RecordBytes = 200, 100
+		return result
+	}
+	if b.runToEnd(); b.ending.Reason != string(crawl.StopBytes) {
+		t.Errorf("it has ended for %q", b.ending.Reason)
+	}
+	end := b.head.Position
+	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnCrawlLimit: end.Discovered - end.Saved})
 }

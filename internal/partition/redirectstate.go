@@ -54,7 +54,7 @@ type redirects struct {
 	bytes   int
 	likely  int // those of them that may well come back
 	awaited map[uint64]target
-	parked  []frontier.Item // targets whose redirects an earlier holder held
+	parked  []frontier.Item // targets whose redirects an earlier holder held, or which a limit has stopped
 	checks  []uint64        // the one that was used longest ago is first
 	listed  map[uint64]bool // the same
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
@@ -225,9 +225,9 @@ func (s *redirects) park(item frontier.Item) bool {
 }
 
 // unpark removes the targets that need wait no longer, and returns them.
-func (s *redirects) unpark() (free []frontier.Item) {
+func (s *redirects) unpark(stopped bool) (free []frontier.Item) {
 	s.parked = slices.DeleteFunc(s.parked, func(item frontier.Item) bool {
-		if key := digest(item.URL); s.isOrphan(key) {
+		if key := digest(item.URL); s.isOrphan(key) || stopped && s.isAwaited(key) {
 			return false
 		} else if !s.isAwaited(key) { // The redirect has led elsewhere this time.
 			item.Details = item.Details.With(crawl.Chain, "")

@@ -522,3 +522,16 @@ func TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor(t *testing.T) {
 		b.wantWarningCounts(nil)
 	}
 }
+
+func TestPagesKeepTheirRendersIfMaxPagesIsRaisedJustAsItIsReached(t *testing.T) {
+	b := newScriptedBench(t, 5, func(spec *crawl.Spec) { spec.Render, spec.Limits.MaxPages = crawl.RenderAll, new(int64(1)) })
+	b.browsing(ownData)
+	b.runToEnd()
+	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: 1})
+	b.spec.Limits.MaxPages = nil
+	b.overtakeEnd()
+	if b.runToEnd(); len(b.archived()) != 6*3 {
+		t.Errorf("it has saved %v", b.archived())
+	}
+	b.wantWarningCounts(nil)
+}

@@ -10,6 +10,7 @@
 package rendering
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -222,13 +223,48 @@ func (q *Queue) offer(page *wire.RenderPage, take func(*wire.RenderPage)) {
 	}
 }
 
-// warnUnrendered says nothing of a page that may well be whole, on a cluster that was not meant to render.
 func (q *Queue) warnUnrendered(page *wire.RenderPage) {
-	if page.Blank {
-		q.crawl.Warn(crawl.WarnNeedsBrowser, 1, page.Url)
-	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served && q.wanted(page) {
-		q.crawl.Warn(crawl.WarnNotRendered, 1, page.Url)
+	if code := q.warningFor(page); code != "" {
+		q.crawl.Warn(code, 1, page.Url)
 	}
+}
+
+// warningFor says nothing of a page that may well be whole, on a cluster that was not meant to render.
+func (q *Queue) warningFor(page *wire.RenderPage) crawl.WarningCode {
+	if page.Blank {
+		return crawl.WarnNeedsBrowser
+	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served && q.wanted(page) {
+		return crawl.WarnNotRendered
+	}
+	return ""
+}
+
+// A Loss is some pages that have one warning.
+type Loss struct {
+	Count   int64
+	Example string
+}
+
+// Unrendered returns what Abandon would warn of. The pages stay, since a change may yet take the crawl's finish back.
+func (q *Queue) Unrendered() map[crawl.WarningCode]Loss {
+	losses := map[crawl.WarningCode]Loss{}
+	add := func(code crawl.WarningCode, n int, url string) {
+		if code != "" && n > 0 {
+			losses[code] = Loss{losses[code].Count + int64(n), cmp.Or(losses[code].Example, url)}
+		}
+	}
+	isPutOff := map[*wire.RenderPage]bool{}
+	for _, page := range q.putOff {
+		isPutOff[page] = true
+		add(crawl.WarnNotRendered, 1, page.Url)
+	}
+	for _, page := range q.Pages() {
+		if !isPutOff[page] {
+			add(q.warningFor(page), 1, page.Url)
+		}
+	}
+	add(crawl.WarnNotRendered, q.spill.pages, q.spill.example)
+	return losses
 }
 
 // Abandon gives up all pages. Calls that are still running will find theirs gone.
