@@ -14,4 +14,4 @@ The ledger has room for the shorter ways to 256 failures. The others share the l
 
 **Cost.** Planning reads each earlier crawl's index up to three times.
 
-**Test.** `TestACrawlWithFailuresAndItsRetriesAskForWhatOneWithoutFailuresDoes` and `TestARetryOfARetryTakesTheFailuresThatThatNeverCameTo` in `internal/coordinator/server`.
+**Test.** `TestACrawlWithFailuresAndItsRetriesAskForWhatOneWithoutFailuresDoes` and `TestARetryOfARetryTakesTheFailuresThatThatNeverCameTo` in `internal/coordinator/server`. `TestARetryHasTheScopeOfALongList` is expected to fail.

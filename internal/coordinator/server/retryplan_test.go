@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -158,7 +159,7 @@ func TestARetryKnowsAShorterWayToAFailureThatWasFoundLater(t *testing.T) {
 	site.endRound()
 	retried(t, cluster, first.ID)
 	if asked := site.endRound(); !slices.Equal(asked, []string{"a.test/bad", "a.test/last", "a.test/list"}) {
-		knownbug.MayShow(t, "660", fmt.Errorf("the retry asked for %v", asked))
+		t.Errorf("the retry asked for %v", asked)
 	}
 }
 
@@ -193,4 +194,57 @@ func TestARetryRisksNoErrorForASavedPageOnAShorterWay(t *testing.T) {
 		breach = fmt.Errorf("it asked for %v", asked)
 	}
 	knownbug.Shows(t, "660", breach)
+}
+
+func TestARetryKnowsAShorterWayThatLeadsFromOneFailureThroughASavedPageToAnother(t *testing.T) {
+	t.Parallel()
+	site := &mendingSite{pages: map[string]string{}, broken: map[string]int{"a.test/short": 1, "a.test/bad": 1}}
+	for _, link := range [][2]string{{"", "short"}, {"", "one"}, {"one", "two"}, {"two", "hub"}, {"short", "hub"}, {"hub", "bad"}, {"bad", "list"}, {"list", "last"}} {
+		site.pages["a.test/"+link[0]] += "<a href=/" + link[1] + "></a>"
+	}
+	server := httptest.NewServer(site)
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty("http://a.test/")
+	request.Scope.MaxDepth = api.Nullable[int]{Sent: true, Value: new(5)}
+	first := cluster.Finished(t, request)
+	site.endRound()
+	retried(t, cluster, first.ID)
+	var breach error
+	if asked := site.endRound(); !slices.Contains(asked, "a.test/last") {
+		breach = fmt.Errorf("it asked only for %v", asked)
+	}
+	knownbug.Shows(t, "660", breach)
+}
+
+// Long names stand in for many sites, since a retry's scope is bounded in bytes.
+func TestARetryHasTheScopeOfALongList(t *testing.T) {
+	t.Parallel()
+	const folders = 200
+	site := &mendingSite{pages: map[string]string{}, broken: map[string]int{"a.test/index/": 1}}
+	seeds := []byte("http://a.test/index/\n")
+	for n := range folders {
+		folder := fmt.Sprintf("/%s%d/", strings.Repeat("long", 375), n)
+		seeds = fmt.Appendf(seeds, "http://a.test%s\n", folder)
+		site.pages["a.test/index/"] += "<a href=" + folder + "new></a>"
+	}
+	server := httptest.NewServer(site)
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	list, err := cluster.Operator.CreateSeedList(t.Context(), seeds)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request := localtest.Hasty()
+	request.SeedList, request.Scope.Kind, request.Scope.SkipTraps = list.ID, new(crawl.ScopePrefix), new(false)
+	first := cluster.Finished(t, request)
+	if asked := site.endRound(); len(asked) != 1+folders {
+		t.Fatalf("the crawl asked for %d pages", len(asked))
+	}
+	retried(t, cluster, first.ID)
+	var breach error
+	if asked := site.endRound(); len(asked) != 1+folders {
+		breach = fmt.Errorf("the retry asked for %d of %d pages", len(asked), 1+folders)
+	}
+	knownbug.Shows(t, "610", breach)
 }
