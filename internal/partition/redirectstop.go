@@ -24,7 +24,7 @@ func (s *redirects) parkStopped(item frontier.Item) bool {
 func (p *Partition) stopChains(now time.Time) {
 	all := &p.redirects
 	for _, r := range all.held {
-		if all.mayLetGo(r) {
+		if all.mayLetGo(r) || p.isEmbed(r.item.Entry) {
 			all.forget(r.awaits)
 		}
 	}
