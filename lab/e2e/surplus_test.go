@@ -12,7 +12,7 @@ func TestAfterASecondAnswerNoPageIsSavedWithAnothersContent(t *testing.T) {
 	long(t)
 	t.Parallel()
 	s := shell{t, program(t), newInternet(t), t.TempDir()}
-	twice := func(w http.ResponseWriter, r *http.Request) {
+	twice := func(w http.ResponseWriter, _ *http.Request) {
 		conn, stream, err := http.NewResponseController(w).Hijack()
 		if err != nil {
 			t.Error(err)
@@ -23,6 +23,7 @@ func TestAfterASecondAnswerNoPageIsSavedWithAnothersContent(t *testing.T) {
 			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 		}
 		send("<a href=/news>News</a>")
+		var r *http.Request
 		for owed := "Thank you."; ; owed = "This is " + r.URL.Path {
 			r, err = http.ReadRequest(stream.Reader)
 			if send(owed); err != nil {
