@@ -5,6 +5,7 @@ package public
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"io"
 	"net/http"
@@ -83,7 +84,7 @@ type account struct {
 	own     *address
 	places  int64
 	owed    atomic.Int64 // a time.Duration
-	refused atomic.Bool  // it has run out of time for a payment, whatever error that has become
+	refused atomic.Bool  // it has run out of time while it waited to pay, whatever error that has become
 }
 
 // accountFor believes X-Forwarded-For of a proxy at a private address. A lie would gain more turns, but not more for all together.
@@ -133,17 +134,21 @@ func (a *account) pay(ctx context.Context, cost time.Duration) error {
 	return nil
 }
 
+// await refuses no request whose time the store has used up, and no read that is given up since another has failed.
 func (a *account) await(ctx context.Context, cost time.Duration) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	err := a.own.paying.Acquire(ctx, 1)
 	if err == nil {
 		defer a.own.paying.Release(1)
 		err = a.all.work.WaitN(ctx, int(cost.Microseconds()))
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, context.Canceled) {
 		a.refused.Store(true)
 		return errBusy
 	}
-	return nil
+	return err
 }
 
 type accountKey struct{}

@@ -84,3 +84,33 @@ func TestAReaderPaysForALongHeadAndForFraming(t *testing.T) {
 		})
 	}
 }
+
+func TestAReaderIsNotCalledTooEagerBecauseTheStoreHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBounds(2)
+		isRefused := func(ctx context.Context) bool {
+			a := &account{all: b, own: &b.addresses[0]}
+			if a.pay(ctx, readCost) == nil {
+				t.Error("a read was let through too late")
+			}
+			return a.refused.Load()
+		}
+		hung, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		if <-hung.Done(); isRefused(hung) {
+			t.Error("it gets 429 for the read that follows one which has hung")
+		}
+
+		b.addresses[0].paying.TryAcquire(1)
+		abandoned, abandon := context.WithCancel(t.Context())
+		time.AfterFunc(turn, abandon)
+		if isRefused(abandoned) {
+			t.Error("it gets 429 for a read that was given up")
+		}
+		queued, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		if !isRefused(queued) {
+			t.Error("it gets no 429 though it has waited for its turn all the time")
+		}
+	})
+}
