@@ -16,12 +16,18 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 )
 
+func (n *newsroom) askForPage(link string) *httptest.ResponseRecorder {
+	request, answer := httptest.NewRequest(http.MethodGet, link, nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+n.token)
+	n.api.ServeHTTP(answer, request)
+	return answer
+}
+
 // follow adds the files of a list's pages to the counts of their crawls and names, and returns the page that has failed, if any.
 func (n *newsroom) follow(link string, seen map[string]int) (failed string) {
 	for next := &link; next != nil; {
-		request, answer := httptest.NewRequest(http.MethodGet, *next, nil), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+n.token)
-		if n.api.ServeHTTP(answer, request); answer.Code != http.StatusOK {
+		answer := n.askForPage(*next)
+		if answer.Code != http.StatusOK {
 			return *next
 		}
 		var page api.WebdataPage
@@ -45,6 +51,9 @@ func TestTheLastPageOfAListThatLackedUnsealedFilesComesOnceTheyAreSealed(t *test
 		last := n.follow("/wasapi/v1/webdata", seen)
 		if last == "" || n.follow(last, seen) != last {
 			n.Fatalf("the list passes for whole with %v", seen)
+		}
+		if said := n.askForPage(last).Body.String(); strings.Contains(said, "damaged") || !strings.Contains(said, "sealed") {
+			n.Errorf("nothing is damaged, and the page says %s", said)
 		}
 		n.refused.Store(nil)
 		n.await("its last page comes", func() bool { return n.follow(last, seen) == "" })

@@ -65,8 +65,12 @@ func (c *cursor) noteLacks(page catalog.FilePage) {
 	}
 }
 
-func errLacksFiles(id string) error {
-	return fmt.Errorf("%w: this list lacks files of crawl %s: they have yet to be sealed, its data in the store is damaged, or the store cannot be written; ask again, and tell the operator if this lasts", errIncomplete, id)
+func errLacksFiles(id string, damaged bool) error {
+	why := "they have yet to be sealed, or the store cannot be written"
+	if damaged {
+		why = "its data in the store is damaged"
+	}
+	return fmt.Errorf("%w: this list lacks files of crawl %s: %s; ask again, and tell the operator if this lasts", errIncomplete, id, why)
 }
 
 // resume returns where a walk goes on that has ended without some files. That lies before them, even if others are then listed twice.
@@ -83,8 +87,8 @@ func (s *Server) resume(ctx context.Context, caller Caller, in webdataInput) (cu
 		found, _, err := s.findFiles(ctx, caller, &in)
 		if following[i] = found.Count; err != nil {
 			return ended, err
-		} else if id := cmp.Or(found.Unshown, cmp.Or(found.Damaged...)); id != "" || slices.Contains(found.Unsealed, ended.lacks) {
-			return ended, errLacksFiles(cmp.Or(id, ended.lacks))
+		} else if id := cmp.Or(cmp.Or(found.Damaged...), found.Unshown); id != "" || slices.Contains(found.Unsealed, ended.lacks) {
+			return ended, errLacksFiles(cmp.Or(id, ended.lacks), len(found.Damaged) > 0)
 		}
 	}
 	if following[0]-following[2] == ended.passed {
@@ -102,7 +106,7 @@ func (s *Server) checkMended(ctx context.Context, caller Caller, in webdataInput
 		_, err = s.addChecksums(ctx, caller, &found)
 	}
 	if pack.IsDamage(err) || len(found.Damaged) > 0 || found.Count > 0 && len(s.cfg.Ledger.Damage(id)) > 0 {
-		return errLacksFiles(id)
+		return errLacksFiles(id, true)
 	}
 	return err
 }

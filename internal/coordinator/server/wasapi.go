@@ -175,7 +175,7 @@ func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInpu
 	page := api.WebdataPage{Count: in.cursor.passed + found.Count, RequestURL: in.url.String(), Files: []api.WebdataFile{}, Damaged: found.Damaged}
 	next := cursor{passed: in.cursor.passed + skipped + len(found.Files), lacks: in.cursor.lacks, late: in.cursor.late}
 	if next.noteLacks(found); next.lacks != "" && in.Page > 1 && len(found.Files) == 0 { // its client counts pages, and would never follow the link
-		return nil, errLacksFiles(next.lacks)
+		return nil, errLacksFiles(next.lacks, !next.late)
 	}
 	for _, f := range found.Files {
 		if next.after = f.CatalogFile; unreadable[f.Name] {
