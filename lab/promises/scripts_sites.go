@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 )
 
-// fetchedOnce wants each HEAD to be for a page that was served, and no GET to follow the one that is saved.
+// fetchedOnce wants each HEAD to be for a page that was served or to be marked, as judgeHeads does, and no GET to follow the one that is saved.
 // A fault can deliver an earlier GET late, so in the storm it counts only those that follow a saved one by a minute.
 func (s *scene) fetchedOnce(site string, pages map[string]*Rec) {
 	hits, late := s.web.hitsAt(site+"/"), 0.0
@@ -25,8 +25,16 @@ func (s *scene) fetchedOnce(site string, pages map[string]*Rec) {
 	}
 	for _, hit := range hits {
 		if hit.Head {
-			served := slices.ContainsFunc(hits, func(h *Hit) bool { return !h.Head && h.URL == hit.URL && h.Status == 200 && h.T0 < hit.T0 })
-			s.check(3, served, "crawl %s sent a HEAD, %v, for a URL that it had not been served", hit.Crawl, hit)
+			plain, isPath := markedQuery.ReplaceAllString(hit.URL, ""), markedPath.MatchString(hit.URL)
+			if plain != hit.URL || isPath {
+				lasting := slices.ContainsFunc(hits, func(h *Hit) bool {
+					return h.Crawl == hit.Crawl && h.T0+markedAfter <= hit.T0 && (h.failed() || s.stormBegun.Load())
+				})
+				repeated := slices.ContainsFunc(hits, func(h *Hit) bool { return h != hit && h.URL == hit.URL })
+				s.check(3, lasting && !repeated, "crawl %s sent a marked HEAD, %v, twice or before a minute of trouble", hit.Crawl, hit)
+			}
+			served := slices.ContainsFunc(hits, func(h *Hit) bool { return !h.Head && h.URL == plain && h.Status == 200 && h.T0 < hit.T0 })
+			s.check(3, served || isPath, "crawl %s sent a HEAD, %v, for a URL that it had not been served", hit.Crawl, hit)
 		} else if rec := pages[hit.URL]; rec != nil {
 			s.check(3, hit.T0 <= s.web.sent(rec.Nonce).T0+late, "crawl %s sent %v after the request that it saved", hit.Crawl, hit)
 		}
