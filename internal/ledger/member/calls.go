@@ -127,10 +127,13 @@ func handle[Request any](mux *http.ServeMux, path string, f func(exchange, Reque
 }
 
 // caller calls other guards.
-type caller struct{ transport *http.Transport }
+type caller struct {
+	transport *http.Transport
+	silences  silences
+}
 
 func newCaller(security *rpc.Security) *caller {
-	return &caller{&http.Transport{
+	return &caller{transport: &http.Transport{
 		TLSClientConfig:     security.TLS(),
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		TLSHandshakeTimeout: 3 * time.Second,
@@ -181,7 +184,12 @@ func (c *caller) stream(ctx context.Context, address, path string, timeout time.
 
 func (c *caller) status(ctx context.Context, address string, timeout time.Duration) (Status, error) {
 	var status Status
-	if err := c.call(ctx, address, statusPath, timeout, struct{}{}, &status); err != nil {
+	began := time.Now()
+	err := c.call(ctx, address, statusPath, timeout, struct{}{}, &status)
+	if ctx.Err() == nil {
+		c.silences.note(address, began, time.Now(), errors.Is(err, context.DeadlineExceeded))
+	}
+	if err != nil {
 		return status, fmt.Errorf("ask %s: %w", address, err)
 	}
 	return status, nil
@@ -195,7 +203,7 @@ func (m *Member) patience() time.Duration {
 	return min(max(time.Since(m.waitBegan)/3, statusTimeout/5), statusTimeout)
 }
 
-// survey asks all members at once how they are.
+// survey asks all members at once how they are. It does not wait for one that has just been silent: if that answers, the next survey will.
 func (m *Member) survey(ctx context.Context) survey {
 	answers := make(chan Status, len(m.cfg.Peers))
 	var asking sync.WaitGroup
@@ -203,19 +211,24 @@ func (m *Member) survey(ctx context.Context) survey {
 		if name == m.cfg.Name {
 			continue
 		}
-		asking.Go(func() {
+		ask := func() {
 			status, err := m.caller.status(ctx, address, m.patience())
 			if err != nil || status.Name != name {
 				m.cfg.Log.Debug("ledger: no answer", "member", name, "answered_as", status.Name, "error", err)
 				return
 			}
 			answers <- status
-		})
+		}
+		if m.caller.silences.holds(address, time.Now()) {
+			go ask()
+		} else {
+			asking.Go(ask)
+		}
 	}
 	asking.Wait()
-	close(answers)
 	s := survey{m.cfg.Name: m.Status()}
-	for status := range answers {
+	for range len(answers) {
+		status := <-answers
 		s[status.Name] = status
 	}
 	return s

@@ -37,7 +37,7 @@ type epoch struct {
 	Group   uint64   `json:"group"`  // etcd's cluster ID, by which it ignores other epochs
 	Roster  []string `json:"roster"` // every coordinator's name, sorted
 
-	Convener   string `json:"convener,omitempty"`
+	Convener   string `json:"convener,omitempty"`   // if it may call the first election
 	Shared     bool   `json:"shared,omitempty"`     // as in DiskStatus; so are all from format 8 on
 	Overridden bool   `json:"overridden,omitempty"` // its quorum began as less than a majority of the roster
 	Doubtful   bool   `json:"doubtful,omitempty"`   // it began with one disk lost and another absent, so it may lack the last writes

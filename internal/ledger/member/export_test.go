@@ -18,3 +18,6 @@ func (m *Member) RaiseAlarm(ctx context.Context) error {
 	_, err := node.server.Alarm(ctx, &etcdserverpb.AlarmRequest{MemberID: node.id.ID, Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE})
 	return err
 }
+
+// SeemLossy has all of a member's packets count as lost while f reports true.
+func (c *Config) SeemLossy(f func() bool) { c.seemsLossy = f }

@@ -44,7 +44,8 @@ type Config struct {
 	// Advice is logged if that happens.
 	Advice string
 
-	beforeSync func() // if set, a test makes the disk seem slow with it
+	beforeSync func()      // if set, a test makes the disk seem slow with it
+	seemsLossy func() bool // likewise for its links
 }
 
 // complete checks the configuration and fills in what follows from the rest.

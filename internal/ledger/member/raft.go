@@ -23,7 +23,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -39,7 +38,6 @@ type raftNode struct {
 	id      identity
 	server  *etcdserver.EtcdServer
 	handler http.Handler // for the other members
-	replays bool         // it began with a log and no database
 	streams sync.Map     // from each raftConn that carries a stream to the ID of the member that reads it
 
 	scrubMu    sync.Mutex
@@ -95,14 +93,13 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	inDatabase, _ := schema.ReadConsistentIndex(server.Backend().ReadTx())
 	server.Start()
 	// etcd may have just made its database, and syncs the file but not its name.
 	if err := syncDir(datadir.ToSnapDir(d.dataDir(id.ID))); err != nil {
 		server.HardStop()
 		return nil, err
 	}
-	return &raftNode{id: id, server: server, handler: etcdhttp.NewPeerHandler(log, server), replays: inDatabase == 0 && id.Epoch.Number > 1}, nil
+	return &raftNode{id: id, server: server, handler: etcdhttp.NewPeerHandler(log, server)}, nil
 }
 
 // member returns the seat as etcd records it. etcd allows no two members the
@@ -162,14 +159,10 @@ func (n *raftNode) hasLeader() bool { return n.server.Lead() != 0 }
 func (n *raftNode) leads() bool { return n.server.Lead() == n.id.ID }
 
 // campaign has the member stand for election without waiting for a timeout. Raft ignores the
-// prompt while it has changes of membership to apply. But etcd drops the first
-// entry of a long log before it tells raft that it has applied any, and a prompt
-// in between makes raft panic.
+// prompt while it has changes of membership to apply.
 func (n *raftNode) campaign(ctx context.Context) {
-	if !n.replays {
-		prompt := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id.ID, To: &n.id.ID}
-		_ = n.server.Process(ctx, prompt) // the timeout remains
-	}
+	prompt := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id.ID, To: &n.id.ID}
+	_ = n.server.Process(ctx, prompt) // the timeout remains
 }
 
 // liftAlarms lets a ledger take writes again that reached the quota of an older release.

@@ -48,6 +48,7 @@ func (m *Member) serve(life context.Context, id identity) error {
 	watcher.Go(func() { end(m.watch(ctx, node)) })
 	watcher.Go(func() { m.callFirstElection(ctx, node) })
 	watcher.Go(func() { m.shunSlowDisk(ctx, node) })
+	watcher.Go(func() { m.shunLossyLinks(ctx, node) })
 	watcher.Go(func() { node.keepScrubbing(ctx, m.disk.path(wipedFile)) })
 	for name := range m.cfg.Peers {
 		if name != m.cfg.Name {

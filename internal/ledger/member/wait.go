@@ -243,7 +243,11 @@ func (m *Member) convene(ctx context.Context, s survey, own history, cluster str
 	absent := s.absent(self.Roster, s.waived())
 	next := epoch{
 		Cluster: cluster, Number: s.nextEpoch(self.Disk.Epoch == 0 && (s.restoreWanted() || s.claimedCluster() != ""), time.Now()), Group: mathrand.Uint64(), Roster: self.Roster,
-		Convener: self.Name, Shared: true, Overridden: len(s)+len(absent) < len(self.Roster),
+		Shared: true, Overridden: len(s)+len(absent) < len(self.Roster),
+	}
+	// etcd drops the first entry of a long log without a database before it tells raft that it has applied any, and a campaign in between makes raft panic.
+	if own.Index > 0 || len(own.Entries) == 0 {
+		next.Convener = self.Name
 	}
 	var seats, vacant []Seat
 	for _, name := range sortedNames(s) {
