@@ -9,7 +9,6 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | added seeds | One that an exclusion covers failed without a warning, and its links stayed missing once that was lifted |
 | scripts | A form whose action is `javascript:` no longer runs, without a warning |
 | sessions | A seed that redirects to a sibling host lost its cookie for the whole domain. A sibling's own cookie was held back from some of its files, and sign-on services with unusual URLs failed. All warn |
-| retries | A retry does not try the old cookie if a stranger gets 404, and saves that without a warning |
 | proxies | Behind one that passes no half-close on, seven pages of equal size took 6 s instead of 1 |
 | collections | A released signed-in run may lack embeds that it borrows from a withheld one. The upgrade may unlist segments of DASH films |
 | the recorded check | [Five breaches](../lab/reports/recorded-check.md) of rows 20, 78, 145 and 174, each in one run of ten |
@@ -32,6 +31,7 @@ These have been followed up.
 | Unsealed extents count twice against the capacity | True of a folder's estimate, by reading, and not of `--store-capacity`. The estimate keeps room to copy all unsealed records, although extents stay where they are. That is slack: it pauses the largest tenant a little before a disk is 90% full |
 | pruning | With a replica, after most coordinators had been killed and paused, `keep_days` deleted its runs but thinned no repeat within 100 calm seconds. So it was before the fixes of 280 to 285. Nothing was lost, and the cause is not known
 | pruning | A deleted run that lends an embed and has a damaged record was not thinned within 200 s, and nothing warned of the damage |
-| cookies | With 1,000 sites, the jar for inner pages' cookies overflowed, and about 400 pages were saved as 403 |
+| With 1,000 sites, the jar for inner pages' cookies overflows | Bug [412](bugs/412-inner-jar-overflows.md) |
+| A retry does not try the old cookie if a stranger gets 404 | Bug [413](bugs/413-retry-takes-strangers-404.md) |
 | a full bucket | An upload can slip in between the deletion of the reserve and its marker. A clause of `TestContractOfGateways` once saved a page so, on busy cores |
 | the checks | Row 3 of `lab/promises` rejects the HEADs that [607](bugs/607-broken-pages-hold-crawl.md) sends past caches. Three clauses of `TestContractOfTheWitness` still want 201 while the store is away |

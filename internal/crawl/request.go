@@ -48,6 +48,10 @@ const (
 	NoSwitch      Detail = 54 // it is named like a switch of the language, but has not answered like one
 	Withheld      Detail = 57 // the names of the seed's cookies that it goes without
 	NeedsIDs      Detail = 58 // it has fared worse without those
+	WayToIDs      Detail = 70 // the seed's URLs that are yet to be asked for, so that it has ids of its own in their place
+	OwnIDs        Detail = 71 // NoOwnIDs, followed by those that it has got there, as a wire.Chain
+	BrokenWay     Detail = 73 // trouble has kept it from getting those
+	Chooses       Detail = 74 // its label is a language or a currency
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go
 	NoAction      Detail = 56 // its URL is named like an action, but its label is that of a record
@@ -56,6 +60,9 @@ const (
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
 	Apart         Detail = 84 // its ScriptHeaders may get another answer than a visitor would. It has another key than a link to its URL
 )
+
+// NoOwnIDs is the OwnIDs of a request that has tried for some in vain.
+const NoOwnIDs = "-"
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
 // length and its value, in rising order. So they can be compared, and the links of a page can share one copy.

@@ -40,6 +40,9 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	if v := p.checkExcluded(now, t); v != allowed {
 		return v
 	}
+	if p.putOffSwitch(t) {
+		return givenUp
+	}
 	if p.content.segments.givesUp(t.item.Entry) {
 		p.fail(now, t, crawl.FailFetch, "hundreds of the film's segments before it are missing")
 		return givenUp

@@ -4,9 +4,11 @@ package partition
 // are in the jar, and those of its own redirects, which are in its chain. So no link changes another page.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -18,24 +20,32 @@ func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 		p.cookies.Add(now, cookies.Member, t.host.name, p.terms.Session.Renewed(t.item.URL, result.Cookies))
 	}
 	switch set := cookies.List(result.Cookies); {
+	case !p.spec.SharesCookies() && t.lookup == nil && p.spec.Retry.WasSeed(t.item.Entry):
+		p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
+		if result.Outcome == wire.Outcome_CAPTURED && !p.terms.Session.SignsIn() {
+			p.cookies.NoteWay(cookies.FromSeed(t.item.Seed), t.item.URL)
+		}
 	case len(set) == 0:
 		return
 	case p.spec.SharesCookies():
 		p.cookies.Add(now, cookies.Everyone, t.host.name, set)
 	case t.lookup != nil && result.RobotsRedirect != "":
 		p.cookies.Add(now, cookies.Robot, t.host.name, set)
-	case t.lookup == nil && p.spec.Retry.WasSeed(t.item.Entry):
-		p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
 	}
-	limit := cookies.LargeJar
-	if p.spec.SharesCookies() {
-		limit = cookies.SmallJar
-	} else if p.cfg.Memory.OverBudget() { // It may grow no further.
-		limit = max(cookies.SmallJar, before)
-	}
-	for _, site := range p.cookies.Trim(limit) {
+	for _, site := range p.cookies.Trim(p.jarLimit(before)) {
 		p.warn(crawl.WarnCookiesForgotten, 1, "http://"+site+"/")
 	}
+}
+
+// jarLimit takes the size that a jar had before it was added to.
+func (p *Partition) jarLimit(before int) int {
+	switch {
+	case p.spec.SharesCookies():
+		return cookies.SmallJar
+	case p.cfg.Memory.OverBudget(): // It may grow no further.
+		return max(cookies.SmallJar, before)
+	}
+	return cookies.LargeJar
 }
 
 // cookiesAt returns those for a whole visit. One that only tests the host asks as the page did that has failed.
@@ -66,13 +76,21 @@ func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) 
 // maySwitch reports whether a task could change, in the site's own memory of the seed's visitor, how later pages are shown.
 func (p *Partition) maySwitch(t *task) bool {
 	e := t.item.Entry
-	return t.lookup == nil && !p.spec.SharesCookies() && e.Via != "" && !e.IsSeed() && !e.IsEmbed() && cookies.MaySwitch(e.URL)
+	return t.lookup == nil && !p.spec.SharesCookies() && e.Via != "" && !e.IsSeed() && !e.IsEmbed() && (e.Details.Get(crawl.Chooses) != "" || cookies.MaySwitch(e.URL))
 }
 
 // switchesBack reports whether a task's redirect only returns from a switch.
 func (p *Partition) switchesBack(t *task, target string) bool {
-	return p.maySwitch(t) && len(chainOf(t.item.Entry).Earlier) == 0 && cookies.SwitchesBack(t.item.URL, t.item.Via, target)
+	return p.maySwitch(t) && len(chainOf(t.item.Entry).Earlier) == 0 &&
+		(cookies.SwitchesBack(t.item.URL, t.item.Via, target) || hasOwnIDs(t) && cookies.LeadsBack(t.item.Via, target))
 }
+
+// hasSwitched reports whether a task's redirect is a switch's, wherever it leads, and so is no refusal for want of cookies.
+func (p *Partition) hasSwitched(t *task, target string) bool {
+	return p.switchesBack(t, target) || hasOwnIDs(t) && (t.item.Details.Get(crawl.Chooses) != "" || cookies.OnlySwitches(t.item.URL, t.item.Via))
+}
+
+func hasOwnIDs(t *task) bool { return len(t.item.Details.Get(crawl.OwnIDs)) > len(crawl.NoOwnIDs) }
 
 // cookiesOf returns a task's own. If it is to go apart, the site cannot tell that it comes from the seed's visitor.
 func (p *Partition) cookiesOf(now time.Time, t *task, apart bool) cookies.List {
@@ -88,4 +106,10 @@ func (p *Partition) cookiesOf(now time.Time, t *task, apart bool) cookies.List {
 		return list
 	}
 	return list.With(now, chainOf(t.item.Entry).Cookies)
+}
+
+// wayToIDs returns the URLs at which a task that goes apart can get ids of its own. Its turn is only for its own host.
+func (p *Partition) wayToIDs(t *task) []string {
+	way := slices.Clone(p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name))
+	return slices.DeleteFunc(way, func(url string) bool { return weburl.Host(url) != t.host.name })
 }

@@ -2,6 +2,7 @@ package partition
 
 // Some pages are served only to a visitor who has been to another, which is not the seed. What such inner pages set must not
 // change how others are archived (cookies.go). So it is kept apart, and sent only to a URL that has turned a request away without it.
+// So are the cookies of the site's other seeds. Those may choose an edition, so it takes a plain refusal to get them.
 
 import (
 	"slices"
@@ -17,6 +18,7 @@ import (
 const (
 	InnerCookiesKept = "kept"
 	innerCookiesSent = "sent"
+	allCookiesSent   = "all" // those of other seeds too
 )
 
 // After maxFutile second requests in a row that were turned away too, a host gets none until it sets another cookie.
@@ -29,19 +31,18 @@ func (p *Partition) keepInnerCookies(now time.Time, t *task, set cookies.List) {
 	} else if p.maySwitch(t) && cookies.OnlySwitches(t.item.URL, t.item.Via) {
 		set = set.WithoutIDs()
 	}
-	had := len(p.innerCookies.For(cookies.Inner, t.host.name))
+	had, before := len(p.innerCookies.For(cookies.Inner, t.host.name)), p.innerCookies.Size()
 	p.innerCookies.Add(now, cookies.Inner, t.host.name, set.WithoutPreferences().Lasting(now))
 	if len(p.innerCookies.For(cookies.Inner, t.host.name)) > had {
 		t.host.futile = 0
 	}
-	p.innerCookies.Trim(cookies.SmallJar)
+	p.innerCookies.Trim(p.jarLimit(before))
 }
 
 func (p *Partition) restoreCookies(stored []*wire.SiteCookies) {
 	isInner := func(s *wire.SiteCookies) bool { return cookies.Visitor(s.Visitor) == cookies.Inner }
 	p.cookies.Restore(slices.DeleteFunc(slices.Clone(stored), isInner))
 	p.innerCookies.Restore(slices.DeleteFunc(slices.Clone(stored), func(s *wire.SiteCookies) bool { return !isInner(s) }))
-	p.innerCookies.Trim(cookies.SmallJar)
 }
 
 // withInnerCookies adds them to a task's own if it has been turned away, and otherwise notes in the task that there are some.
@@ -49,7 +50,7 @@ func (p *Partition) withInnerCookies(now time.Time, t *task) cookies.List {
 	// So it is with the seed's ids, for a request that must neither change what the site has noted under them, nor suffer from it.
 	hasSeeds := len(p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)) > 0
 	apart := hasSeeds && !p.terms.Session.SignsIn() && t.checkKey == 0 && t.item.Details.Get(crawl.NeedsIDs) == "" &&
-		t.item.Details.Get(crawl.InnerCookies) != innerCookiesSent && (t.item.Details.Get(crawl.Counted) != "" || p.maySwitch(t))
+		!wasTurnedAway(t) && (t.item.Details.Get(crawl.Counted) != "" || p.maySwitch(t))
 	own := p.cookiesOf(now, t, apart)
 	var withheld []string
 	if apart {
@@ -58,28 +59,60 @@ func (p *Partition) withInnerCookies(now time.Time, t *task) cookies.List {
 		}
 	}
 	t.item.Details = t.item.Details.With(crawl.Withheld, strings.Join(withheld, " "))
-	inner := p.innerCookies.For(cookies.Inner, t.host.name)
-	if len(inner) == 0 && !apart || t.lookup != nil || t.checkKey != 0 {
+	if len(withheld) == 0 {
+		t.item.Details = t.item.Details.With(crawl.WayToIDs, "")
+	} else if t.item.Details.Get(crawl.OwnIDs) == "" {
+		t.item.Details = t.item.Details.With(crawl.WayToIDs, strings.Join(p.wayToIDs(t), " "))
+	}
+	if t.lookup != nil || t.checkKey != 0 {
 		return own
+	} else if wasTurnedAway(t) {
+		return p.othersCookies(t, t.item.Details.Get(crawl.InnerCookies)).Merged(own).Fitted(now)
 	}
-	all, state := inner.With(now, p.cookiesOf(now, t, false)), ""
-	if t.item.Details.Get(crawl.InnerCookies) == innerCookiesSent {
-		return all
-	}
-	isGET := t.item.Details.Get(crawl.Method) == ""
-	if isGET && t.host.futile < maxFutile && len(all.Header(now, t.item.URL)) > len(own.Header(now, t.item.URL)) {
+	state := ""
+	if isGET := t.item.Details.Get(crawl.Method) == ""; isGET && t.host.futile < maxFutile && p.hasMoreCookies(now, t, allCookiesSent) {
 		state = InnerCookiesKept
 	}
 	t.item.Details = t.item.Details.With(crawl.InnerCookies, state)
 	return own
 }
 
-// askWithInnerCookies queues a task that was turned away once more, unless there is nothing else to send.
-func (p *Partition) askWithInnerCookies(t *task) bool {
-	if t.item.Details.Get(crawl.InnerCookies) != InnerCookiesKept {
+func wasTurnedAway(t *task) bool {
+	state := t.item.Details.Get(crawl.InnerCookies)
+	return state == innerCookiesSent || state == allCookiesSent
+}
+
+// othersCookies returns those that a task in some state gets beside its own.
+func (p *Partition) othersCookies(t *task, state string) cookies.List {
+	inner := p.innerCookies.For(cookies.Inner, t.host.name)
+	if state == allCookiesSent {
+		return p.cookies.OfOtherSeeds(cookies.FromSeed(t.item.Seed), t.host.name).WithoutPreferences().Merged(inner)
+	}
+	return inner
+}
+
+func (p *Partition) hasMoreCookies(now time.Time, t *task, state string) bool {
+	if t.item.Details.Get(crawl.Withheld) != "" {
+		return true
+	}
+	others := p.othersCookies(t, state)
+	if len(others) == 0 {
 		return false
 	}
-	t.item.Details = t.item.Details.With(crawl.InnerCookies, innerCookiesSent)
+	own := p.cookiesOf(now, t, false)
+	return len(others.Merged(own).Fitted(now).Header(now, t.item.URL)) > len(own.Header(now, t.item.URL))
+}
+
+// askWithInnerCookies queues a task that was turned away once more, unless there is nothing else to send. The target is that of its redirect, or empty.
+func (p *Partition) askWithInnerCookies(now time.Time, t *task, target string) bool {
+	state := innerCookiesSent
+	if target == "" || !t.item.IsSeed() && cookies.LeadsBack(t.item.Via, target) {
+		state = allCookiesSent
+	}
+	if t.item.Details.Get(crawl.InnerCookies) != InnerCookiesKept || !p.hasMoreCookies(now, t, state) {
+		return false
+	}
+	t.item.Details = t.item.Details.With(crawl.InnerCookies, state)
 	p.queue.putBack(t)
 	return true
 }
@@ -87,7 +120,7 @@ func (p *Partition) askWithInnerCookies(t *task) bool {
 // judgeInnerCookies takes the response to any request.
 func judgeInnerCookies(t *task, result *wire.Result) {
 	switch {
-	case t.item.Details.Get(crawl.InnerCookies) != innerCookiesSent:
+	case !wasTurnedAway(t):
 	case result.WantsCookies, result.Redirect != nil:
 		t.host.futile++
 	default:

@@ -15,11 +15,16 @@ func (p *Partition) reviewRedirects(now time.Time) {
 	all := &p.redirects
 	p.takeRescued(now)
 	p.takeSieved(now)
-	if now.Sub(all.reviewed) >= time.Second {
+	isRound := now.Sub(all.reviewed) >= time.Second
+	if isRound {
 		all.reviewed = now
 		p.expireTargets(now)
+	}
+	switch {
+	case !p.mayBringBack(now):
+	case isRound:
 		p.bringBack()
-	} else if !p.limits.returnSlowly {
+	case !p.limits.returnSlowly:
 		p.bringBackStopped()
 	}
 	p.releaseChecks(now)

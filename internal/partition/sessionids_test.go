@@ -3,10 +3,11 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -58,9 +59,127 @@ func TestAPageThatIsTurnedAwayGetsTheCookiesOfItsSitesOtherSeeds(t *testing.T) {
 		}
 		return &wire.Result{Status: 200}
 	}
-	var breach error
 	if b.runToEnd(); !slices.Equal(got, []string{"", "id=f00d4711"}) {
-		breach = fmt.Errorf("the article was asked for with %q", got)
+		t.Errorf("the article was asked for with %q", got)
 	}
-	knownbug.Shows(t, "458", breach)
+}
+
+const frontPage = "http://h0.test/"
+
+func TestOnlyARedirectThatLeadsBackCallsForOtherSeedsCookies(t *testing.T) {
+	const north, section, offers = frontPage + "north", frontPage + "shop", frontPage + "offers"
+	for target, want := range map[string]bool{frontPage: true, frontPage + "national/offers": false} {
+		b, sent := newBench(t, func(spec *crawl.Spec) { spec.Seeds = []string{north, section} }), false
+		b.site = func(task *wire.Task) *wire.Result {
+			switch task.Url {
+			case north:
+				return b.setting(task, &wire.Result{Status: 200}, "store=north17")
+			case section:
+				return linking(crawl.HopLink, offers)
+			case offers:
+				if sent = len(task.Cookie) > 0; !sent {
+					return b.redirecting(task, target)
+				}
+			}
+			return &wire.Result{Status: 200}
+		}
+		if b.runToEnd(); sent != want {
+			t.Errorf("after a redirect to %s they were sent: %t", target, sent)
+		}
+	}
+}
+
+func TestTheInnerPagesOfManySitesKeepTheirCookies(t *testing.T) {
+	const sites = 200
+	b, served := newBench(t, func(spec *crawl.Spec) {
+		spec.Seeds = nil
+		for i := range sites {
+			spec.Seeds = append(spec.Seeds, fmt.Sprintf("http://h%d.test/", i))
+		}
+	}), 0
+	b.site = func(task *wire.Task) *wire.Result {
+		switch weburl.RequestURI(task.Url) {
+		case "/":
+			return linking(crawl.HopLink, task.Url+"hall")
+		case "/hall":
+			return b.setting(task, linking(crawl.HopLink, task.Url+"-of-records"), "ticket="+strings.Repeat("81f2", 400))
+		}
+		if len(task.Cookie) > 0 {
+			served++
+		} else if crawl.Details(task.Details).Get(crawl.InnerCookies) == InnerCookiesKept {
+			return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, WantsCookies: true, Details: task.Details}
+		}
+		return &wire.Result{Status: 200}
+	}
+	if b.runToEnd(); served != sites {
+		t.Errorf("%d of %d got their cookie back", served, sites)
+	}
+}
+
+func TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn(t *testing.T) {
+	const search = frontPage + "search"
+	for cookie, want := range map[string]string{"id=f00d4711": homePage + " " + search, "__cf_bm=f00d4711": "", "agreed=yes": ""} {
+		b, got := newBench(t, func(*crawl.Spec) {}), map[string]string{}
+		b.site = func(task *wire.Task) *wire.Result {
+			switch got[task.Url] = crawl.Details(task.Details).Get(crawl.WayToIDs); task.Url {
+			case homePage:
+				return b.redirecting(task, search, cookie)
+			case search:
+				var links crawl.LinksBuilder
+				for query, label := range map[string]string{"?l=cy": "", "?set=2": "Cymraeg", "?page=2": "Next"} {
+					url := []byte(search + query)
+					links.AddLink(crawl.Link{URL: url, Hop: crawl.HopLink, Details: crawl.DetailsByLabel(url, func() []byte { return []byte(label) })})
+				}
+				return &wire.Result{Status: 200, Links: links.Links()}
+			}
+			return &wire.Result{Status: 200}
+		}
+		if b.runToEnd(); got[search+"?l=cy"] != want || got[search+"?set=2"] != want || got[search+"?page=2"] != "" {
+			t.Errorf("after %s the ways are %q", cookie, got)
+		}
+	}
+}
+
+func TestASwitchThatSendsItsOwnVisitorBackNeverGetsTheSeedsIDs(t *testing.T) {
+	const link = frontPage + "prefs.php?lang=cy"
+	b := newBench(t, func(*crawl.Spec) {})
+	b.site = func(task *wire.Task) *wire.Result {
+		switch details := crawl.Details(task.Details); {
+		case task.Robots:
+			return &wire.Result{Status: 200}
+		case task.Url != link:
+			return b.setting(task, linking(crawl.HopLink, link), "id=f00d4711")
+		case len(task.Cookie) > 0:
+			t.Errorf("it got %s", task.Cookie)
+		case details.Get(crawl.WayToIDs) != "":
+			return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details.With(crawl.WayToIDs, "").With(crawl.OwnIDs, crawl.NoOwnIDs+"some"))}
+		}
+		return b.redirecting(task, homePage)
+	}
+	if b.runToEnd(); b.records()[link] != 1 {
+		t.Errorf("it archived %v", b.records())
+	}
+}
+
+func TestASignedInCrawlAsksForWhatMaySwitchLast(t *testing.T) {
+	for seed := range uint64(8) {
+		b := newBench(t, func(spec *crawl.Spec) { spec.Headers = crawl.Headers{"Cookie": "sid=f00d4711"} })
+		pages, last := articles(12), map[string]int{}
+		switches, requests := []string{frontPage + "?l=cy", frontPage + "prefs.php?c=EUR"}, 0
+		b.site = func(task *wire.Task) *wire.Result {
+			requests++
+			if !slices.Contains(switches, task.Url) || last[task.Url] == 0 {
+				last[task.Url] = requests
+			}
+			next := min(slices.Index(pages, task.Url)+1, len(pages)-1)
+			return linking(crawl.HopLink, append(slices.Clip(switches), pages[next])...)
+		}
+		b.runWithCrashes(seed)
+		archived := b.archived()
+		for _, link := range switches {
+			if archived[link] != 1 || slices.ContainsFunc(pages, func(url string) bool { return archived[url] != 1 || last[url] > last[link] }) {
+				t.Fatalf("seed %d: it archived %v in the order %v", seed, archived, last)
+			}
+		}
+	}
 }

@@ -2426,6 +2426,7 @@ type SiteCookies struct {
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Cookies       []*Cookie              `protobuf:"bytes,2,rep,name=cookies,proto3" json:"cookies,omitempty"`
 	Visitor       int64                  `protobuf:"zigzag64,3,opt,name=visitor,proto3" json:"visitor,omitempty"` // a cookies.Visitor
+	Way           []string               `protobuf:"bytes,4,rep,name=way,proto3" json:"way,omitempty"`            // the URLs by which a seed's visitor has come to its ids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2479,6 +2480,13 @@ func (x *SiteCookies) GetVisitor() int64 {
 		return x.Visitor
 	}
 	return 0
+}
+
+func (x *SiteCookies) GetWay() []string {
+	if x != nil {
+		return x.Way
+	}
+	return nil
 }
 
 // A name or a value that is not UTF-8 is stored as a NUL and its base64. Format 6 then negated the expiry.
@@ -3923,11 +3931,12 @@ const file_head_proto_rawDesc = "" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
 	"\x06checks\x18\x02 \x03(\x06R\x06checks\x12\x16\n" +
-	"\x06linked\x18\x03 \x03(\x06R\x06linked\"h\n" +
+	"\x06linked\x18\x03 \x03(\x06R\x06linked\"z\n" +
 	"\vSiteCookies\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
 	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
-	"\avisitor\x18\x03 \x01(\x12R\avisitor\"\xd4\x01\n" +
+	"\avisitor\x18\x03 \x01(\x12R\avisitor\x12\x10\n" +
+	"\x03way\x18\x04 \x03(\tR\x03way\"\xd4\x01\n" +
 	"\x06Cookie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +

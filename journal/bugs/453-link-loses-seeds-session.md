@@ -1,17 +1,17 @@
 # 453. A link that may switch is saved as a stranger's page
 
 Status: partly mended
-Still wrong: A link that names a language or the like, and a page that speaks of free articles, can be saved as a stranger sees them, without a warning, if the site keeps a search or a pass in the seed's session.
+Still wrong: If a seed gives no session in answer to a `HEAD`, a link that names a language, and a page that speaks of free articles, can be saved as a stranger sees them, with the warning `cookies_forgotten`.
 
 **Found by** an independent check of capture.
 
 **Showed as** an empty form for `search.php?page=2&sort=title` in a catalogue that keeps the seed's search in its session, English pages after a seed with `?lang=cy`, and blurred scans under a footer that says "Subscribe to read". None gave a warning.
 
-**Cause.** Since [502](502-language-in-session.md) such requests go without the seed's ids, and lose all that the site keeps under those. Any word or code as a parameter's value was enough.
+**Cause.** Since [502](502-language-in-session.md) such requests go without the seed's ids, and lose all that the site keeps under those.
 
-**Fix.** A parameter counts only if its name is that of a choice, such as `lang`.
-A second visitor, who first asks for the seed again and goes with the ids that it gets there, mended all these cases ([the patch](../experiments/453-a-second-visitor.patch)). It was taken out, since it fetches a saved page again for every such link. A seed that had come to answer 503 also held those links up.
+**Fix.** A second visitor makes the request. It first goes the seed's way by HEADs, and so has ids of its own, under which the site keeps the same. A link that is taken for a switch by mistake now costs a request, and no longer a page.
+An earlier version went that way by GETs, and was taken out: it fetched a saved page again, and a seed that had come to answer 503 held the links up. Now a step's failure counts neither against the host nor for it. The link is asked for all the same, and if the host then proves well, the way is tried once more.
 
-**Cost.** A switch such as `?l=cy` is missed, as bug 502 says.
+**Cost.** Up to four HEADs for each such page, and mostly one. The way takes room in the jar.
 
-**Test.** `TestASwitchGoesWithoutTheSeedsSession` in `internal/partition`. `lab/bugs/scripts/capture/453-stranger_stands.py` shows the rest.
+**Test.** `TestARequestThatGoesApartGetsItsOwnIDsFromTheSeedOrWarns` in `internal/worker/pipeline`, and `TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn` in `internal/partition`. `lab/bugs/scripts/capture/453-stranger_stands.py` shows the rest.

@@ -1,7 +1,6 @@
 # 458. A second seed's pages lack the first seed's cookie
 
-Status: open
-Still wrong: A page that needs a cookie which only another seed of its site sets is saved as the site's refusal. The crawl warns if that is a 401 or 403.
+Status: mended
 
 **Found by** an independent check of the core.
 
@@ -9,8 +8,9 @@ Still wrong: A page that needs a cookie which only another seed of its site sets
 
 **Cause.** The cookies that a page gets once it has turned a visitor away leave out those of all seeds.
 
-**Fix.** None yet. Adding seeds' cookies to that jar mended this, and was undone. Every temporary redirect is asked for again with the jar, so one seed's region was silently saved under another's URLs. Many seeds' cookies also crowded out those of inner pages. A fix must offer them only after a refusal, and from the seeds' own jar.
+**Fix.** The seeds' own jar knows up to eight visitors who have each kind of a site's cookies between them. A page gets those after a refusal, or after a redirect back to its link's page or the front page.
+Adding them to the inner pages' jar was undone. Every temporary redirect is asked for again with the jar, so one seed's region was silently saved under another's URLs. Many seeds' cookies also crowded out those of inner pages.
 
-**Cost.** None.
+**Cost.** One more request for a page that refuses everybody, up to 20 in a row.
 
-**Test.** `TestAPageThatIsTurnedAwayGetsTheCookiesOfItsSitesOtherSeeds` in `internal/partition` is expected to fail.
+**Test.** `TestAPageThatIsTurnedAwayGetsTheCookiesOfItsSitesOtherSeeds` and `TestOnlyARedirectThatLeadsBackCallsForOtherSeedsCookies` in `internal/partition`.

@@ -1,7 +1,7 @@
 # 502. One language link changes the whole site
 
 Status: partly mended
-Still wrong: A link that switches a site's session, or a paywall that counts by it, is missed if its URL or its notice has none of the usual words. A link that names a language can be saved as a stranger's teaser, if only the seed's cookie opens the site.
+Still wrong: A link that switches a site's session is missed if neither its URL nor its label names a language, a currency or such a choice, and so is a paywall whose notice has none of the usual words. A signed-in crawl can end by switching its user's language, which later runs then get.
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,9 +9,9 @@ Still wrong: A link that switches a site's session, or a paywall that counts by 
 
 **Cause.** All requests shared the id that the seed got.
 
-**Fix.** A link that may switch goes without the seed's ids, and a page that speaks of a limit on free articles is asked for again without them. The stranger's answer stands only if it is no worse (bug 541).
-Nothing in a response shows that a link has changed what a site keeps under an id: `/prefs.php?set=2` can answer byte for byte as a plain page does. So the rest goes by names. Going by values too cost ordinary pages, and a visitor for each link fetches the seed again ([453](453-link-loses-seeds-session.md)). Sending every link without the ids would lose the sites that a seed's cookie opens. Asking the switches last would still leave a user's session switched for the next run.
+**Fix.** A link that may switch goes with [a second visitor's](453-link-loses-seeds-session.md) ids, and a page that speaks of a limit on free articles is asked for again with those. That answer stands only if it is no worse (bug 541). A signed-in crawl has only one visitor, so it asks for such links last (`partition/lastlinks.go`).
+Nothing in a response shows that a link has changed what a site keeps under an id: `/prefs.php?set=2` can answer byte for byte as a plain page does. But it must tell people, so its label counts too, as do a parameter's name and value. Of 24 such sites, half of them signed in, those are still wrong whose link says nothing at all. A second visitor for every link would mend them. It would double the requests, and lose what a site keeps from an inner page, such as a search or accepted terms.
 
-**Cost.** One or two more requests for each such page.
+**Cost.** One to three more requests for each such page, and 2.5 MB of the program for the languages' names.
 
-**Test.** `TestASwitchGoesWithoutTheSeedsSession` in `internal/partition`, and `TestAStrangersAnswerStandsOnlyIfItIsNoWorse` in `internal/worker/pipeline`. `TestASwitchInUnknownWordsGoesWithoutTheSeedsSession` in `internal/web/cookies` is expected to fail.
+**Test.** `TestASwitchGoesWithoutTheSeedsSession`, `TestASwitchThatSendsItsOwnVisitorBackNeverGetsTheSeedsIDs` and `TestASignedInCrawlAsksForWhatMaySwitchLast` in `internal/partition`, and `TestAStrangersAnswerStandsOnlyIfItIsNoWorse` in `internal/worker/pipeline`. `TestASwitchInUnknownWordsGoesWithoutTheSeedsSession` in `internal/web/cookies` is expected to fail.

@@ -1,7 +1,7 @@
 # 542. A members' site loses its second language
 
 Status: partly mended
-Still wrong: A signed-in crawl saves a page's own `?lang=fr` signed out, with the warning `session_not_sent`.
+Still wrong: A signed-in crawl saves a page's own `?lang=fr` signed out, with the warning `session_not_sent`, if that gives a stranger a page or a session.
 
 **Found by** an independent check of the fix for bug 502.
 
@@ -10,8 +10,9 @@ Still wrong: A signed-in crawl saves a page's own `?lang=fr` signed out, with th
 **Cause.** Such a link gets nothing of the session, and any redirect within the host was excused.
 
 **Fix.** The crawl warns unless the redirect leads back, also if it is signed in by a `Cookie` header. A seed does get the session.
-The link still goes signed out, and no rule can do better. Take two members' sites that send every stranger to `/login`. On one, `?lang=fr` is a page. On the other it stores French in the account. They answer alike until that link is sent with the session, and then the second has changed, for every later page and run. Switching back would take the earlier language and its link, which neither site need show.
+A link that turns a stranger away, and gives them nothing by which to remember a choice, is asked for with the session, when no other page is left. A site that stores a language mostly does so for strangers too.
+The others still go signed out. A page and a switch answer alike until the link is sent with the session, and by then a switch has changed it for every later run. Switching back would take the earlier language and its link, which no site need show.
 
-**Cost.** None.
+**Cost.** A site that stores the choice only for members has its user's language switched at the crawl's end, as bug 502 says.
 
-**Test.** `TestASwitchThatTurnsAStrangerAwayIsWarnedOf` in `internal/worker/pipeline`, which also has the expected failure, and `TestACookieHeaderThatASwitchGoesWithoutIsWarnedOf`.
+**Test.** `TestAMembersPageInAnotherLanguageIsSavedIfItNotesNothingOfAStranger` and `TestASwitchThatTurnsAStrangerAwayIsWarnedOf` in `internal/worker/pipeline`, which also has the expected failure, and `TestACookieHeaderThatASwitchGoesWithoutIsWarnedOf`.

@@ -163,7 +163,12 @@ func (l List) With(now time.Time, set List) List {
 	if len(set) == 0 {
 		return l
 	}
-	return slices.DeleteFunc(l.Merged(set), func(c *wire.Cookie) bool { return expired(c, now) }).trimmed()
+	return l.Merged(set).Fitted(now)
+}
+
+// Fitted returns the list without the cookies that have expired, and without the oldest of those that a request has no room for.
+func (l List) Fitted(now time.Time) List {
+	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool { return expired(c, now) }).trimmed()
 }
 
 // Lasting returns the same cookies without their time limits, for a visitor who would have gone on at once.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -32,9 +33,10 @@ func FromSeed(number uint32) Visitor { return Visitor(number) + 1 }
 
 // A Jar is the cookies of all a crawl's sites. The zero value is empty. It is not safe for concurrent use.
 type Jar struct {
-	sites map[key]*site
-	bytes int
-	uses  int64
+	sites  map[key]*site
+	givers map[string][]Visitor // for each site, a few seeds' visitors that have each kind of its cookies between them
+	bytes  int
+	uses   int64
 }
 
 type key struct {
@@ -45,11 +47,18 @@ type key struct {
 type site struct {
 	key
 	list    List
-	used    int64 // the jar's count of uses then
-	changed bool  // since the last Take
+	way     []string // see NoteWay
+	used    int64    // the jar's count of uses then
+	changed bool     // since the last Take
 }
 
-func (s *site) size() int { return cookieBytes + len(s.name) + s.list.Size() }
+func (s *site) size() int {
+	bytes := cookieBytes + len(s.name) + s.list.Size()
+	for _, url := range s.way {
+		bytes += len(url)
+	}
+	return bytes
+}
 
 func byUse(a, b *site) int { return cmp.Compare(a.used, b.used) }
 
@@ -70,13 +79,32 @@ func (j *Jar) For(visitor Visitor, host string) List {
 // Add takes the cookies that a host has set. Trim must follow.
 func (j *Jar) Add(now time.Time, visitor Visitor, host string, set List) {
 	if len(set) > 0 {
-		j.put(&site{key: key{visitor, strings.Clone(siteOf(host))}, list: j.For(visitor, host).With(now, set), changed: true})
+		j.put(&site{key: key{visitor, strings.Clone(siteOf(host))}, list: j.For(visitor, host).With(now, set), way: j.Way(visitor, host), changed: true})
 	}
+}
+
+// maxWay has room for a seed and its redirects within a site.
+const maxWay = 4
+
+// NoteWay takes a URL that a visitor has asked for, if it has an id by then. Another can get ids of its own by asking for the same. Trim must follow.
+func (j *Jar) NoteWay(visitor Visitor, url string) {
+	s := j.sites[key{visitor, siteOf(weburl.Host(url))}]
+	if s != nil && len(s.way) < maxWay && slices.ContainsFunc(s.list, isSitesOwnID) {
+		j.put(&site{key: s.key, list: s.list, way: append(slices.Clip(s.way), strings.Clone(url)), changed: true})
+	}
+}
+
+// Way returns what NoteWay has taken at a host's site.
+func (j *Jar) Way(visitor Visitor, host string) []string {
+	if s := j.sites[key{visitor, siteOf(host)}]; s != nil {
+		return s.way
+	}
+	return nil
 }
 
 func (j *Jar) put(s *site) {
 	if j.sites == nil {
-		j.sites = map[key]*site{}
+		j.sites, j.givers = map[key]*site{}, map[string][]Visitor{}
 	}
 	if old := j.sites[s.key]; old != nil {
 		j.bytes -= old.size()
@@ -84,6 +112,30 @@ func (j *Jar) put(s *site) {
 	j.uses++
 	j.bytes += s.size()
 	s.used, j.sites[s.key] = j.uses, s
+	if givers := j.givers[s.name]; s.visitor > Everyone && len(givers) < maxGivers && !slices.Contains(givers, s.visitor) {
+		if known := j.ofGivers(s.key); len(known.Merged(s.list)) > len(known) {
+			j.givers[s.name] = append(givers, s.visitor)
+		}
+	}
+}
+
+const maxGivers = 8
+
+// OfOtherSeeds returns one of each cookie that other visitors have got from their seeds at a host's site.
+func (j *Jar) OfOtherSeeds(own Visitor, host string) List {
+	if len(j.givers) == 0 {
+		return nil
+	}
+	return j.ofGivers(key{own, siteOf(host)})
+}
+
+func (j *Jar) ofGivers(but key) (all List) {
+	for _, visitor := range j.givers[but.name] {
+		if visitor != but.visitor {
+			all = j.sites[key{visitor, but.name}].list.Merged(all).trimmed()
+		}
+	}
+	return all
 }
 
 // Trim forgets the sites that were visited longest ago, if the jar is larger than limit. It returns those that had a seed's cookies.
@@ -96,6 +148,9 @@ func (j *Jar) Trim(limit int) (seedsSites []string) {
 			break
 		}
 		delete(j.sites, s.key)
+		if j.givers[s.name] = slices.DeleteFunc(j.givers[s.name], func(v Visitor) bool { return v == s.visitor }); len(j.givers[s.name]) == 0 {
+			delete(j.givers, s.name)
+		}
 		if j.bytes -= s.size(); s.visitor > Everyone {
 			seedsSites = append(seedsSites, s.name)
 		}
@@ -107,7 +162,7 @@ func (j *Jar) Trim(limit int) (seedsSites []string) {
 func (j *Jar) Take(all bool) (taken []*wire.SiteCookies) {
 	for _, s := range slices.SortedFunc(maps.Values(j.sites), byUse) {
 		if all || s.changed {
-			taken, s.changed = append(taken, &wire.SiteCookies{Site: s.name, Visitor: int64(s.visitor), Cookies: s.list}), false
+			taken, s.changed = append(taken, &wire.SiteCookies{Site: s.name, Visitor: int64(s.visitor), Cookies: s.list, Way: s.way}), false
 		}
 	}
 	return taken
@@ -116,7 +171,7 @@ func (j *Jar) Take(all bool) (taken []*wire.SiteCookies) {
 // Restore applies what Take returned.
 func (j *Jar) Restore(taken []*wire.SiteCookies) {
 	for _, s := range taken {
-		j.put(&site{key: key{Visitor(s.Visitor), s.Site}, list: s.Cookies})
+		j.put(&site{key: key{Visitor(s.Visitor), s.Site}, list: s.Cookies, way: s.Way})
 	}
 	j.Trim(LargeJar)
 }

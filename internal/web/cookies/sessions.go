@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -28,6 +29,13 @@ func (l List) WithoutIDs() List {
 func (p Pair) IsID() bool {
 	return namesSession(p.Name) || len(p.Value) >= minIDBytes && !isWord(p.Value)
 }
+
+// MayHoldState takes the name of an id. It is false for those of counters and bot filters, which begin with an underscore.
+func MayHoldState(name string) bool {
+	return namesSession(name) || !strings.HasPrefix(strings.TrimPrefix(strings.TrimPrefix(name, "__Host-"), "__Secure-"), "_")
+}
+
+func isSitesOwnID(c *wire.Cookie) bool { return Pair{c.Name, c.Value}.IsID() && MayHoldState(c.Name) }
 
 const (
 	plainWords    = `lang|language|locale|langue|sprache|idioma|lingua|taal|iaith|currency|waehrung|moneda`
@@ -56,11 +64,24 @@ var (
 )
 
 // MaySwitch reports whether a link may choose how the site shows its other pages.
-func MaySwitch(link string) bool {
-	if name := path.Base(pathOf(link)); isSwitchsPath(pathOf(link)) || len(name) == len("cy") && isLanguageOrCurrency(name) {
-		return true
-	}
-	return hasParameter(link, func(name, value string) bool { return namesChoice(name) && (!namesView(name) || isStyle(value)) })
+func MaySwitch(link string) bool { return pathMaySwitch(link) || hasParameter(link, mayChoose) }
+
+// KeepsChoice reports whether a link chooses nothing but what its page's URL has chosen.
+func KeepsChoice(link, page string) bool {
+	return !pathMaySwitch(link) && !hasParameter(link, func(name, value string) bool { return mayChoose(name, value) && lacks(page, name, value) })
+}
+
+func pathMaySwitch(link string) bool {
+	name := path.Base(pathOf(link))
+	return isSwitchsPath(pathOf(link)) || len(name) == len("cy") && isLanguageOrCurrency(name)
+}
+
+func mayChoose(name, value string) bool {
+	return urlwords.IsChoice(value) || namesChoice(name) && (!namesView(name) || isStyle(value))
+}
+
+func lacks(page, name, value string) bool {
+	return !strings.Contains(page+"&", name+"="+url.QueryEscape(value)+"&")
 }
 
 // OnlySwitches reports whether a link of a page is named as if it did no more than choose a language or the like.
@@ -68,7 +89,7 @@ func OnlySwitches(link, page string) bool {
 	if pathOf(link) != pathOf(page) {
 		return isSwitchsPath(pathOf(link)) && !crawl.IsNamedLikeAFile(link)
 	}
-	isNew := func(name, value string) bool { return !strings.Contains(page+"&", name+"="+url.QueryEscape(value)+"&") }
+	isNew := func(name, value string) bool { return lacks(page, name, value) }
 	return hasParameter(link, isNew) && !hasParameter(link, func(name, value string) bool { return isNew(name, value) && !choosesLanguage(name, value) })
 }
 
@@ -85,15 +106,16 @@ func MayBePage(link, page string) bool {
 
 // SwitchesBack reports whether a link that may switch has done so, and redirects to where its visitor was.
 func SwitchesBack(link, page, target string) bool {
-	return namesTarget(link, target) || OnlySwitches(link, page) && (target == page || pathOf(target) == "/")
+	return namesTarget(link, target) || OnlySwitches(link, page) && LeadsBack(page, target)
 }
+
+// LeadsBack reports whether the target of a link's redirect is the link's own page, or the front page.
+func LeadsBack(page, target string) bool { return target == page || pathOf(target) == "/" }
 
 // MayRemember reports whether a cookie can keep what a link has chosen. A bare flag cannot, nor the id of a counter or a bot filter.
 func MayRemember(c *wire.Cookie) bool {
 	isFlag := slices.Contains([]string{"1", "true", "yes"}, c.Value)
-	name := strings.TrimPrefix(strings.TrimPrefix(c.Name, "__Host-"), "__Secure-")
-	isOwnID := namesSession(name) || !strings.HasPrefix(name, "_") && Pair{name, c.Value}.IsID()
-	return isOwnID || namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
+	return isSitesOwnID(c) || namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
 }
 
 // MayTurnAway reports whether a redirect that SwitchesBack may as well be that of a page for members, which sends strangers away.

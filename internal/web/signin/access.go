@@ -57,19 +57,26 @@ func Switches(e crawl.Entry) bool {
 	return strings.HasSuffix(e.Path, string(crawl.HopLink)) && e.Via != "" && e.Details.Get(crawl.NoSwitch) == "" && cookies.OnlySwitches(e.URL, e.Via)
 }
 
-// IsNoSwitch reports whether a link that got nothing of the session as a switch has shown itself to be a page, since it has not sent its
-// visitor back, or has sent them to the front page without a cookie by which to remember a choice. The target is that of its redirect, or empty.
-func (s *Session) IsNoSwitch(e crawl.Entry, target string, set cookies.List) bool {
-	if !Switches(e) || !cookies.MayBePage(e.URL, e.Via) {
+// IsNoSwitch reports whether a link that got nothing of the session as a switch has answered a stranger like a page. It is then
+// asked for with the session, when the crawl has nothing else left. The target is that of its redirect, or empty.
+func (s *Session) IsNoSwitch(e crawl.Entry, status int, target string, set cookies.List) bool {
+	if !Switches(e) {
 		return false
 	}
+	sendsBack := target != "" && cookies.SwitchesBack(e.URL, e.Via, target)
 	remembers := slices.ContainsFunc(set, func(c *wire.Cookie) bool { return s.siteOf(e.URL).credentials[c.Name] || cookies.MayRemember(c) })
-	return target == "" || !cookies.SwitchesBack(e.URL, e.Via, target) || !remembers && cookies.MayTurnAway(e.URL, e.Via, target) && pathIsRoot(target)
+	if !cookies.MayBePage(e.URL, e.Via) {
+		turnsAway := target != "" && !sendsBack || status/100 == 4
+		return pathOf(e.URL) == pathOf(e.Via) && turnsAway && !remembers
+	}
+	// Many sites give every stranger an id, so that counts only if the link's label names a language too.
+	chooses := remembers && (e.Details.Get(crawl.Chooses) != "" || slices.ContainsFunc(set.WithoutIDs(), cookies.MayRemember))
+	return !sendsBack || !chooses && cookies.MayTurnAway(e.URL, e.Via, target) && pathOf(target) == "/"
 }
 
-func pathIsRoot(url string) bool {
+func pathOf(url string) string {
 	path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
-	return path == "/"
+	return path
 }
 
 func sameSite(a, b string) bool {

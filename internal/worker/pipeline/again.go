@@ -41,6 +41,8 @@ func askAgain(r *response) *wire.Result {
 		return again(details.With(crawl.ScriptHeaders, details.Get(crawl.HeldHeaders)).With(crawl.HeldHeaders, ""))
 	case r.betterOldCookies() != "":
 		return again(details.With(crawl.OldCookies, r.betterOldCookies()))
+	case r.deservesNewWay():
+		return again(details.With(crawl.BrokenWay, wayBegunAgain).With(crawl.OwnIDs, ""))
 	case r.isCounted():
 		return again(details.With(crawl.Counted, cookies.GistOf(r.page())))
 	case r.needsIDs():

@@ -35,7 +35,7 @@ func (v *visit) addCookies(request *fetch.Request, r *response) signin.Signed {
 		signed.HeldBack = signed.HeldBack || len(request.Headers) < headers
 		return signed
 	}
-	request.Cookie = cmp.Or(string(task.Cookie), v.cookies.Header(now, task.Url))
+	request.Cookie = cmp.Or(withOwnIDs(now, task), v.cookies.Header(now, task.Url))
 	fresh := cookies.ParsePairs(request.Cookie)
 	if r.oldSent, r.oldHeld = oldCookies(&v.terms.Spec.Retry, task, fresh); len(r.oldSent) > 0 {
 		request.Cookie = slices.Concat(r.oldSent, fresh).String()
@@ -52,7 +52,10 @@ func (v *visit) addCookies(request *fetch.Request, r *response) signin.Signed {
 // takeCookies notes those that a response sets, and what it shows of the session.
 func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Signed) {
 	r.cookies = cookies.Parse(r.Began, r.URL, r.Headers("Set-Cookie"))
-	r.forgets = !r.task.Robots && v.terms.Spec.Retry.WasSeed(partition.EntryOf(r.task)) && cookies.Overflow(r.Began, r.URL, r.Headers("Set-Cookie"))
+	if own := ownIDs(r.task); len(own) > 0 { // Its redirects are for the same visitor.
+		r.cookies = own.Merged(r.cookies)
+	}
+	r.forgets = r.isStrangers() || !r.task.Robots && v.terms.Spec.Retry.WasSeed(partition.EntryOf(r.task)) && cookies.Overflow(r.Began, r.URL, r.Headers("Set-Cookie"))
 	if s := v.terms.Session; s.SignsIn() {
 		target := capture.RedirectTarget(r.Exchange)
 		if r.isPrivate = s.IsPrivate(signed, target != "", r.Header); r.isPrivate {
@@ -61,7 +64,7 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 		if r.isOpenToAll = request.Script.IsScripted() && !v.mayChange(r.task) && s.IsOpenToAll(partition.EntryOf(r.task), r.Header); r.isOpenToAll {
 			return
 		}
-		if r.isNoSwitch = !r.task.Robots && s.IsNoSwitch(partition.EntryOf(r.task), target, r.cookies); r.isNoSwitch {
+		if r.isNoSwitch = !r.task.Robots && !crawl.IsTrouble(r.Status) && s.IsNoSwitch(partition.EntryOf(r.task), r.Status, target, r.cookies); r.isNoSwitch {
 			return
 		}
 		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL) || isTurnedAway(r.task, target))

@@ -17,7 +17,7 @@ import (
 )
 
 // The values of crawl.OldCookies. It may also be the size of a stranger's page, while that is compared with the one for all.
-const allOldCookies, noOldIDs, noOldCookies = "all", "plain", "none"
+const allOldCookies, noOldIDs, noOldCookies, noStrangersPage = "all", "plain", "none", "0"
 
 // minGainBytes is more than a notice or a greeting adds to a page.
 const minGainBytes = 256
@@ -55,13 +55,16 @@ func (r *response) betterOldCookies() string {
 	case details.Get(crawl.Method) != "":
 	case slices.ContainsFunc(r.oldSent, isDeleted):
 		return noOldCookies
+	case state == noStrangersPage && r.Status == http.StatusNotFound:
 	case err == nil:
-		if size := len(r.text()); r.Status != http.StatusOK || size <= strangers+minGainBytes && (size > 0 || r.BodySize() == 0) {
+		if size := len(r.text()); r.Status != http.StatusOK || cookies.AreWanted(r.Status, r.text) || size <= strangers+minGainBytes && (size > 0 || r.BodySize() == 0) {
 			return noOldIDs
 		}
 	case state != "" || len(r.oldHeld) == 0:
 	case isSentAway || cookies.AreWanted(r.Status, r.text):
 		return allOldCookies
+	case r.Status == http.StatusNotFound:
+		return noStrangersPage
 	// A site that gives any stranger the same kinds of id has given the old crawl nothing more.
 	case r.Status == http.StatusOK && len(slices.DeleteFunc(slices.Clone(r.oldHeld), isSet)) > 0 && len(r.text()) > 0:
 		return strconv.Itoa(len(r.text()))

@@ -18,12 +18,15 @@ func TestARetryKeepsAnAnswerForOldIDsOnlyIfAStrangerFaresWorse(t *testing.T) {
 	}
 	for path, want := range map[string][]string{
 		"/open": {plain}, "/teaser": {plain, all}, "/expired": {plain, all, plain}, "/greets": {plain}, "/b/c/open": {"step=2"}, "/refuses": {plain, all}, "/notice": {plain, all}, "/gate": {plain, all}, "/deletes": {plain, ""},
+		"/hidden": {plain, all}, "/dead": {plain, all},
 	} {
 		var got []string
 		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
 			cookie := r.Header.Get("Cookie")
 			switch got = append(got, cookie); {
-			case path == "/teaser" && cookie == all:
+			case path == "/dead", path == "/hidden" && cookie == plain:
+				http.NotFound(w, r)
+			case path == "/teaser" && cookie == all, path == "/hidden":
 				fmt.Fprint(w, strings.Repeat("The whole story. ", 100))
 			case path == "/expired" && cookie == all:
 				fmt.Fprint(w, "This visit has timed out.")

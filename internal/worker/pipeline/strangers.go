@@ -1,7 +1,7 @@
 package pipeline
 
-// Some requests go without the ids that their seed got: see cookies/sessions.go. That is a guess, and those ids may be
-// what opens the site. So a stranger's answer stands only if it shows that it is as good as the seed's visitor's would be.
+// Some requests go without the ids that their seed got: see cookies/sessions.go. Those may be what opens the site, and
+// ownids.go cannot always get others. So a stranger's answer stands only if it shows that it is as good as the seed's visitor's would be.
 
 import (
 	"net/http"

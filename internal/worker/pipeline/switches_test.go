@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -21,7 +22,7 @@ func (c *testCrawl) askWith(task *wire.Task, prepare func(*wire.Task)) Page {
 		task.Id = c.lastID
 		c.Start(c.t.Context(), &wire.Visit{Id: c.lastID - 1, Tasks: []*wire.Task{task}}, c.terms)
 		pages, ends := c.finish()
-		if failure := ends[len(ends)-1].Failure; failure != nil {
+		if failure := ends[len(ends)-1].Failure; failure != nil && !failure.HasResult {
 			c.t.Fatalf("%s: %v", task.Url, failure)
 		}
 		page := pages[len(pages)-1]
@@ -32,9 +33,23 @@ func (c *testCrawl) askWith(task *wire.Task, prepare func(*wire.Task)) Page {
 	}
 }
 
+func TestAMembersPageInAnotherLanguageIsSavedIfItNotesNothingOfAStranger(t *testing.T) {
+	withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Cookie") == "" {
+			http.Redirect(w, r, "/login", http.StatusFound)
+		}
+	}, func(t *testing.T, r *rig) {
+		got := r.crawl("c", signedIn).ask(&wire.Task{Url: "http://a.test/a?lang=fr", Via: "http://a.test/a", Path: "LL"}).Result
+		if got.Status != http.StatusOK || len(got.Warnings) > 0 {
+			t.Errorf("it gets %d and the warnings %v", got.Status, got.Warnings)
+		}
+	})
+}
+
 func TestASwitchThatTurnsAStrangerAwayIsWarnedOf(t *testing.T) {
 	withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Cookie") == "" {
+			w.Header().Set("Set-Cookie", "sid=0ther4711")
 			http.Redirect(w, r, "/login", http.StatusFound)
 		}
 	}, func(t *testing.T, r *rig) {
@@ -81,14 +96,18 @@ func TestOnlyASwitchOfTheLanguageGoesWithoutTheUsersSession(t *testing.T) {
 }
 
 func TestAPageThatSendsStrangersToTheFrontIsNoSwitch(t *testing.T) {
-	for cookie, mayRemember := range map[string]bool{"": false, "visit=1": false, "__cf_bm=f00d4711": false, "lang=1": true, "l=german": true, "PHPSESSID=f00d4711": true} {
+	for cookie, mayRemember := range map[string]bool{"": false, "visit=1": false, "__cf_bm=f00d4711": false, "lang=1": true, "l=german": true, "PHPSESSID=f00d4711": false, "labelled=f00d4711": true} {
 		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Cookie") == "" {
 				w.Header().Set("Set-Cookie", cookie)
 				http.Redirect(w, r, "/", http.StatusFound)
 			}
 		}, func(t *testing.T, r *rig) {
-			got := r.crawl("c", signedIn).ask(&wire.Task{Url: "http://a.test/docs/language/de", Via: "http://a.test/contents", Path: "L"}).Result
+			task := &wire.Task{Url: "http://a.test/docs/language/de", Via: "http://a.test/contents", Path: "L"}
+			if strings.HasPrefix(cookie, "labelled") {
+				task.Details = []byte(crawl.Details("").With(crawl.Chooses, "1"))
+			}
+			got := r.crawl("c", signedIn).ask(task).Result
 			if (got.Status == http.StatusOK) == mayRemember || (len(got.Warnings) > 0) != mayRemember {
 				t.Errorf("if it sets %q, it gets %d and the warnings %v", cookie, got.Status, got.Warnings)
 			}

@@ -167,8 +167,8 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	if p.opts.FirstRequest != nil {
 		p.firstRequest.Do(p.opts.FirstRequest)
 	}
-	start := time.Now()
-	r, err := p.get(v, task)
+	start, step := time.Now(), stepToIDs(task)
+	r, err := p.get(v, cmp.Or(step, task))
 	if located, ok := errors.AsType[fetch.Located](err); ok {
 		v.end.Address = located.Address.String()
 		return false
@@ -197,6 +197,9 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	v.requests++
 	v.busy += elapsed
 	v.end.Refused = isRefusal(r, err)
+	if step != nil && p.afterStep(v, task, r, err) {
+		return false
+	}
 	var again *wire.Result
 	if err == nil && !task.Head {
 		again = askAgain(r)

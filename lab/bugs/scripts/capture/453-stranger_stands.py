@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The seed's session opens a paper's scans. A link names a language, or a footer speaks of subscribing. Control: neither."""
+"""The seed's session opens a paper's scans, and the site refuses HEADs. A link names a language, or a footer speaks of subscribing. Control: neither."""
 from _capture import *
 rig.start()
 OWN = "a8f5f167f44f4964"
@@ -8,6 +8,8 @@ WAYS = {"control.test": ("/page", ""), "language.test": ("/page?lang=en", ""), "
 
 def answer(r):
     link, footer = WAYS[r.host]
+    if r.command == "HEAD":
+        return 405, {}, ""
     if r.path == "/":
         return 200, {"Content-Type": "text/html", "Set-Cookie": "sid=" + OWN}, TEXT + f'<a href="{link}">Read</a>'
     if r.path == link and cookies_of(r).get("sid") == OWN:

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""A members' page is named like a switch, and sends strangers to the front page with a session of their own. Control: without one."""
+"""A members' page is named and labelled like a switch, and sends strangers to the front page with a session of their own. Control: without one."""
 from _capture import *
 rig.start()
 
 
 def answer(r):
     if r.path == "/":
-        return TEXT + "<a href=/docs/language/de>Lessons</a>"
+        return TEXT + "<a href=/docs/language/de>German</a>"
     if r.path == "/docs/language/de":
         return "WANTED" if "sid" in cookies_of(r) else (302, {"Location": "/", **({} if r.host == "control.test" else {"Set-Cookie": "sid=0ther4711"})}, "")
 
