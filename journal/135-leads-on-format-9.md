@@ -7,13 +7,10 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | limits | Raising `max_pages` just as it is reached twice left pages `not_rendered`. Lowering and lifting it twice saved a page behind a check of cookies as its redirect |
 | limits | A change that takes a finish back may double `crawl_limit_reached` |
 | added seeds | One that an exclusion covers failed without a warning, and its links stayed missing once that was lifted |
-| scripts | A form whose action is `javascript:` no longer runs, without a warning |
-| sessions | A seed that redirects to a sibling host lost its cookie for the whole domain. A sibling's own cookie was held back from some of its files, and sign-on services with unusual URLs failed. All warn |
 | proxies | Behind one that passes no half-close on, seven pages of equal size took 6 s instead of 1 |
 | collections | A released signed-in run may lack embeds that it borrows from a withheld one. The upgrade may unlist segments of DASH films |
 | the recorded check | [Five breaches](../lab/reports/recorded-check.md) of rows 20, 78, 145 and 174, each in one run of ten |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
-| scope | A script's redirect after five seconds makes another site a seed |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
 
@@ -32,6 +29,9 @@ These have been followed up.
 | pruning | With a replica, after most coordinators had been killed and paused, `keep_days` deleted its runs but thinned no repeat within 100 calm seconds. So it was before the fixes of 280 to 285. Nothing was lost, and the cause is not known
 | pruning | A deleted run that lends an embed and has a damaged record was not thinned within 200 s, and nothing warned of the damage |
 | With 1,000 sites, the jar for inner pages' cookies overflows | Bug [412](bugs/412-inner-jar-overflows.md) |
+| A form whose action is `javascript:` no longer runs | Bug [865](bugs/865-form-that-runs-a-script.md) |
+| A script's redirect after five seconds makes another site a seed | Bug [450](bugs/450-late-script-makes-a-seed.md) |
+| Siblings and unusual sign-on services lack the session | True, and meant: no redirect adds a host to those that get the session, and a sibling's own cookie opens no document. Each case warns, and a seed at that host mends it |
 | A retry does not try the old cookie if a stranger gets 404 | Bug [413](bugs/413-retry-takes-strangers-404.md) |
 | a full bucket | An upload can slip in between the deletion of the reserve and its marker. A clause of `TestContractOfGateways` once saved a page so, on busy cores |
 | the checks | Row 3 of `lab/promises` rejects the HEADs that [607](bugs/607-broken-pages-hold-crawl.md) sends past caches. Three clauses of `TestContractOfTheWitness` still want 201 while the store is away |

@@ -12,19 +12,32 @@ import (
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 )
 
-// load runs the page. A seed that leaves after a call has failed is run once more without that error, which shows whether it is the cause.
+// load runs the page. A seed that leaves after a call has failed is run again without that error, which shows whether it is the cause.
 func (j *round) load(ctx context.Context, page browser.Page) (browser.Result, error) {
 	result, err := j.archive.load(ctx, page, j.archive)
 	if err != nil || !result.Misled || !j.mayMoveTo(result.Forward) {
 		return result, err
 	}
-	page.NoErrors, page.Clicks = true, ""
-	spared, err := j.archive.load(ctx, page, j.archive)
+	moved, err := j.leavesAnyway(ctx, page, result.Forward)
 	if errors.Is(err, browser.ErrPage) {
 		return result, nil
 	}
-	result.Misled = spared.Misled || spared.Forward != result.Forward
+	result.Misled = !moved
 	return result, err
+}
+
+// leavesAnyway reports whether a page goes to a URL also if its calls succeed, and not because of what their answers lack.
+func (j *round) leavesAnyway(ctx context.Context, page browser.Page, goal string) (bool, error) {
+	page.NoErrors, page.Clicks = true, ""
+	for _, page.Receipts = range []bool{true, false} { // One that has read its receipts must also leave without any answer.
+		got, err := j.archive.load(ctx, page, j.archive)
+		if err != nil || got.Forward != goal {
+			return false, err
+		} else if !got.Misled {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // mayMoveTo reports whether the page is a seed whose script may give it a new home at a URL, as a redirect would.

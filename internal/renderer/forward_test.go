@@ -70,7 +70,12 @@ func TestASeedHasMovedUnlessAnErrorIsWhyItLeaves(t *testing.T) {
 		{counts + `.catch(() => 0); setTimeout(leave, 3000)`, true},
 		{counts + `; leave()`, true},
 		{`fetch("/con" + "fig").catch(() => 0); setTimeout(leave, 3000)`, true},
+		{counts + `.finally(leave)`, true},
+		{`const x = new XMLHttpRequest; x.open("POST", "http://counter.test/api/event"); x.onloadend = leave; x.send("{}")`, true},
 		{counts + `.catch(leave)`, false},
+		{`let well; ` + counts + `.then(() => well = true); setTimeout(() => well || leave(), 3000)`, false},
+		{counts + `.then(r => r.json()).then(me => me.name || leave()).catch(leave)`, false},
+		{counts + `.then(r => r.text()).then(said => said == "welcome" || leave(), leave)`, false},
 		{`fetch("/con" + "fig").then(r => r.ok || setTimeout(leave, 3000))`, false},
 		{`const x = new XMLHttpRequest; x.open("GET", "/con" + "fig", false); try { x.send() } finally { x.status == 200 || leave() }`, false},
 	}

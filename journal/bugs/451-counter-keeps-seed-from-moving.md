@@ -1,7 +1,6 @@
 # 451. A seed that has moved is not followed if it also counts its visitors
 
-Status: partly mended
-Still wrong: A seed that forwards only once its counter's POST has ended is not followed, with the warning `render_incomplete`.
+Status: mended
 
 **Found by** an independent check of capture.
 
@@ -9,8 +8,8 @@ Still wrong: A seed that forwards only once its counter's POST has ended is not 
 
 **Cause.** The fix for [440](440-seeds-script-forward-lost.md) took any earlier failure for a possible cause of the navigation.
 
-**Fix.** Such a seed is run once more, and its failing calls get no answer at all. If it leaves for the same URL even so, no error is the cause.
+**Fix.** Such a seed is run again, with a receipt for each call that the crawl does not send. The seed has moved if it leaves then too, has read nothing in those answers, and is a notice as in [450](450-late-script-makes-a-seed.md). If it leaves but fails the other tests, it is run with no answers at all, and has moved if it leaves even so.
 
-**Cost.** One more run in each round of such a seed. A seed that leaves after a time-out of its own counts as moved.
+**Cost.** One or two more runs in each round of such a seed. A page with its old menu that waits for its counter, and has no link to its new home, needs that as a seed, as in bug 450.
 
-**Test.** `TestASeedHasMovedUnlessAnErrorIsWhyItLeaves` in `internal/renderer`. `lab/bugs/scripts/capture/451-leaves_after_counter.py` shows the rest.
+**Test.** `TestASeedHasMovedUnlessAnErrorIsWhyItLeaves` in `internal/renderer`.

@@ -42,12 +42,13 @@ func IsChoice(word string) bool {
 	return len(word) <= maxChoiceBytes && choices()[strings.ToLower(word)]
 }
 
-// LabelChooses reports whether a label says no more than that, as do "English (UK)" and "En español".
+// LabelChooses reports whether a label says no more than that or a style, as do "English (UK)", "En español" and "Mobile site".
 func LabelChooses(label []byte) (chooses bool) {
 	if len(label) > maxChoiceBytes {
 		return false
 	}
 	label, _, _ = bytes.Cut(label, []byte("("))
+	chooses = bytes.ContainsAny(label, "$€£¥")
 	for word := range bytes.FieldsFuncSeq(label, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) }) {
 		var room [maxChoiceBytes]byte
 		lower := room[:0]
@@ -55,7 +56,9 @@ func LabelChooses(label []byte) (chooses bool) {
 			lower = utf8.AppendRune(lower, unicode.ToLower(r))
 		}
 		switch string(lower) {
-		case "in", "auf", "em", "på", "version", "site", "switch", "view", "read":
+		case "in", "auf", "em", "på", "version", "site", "switch", "view", "read", "mode", "theme", "high":
+		case "mobile", "desktop", "dark", "light", "contrast":
+			chooses = true
 		default:
 			if chooses = choices()[string(lower)]; !chooses {
 				return false

@@ -88,6 +88,7 @@ type Page struct {
 	ObeyNofollow bool
 	Earlier      []string // from the last round's Result
 	NoErrors     bool     // It is run only for its Forward. A call that would fail gets no answer, so that no branch for errors is taken.
+	Receipts     bool     // Under NoErrors, a call that the crawl does not send seems to succeed.
 
 	Clicks string                               // as in crawl.Spec
 	Takes  func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to

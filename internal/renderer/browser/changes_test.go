@@ -28,6 +28,15 @@ func TestNoFormIsSubmittedHoweverAPageGoesAboutIt(t *testing.T) {
 	}
 }
 
+func TestAFormThatOnlyRunsAScriptDoesSo(t *testing.T) {
+	t.Parallel()
+	script := `add('<form id=f action="javascript:void get(list)"></form>'); list = '/li' + 'st'; f.submit()`
+	got, err := start(t, Config{}).Render(t.Context(), Page{URL: home, Captured: captured}, scripted(script))
+	if err != nil || !strings.Contains(fmt.Sprint(got.Missed), "/list") {
+		t.Errorf("it asks for %v: %v", got.Missed, err)
+	}
+}
+
 func TestARequestThatChangesASiteIsWithheldAlthoughNothingShowsThat(t *testing.T) {
 	t.Parallel()
 	page := Page{URL: home, Captured: captured, Posts: crawl.PostsReads, AtSeeds: func(string) bool { return true }}

@@ -4,6 +4,8 @@ package browser
 // advertisement takes a reader away, and how a session ends.
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +19,7 @@ const unreadTime = 2 * time.Second
 // noteForward needs r.mu.
 func (r *requests) noteForward(url string) {
 	if own, _ := crawl.SplitRoute(r.page.URL); url != own && r.found.Forward == "" {
-		r.found.Forward, r.found.Misled, r.leftLate = url, r.lacks, r.ran >= unreadTime
+		r.found.Forward, r.found.Misled, r.leftLate = url, r.lacks, r.ran >= unreadTime || r.page.Receipts
 	}
 }
 
@@ -50,6 +52,20 @@ func (t *tab) runToForward() {
 		t.await(t.idle)
 		t.requests.locked(func() { hasLeft = t.requests.found.Forward != "" })
 	}
+	if r := t.requests; t.page.Receipts { // A page that wants more than a receipt may have left for the lack of that.
+		t.advance(time.Second)
+		t.await(t.idle)
+		r.locked(func() {
+			r.found.Misled = r.found.Misled || slices.Contains(slices.Collect(maps.Values(r.tripped)), true)
+		})
+	}
+}
+
+// receipt returns a tripwire that says no more than that all went well.
+func (r *requests) receipt() response {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tripwire(fmt.Sprint(decoyMark, "-receipt", len(r.tripped)))
 }
 
 // spareError holds a failing call back under NoErrors, unless the page stands still for it. Otherwise it notes the lack.

@@ -177,7 +177,9 @@ func (r *requests) answer(ctx context.Context, tools *devTools, q request, answe
 		r.cut("it loads more than %d MiB at once, or %d MiB in all", maxBodyBytes>>20, 4*maxBodyBytes>>20)
 	}
 	if q.isCall() && (answer.status == 0 || answer.status >= http.StatusBadRequest) || !q.isLeaf() && answer.toCome {
-		if r.spareError(q) {
+		if r.page.Receipts && q.isCall() && answer.status == 0 && !answer.toCome {
+			answer = r.receipt()
+		} else if r.spareError(q) {
 			return
 		}
 	}
@@ -382,8 +384,8 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	for _, name := range []string{"Content-Encoding", "Content-Length", "Transfer-Encoding", "Strict-Transport-Security"} {
 		header.Del(name)
 	}
-	if q.ResourceType == "Document" { // Chromium then submits no form, however the page or a click goes about it.
-		header["Content-Security-Policy"] = append(slices.Clip(header["Content-Security-Policy"]), "form-action 'none'")
+	if q.ResourceType == "Document" { // Chromium then submits no form, however the page or a click goes about it. One that only runs a script is spared.
+		header["Content-Security-Policy"] = append(slices.Clip(header["Content-Security-Policy"]), "form-action javascript:")
 	}
 	// A window keeps scripts and styles for the crawl's next page, since the archive will never have others. It must ask for all else.
 	header.Set("Cache-Control", "no-store")

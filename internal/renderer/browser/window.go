@@ -80,7 +80,7 @@ func (t *tab) prepare() {
 	if t.page.isClicked() {
 		additions = controlsScript + ","
 	}
-	if t.page.isClicked() || t.page.Posts != "" {
+	if t.page.isClicked() || t.page.Posts != "" || t.page.Receipts {
 		additions += decoyScript + "," + tripwireScript
 	}
 	source := forgetLastPage + t.page.sessionScript() + fmt.Sprintf("{ const { %s } = window; (%s)(%d, %s) }", builtIns, pageScript, second, additions)

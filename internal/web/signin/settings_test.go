@@ -50,8 +50,11 @@ func TestTheIDOfAThingStaysInItsURLs(t *testing.T) {
 	if stays("sso_id", random, true) || stays("SSO", uuid, true) {
 		t.Error("a second credential stays")
 	}
+	if !stays("workspace", uuid, true) || !stays("lastActiveOrg", uuid, true) || stays("workspace_token", uuid, true) {
+		t.Error("a place's id is not told from a credential")
+	}
 	var breach error
-	if !stays("workspace", uuid, true) {
+	if !stays("ws", uuid, true) {
 		breach = errors.New("its pages get other URLs")
 	}
 	knownbug.Shows(t, "454", breach)

@@ -55,10 +55,11 @@ func (s *Session) makeStandIns() *standIns {
 		findWords(name, value, isCookie, into(made.words))
 		findCredentials(name, value, into(credentials))
 	}
+	hasNamed := s.sitesWithNamedCredentials()
 	for _, c := range s.given.Cookies {
 		domain, wide := strings.CutPrefix(c.Domain, ".")
 		isPlain := !c.Secure && (s.trust.IsHome("http://"+domain+"/") || wide && s.trust.IsNearHome("http://"+domain+"/"))
-		if note(destinations(domain, isPlain), c.Name, c.Value, true); c.HTTPOnly && secrets[c.Value] != "" {
+		if note(destinations(domain, isPlain), c.Name, c.Value, true); c.HTTPOnly && secrets[c.Value] != "" && !(hasNamed[crawl.RegisteredDomain(domain)] && namesPlace(c.Name)) {
 			credentials["="+c.Value] = "=" + secrets[c.Value] // Elsewhere in a URL it may be the name of the page that was last read.
 		}
 	}
@@ -111,6 +112,17 @@ func (s *Session) makeStandIns() *standIns {
 		}
 	}
 	return made
+}
+
+// sitesWithNamedCredentials returns those at which some cookie plainly signs the user in.
+func (s *Session) sitesWithNamedCredentials() map[string]bool {
+	sites := map[string]bool{}
+	for _, c := range s.given.Cookies {
+		if c.HTTPOnly && namesCredential(c.Name) && !csrf.MatchString(c.Name) {
+			sites[crawl.RegisteredDomain(strings.TrimPrefix(c.Domain, "."))] = true
+		}
+	}
+	return sites
 }
 
 // publicWords are those in the names of the session's hosts, and of the items that pages get.

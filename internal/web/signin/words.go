@@ -196,4 +196,8 @@ var (
 	speaksOfAccess = regexp.MustCompile(`(?i)sess|token|jwt|log(in|ged)|remember|access|secret|key|ticket|auth($|[^o])|authori[sz]`).MatchString
 )
 
+// namesPlace is true of the cookies that only say in which part of a site its member has last been.
+var namesPlace = regexp.MustCompile(`(?i)^((current|active|last|selected|default)[_.-]?)*` +
+	`(workspace|space|project|team|org|organi[sz]ation|company|tenant|group|community|channel|board|course|collection|library|branch|store|shop|site|edition|publication|author)([_.-]?(uu|gu)?id)?$`).MatchString
+
 var namesUser = regexp.MustCompile(`(?i)(user|name|e?mail)$`).MatchString
