@@ -156,7 +156,7 @@ func TestASwitchThatSendsItsOwnVisitorBackNeverGetsTheSeedsIDs(t *testing.T) {
 		}
 		return b.redirecting(task, homePage)
 	}
-	if b.runToEnd(); b.records()[link] != 1 {
+	if b.runToEnd(); b.records()[link+" redirects"] != 1 {
 		t.Errorf("it archived %v", b.records())
 	}
 }
