@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/web/cookies"
 )
 
-// lastLinksPatience is how long they wait for hosts in trouble, and for renders, which may be waiting for them.
+// lastLinksPatience is how long they wait for hosts in trouble, and for renders.
 const lastLinksPatience = time.Minute
 
 type lastLinks struct {
@@ -27,7 +27,7 @@ func (p *Partition) putOffSwitch(t *task) bool {
 	if e.Details.Get(crawl.Chooses) == "" && cookies.KeepsChoice(e.URL, e.Via) {
 		return false
 	}
-	p.frontier.PutOff(t.item)
+	p.frontier.Stop(t.item) // A frame or a script may need its URL sooner.
 	p.drop(t)
 	return true
 }
@@ -42,6 +42,11 @@ func (p *Partition) mayBringBack(now time.Time) bool {
 	if l.busyAt.IsZero() || p.queue.inPhase[working] > 0 {
 		l.busyAt = now
 	}
-	l.due = l.due || now.Sub(l.busyAt) > lastLinksPatience || p.renders.Len() == 0 && p.onlyRedirectsAreLeft()
+	l.due = l.due || now.Sub(l.busyAt) > lastLinksPatience || p.renders.Len() == 0 && (p.onlyRedirectsAreLeft() || p.onlyOthersEmbedsAreLeft())
 	return l.due
+}
+
+func (p *Partition) onlyOthersEmbedsAreLeft() bool {
+	q := &p.queue
+	return q.ownHosts == 0 && q.window.own() == 0 && q.inPhase[working] == 0 && q.inPhase[resting]+q.inPhase[overdue] > 0 && p.frontier.AllReported()
 }

@@ -10,7 +10,7 @@ Still wrong: If a seed gives no session in answer to a `HEAD`, a link that names
 **Cause.** Since [502](502-language-in-session.md) such requests go without the seed's ids, and lose all that the site keeps under those.
 
 **Fix.** A second visitor makes the request. It first goes the seed's way by HEADs, and so has ids of its own, under which the site keeps the same. A link that is taken for a switch by mistake now costs a request, and no longer a page.
-An earlier version went that way by GETs, and was taken out: it fetched a saved page again, and a seed that had come to answer 503 held the links up. Now a step's failure counts neither against the host nor for it. The link is asked for all the same, and if the host then proves well, the way is tried once more.
+An earlier version went that way by GETs, and was taken out: it fetched a saved page again, and a seed that had come to answer 503 held the links up. Now a step's failure counts neither against the host nor for it, unless it is a 429. The link is asked for all the same, and if the host then proves well, the way is tried once more. Behind a limit that answers 503, 4 of 10 links still went as a stranger's, with the warning. Counting a first 503 as trouble mended that, but held the crawl up at a site that answers every HEAD so.
 
 **Cost.** Up to four HEADs for each such page, and mostly one. The way takes room in the jar.
 

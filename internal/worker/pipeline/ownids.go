@@ -32,7 +32,7 @@ func stepToIDs(task *wire.Task) *wire.Task {
 // afterStep takes the outcome of a task's stepToIDs. A seed that has come to fail must not hold the task up, so
 // the task's own request finds out whether the host is in trouble. It reports false if the task is to wait all the same.
 func (p *Pipeline) afterStep(v *visit, task *wire.Task, r *response, err error) bool {
-	if err != nil && fetch.CauseOf(err) == fetch.Local || err == nil && r.Status == http.StatusTooManyRequests && !task.Retry {
+	if err != nil && fetch.CauseOf(err) == fetch.Local || err == nil && r.Status == http.StatusTooManyRequests {
 		return false
 	}
 	details, own, rest := crawl.Details(task.Details), cookies.List(nil), ""
