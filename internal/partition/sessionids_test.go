@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -181,5 +182,32 @@ func TestASignedInCrawlAsksForWhatMaySwitchLast(t *testing.T) {
 				t.Fatalf("seed %d: it archived %v in the order %v", seed, archived, last)
 			}
 		}
+	}
+}
+
+func TestAFrameDoesNotWaitForALinkThatIsAskedForLast(t *testing.T) {
+	const framed = homePage + "?l=cy"
+	b := newBench(t, func(spec *crawl.Spec) { spec.Headers = crawl.Headers{"Cookie": "sid=f00d4711"} })
+	pages := articles(6)
+	var order []string
+	b.site = func(task *wire.Task) *wire.Result {
+		order = append(order, task.Url)
+		var links crawl.LinksBuilder
+		switch at := slices.Index(pages, task.Url); {
+		case task.Url == homePage:
+			return linking(crawl.HopLink, framed, pages[0])
+		case at >= 0 && at+1 < len(pages):
+			links.Add([]byte(framed), crawl.HopEmbed)
+			links.Add([]byte(pages[at+1]), crawl.HopLink)
+		}
+		return &wire.Result{Status: 200, Links: links.Links()}
+	}
+	for range 100 {
+		if !slices.Contains(order, pages[len(pages)-1]) && !b.visit() {
+			b.advance(time.Second)
+		}
+	}
+	if !slices.Contains(order, framed) {
+		t.Errorf("it asked only for %q", order)
 	}
 }
