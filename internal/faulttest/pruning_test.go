@@ -367,3 +367,17 @@ func TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay(t *testing.T) 
 		})
 	}
 }
+
+func TestKeepDaysTakesRepeatsAlthoughItIsShorterThanTheTimeBetweenRuns(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "*/5 * * * *", "keep_days": 0.0001, "crawl": {"seeds": [%q], "collection": "news"}}`, o.url("/")), nil)
+		time.Sleep(19 * time.Minute)
+		n.edit(func() {
+			if o.asked["/story/3"] != 3 {
+				n.Errorf("%d runs have fetched the article", o.asked["/story/3"])
+			}
+		})
+		n.wantWhole(o, 1, 3)
+	})
+}

@@ -1628,17 +1628,18 @@ func (x *RetiredRetry) GetOf() []string {
 type KeptCrawl struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`           // that its tenant is charged for it, once it has retired
-	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`         // the catalog has it in no list of crawls
-	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"`         // by a later crawl of its chain that users have
-	Thinned       bool                   `protobuf:"varint,5,opt,name=thinned,proto3" json:"thinned,omitempty"`       // its files have only the records that were needed
-	At            int64                  `protobuf:"varint,20,opt,name=at,proto3" json:"at,omitempty"`                // when it was deleted
-	Collection    string                 `protobuf:"bytes,21,opt,name=collection,proto3" json:"collection,omitempty"` // that it was in then
-	Member        *Member                `protobuf:"bytes,22,opt,name=member,proto3" json:"member,omitempty"`         // what that still has of it, if anything
-	Settled       bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`      // it has pages that stay for as long as the collection, and is in no chain
-	Secret        bool                   `protobuf:"varint,24,opt,name=secret,proto3" json:"secret,omitempty"`        // as in Member. Its record no longer says
-	Pruned        bool                   `protobuf:"varint,25,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has deleted it. Format 8 said that only in its member
-	Filed         bool                   `protobuf:"varint,26,opt,name=filed,proto3" json:"filed,omitempty"`          // the catalog lists the files that it has left
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                 // that its tenant is charged for it, once it has retired
+	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`               // the catalog has it in no list of crawls
+	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"`               // by a later crawl of its chain that users have
+	Thinned       bool                   `protobuf:"varint,5,opt,name=thinned,proto3" json:"thinned,omitempty"`             // its files have only the records that were needed
+	At            int64                  `protobuf:"varint,20,opt,name=at,proto3" json:"at,omitempty"`                      // when it was deleted
+	Collection    string                 `protobuf:"bytes,21,opt,name=collection,proto3" json:"collection,omitempty"`       // that it was in then
+	Member        *Member                `protobuf:"bytes,22,opt,name=member,proto3" json:"member,omitempty"`               // what that still has of it, if anything
+	Settled       bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`            // it has pages that stay for as long as the collection, and is in no chain
+	Secret        bool                   `protobuf:"varint,24,opt,name=secret,proto3" json:"secret,omitempty"`              // as in Member. Its record no longer says
+	Pruned        bool                   `protobuf:"varint,25,opt,name=pruned,proto3" json:"pruned,omitempty"`              // keep_days has deleted it. Format 8 said that only in its member
+	Filed         bool                   `protobuf:"varint,26,opt,name=filed,proto3" json:"filed,omitempty"`                // the catalog lists the files that it has left
+	LastOf        string                 `protobuf:"bytes,27,opt,name=last_of,json=lastOf,proto3" json:"last_of,omitempty"` // its schedule, if it was pruned before a later run had ended, and none has been pruned since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1756,13 @@ func (x *KeptCrawl) GetFiled() bool {
 		return x.Filed
 	}
 	return false
+}
+
+func (x *KeptCrawl) GetLastOf() string {
+	if x != nil {
+		return x.LastOf
+	}
+	return ""
 }
 
 // RetiredBytes is the size of the archives of one tenant's crawls whose records have moved to the store.
@@ -2707,7 +2715,7 @@ const file_records_proto_rawDesc = "" +
 	"\acounted\x18\x05 \x01(\bR\acountedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02of\x18\x02 \x03(\tR\x02of\"\xbe\x02\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"\xd7\x02\n" +
 	"\tKeptCrawl\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
@@ -2722,7 +2730,8 @@ const file_records_proto_rawDesc = "" +
 	"\asettled\x18\x17 \x01(\bR\asettled\x12\x16\n" +
 	"\x06secret\x18\x18 \x01(\bR\x06secret\x12\x16\n" +
 	"\x06pruned\x18\x19 \x01(\bR\x06pruned\x12\x14\n" +
-	"\x05filed\x18\x1a \x01(\bR\x05filed\"$\n" +
+	"\x05filed\x18\x1a \x01(\bR\x05filed\x12\x17\n" +
+	"\alast_of\x18\x1b \x01(\tR\x06lastOf\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"L\n" +
 	"\bDeletion\x12\x16\n" +

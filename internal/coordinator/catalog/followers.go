@@ -6,6 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborlight/fairshare/internal/archive"
+	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -30,5 +34,42 @@ func (c Catalog) Followers(ctx context.Context, id string) ([]string, error) {
 			}
 		}
 	}
-	return all[1:], nil
+	imports, err := c.importsBeside(ctx, id)
+	return append(all[1:], slices.DeleteFunc(imports, func(id string) bool { return seen[id] })...), err
+}
+
+// importsBeside returns those in the collection of a crawl, if that is an import, since their revisits may have their originals in it.
+func (c Catalog) importsBeside(ctx context.Context, id string) (ids []string, _ error) {
+	found, err := c.Crawl(ctx, id)
+	if pack.IsDamage(err) {
+		return nil, nil
+	} else if !found.Spec.IsImport() {
+		return nil, unlessGone(err)
+	}
+	peers, err := (&match{Catalog: c, crawl: found, left: []string{found.Record.Collection}}).staying(ctx)
+	for _, peer := range peers {
+		ids = append(ids, peer.ID)
+	}
+	return ids, err
+}
+
+// EachOriginal calls see with the place of each original that an import's revisits have in other crawls.
+func (c Catalog) EachOriginal(ctx context.Context, imported ledger.Crawl, indexes *archive.Index, see func(archiveindex.Place)) error {
+	m := &match{Catalog: c, indexes: indexes}
+	home := m.home(imported)
+	if home == nil {
+		return nil
+	}
+	for revisit, err := range m.revisits(ctx, imported.ID) {
+		if err != nil {
+			return err
+		}
+		original, found, err := home.OriginalOf(ctx, revisit, nil)
+		if err != nil {
+			return err
+		} else if place := original.Payload(original.Crawl); found && place.Crawl != imported.ID {
+			see(place)
+		}
+	}
+	return nil
 }

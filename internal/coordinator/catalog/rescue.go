@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -23,6 +24,7 @@ func (c Catalog) CheckRescuable(ctx context.Context, id string) error {
 		for found, e := range entries {
 			folders, seen[found], isImport = append(folders, archive.Folder(found)), true, isImport || slices.Contains(e.Tags, importTag)
 			next = append(append(next, e.Parent), c.Ledger.Retried(found)...)
+			next = slices.AppendSeq(next, maps.Keys(c.Ledger.Borrowed(found)))
 			for _, need := range e.Needs {
 				next = append(next, need.Crawl)
 			}

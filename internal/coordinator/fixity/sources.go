@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -49,6 +50,9 @@ func (k *keeper) neededRuns(ctx context.Context, c ledger.Crawl) (map[string]*ar
 		if of(lender).AddAll(loan.Embeds); len(loan.Embeds) == 0 { // An import lends all.
 			of(lender).Add(index.Place{Length: math.MaxInt64})
 		}
+	}
+	if c.Spec.IsImport() && crawl.State(c.Record.State).Ended() {
+		return runs, k.catalog.EachOriginal(ctx, c, k.indexes, func(original index.Place) { of(original.Crawl).Add(original) })
 	}
 	parts := []ledger.Crawl{c}
 	for _, id := range c.Spec.Retry.Of {

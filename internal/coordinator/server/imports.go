@@ -134,12 +134,7 @@ func (s *Server) importList(ctx context.Context, caller Caller, in *createImport
 	if err := hidePassword(&spec); err != nil {
 		return api.Crawl{}, err
 	}
-	if s.cfg.Ledger.CrawlOfKey(caller.Tenant, in.key(caller)) == "" {
-		if same, err := s.followEarlier(ctx, caller, &spec); err != nil || same.ID != "" {
-			return same, err
-		}
-	}
-	return s.CreateCrawl(ctx, caller, spec, in.key(caller))
+	return s.submitList(ctx, caller, spec, in.key(caller))
 }
 
 // key is apart from those of crawls, and has the names in it, so that one which is used again by mistake loses no file.

@@ -7,15 +7,35 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 // maxEarlierImports bounds a new import's settings, and what its holder must read.
 const maxEarlierImports = 4000
+
+const replanPause = 50 * time.Millisecond
+
+// submitList plans an import anew for as long as the ledger knows of another that the plan lacks.
+func (s *Server) submitList(ctx context.Context, caller Caller, asked crawl.Spec, key string) (api.Crawl, error) {
+	for {
+		spec := asked
+		if s.cfg.Ledger.CrawlOfKey(caller.Tenant, key) == "" {
+			if same, err := s.followEarlier(ctx, caller, &spec); err != nil || same.ID != "" {
+				return same, err
+			}
+		}
+		if c, err := s.CreateCrawl(ctx, caller, spec, key); !errors.Is(err, rules.ErrListImported) || !wait.Sleep(ctx, replanPause) {
+			return c, err
+		}
+	}
+}
 
 // followEarlier names in a spec the earlier imports of its list, whose files it is to pass over. If one is at work on the same files, it returns that instead.
 func (s *Server) followEarlier(ctx context.Context, caller Caller, spec *crawl.Spec) (same api.Crawl, _ error) {

@@ -168,6 +168,9 @@ func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInpu
 	if err != nil {
 		return nil, err
 	}
+	if in.cursor.ended = len(found.Files) == 0; in.cursor.ended && in.cursor.lacks != "" { // The rest has been deleted.
+		return s.listWebdata(ctx, caller, in)
+	}
 	unreadable, err := s.addChecksums(ctx, caller, &found)
 	if err != nil {
 		return nil, err

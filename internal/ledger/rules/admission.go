@@ -159,11 +159,12 @@ type account struct {
 	limits           *wire.TenantLimits
 	room             int // for more running crawls
 	queued           int
-	waiting          int      // of those, the ones that are no runs
-	runs             []string // see queuedRuns
-	round            int64    // of its last queued crawl
-	started, entered bool     // this decision started, or queued, one of its crawls
-	hasBase          bool     // one of those has a base
+	waiting          int          // of those, the ones that are no runs
+	runs             []string     // see queuedRuns
+	round            int64        // of its last queued crawl
+	started, entered bool         // this decision started, or queued, one of its crawls
+	lists            []crawl.Spec // of the imports of lists among those
+	hasBase          bool         // one of those has a base
 }
 
 // Admit lets admit decide on at most AdmissionBatch crawls, of which no two may be the same.
@@ -284,7 +285,7 @@ func (a *Admission) guard() {
 			a.touch(keyDependents + tenant)
 		}
 		switch {
-		case acc.entered:
+		case acc.entered, len(acc.lists) > 0:
 			a.tolerate(keyAdmissions+tenant, 0)
 		case acc.started:
 			a.tolerate(keyAdmissions+tenant, acc.room/AdmissionBatch)

@@ -29,8 +29,8 @@ func (a *Admission) enterNew(s Submission, record *wire.CrawlRecord) error {
 	if s.Spec.IsImport() {
 		head.Position.Import = new(wire.Import)
 	}
-	if s.Spec.Import.From == crawl.FromWASAPI && a.listImports(s.Tenant) >= crawl.MaxListImports {
-		return fmt.Errorf("%w: the tenant has %d imports of lists that have not ended", ErrRefused, crawl.MaxListImports)
+	if s.Spec.Import.From == crawl.FromWASAPI {
+		return a.enterList(s, record, head)
 	} else if s.Spec.Import.From != crawl.FromUpload {
 		return a.enter(s.ID, record, head)
 	}
@@ -41,7 +41,42 @@ func (a *Admission) enterNew(s Submission, record *wire.CrawlRecord) error {
 	return err
 }
 
-// listImports counts those of a tenant that have not ended. Submissions in flight may pass their bound by a little.
+// ErrListImported is the ErrConflict of an import that was planned without knowing of another of its list.
+var ErrListImported = fmt.Errorf("%w: another import of that list has just been made", ErrConflict)
+
+func (a *Admission) enterList(s Submission, record *wire.CrawlRecord, head *wire.Head) error {
+	acc := a.account(s.Tenant)
+	isRival := func(other crawl.Spec) bool {
+		return other.Collection == s.Spec.Collection && slices.Equal(other.Seeds, s.Spec.Seeds) && other.Import.Overlaps(s.Spec.Import)
+	}
+	if slices.ContainsFunc(slices.Concat(acc.lists, a.listsUnknownTo(s, record.Collection)), isRival) {
+		return ErrListImported
+	} else if a.listImports(s.Tenant)+len(acc.lists) >= crawl.MaxListImports {
+		return fmt.Errorf("%w: the tenant has %d imports of lists that have not ended", ErrRefused, crawl.MaxListImports)
+	}
+	err := a.enter(s.ID, record, head)
+	if err == nil {
+		acc.lists = append(acc.lists, s.Spec)
+	}
+	return err
+}
+
+// listsUnknownTo returns the specs of a collection's imports of lists whose sound captures a new one would not pass over.
+func (s *State) listsUnknownTo(next Submission, collection string) (specs []crawl.Spec) {
+	for _, id := range s.lists[listKey{next.Tenant, ""}] {
+		c := s.crawls[id]
+		if c.spec.Import.From != crawl.FromWASAPI || c.record.Collection != collection || slices.Contains(next.Spec.Import.After, id) {
+			continue
+		}
+		if spec := c.spec; !c.state().Ended() || c.head.Position.GetSaved() > 0 && len(s.Damage(id))+len(c.head.Gaps) == 0 {
+			spec.Seeds = c.seeds
+			specs = append(specs, spec)
+		}
+	}
+	return specs
+}
+
+// listImports counts those of a tenant that have not ended.
 func (s *State) listImports(tenant string) (n int) {
 	for _, state := range []crawl.State{crawl.Queued, crawl.Running, crawl.Suspended, crawl.Paused} {
 		for _, id := range s.lists[listKey{tenant, state}] {

@@ -20,6 +20,7 @@ type catalogState struct {
 	keptOf     sortedSets[string]         // by tenant, apart from those that are settled
 	keptIn     sortedSets[string]         // by the collection that has some of their captures
 	prunedIn   sortedSets[string]         // by the collection that they were in
+	lastOf     sortedSets[string]         // by schedule
 	needers    sortedSets[string]         // by crawl: those in the ledger that need it
 	readers    sortedSets[string]         // by tenant: the crawls that read their collections, and have not ended
 	doubted    map[string]*wire.KeptCrawl // those that are not known to be needed
@@ -29,7 +30,8 @@ type catalogState struct {
 
 func newCatalogState() catalogState {
 	return catalogState{
-		keptOf: sortedSets[string]{}, keptIn: sortedSets[string]{}, prunedIn: sortedSets[string]{}, needers: sortedSets[string]{}, readers: sortedSets[string]{},
+		keptOf: sortedSets[string]{}, keptIn: sortedSets[string]{}, prunedIn: sortedSets[string]{}, lastOf: sortedSets[string]{},
+		needers: sortedSets[string]{}, readers: sortedSets[string]{},
 		kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{}, overlisted: map[string]bool{},
 	}
 }
@@ -59,6 +61,9 @@ func (s *State) indexKept(id string, kept *wire.KeptCrawl, edit func(*sortedSet,
 	}
 	if kept.Member != nil {
 		s.catalog.keptIn.edit(kept.Collection, id, edit)
+	}
+	if kept.LastOf != "" {
+		s.catalog.lastOf.edit(kept.LastOf, id, edit)
 	}
 	if kept.Pruned && kept.Collection != "" || kept.Member.GetPruned() {
 		s.catalog.prunedIn.edit(kept.Collection, id, edit)

@@ -54,3 +54,16 @@ func (t *Tx) discard(run Crawl) {
 	kept.Member, kept.Pruned, kept.Needed, kept.Settled = nil, false, false, false
 	t.put(keyKept+run.ID, kept)
 }
+
+// noteSuccession is for a run that is being pruned. One that no later run repeats yet can spare nothing, so it is examined again with the next.
+func (t *Tx) noteSuccession(run Crawl, kept *wire.KeptCrawl) {
+	schedule := run.Record.Schedule
+	if latest := t.schedule(schedule).Runs.GetCrawl(); latest == run.ID || t.crawls[latest] != nil && !t.crawls[latest].state().Ended() {
+		kept.LastOf = schedule
+	}
+	for _, id := range t.catalog.lastOf[schedule].last(HeadsPerTxn, "") {
+		if kept.Member.Finished && id < run.ID {
+			t.editKept(id, func(earlier *wire.KeptCrawl) { earlier.LastOf, earlier.Needed, earlier.Settled = "", false, false })
+		}
+	}
+}

@@ -235,6 +235,7 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	if t.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)
 		kept.Member.Deleted, kept.Member.Pruned = true, true
+		t.noteSuccession(current, kept)
 	} else {
 		t.leaveCollection(current, kept, needed)
 	}
