@@ -198,3 +198,38 @@ func TestASnapshotGetsTheReserveAlthoughSmallerObjectsStillFit(t *testing.T) {
 		}
 	})
 }
+
+// slowToDelete answers some time after the room is free.
+type slowToDelete struct{ withQuota }
+
+func (s slowToDelete) Delete(ctx context.Context, name string) error {
+	defer time.Sleep(100 * time.Millisecond)
+	return s.withQuota.Delete(ctx, name)
+}
+
+func TestNoUploadSlipsIntoTheReserveWhileItIsSpent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket, page := t.Context(), slowToDelete{withQuota{storetest.New(), 4 << 20}}, make([]byte, 1000)
+		coordinator, worker := boundTo(t, bucket), boundTo(t, bucket)
+		if err := store.Write(ctx, coordinator, store.LedgerPrefix+"first", nil); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		var uploads errgroup.Group
+		uploads.Go(func() error {
+			for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(37 * time.Millisecond) {
+				if err := store.Write(ctx, worker, "data/page", page); !errors.Is(err, store.ErrFull) {
+					return fmt.Errorf("after %v a page gets %v", time.Since(began), err)
+				}
+			}
+			return nil
+		})
+		err := store.ErrFull
+		for began := time.Now(); err != nil && time.Since(began) < 15*time.Second; time.Sleep(time.Second / 4) {
+			err = store.Write(ctx, coordinator, store.LedgerPrefix+"second", page)
+		}
+		if err := errors.Join(err, uploads.Wait()); err != nil {
+			t.Error(err)
+		}
+	})
+}

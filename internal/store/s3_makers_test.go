@@ -127,7 +127,7 @@ func throttleAThird(t *testing.T, status int, code string) {
 			switch n := requests.Add(1); {
 			case n > 20 && xxh3.HashString(fmt.Sprint(n))%3 == 0:
 				return refuse(status, code)
-			case strings.HasSuffix(r.URL.Path, noClaim), strings.HasSuffix(r.URL.Path, spentMarker):
+			case strings.HasSuffix(r.URL.Path, noClaim):
 				return refuse(http.StatusNotFound, "NoSuchKey")
 			}
 			return accept()

@@ -1,8 +1,10 @@
 package store
 
 // A bucket keeps room for the ledger's copy as a folder does (reserve.go), in objects of noise. They are deleted when
-// the bucket refuses that copy, and an empty one says so. A node that sees it stores nothing else until it has put all back.
-// How many those are is in the name of another empty object, which stays.
+// the bucket refuses that copy. A node that finds them gone stores nothing else until it has put all back.
+//
+// Empty objects say that the bucket has had a reserve, of how many pieces, and that this is whole. The last is
+// deleted well before the pieces, so that no upload slips into their room. A full bucket could not take a new object to say so.
 
 import (
 	"bytes"
@@ -23,11 +25,14 @@ import (
 const (
 	// ReservePrefix begins the names of a bucket's reserve.
 	ReservePrefix = "reserve/"
-	spentMarker   = ReservePrefix + "spent"
+	keptMarker    = ReservePrefix + "kept"
+	wholeMarker   = ReservePrefix + "whole"
 	sizePrefix    = ReservePrefix + "size-"
 	pieceBytes    = minReserveBytes
 	// spendAfter gives all busy workers the time to be refused too, so that they leave the room alone.
 	spendAfter = 2 * time.Second
+	// noticeTime lets the uploads be refused that began while the reserve was still whole. It is less than refillEvery.
+	noticeTime = time.Second / 2
 	// needLasts is how long a refusal counts. The ledger tries a snapshot again well within that.
 	needLasts = time.Minute
 	// refillEvery is the least time between two tries to put the reserve back, or to see whether it is spent.
@@ -54,6 +59,7 @@ type bucketReserve struct {
 
 	busy    sync.Mutex // held to spend it, or to put it back
 	triedAt time.Time
+	doubted bool // its last try found pieces that were not marked as whole
 }
 
 func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
@@ -85,7 +91,7 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 func (s *s3) noticeSpending(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, refillEvery)
 	defer cancel()
-	if _, err := Read(ctx, s, spentMarker); err == nil {
+	if spent, _ := s.isSpent(ctx); spent {
 		s.reserve.intact.Store(false)
 	}
 }
@@ -135,6 +141,10 @@ func (s *s3) spendReserve(ctx context.Context) error {
 	defer cancel()
 	r.pieces.Store(0)
 	r.intact.Store(false)
+	if err := s.Delete(ctx, wholeMarker); err != nil {
+		return err
+	}
+	time.Sleep(noticeTime)
 	for piece, err := range s.List(ctx, ReservePrefix, "") {
 		if err == nil && piece.Size > 0 {
 			err = s.Delete(ctx, piece.Name)
@@ -143,14 +153,30 @@ func (s *s3) spendReserve(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.put(ctx, spentMarker, bytes.NewReader(nil), 0)
+	return s.Delete(ctx, wholeMarker) // Another node may have been putting it back.
+}
+
+func (s *s3) has(ctx context.Context, marker string) (bool, error) {
+	_, err := Read(ctx, s, marker)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (s *s3) isSpent(ctx context.Context) (bool, error) {
+	if whole, err := s.has(ctx, wholeMarker); whole || err != nil {
+		return false, err
+	} else if kept, err := s.has(ctx, keptMarker); !kept {
+		return false, err
+	}
+	whole, err := s.has(ctx, wholeMarker) // The first reserve may just have been made.
+	return !whole && err == nil, err
 }
 
 // awaitReserve fails with ErrFull if the reserve has been spent, and cannot be put back.
 func (s *s3) awaitReserve(ctx context.Context) error {
-	if _, err := Read(ctx, s, spentMarker); errors.Is(err, ErrNotFound) {
-		return nil
-	} else if err != nil {
+	if spent, err := s.isSpent(ctx); !spent {
 		return err
 	}
 	return s.refillReserve(ctx)
@@ -192,6 +218,9 @@ func (s *s3) refillReserve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.doubted = !r.doubted && there[keptMarker] && there[pieceName(pieces-1)] && !there[wholeMarker]; r.doubted { // It may be about to be spent.
+		return wanting
+	}
 	for i := range pieces {
 		if !there[pieceName(i)] {
 			content := make([]byte, pieceBytes)
@@ -202,9 +231,14 @@ func (s *s3) refillReserve(ctx context.Context) error {
 			return err
 		}
 	}
-	err = s.Delete(ctx, spentMarker)
-	if err == nil {
-		r.pieces.Store(pieces)
+	for _, marker := range []string{wholeMarker, keptMarker} {
+		if !there[marker] {
+			err = s.put(ctx, marker, bytes.NewReader(nil), 0)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	r.pieces.Store(pieces)
+	return nil
 }
