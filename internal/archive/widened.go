@@ -27,7 +27,7 @@ type Decoder func(response []byte, limit int) (texts []string)
 
 // Narrow returns, as in a wire.Need, those of a lender's embeds whose file names occur in a crawl's texts, or in the texts that it
 // needs. It returns none if those are too few runs to have been widened, since a script may have made up the names of the others.
-func (x *Index) Narrow(ctx context.Context, needer Manifest, lender string, sources func(crawl string) Source, decode Decoder) ([]int64, error) {
+func (x *Index) Narrow(ctx context.Context, needer Manifest, lender string, sources func(crawl string) Source, decodeAt func(url string) Decoder) ([]int64, error) {
 	needs := Needs(needer.Head.GetPosition().GetNeeds())
 	i, found := needs.search(lender)
 	if !found || !MayBeWidened(needs[i]) {
@@ -59,7 +59,7 @@ func (x *Index) Narrow(ctx context.Context, needer Manifest, lender string, sour
 			continue
 		}
 		err := x.eachNeeded(ctx, sources(need.Crawl), need, func(e *index.Entry) error {
-			texts, err := records.Texts(need.Crawl, e, decode)
+			texts, err := records.Texts(need.Crawl, e, decodeAt(e.URL))
 			for _, text := range texts {
 				for word := range strings.FieldsFuncSeq(text, partsNames) {
 					if was, wanted := seen[word]; wanted && !was {

@@ -93,13 +93,16 @@ func TestTheUpgradeMendsWhatFormat8HasListedWrongly(t *testing.T) {
 
 func TestTheUpgradeNarrowsTheNeedsThatFormat8HasWidened(t *testing.T) {
 	t.Parallel()
-	web, all, some := newInternet(t), "", ""
+	const film, manifest = `<video src="/film.mpd"></video>`, `<MPD type="static" mediaPresentationDuration="PT4S"><Period><AdaptationSet mimeType="video/mp4">` +
+		`<SegmentTemplate media="part$Number$.m4s" duration="2"/><Representation id="a" bandwidth="1"/></AdaptationSet></Period></MPD>`
+	web, all, some := newInternet(t), film, film
 	for i := range 900 {
 		if all += fmt.Sprintf(`<img src="/%d.png">`, i); i%3 == 0 {
 			some += fmt.Sprintf(`<img src="/%d.png">`, i)
 		}
 	}
-	web.site("gallery.test", routes{"/all": html(all), "/some": html(some), "*": respond(200, "a picture", "Content-Type", "image/png")})
+	web.site("gallery.test", routes{"/all": html(all), "/some": html(some), "*": respond(200, "a picture", "Content-Type", "image/png"),
+		"/film.mpd": respond(200, manifest, "Content-Type", "application/dash+xml"), "/part1.m4s": respond(200, "one", "Content-Type", "video/mp4"), "/part2.m4s": respond(200, "two", "Content-Type", "video/mp4")})
 	listed := func(u user) int {
 		return strings.Count(string(u.cited("news", "/cdx?url=gallery.test/*&filter=mime:image").body), "\n")
 	}
@@ -114,6 +117,7 @@ func TestTheUpgradeNarrowsTheNeedsThatFormat8HasWidened(t *testing.T) {
 	})
 	eventually(t, "only the needed pictures are listed", func() bool { return listed(u) == 300 })
 	same(t, "one of those", u.cited("news", "/2999id_/http://gallery.test/897.png").status, 200)
+	same(t, "a segment that only a template names", u.cited("news", "/2999id_/http://gallery.test/part2.m4s").status, 200)
 }
 
 func TestLinksToTheAliasesOfFormat8WorkOrSayWhatWasGuessed(t *testing.T) {

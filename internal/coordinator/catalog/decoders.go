@@ -17,6 +17,13 @@ func decodeTexts(response []byte, limit int) []string {
 	return []string{string(body), header.Get("Location"), header.Get("Link")}
 }
 
+// decodeNames adds the embeds that are not written out, such as a film's segments.
+func decodeNames(url string) archive.Decoder {
+	return func(response []byte, limit int) []string {
+		return append(decodeTexts(response, limit), decodeEmbeds(url)(response, limit)...)
+	}
+}
+
 // decodeWords gives the body in UTF-8. It leaves the bytes of the two encodings that are often named or guessed wrongly.
 func decodeWords(response []byte, limit int) []string {
 	_, header, body := fetch.ParseSaved(response, limit)

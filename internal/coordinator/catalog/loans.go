@@ -124,7 +124,7 @@ func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
 		var needer ledger.Crawl
 		var embeds []int64
 		if needer, err = m.Needed(ctx, "", id); err == nil && crawl.State(needer.Record.State).Ended() {
-			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.ArchiveOf, decodeTexts)
+			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.ArchiveOf, decodeNames)
 		}
 		if err = unlessGone(err); len(embeds) > 0 {
 			m.loans.Add(m.crawl.ID, id, embeds)
