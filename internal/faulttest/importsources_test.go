@@ -5,6 +5,7 @@ package faulttest
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -77,6 +78,62 @@ func TestImportsOfOneListAtOnceAddEachCaptureOnce(t *testing.T) {
 				n.awaitImport(&made[i], crawl.Finished)
 			}
 			n.wantCaptures(url, 1)
+		}
+	})
+}
+
+type timedRecorder struct {
+	*httptest.ResponseRecorder
+	began time.Time
+}
+
+func (r *timedRecorder) WriteHeader(status int) {
+	r.began = time.Now()
+	r.ResponseRecorder.WriteHeader(status)
+}
+
+func TestAnImportsWARCBeginsBeforeItsOriginalsAreFoundAndCanBeContinued(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		file := func(kind string, first, last int) (all string) {
+			for i := first; i <= last; i++ {
+				all += foreignRecord(kind, fmt.Sprint("http://old.test/", i), fmt.Sprintf("WARC-Payload-Digest: sha1:%040d\r\n", i), htmlOK+"\r\n")
+			}
+			return all
+		}
+		revisits := n.imported("revisits.warc", file("revisit", 0, 999))
+		for i := range 8 {
+			n.imported(fmt.Sprint(i, ".warc"), file("response", i, i))
+		}
+		n.await("the index has a table", func() bool { return n.storedBytes("collections/") > 0 })
+		time.Sleep(time.Minute)
+		download := func(header ...string) *timedRecorder {
+			request := httptest.NewRequest(http.MethodGet, "/v1/crawls/"+revisits.ID+"/warc?originals=true", nil)
+			for header = append(header, "Authorization", "Bearer "+n.token); len(header) > 0; header = header[2:] {
+				request.Header.Set(header[0], header[1])
+			}
+			answer := &timedRecorder{ResponseRecorder: httptest.NewRecorder()}
+			n.api.ServeHTTP(answer, request)
+			return answer
+		}
+		n.slowTables.Store(true)
+		n.restart("c0")
+		n.call("GET /v1/crawls/"+revisits.ID, "", nil)
+		asked, whole := time.Now(), download()
+		if waited, took := whole.began.Sub(asked), time.Since(asked); whole.Code != http.StatusOK || waited > 2*second || took < 5*second {
+			n.Fatalf("it gets %d after %v, and ends after %v", whole.Code, waited, took)
+		}
+		if n.slowTables.Store(false); download().Body.String() != whole.Body.String() {
+			n.Error("one that need not wait differs")
+		}
+		from := whole.Body.Len() - 100
+		for _, step := range []struct{ original, want int }{{5000, http.StatusPartialContent}, {500, http.StatusOK}} {
+			n.imported("more.warc", file("response", step.original, step.original))
+			n.restart("c0")
+			n.call("GET /v1/crawls/"+revisits.ID, "", nil)
+			rest := download("Range", fmt.Sprintf("bytes=%d-", from), "If-Range", whole.Header().Get("ETag"))
+			if rest.Code != step.want || rest.Code == http.StatusPartialContent && rest.Body.String() != whole.Body.String()[from:] {
+				n.Errorf("once the collection has page %d, the rest is %d with %d bytes", step.original, rest.Code, rest.Body.Len())
+			}
 		}
 	})
 }

@@ -1,14 +1,16 @@
 # 947. An import's download with originals begins late
 
-Status: open
-Still wrong: An import's download with originals sends nothing until each revisit's original has been looked up, which takes about a second for 10,000.
+Status: partly mended
+Still wrong: An import's WACZ or index with originals, and its text, send nothing until each revisit's original has been looked up, which takes about a second for 10,000.
 
 **Found by** an independent check of the fixes for imports.
 
 **Showed as** 6.8 s before the first byte with 60,000 revisits, against none without originals.
 
-**Cause.** `job.resolve` in `internal/archive/export/imported.go` comes before the answer's head, since the `ETag` and the refusal of too many originals depend on what it finds.
+**Cause.** The lookups came before the answer's head, since the `ETag` and the refusal of too many originals depend on what they find.
 
-**Fix.** None was tried. Looking up while a WARC streams would need an `ETag` that changes with the whole collection, so that downloads could seldom be continued, and would turn the refusal into a cut download. A WACZ also needs the sizes first. A client that sends `Prefer: wait` gets 202 meanwhile.
+**Fix.** A WARC waits a second for them, and then begins with its own records. Its `ETag` then names the state of the collection, and a small object in the import's folder notes what was found in that state. So any coordinator continues it, for as long as the same originals are found. A WACZ begins with the size of its WARC, and still waits.
 
-**Test.** `lab/bugs/scripts/clients/947-import_originals_start_late.py`.
+**Cost.** If such a WARC has too many originals, it is cut with an error, and only the try to continue it gets the refusal.
+
+**Test.** `TestAnImportsWARCBeginsBeforeItsOriginalsAreFoundAndCanBeContinued` in `internal/faulttest`. `lab/bugs/scripts/clients/947-import_originals_start_late.py` shows the rest.

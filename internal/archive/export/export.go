@@ -60,6 +60,9 @@ type Crawl struct {
 	Earlier []Crawl
 	// Collection is nil but for an import, whose revisits have their originals there: see imported.go. It returns nil if it is in none.
 	Collection func(context.Context) (*collection.Reader, error)
+	// Streams says that a large output will only be streamed. Resumes is the tag of a download that is being continued, if any.
+	Streams bool
+	Resumes string
 	// Text is needed for FormatText. Unless it is nil, the pages of a WACZ have their text too.
 	Text *Text
 }
@@ -140,6 +143,8 @@ type job struct {
 	// These are nil but for an import whose output needs its originals.
 	collection *collection.Reader
 	resolved   *resolved
+	state      string // of the collection
+	resolving  *build
 }
 
 func (e *Exporter) newJob(ctx context.Context, c Crawl, version int64, giveUp <-chan time.Time) (job, error) {

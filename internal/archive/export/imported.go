@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store"
 )
 
 // maxBorrowedBytes of rows are about 80,000 originals.
@@ -30,36 +31,40 @@ type resolved struct {
 	borrowed []index.Row
 }
 
-// resolve gives the job its collection and what that has, if the output needs them.
-func (j *job) resolve(giveUp <-chan time.Time) error {
+// beginResolving gives the job its collection, and has what that holds looked up until release, if the output needs them.
+func (j *job) beginResolving() (release func(), err error) {
 	if j.crawl.Collection == nil || j.crawl.Originals == nil && j.crawl.Text == nil {
-		return nil
+		return func() {}, nil
+	} else if j.collection, err = j.crawl.Collection(j.ctx); j.collection == nil {
+		j.resolved, j.crawl.Originals = new(resolved), nil
+		return func() {}, err
 	}
-	reader, err := j.crawl.Collection(j.ctx)
-	if j.resolved = new(resolved); reader != nil {
-		j.collection = reader
-		err = j.awaitResolved(giveUp)
+	state, err := j.collection.Pin(j.ctx)
+	if err != nil {
+		return nil, err
 	}
-	if len(j.resolved.borrowed) == 0 {
-		j.crawl.Originals = nil
-	}
-	return err
+	j.state = state[:stateDigits]
+	key, began := layoutKey{j.crawl.ID, "revisits", fmt.Sprint(j.view.Version, " ", state, j.crawl.Originals != nil)}, time.Now()
+	j.resolving, release, err = j.build(key, *j, func(j job) ([]piece, error) {
+		found, err := findOriginals(j)
+		if err == nil && time.Since(began) > resolvePatience/2 { // See early.go. Without the note, a download only begins anew.
+			_ = store.Write(j.ctx, j.store, j.noteName(j.state), fmt.Append(nil, found[0].resolved.digest))
+		}
+		return found, err
+	})
+	return release, err
 }
 
 func (j *job) awaitResolved(giveUp <-chan time.Time) error {
-	state, err := j.collection.Pin(j.ctx)
-	if err != nil {
+	if j.resolving == nil {
+		return nil
+	} else if err := j.resolving.await(j.ctx, giveUp, j.view.Version); err != nil {
 		return err
 	}
-	b, release, err := j.build(layoutKey{j.crawl.ID, "revisits", fmt.Sprint(j.view.Version, " ", state, j.crawl.Originals != nil)}, *j, findOriginals)
-	if err != nil {
-		return err
+	if j.resolved, j.resolving = j.resolving.pieces[0].resolved, nil; len(j.resolved.borrowed) == 0 {
+		j.crawl.Originals = nil
 	}
-	defer release()
-	if err = b.await(j.ctx, giveUp, j.view.Version); err == nil {
-		j.resolved = b.pieces[0].resolved
-	}
-	return err
+	return nil
 }
 
 // originalOfImported passes over what signed-in crawls have saved, since a link or a token for one crawl must not give that away.

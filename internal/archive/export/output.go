@@ -45,13 +45,28 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 		return nil, archive.ErrNoVersion
 	}
 	j, err := e.newJob(ctx, c, version, giveUp)
-	if err == nil {
-		err = j.resolve(giveUp)
-	}
 	if err != nil {
 		return nil, err
 	}
-	c = j.crawl
+	release, err := j.beginResolving()
+	if err != nil {
+		return nil, err
+	}
+	mayBeEarly := c.Streams && format == FormatWARC
+	if mayBeEarly {
+		giveUp = time.After(resolvePatience)
+	}
+	if err = j.awaitResolved(giveUp); mayBeEarly && errors.As(err, new(*Pending)) {
+		return &Output{Version: version, Tag: j.earlyTag(j.state), large: true, job: j, format: format, texts: []text{ownRecords, originalRecords}, stop: release, release: func() {}}, nil
+	}
+	if release(); err != nil {
+		return nil, err
+	}
+	return j.output(format, version)
+}
+
+func (j job) output(format Format, version int64) (*Output, error) {
+	c, e := j.crawl, j.Exporter
 	j.apart = format == FormatWACZ && c.Originals == nil
 	o := &Output{Version: version, job: j, format: format, stop: func() {}, release: func() {}}
 	urls, sum := c.URLs, crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried, c.Text != nil))
@@ -83,6 +98,12 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 	if format == FormatReport {
 		o.AsOf = c.Now()
 		o.Tag += "-" + o.AsOf
+	} else if format == FormatWARC {
+		if same, err := j.continues(c.Resumes); err != nil {
+			return nil, err
+		} else if same {
+			o.Tag = c.Resumes
+		}
 	}
 	return o, nil
 }
@@ -149,6 +170,9 @@ func (o *Output) Stream(w io.Writer) error {
 			if err != nil {
 				return err
 			}
+		}
+		if err := o.job.awaitResolved(nil); err != nil {
+			return err
 		}
 	}
 	return nil

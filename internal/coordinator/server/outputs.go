@@ -113,6 +113,7 @@ func (in *OutputInput) giveUp() <-chan time.Time {
 func (s *Server) openOutput(ctx context.Context, c export.Crawl, format export.Format, in *OutputInput) (*export.Output, error) {
 	giveUp := in.giveUp()
 	tag := strings.SplitN(strings.Trim(in.IfRange, `"`), "-", 3)
+	c.Streams, c.Resumes = in.wantsAll, strings.Trim(in.IfRange, `"`)
 	then := c
 	if in.AsOf != "" {
 		var ok bool

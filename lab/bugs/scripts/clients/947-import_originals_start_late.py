@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""An import's download with originals sends no byte until the original of each of its revisits has been looked up.
+"""An import's WACZ with originals sends no byte until the original of each of its revisits has been looked up.
 
 Promise: O8 (a large output begins at once). Trigger: an import of 60,000 revisits, whose originals are in another import.
-Control: the same download without originals begins at once.
-Cause: job.resolve in internal/archive/export/imported.go comes before the answer's head, whose ETag depends on what it finds.
+Control: its WARC without originals begins at once.
+Cause: job.awaitResolved in internal/archive/export/imported.go comes before the answer's head, whose ETag depends on what it finds.
 """
 from _clients import *
 
@@ -26,5 +26,5 @@ def first_byte(output):
 
 
 control((plain := first_byte("warc")) < 2, f"without originals it begins after {plain} s")
-late = first_byte("warc?originals=true")
+late = first_byte("wacz?originals=true")
 rig.verdict(late >= 5, f"with {N} originals it begins after {late} s")
