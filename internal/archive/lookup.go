@@ -273,7 +273,13 @@ func (x *Index) hasTable(file *wire.SealedFile) bool {
 	return file.Index != nil && !x.isDamaged(file.Index)
 }
 
-func (x *Index) isDamaged(root *wire.Ref) bool { return x.cache.Get(damagedKey(root.Object)) != nil }
+// listingRest is how long a damaged listing is left alone. Nothing can make it again, so it may have been restored by then.
+const listingRest = 30 * time.Second
+
+func (x *Index) isDamaged(root *wire.Ref) bool {
+	at, found := x.cache.Get(damagedKey(root.Object)).(time.Time)
+	return found && (!strings.Contains(root.Object, "/listing-") || time.Since(at) < listingRest)
+}
 
 // tableRows yields the rows of a file's table. If that is damaged, it also blames the volume through which the file was found.
 func (v *View) tableRows(ctx context.Context, file *wire.SealedFile, from string, through *wire.SealedFile) index.Rows {
@@ -284,8 +290,8 @@ func (v *View) blaming(ctx context.Context, table index.Rows, file, through *wir
 	return func(yield func([]index.Row, error) bool) {
 		for rows, err := range table {
 			if isDamage(err) {
-				v.index.cache.Put(damagedKey(file.Index.Object), true, 0)
-				v.index.cache.Put(damagedKey(through.Index.Object), true, 0)
+				v.index.cache.Put(damagedKey(file.Index.Object), time.Now(), 0)
+				v.index.cache.Put(damagedKey(through.Index.Object), time.Now(), 0)
 				err = fmt.Errorf("%w: %w", ErrIndexDamaged, v.damaged.Check(ctx, err))
 			}
 			if !yield(rows, err) {

@@ -137,3 +137,19 @@ func TestAnImportsWARCBeginsBeforeItsOriginalsAreFoundAndCanBeContinued(t *testi
 		}
 	})
 }
+
+func TestAKeyThatWasAnsweredWithTheImportUnderWayMakesNoOtherLater(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.offer(map[string]string{"a.warc": foreignRecord("response", "http://old.test/", "", htmlOK+"\r\npage")})
+		first := n.importList(o, "")
+		for range 2 {
+			request := httptest.NewRequest(http.MethodPost, "/v1/imports", strings.NewReader(fmt.Sprintf(`{"wasapi": %q, "collection": "news"}`, o.url("/list/0"))))
+			request.Header = http.Header{"Authorization": {"Bearer " + n.token}, "Content-Type": {"application/json"}, "Idempotency-Key": {"second"}}
+			answer := httptest.NewRecorder()
+			if n.api.ServeHTTP(answer, request); !strings.Contains(answer.Body.String(), `"id":"`+first.ID) {
+				n.Errorf("it gets %d %.100s", answer.Code, answer.Body)
+			}
+			n.awaitImport(&first, crawl.Finished)
+		}
+	})
+}

@@ -145,22 +145,23 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 
 type newsroom struct {
 	*testing.T
-	ctx        context.Context
-	tasks      sync.WaitGroup
-	log        *slog.Logger
-	net        *rpctest.Net
-	kv         *ledgertest.Cluster
-	store      *storetest.Store
-	policy     upkeep.Policy
-	fixity     fixity.Options
-	started    int
-	slots      int // of the workers that start from now on, if not the usual
-	kills      map[string]func()
-	dead       sync.Map               // processes
-	full       atomic.Bool            // the store has room only for the ledger
-	refused    atomic.Pointer[string] // the store takes no object with this prefix
-	slowTables atomic.Bool            // each read of a collection's tables takes five seconds
-	slow       atomic.Bool            // each read of an archive takes a second
+	ctx         context.Context
+	tasks       sync.WaitGroup
+	log         *slog.Logger
+	net         *rpctest.Net
+	kv          *ledgertest.Cluster
+	store       *storetest.Store
+	policy      upkeep.Policy
+	fixity      fixity.Options
+	started     int
+	slots       int // of the workers that start from now on, if not the usual
+	kills       map[string]func()
+	dead        sync.Map               // processes
+	full        atomic.Bool            // the store has room only for the ledger
+	refused     atomic.Pointer[string] // the store takes no object with this prefix
+	noSnapshots atomic.Bool            // the store takes none of the ledger
+	slowTables  atomic.Bool            // each read of a collection's tables takes five seconds
+	slow        atomic.Bool            // each read of an archive takes a second
 
 	api, public http.Handler
 	token       string
@@ -214,6 +215,8 @@ func (n *newsroom) restart(node string) {
 			return storetest.Fault{Err: io.ErrUnexpectedEOF}
 		} else if n.slowTables.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "collections/") {
 			return storetest.Fault{Delay: 5 * second, Err: ctx.Err()}
+		} else if n.noSnapshots.Load() && call.Op == storetest.Put && strings.Contains(call.Name, "snapshot") {
+			return storetest.Fault{Err: io.ErrUnexpectedEOF}
 		} else if n.slow.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "warc/") {
 			return storetest.Fault{Delay: second, Err: ctx.Err()}
 		}

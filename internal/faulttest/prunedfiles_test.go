@@ -34,11 +34,13 @@ func (n *newsroom) backedUp(query string, o *outlet, path string) (copies int) {
 }
 
 // loseFiles takes a crawl's WARC objects out of the store, and returns what puts them back.
-func (n *newsroom) loseFiles(id string) (restore func()) {
+func (n *newsroom) loseFiles(id string) (restore func()) { return n.lose("warc/"+id, ".warc.gz") }
+
+func (n *newsroom) lose(prefix, suffix string) (restore func()) {
 	lost := map[string][]byte{}
 	n.await("there are files to lose", func() bool {
 		for _, object := range n.store.Objects() {
-			if strings.HasPrefix(object.Name, "warc/"+id) && strings.HasSuffix(object.Name, ".warc.gz") {
+			if strings.HasPrefix(object.Name, prefix) && strings.HasSuffix(object.Name, suffix) {
 				lost[object.Name] = must(store.Read(n.ctx, n.store, object.Name))
 				check(n.store.Delete(n.ctx, object.Name))
 			}

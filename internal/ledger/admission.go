@@ -55,6 +55,14 @@ func (l *Ledger) CrawlOfKey(tenant, key string) string {
 	return view(l, func(s *rules.State) string { return s.MadeBy(requestDigest(tenant, key)) })
 }
 
+// NoteKey has an idempotency key stand for a crawl that another call has made.
+func (l *Ledger) NoteKey(ctx context.Context, tenant, key, id string) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.AdoptRequest(requestDigest(tenant, key), tenant, id)
+		return nil
+	})
+}
+
 // ErrKeyOfDeleted is the ErrNoCrawl of a repeated submission.
 var ErrKeyOfDeleted = fmt.Errorf("%w: this Idempotency-Key made a crawl that has since been deleted; use a new key for a new one", ErrNoCrawl)
 

@@ -1816,6 +1816,7 @@ type Deletion struct {
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"` // from the catalog
+	Pruned        bool                   `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`   // no user has asked for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1867,6 +1868,13 @@ func (x *Deletion) GetAt() int64 {
 func (x *Deletion) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *Deletion) GetPruned() bool {
+	if x != nil {
+		return x.Pruned
 	}
 	return false
 }
@@ -2733,11 +2741,12 @@ const file_records_proto_rawDesc = "" +
 	"\x05filed\x18\x1a \x01(\bR\x05filed\x12\x17\n" +
 	"\alast_of\x18\x1b \x01(\tR\x06lastOf\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"L\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"d\n" +
 	"\bDeletion\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"\xa6\x01\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
+	"\x06pruned\x18\x04 \x01(\bR\x06pruned\"\xa6\x01\n" +
 	"\fRetiredCrawl\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.fairshare.CrawlRecordR\x06record\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,8 @@ type Reader struct {
 	archives func(crawl string) archive.Source
 	maxAge   time.Duration
 
+	passedOver atomic.Bool
+
 	opening *semaphore.Weighted // guards these two
 	parts   []indexPart
 	opened  time.Time
@@ -57,6 +60,12 @@ type Reader struct {
 func NewReader(x *archive.Index, source Source, archives func(crawl string) archive.Source, maxAge time.Duration) *Reader {
 	return &Reader{index: x, source: source, archives: archives, maxAge: maxAge, opening: semaphore.NewWeighted(1)}
 }
+
+// HasPassedOver reports whether any lookup has left out a crawl that is lost. What was not found may then lie there.
+func (r *Reader) HasPassedOver() bool { return r.passedOver.Load() }
+
+// ErrPassedOver is for those who cannot do without knowing.
+var ErrPassedOver = fmt.Errorf("a crawl of the collection cannot be read: %w", pack.ErrDamaged)
 
 // An unread is the failure of a part. Unlike that of a source or a filter, it may pass with a later manifest.
 type unread struct{ cause error }
@@ -130,6 +139,9 @@ func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest,
 		})
 	}
 	err := opens.Wait()
+	if err == nil && slices.ContainsFunc(parts, func(p indexPart) bool { return p == nil }) {
+		r.passedOver.Store(true)
+	}
 	stale := map[string]bool{}
 	for _, m := range manifest.Memberships {
 		if m.Indexed != nil {

@@ -92,6 +92,8 @@ func findOriginals(j job) ([]piece, error) {
 		c, found, err := j.originalOfImported(revisit)
 		if err != nil {
 			return nil, err
+		} else if !found && j.collection.HasPassedOver() {
+			return nil, collection.ErrPassedOver
 		} else if !found {
 			continue
 		}

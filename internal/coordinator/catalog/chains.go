@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
@@ -63,7 +64,9 @@ func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(co
 			doomed.Spec.DedupAgainst = e.Parent
 		}
 	}
-	return forget(ctx, doomed, func() error { return c.checkLast(ctx, doomed.ID) })
+	return forget(ctx, doomed, func() error {
+		return errors.Join(c.checkLast(ctx, doomed.ID), c.checkNoneVanished(ctx, doomed.Record.Tenant))
+	})
 }
 
 // DeleteDamaged is Delete for a crawl of which CrawlOf says that it is damaged. It belongs to one of the tenants.
@@ -79,6 +82,13 @@ func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string)
 	}
 	doomed := ledger.Crawl{ID: id, Record: &wire.CrawlRecord{Tenant: e.Tenant, Schedule: e.Schedule}, Head: &wire.Head{Position: &wire.Position{ArchiveBytes: e.Charged}}}
 	doomed.Record.Collection, doomed.Relabelled = e.Collection, relabelled
+	doomed.Head.Position.Needs = e.Needs
+	if slices.Contains(e.Tags, importTag) {
+		doomed.Spec.Import.From, doomed.LendsNothing = crawl.FromUpload, true // beyond these loans, since it could not be matched later
+		if err := c.lendBlindly(ctx, doomed); err != nil {
+			return err
+		}
+	}
 	return c.delete(ctx, doomed, c.Ledger.Delete)
 }
 
@@ -119,6 +129,9 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 	x := &exam{c, kept, indexes, map[string]*Remains{id: nil}}
 	if kept.InLedger[id] { // Whatever follows it would be in the ledger too, and use it.
 		return x.remains, nil
+	}
+	if err := c.checkNoneVanished(ctx, kept.Idle[id].Tenant); err != nil {
+		return nil, err
 	}
 	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() && len(c.Ledger.Lent(id)) == 0 {
 		return x.remains, err

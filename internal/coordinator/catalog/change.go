@@ -110,6 +110,9 @@ func (c *change) hide(id string) {
 func (c *change) putRecord(found ledger.Crawl) error {
 	e, spec := c.after[found.ID], c.Ledger.Cipher().EncryptSpec(found.Spec)
 	if e.Hidden {
+		if found.Spec.IsSignedIn() && !c.Ledger.WasSignedIn(found.ID) { // Its record could not be read when it was deleted.
+			c.applied.SignedIn = append(c.applied.SignedIn, found.ID)
+		}
 		spec.Metadata, spec.Headers, spec.Session, spec.Encrypted = nil, nil, nil, ""
 		if !c.applied.Filed[found.ID] {
 			spec.Name = ""

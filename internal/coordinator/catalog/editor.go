@@ -296,7 +296,9 @@ func (x index) check(ctx context.Context, prefix, after string, version int64, n
 					return x.Has(ctx, name, rows[0].Key)
 				}
 				entries, err := x.entries(ctx, keysOf(rows)...)
-				return slices.ContainsFunc(rows, func(row *tree.Row) bool { return entries[row.Key].GetSegment() == name }), err
+				return slices.ContainsFunc(rows, func(row *tree.Row) bool {
+					return slices.Contains([]string{name, unknownSegment}, entries[row.Key].GetSegment())
+				}), err
 			})
 		})
 	}

@@ -46,7 +46,7 @@ func (c Catalog) importsBeside(ctx context.Context, id string) (ids []string, _ 
 	} else if !found.Spec.IsImport() {
 		return nil, unlessGone(err)
 	}
-	peers, err := (&match{Catalog: c, crawl: found, left: []string{found.Record.Collection}}).staying(ctx)
+	peers, err := (&match{Catalog: c, crawl: found, left: []string{found.Record.Collection}}).peers(ctx)
 	for _, peer := range peers {
 		ids = append(ids, peer.ID)
 	}

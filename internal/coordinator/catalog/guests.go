@@ -42,7 +42,7 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 	var err error
 	if s.Repaid, err = c.addLoans(ctx, read, needs); err != nil {
 		return err
-	} else if unread != nil && len(needs) > 0 { // The record may yet be restored. Until then nothing of the crawl can be served.
+	} else if unread != nil && (len(needs) > 0 || len(s.Repaid) < len(read.Loans)) { // The record may yet be restored. Until then nothing of the crawl can be served.
 		return unread
 	}
 	for collection, some := range needs {

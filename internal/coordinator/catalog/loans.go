@@ -56,6 +56,24 @@ func (c Catalog) lendsNothing(ctx context.Context, doomed ledger.Crawl) bool {
 	return m.lendOriginals(ctx, false) == nil && len(m.loans) == 0
 }
 
+// lendBlindly has an import whose record is damaged lend to each in its collection that has a revisit, or is damaged too.
+func (c Catalog) lendBlindly(ctx context.Context, doomed ledger.Crawl) error {
+	m := &match{c, archive.NewIndex(c.Store, matchedIndexBytes), doomed, []string{doomed.Record.Collection}, rules.Loans{}}
+	peers, err := m.peers(ctx)
+	for _, peer := range peers {
+		for range m.revisits(ctx, peer.ID) { // An error counts too.
+			if peer.ID != doomed.ID {
+				m.loans.Add(doomed.ID, peer.ID, nil)
+			}
+			break
+		}
+	}
+	if err != nil || len(m.loans) == 0 {
+		return err
+	}
+	return c.Ledger.NoteMatched(ledger.WithoutCall(ctx), doomed.ID, &wire.Guest{Tenant: doomed.Record.Tenant}, m.loans)
+}
+
 // unlessGone passes over a crawl that has been erased. Damage may be mended, so it leaves the loans unknown.
 func unlessGone(err error) error {
 	if errors.Is(err, ledger.ErrNoCrawl) {
@@ -150,6 +168,7 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 			var needed bool
 			if err = unread; err == nil {
 				_, needed, err = own.OriginalOf(ctx, revisit, nil)
+				needed = needed || own.HasPassedOver() // It may yet be restored.
 			}
 			if needed && unlessReplaced {
 				needed, err = lacksOriginal(ctx, home, revisit)
@@ -191,6 +210,8 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		} else if lacks && slices.ContainsFunc(places, (*collection.Reader).HasPassedOver) {
+			return collection.ErrPassedOver
 		}
 	}
 	return nil
@@ -206,20 +227,26 @@ func lacksOriginal(ctx context.Context, home *collection.Reader, revisit *collec
 }
 
 // staying returns the imports that have ended in the collections that the crawl has left.
-func (m *match) staying(ctx context.Context) (imports []ledger.Crawl, _ error) {
+func (m *match) staying(ctx context.Context) ([]ledger.Crawl, error) {
+	imports, err := m.peers(ctx)
+	if i := slices.IndexFunc(imports, func(c ledger.Crawl) bool { return c.Record == nil }); i >= 0 {
+		return nil, errDamaged(imports[i].ID)
+	}
+	return imports, err
+}
+
+// peers is staying, but gives the id of one whose record is damaged.
+func (m *match) peers(ctx context.Context) (imports []ledger.Crawl, _ error) {
 	for _, id := range m.left {
 		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), id != ""; more; more = query.Before != "" {
 			page, err := m.Search(ctx, query, Filter{Collection: id, Imports: true})
 			if err != nil {
 				return nil, err
 			}
-			if i := slices.IndexFunc(page.Crawls, func(c ledger.Crawl) bool { return c.Record == nil }); i >= 0 {
-				return nil, errDamaged(page.Crawls[i].ID)
-			}
 			imports, query.Before = append(imports, page.Crawls...), page.Next
 		}
 	}
-	return slices.DeleteFunc(imports, func(c ledger.Crawl) bool { return !crawl.State(c.Record.GetState()).Ended() }), nil
+	return slices.DeleteFunc(imports, func(c ledger.Crawl) bool { return c.Record != nil && !crawl.State(c.Record.State).Ended() }), nil
 }
 
 // leaving returns the other imports that have left those collections, and have not been matched yet.

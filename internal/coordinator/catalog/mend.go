@@ -33,6 +33,7 @@ type mending struct {
 	lost      *tree.Row
 	noticed   time.Time
 	patrolled time.Time
+	readoptAt time.Time
 	from      string // the key at which the patrol goes on
 }
 
@@ -43,6 +44,10 @@ func (e *Editor) Mend(ctx context.Context, met error) (mended bool, _ error) {
 	if m.patrolled.IsZero() {
 		m.patrolled = time.Now().Add(time.Minute - patrolPause)
 	}
+	var unadopted error
+	if m.lost == nil {
+		unadopted = e.readopt(ctx)
+	}
 	if m.lost == nil && time.Since(m.patrolled) > patrolPause {
 		x.Cache, m.patrolled = tree.NewCache(0), time.Now()
 		met = errors.Join(met, m.patrol(ctx, x))
@@ -51,7 +56,7 @@ func (e *Editor) Mend(ctx context.Context, met error) (mended bool, _ error) {
 		m.lost, m.noticed = lost.Row, time.Now()
 	}
 	if m.lost == nil || time.Since(m.noticed) < lossPatience {
-		return false, nil
+		return false, unadopted
 	}
 	x.Cache = tree.NewCache(0)
 	lost := []*tree.Row{m.lost}
@@ -116,16 +121,26 @@ func (c *change) mend(ctx context.Context, lost []*tree.Row, stores []store.Stor
 	if !isLost(tree.Prefixed(entriesPrefix)) {
 		return nil
 	}
-	rows, err := c.unindexed(ctx, stores, func(id string) bool { return isLost(tree.At(entriesPrefix + id)) })
+	mayBeLost := func(id string) bool { return isLost(tree.At(entriesPrefix + id)) }
+	rows, err := c.unindexed(ctx, stores, mayBeLost)
+	if err == nil {
+		err = c.enter(ctx, rows)
+	}
+	if err != nil {
+		return err
+	}
+	return c.enterVanished(ctx, mayBeLost)
+}
+
+// enter adds the crawls in some rows of segments.
+func (c *change) enter(ctx context.Context, rows map[string]*tree.Row) error {
 	var crawls []ledger.Crawl
 	for id, row := range rows {
 		if found, damage := decode(id, row.Value); damage == nil {
 			crawls = append(crawls, found)
 		}
 	}
-	if err == nil {
-		err = c.put(ctx, crawls)
-	}
+	err := c.put(ctx, crawls)
 	for i := 0; err == nil && i < len(crawls); i++ {
 		c.after[crawls[i].ID].Parent = strings.Join(rows[crawls[i].ID].Tags, "")
 	}
@@ -176,6 +191,6 @@ func (c *change) unindexed(ctx context.Context, stores []store.Store, mayBeLost 
 		delete(latest, t.ID)
 	}
 	entries, unread := c.index().entries(ctx, slices.Collect(maps.Keys(latest))...)
-	maps.DeleteFunc(latest, func(id string, _ *tree.Row) bool { return entries[id] != nil })
+	maps.DeleteFunc(latest, func(id string, _ *tree.Row) bool { return entries[id] != nil && entries[id].Segment != unknownSegment })
 	return latest, errors.Join(err, unread)
 }

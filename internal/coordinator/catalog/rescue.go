@@ -23,6 +23,9 @@ func (c Catalog) CheckRescuable(ctx context.Context, id string) error {
 		}
 		for found, e := range entries {
 			folders, seen[found], isImport = append(folders, archive.Folder(found)), true, isImport || slices.Contains(e.Tags, importTag)
+			if e.Segment == unknownSegment {
+				folders = append(folders, archive.Prefix)
+			}
 			next = append(append(next, e.Parent), c.Ledger.Retried(found)...)
 			next = slices.AppendSeq(next, maps.Keys(c.Ledger.Borrowed(found)))
 			for _, need := range e.Needs {
@@ -31,7 +34,9 @@ func (c Catalog) CheckRescuable(ctx context.Context, id string) error {
 		}
 		next = slices.DeleteFunc(next, func(id string) bool { return id == "" || seen[id] })
 	}
-	if len(folders) < 2 && !isImport {
+	if len(folders) == 0 { // Only the record of a format before 8 said which it needs.
+		folders = []string{archive.Prefix}
+	} else if len(folders) == 1 && !isImport {
 		return nil
 	}
 	slices.Sort(folders)

@@ -8,6 +8,7 @@ package catalog
 //	c/GROUP/INVERTED-ID  its name in lower case, tagged with its state and warnings
 //	f/GROUP/SEALED/NAME  one of its files, numbered with the crawl's start
 //	u/GROUP/ID           in place of those, if its files could not be listed
+//	v/ID                 if its segment is not known: see vanished.go
 //
 // A group is a digest of a tenant, or of none, and of what else a list selects by. Another filter is one more group.
 
@@ -96,6 +97,9 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 	rows := []*tree.Row{{Key: entriesPrefix + id, Value: value}}
 	if e.Secret {
 		rows[0].Tags = []string{secretTag}
+	}
+	if e.Segment == unknownSegment {
+		rows = append(rows, &tree.Row{Key: vanishedPrefix + id})
 	}
 	if e.Parent != "" {
 		rows = append(rows, &tree.Row{Key: childrenPrefix(e.Parent) + id})

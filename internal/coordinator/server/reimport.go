@@ -27,8 +27,10 @@ func (s *Server) submitList(ctx context.Context, caller Caller, asked crawl.Spec
 	for {
 		spec := asked
 		if s.cfg.Ledger.CrawlOfKey(caller.Tenant, key) == "" {
-			if same, err := s.followEarlier(ctx, caller, &spec); err != nil || same.ID != "" {
+			if same, err := s.followEarlier(ctx, caller, &spec); err != nil {
 				return same, err
+			} else if same.ID != "" {
+				return same, s.cfg.Ledger.NoteKey(ctx, caller.Tenant, key, same.ID)
 			}
 		}
 		if c, err := s.CreateCrawl(ctx, caller, spec, key); !errors.Is(err, rules.ErrListImported) || !wait.Sleep(ctx, replanPause) {

@@ -49,6 +49,7 @@ type retirer struct {
 	rechecks  map[string]time.Time // when to look in a crawl's folder for files that have landed late; goes with the editor
 	probation ledger.Probation     // of the rechecks
 	purged    map[string]purged    // deleted crawls whose objects this term has removed; belongs to purge
+	pruned    ledger.Probation     // of pruned runs; belongs to purge
 }
 
 // purged says when this term first removed a deleted crawl's objects, and when it last began to.
@@ -179,6 +180,7 @@ func (r *retirer) purge(ctx context.Context) error {
 	}
 	maps.DeleteFunc(r.purged, func(id string, _ purged) bool { return deletions[id] == nil })
 	due := maps.Clone(deletions)
+	r.holdBackPruned(due)
 	maps.DeleteFunc(due, func(id string, _ *wire.Deletion) bool { return !expired[id] && !r.purged[id].isDue(now) })
 	done, err := forEach(ctx, r.cfg, r.awaitWitnessUnlessFull, due, func(ctx context.Context, id string, d *wire.Deletion) error {
 		err := r.deleteFolder(ctx, id)
@@ -195,6 +197,14 @@ func (r *retirer) purge(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget))
+}
+
+// holdBackPruned takes out the runs that a restore could bring back, without the later ones that have made them spare.
+func (r *retirer) holdBackPruned(due map[string]*wire.Deletion) {
+	passed := r.pruned.Passed(r.cfg.Ledger, slices.Collect(maps.Keys(due)))
+	if r.cfg.StoreIsFull == nil || !r.cfg.StoreIsFull() {
+		maps.DeleteFunc(due, func(id string, d *wire.Deletion) bool { return d.Pruned && !passed[id] })
+	}
 }
 
 // deleteOrphans leaves most of a giant's extents to the search for strays, so that it can retire.

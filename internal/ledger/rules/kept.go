@@ -227,6 +227,7 @@ func (s *State) UnappliedDeletions() (*wire.Catalog, []string) {
 type Applied struct {
 	Labels          map[string]*wire.Label
 	Removed, Hidden []string
+	SignedIn        []string        // kept crawls whose records no longer say so, nor their marks yet
 	Filed           map[string]bool // for each that it has hidden or thinned: whether it lists its files
 	Doubted         []string        // the parents of those that it has removed, and the crawls that are needed less
 	Thinned         map[string]Thinned
@@ -248,11 +249,11 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 	t.oweReplica(true, slices.Sorted(maps.Keys(applied.Thinned))...)
 	for _, id := range applied.Removed {
 		if t.isDeleted(id) {
-			t.put(keyDeleted+id, &wire.Deletion{Tenant: t.deleted[id].Tenant, At: t.deleted[id].At, Removed: true})
+			t.put(keyDeleted+id, &wire.Deletion{Tenant: t.deleted[id].Tenant, At: t.deleted[id].At, Removed: true, Pruned: t.deleted[id].Pruned})
 		}
 	}
 	freed := map[string]int64{}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Concat(applied.Hidden, applied.Doubted), maps.Keys(applied.Thinned))))) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Concat(applied.Hidden, applied.Doubted, applied.SignedIn), maps.Keys(applied.Thinned))))) {
 		t.editKept(id, func(kept *wire.KeptCrawl) {
 			if filed, said := applied.Filed[id]; said {
 				kept.Filed, kept.Pruned = filed, kept.Pruned || kept.Member.GetPruned()
@@ -268,6 +269,7 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 					t.setMember(kept.Collection, id, was, kept.Member)
 				}
 			}
+			kept.Secret = kept.Secret || slices.Contains(applied.SignedIn, id)
 			kept.Hidden = kept.Hidden || slices.Contains(applied.Hidden, id)
 			kept.Needed = kept.Needed && (kept.Settled || !slices.Contains(applied.Doubted, id))
 		})

@@ -11,8 +11,9 @@ import (
 )
 
 // IsPruned reports whether a crawl is such a run. That never becomes true again once it has ended.
-func (s *State) IsPruned(id string) bool {
-	kept := s.catalog.kept[id]
+func (s *State) IsPruned(id string) bool { return s.staysPruned(s.catalog.kept[id]) }
+
+func (s *State) staysPruned(kept *wire.KeptCrawl) bool {
 	return (kept.GetPruned() || kept.GetMember().GetPruned()) && (kept.Collection == "" || s.collections.byID[kept.Collection] != nil)
 }
 

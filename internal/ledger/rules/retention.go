@@ -277,7 +277,7 @@ func (t *Tx) erase(id string, c *wire.KeptCrawl) (retiredBytes int64) {
 	if t.IsReleased(id) {
 		t.delete(keyReleased + id)
 	}
-	t.put(keyDeleted+id, &wire.Deletion{Tenant: c.Tenant, At: t.env.Now.UnixNano()})
+	t.put(keyDeleted+id, &wire.Deletion{Tenant: c.Tenant, At: t.env.Now.UnixNano(), Pruned: t.staysPruned(c)})
 	return retiredBytes
 }
 

@@ -162,6 +162,13 @@ func (t *Tx) noteRequest(digest, tenant, id string) {
 	}
 }
 
+// AdoptRequest has a request that has made nothing stand for a crawl.
+func (t *Tx) AdoptRequest(digest, tenant, id string) {
+	if t.earlierRequest(digest) == "" {
+		t.noteRequest(digest, tenant, id)
+	}
+}
+
 // copyHead returns a head that may be changed. It shares its position, losses and gaps.
 func copyHead(h *wire.Head) *wire.Head {
 	head := &wire.Head{

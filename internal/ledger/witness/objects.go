@@ -333,8 +333,9 @@ func chain(data []object) ([]object, error) {
 			picked, reached = append(picked, o), o.to
 		}
 	}
-	if last := data[len(data)-1]; reached < last.to {
-		return nil, fmt.Errorf("the store lacks changes between revision %d and %s: %w", reached, last.name(), pack.ErrDamaged)
+	if reached < data[len(data)-1].to {
+		next := data[slices.IndexFunc(data, func(o object) bool { return o.to > reached })]
+		return nil, fmt.Errorf("the store lacks changes between revision %d and %s: %w", reached, next.name(), pack.ErrDamaged)
 	}
 	return picked, nil
 }

@@ -113,7 +113,7 @@ func TestAFullStoreKeepsASoundSpareWhateverFollowsIt(t *testing.T) {
 					isFirst := strings.HasPrefix(name, first)
 					switch {
 					case name > first && !isFirst && strings.Contains(name, ".snapshot"), // Other coordinators may have stored theirs.
-						name == first+".twin" && strings.Contains(last, "abandoned"):
+						name > first && strings.Contains(last, "abandoned") && !strings.HasSuffix(name, "claim"): // It is not abandoned if changes follow it.
 						spoilers()["missing"](s, name)
 					case isFirst && strings.Contains(last, "damaged"):
 						spoilers()["damaged"](s, name)

@@ -1,0 +1,152 @@
+package faulttest
+
+// These tests are of what is decided while the store lacks objects that it later gets back.
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func whenRetired(t *testing.T, test func(*newsroom)) {
+	policy := upkeep.DefaultPolicy()
+	policy.KeepEnded = second
+	inNewsroom(t, policy, test)
+}
+
+// loseUnseen is lose once all is calm, and leaves nothing of the objects in a cache.
+func (n *newsroom) loseUnseen(prefixes ...string) (restore func()) {
+	time.Sleep(10 * time.Minute)
+	var each []func()
+	for _, prefix := range prefixes {
+		each = append(each, n.lose(prefix, ""))
+	}
+	n.restart("c0")
+	return func() {
+		for _, restore := range each {
+			restore()
+		}
+	}
+}
+
+func TestAnImportThatIsDeletedWhileItIsLostStillLendsItsOriginals(t *testing.T) {
+	for _, lost := range []string{"warc/", "ended/segments/"} {
+		whenRetired(t, func(n *newsroom) {
+			originals, revisits := n.importRevisited()
+			restore := n.loseUnseen(strings.Replace(lost, "warc/", "warc/"+originals.ID, 1))
+			n.call("DELETE /v1/crawls/"+originals.ID+"?discard=true", "", nil)
+			time.Sleep(10 * second)
+			restore()
+			if time.Sleep(10 * time.Minute); n.publicBodies("http://old.test/") != "page" {
+				n.Errorf("after the loss of %s, the revisit replays as %q", lost, n.publicBodies("http://old.test/"))
+			}
+			n.delete(revisits)
+			n.awaitEmpty()
+		})
+	}
+}
+
+func TestAnImportsDownloadFailsWhileItsOriginalsAreLost(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		originals, revisits := n.importRevisited()
+		restore, download := n.loseUnseen("warc/"+originals.ID), "GET /v1/crawls/"+revisits.ID+"/warc?originals=true"
+		defer time.AfterFunc(time.Minute, restore).Stop()
+		if !strings.Contains(n.unpacked(download), "WARC-Type: response") {
+			n.Error("it passes for whole without them")
+		}
+	})
+}
+
+func TestASignedInCrawlThatIsDeletedWithoutItsRecordStaysWithheld(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		o := n.open(smallOutlet())
+		first := n.crawl(o, onlyNew+", "+signedIn)
+		n.crawl(o, onlyNew+", "+signedIn)
+		restore := n.loseUnseen("ended/segments/")
+		n.refused.Store(new("catalog/")) // so that the record is back when the catalog hides it
+		n.call("DELETE /v1/crawls/"+first.ID+"?discard=true", "", nil)
+		restore()
+		n.refused.Store(nil)
+		time.Sleep(10 * time.Minute)
+		n.wantCaptures(o.url("/shared-1.jpg"), 1)
+		if answer := n.ask(&n.public, "GET /library/news/2000id_/"+o.url("/shared-1.jpg"), ""); answer.Code != http.StatusNotFound {
+			n.Errorf("its picture answers %d", answer.Code)
+		}
+	})
+}
+
+func TestCrawlsWhoseEntriesAreLostWithTheirRecordsAreDamagedUntilThoseAreBack(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		o := n.open(smallOutlet())
+		base := n.crawl(o, `"name": "base"`)
+		later, doomed := n.crawl(o, `"dedup_against": "`+base.ID+`"`), n.crawl(o, `"name": "doomed"`)
+		restore := n.loseUnseen("ended/segments/", "catalog/")
+		time.Sleep(10 * time.Minute)
+		n.token = "operator"
+		n.awaitDamaged(base.ID, later.ID, doomed.ID)
+		if answer := n.ask(&n.api, "DELETE /v1/crawls/"+base.ID, ""); answer.Code != http.StatusConflict {
+			n.Errorf("deleting one gets %d", answer.Code)
+		}
+		n.call("DELETE /v1/crawls/"+base.ID+"?discard=true", "", nil)
+		n.call("DELETE /v1/crawls/"+doomed.ID+"?discard=true", "", nil)
+		time.Sleep(10 * time.Minute)
+		restore()
+		n.awaitDamaged()
+		n.await("what nothing needs is erased", func() bool { return n.storedBytes("warc/"+doomed.ID) == 0 })
+		time.Sleep(20 * time.Minute)
+		if got := strings.Count(n.unpacked("GET /v1/crawls/"+later.ID+"/warc?originals=true"), "WARC-Type: response"); int64(got) < later.Progress.Saved {
+			n.Errorf("it has %d of %d pages", got, later.Progress.Saved)
+		}
+	})
+}
+
+func TestAPrunedRunIsErasedOnlyOnceASnapshotHasTheRunThatRepeatsIt(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "An article"}, "/robots.txt": {"text/plain", ""}}})
+		n.noSnapshots.Store(true)
+		runs := n.pruneRuns(o, `"name": "weekly"`, func() {}, func() {})
+		if n.wantCaptures(o.url("/"), 1); n.storedBytes("warc/"+runs[0]) == 0 {
+			n.Error("it is erased at once")
+		}
+		n.noSnapshots.Store(false)
+		n.await("it is erased", func() bool { return n.storedBytes("warc/"+runs[0]) == 0 })
+	})
+}
+
+func TestAListingThatIsPutBackIsUsedAgain(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "<a href=/film>Film</a>"}}})
+		film := func(name string) func() {
+			return func() {
+				for range 200 {
+					name += noise(name)
+				}
+				o.special["/film"] = [2]string{"video/mp4", name}
+			}
+		}
+		runs := n.pruneRuns(o, `"name": "weekly"`, film("one"), film("two"))
+		restore := n.loseUnseen("warc/" + runs[0] + "/listing-")
+		n.wantCaptures(o.url("/"), 2)
+		restore()
+		n.awaitCaptures(o.url("/"), 1)
+	})
+}
+
+func TestALookupGivesNoPartOfItsAnswerWhileARecordIsLost(t *testing.T) {
+	var breach error
+	whenRetired(t, func(n *newsroom) {
+		o := n.open(smallOutlet())
+		n.crawl(o, `"name": "lost"`)
+		restore := n.loseUnseen("ended/segments/")
+		defer time.AfterFunc(time.Minute, restore).Stop()
+		if len(n.captures(o.url("/"))) == 0 {
+			breach = errors.New("the capture is left out")
+		}
+	})
+	knownbug.Shows(t, "289", breach)
+}
