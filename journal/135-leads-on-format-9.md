@@ -8,7 +8,6 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | limits | A change that takes a finish back may double `crawl_limit_reached` |
 | added seeds | One that an exclusion covers failed without a warning, and its links stayed missing once that was lifted |
 | proxies | Behind one that passes no half-close on, seven pages of equal size took 6 s instead of 1 |
-| collections | A released signed-in run may lack embeds that it borrows from a withheld one. The upgrade may unlist segments of DASH films |
 | the recorded check | [Five breaches](../lab/reports/recorded-check.md) of rows 20, 78, 145 and 174, each in one run of ten |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
@@ -26,12 +25,20 @@ These have been followed up.
 | A seed list's upload to a slow store took 93 s | Not reproduced. With three coordinators, 200,000 seeds were confirmed in 6.7 s at 0.5 s for each request. At 2 s they got a 503 after 21 s, as a list of three did after 4 s |
 | A leader that is cut from the replica copies nothing | True, by reading. It is a replica that is away: the lag and its alert show it, and the guide names the leader's route. To hand the lead over would let a replica disturb every crawl |
 | Unsealed extents count twice against the capacity | True of a folder's estimate, by reading, and not of `--store-capacity`. The estimate keeps room to copy all unsealed records, although extents stay where they are. That is slack: it pauses the largest tenant a little before a disk is 90% full |
-| pruning | With a replica, after most coordinators had been killed and paused, `keep_days` deleted its runs but thinned no repeat within 100 calm seconds. So it was before the fixes of 280 to 285. Nothing was lost, and the cause is not known
-| pruning | A deleted run that lends an embed and has a damaged record was not thinned within 200 s, and nothing warned of the damage |
 | With 1,000 sites, the jar for inner pages' cookies overflows | Bug [412](bugs/412-inner-jar-overflows.md) |
 | A form whose action is `javascript:` no longer runs | Bug [865](bugs/865-form-that-runs-a-script.md) |
 | A script's redirect after five seconds makes another site a seed | Bug [450](bugs/450-late-script-makes-a-seed.md) |
 | Siblings and unusual sign-on services lack the session | True, and meant: no redirect adds a host to those that get the session, and a sibling's own cookie opens no document. Each case warns, and a seed at that host mends it |
 | A retry does not try the old cookie if a stranger gets 404 | Bug [413](bugs/413-retry-takes-strangers-404.md) |
-| a full bucket | An upload can slip in between the deletion of the reserve and its marker. A clause of `TestContractOfGateways` once saved a page so, on busy cores |
 | the checks | Row 3 of `lab/promises` rejects the HEADs that [607](bugs/607-broken-pages-hold-crawl.md) sends past caches. Three clauses of `TestContractOfTheWitness` still want 201 while the store is away |
+
+## Collections and pruning
+These have been followed up too.
+
+| the lead | what came of it |
+|---|---|
+| After faults, `keep_days` thinned no repeat | Bug [287](bugs/287-short-keep-days-thins-nothing.md), which needs no fault |
+| A damaged lender was not thinned, and nothing warned | Bug [376](bugs/376-damage-to-a-loan-is-silent.md) |
+| The upgrade unlists segments of DASH films | Bug [288](bugs/288-upgrade-unlists-segments.md) |
+| An upload slips into a full bucket's reserve | Bug [380](bugs/380-upload-slips-into-the-reserve.md) |
+| A released run lacks the embeds that it borrows from a withheld one | True, by reading, and as the manual says: each run needs its own release. Those embeds may have been fetched with another person's session. The lender can be released even after its deletion |

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** Deleting a crawl whose record is damaged gets 409 if it is an import or relies on other crawls. The answer names every folder to copy, and only `discard` goes on. Keeping the objects after a deletion was rejected, since nothing could then ever remove them. A replica now restores the record by itself.
 
-**Cost.** One more parameter. The catalog cannot tell for a damaged record from before format 8, which it could never read.
+**Cost.** One more parameter. The catalog cannot tell for a damaged record from before format 8, and so always refuses ([384](384-small-faults-of-repair.md)).
 
 **Test.** `TestACrawlWhosePagesLieInAnotherFolderCannotBeRescuedFromItsOwn` in `internal/coordinator/upkeep`.

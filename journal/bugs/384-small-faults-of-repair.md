@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** None.
 
-**Test.** `TestAListingThatIsPutBackIsUsedAgain` in `internal/faulttest`, and OLDTEST. The error's text has none.
+**Test.** `TestAListingThatIsPutBackIsUsedAgain` in `internal/faulttest`, and `TestAnOlderReleasesCrawlWhoseRecordIsMissingIsNamedUntilItIsRestoredOrDeleted` in `internal/coordinator/upkeep`. The error's text has none.

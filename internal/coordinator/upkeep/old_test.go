@@ -211,6 +211,9 @@ func TestAnOlderReleasesCrawlWhoseRecordIsMissingIsNamedUntilItIsRestoredOrDelet
 			if _, err := w.catalog.CrawlOf(w.ctx, "", id); !errors.Is(err, pack.ErrDamaged) {
 				w.Errorf("%s: %v", id, err)
 			}
+			if w.catalog.CheckRescuable(w.ctx, id) == nil {
+				w.Error("a crawl without an entry is taken to need no other")
+			}
 			check(w.catalog.DeleteDamaged(w.ctx, id, []string{"library", "neighbour", "museum"}))
 		}
 		time.Sleep(2 * time.Hour)
