@@ -16,10 +16,11 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
+const someDigest = "WARC-Payload-Digest: sha1:OZ3ACPHA5YHW26QHLB4RF25DCBGPVK6B\r\n"
+
 func (n *newsroom) importRevisited() (originals, revisits api.Crawl) {
-	const digest = "WARC-Payload-Digest: sha1:OZ3ACPHA5YHW26QHLB4RF25DCBGPVK6B\r\n"
-	return n.imported("a.warc", foreignRecord("response", "http://old.test/", digest, htmlOK+"\r\npage")),
-		n.imported("b.warc", foreignRecord("revisit", "http://old.test/", digest, htmlOK+"\r\n"))
+	return n.imported("a.warc", foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage")),
+		n.imported("b.warc", foreignRecord("revisit", "http://old.test/", someDigest, htmlOK+"\r\n"))
 }
 
 func TestAnImportWhoseOriginalsAreLostIsDamaged(t *testing.T) {

@@ -40,10 +40,12 @@ func TestAnImportThatIsDeletedWhileItIsLostStillLendsItsOriginals(t *testing.T) 
 			originals, revisits := n.importRevisited()
 			restore := n.loseUnseen(strings.Replace(lost, "warc/", "warc/"+originals.ID, 1))
 			n.call("DELETE /v1/crawls/"+originals.ID+"?discard=true", "", nil)
-			time.Sleep(10 * second)
+			if time.Sleep(10 * second); lost == "warc/" {
+				n.awaitDamaged(revisits.ID)
+			}
 			restore()
 			if time.Sleep(10 * time.Minute); n.publicBodies("http://old.test/") != "page" {
-				n.Errorf("after the loss of %s, the revisit replays as %q", lost, n.publicBodies("http://old.test/"))
+				n.Errorf("after the loss of %s, the revisit replays as %.300q", lost, n.publicBodies("http://old.test/"))
 			}
 			n.delete(revisits)
 			n.awaitEmpty()
@@ -57,6 +59,20 @@ func TestAnImportsDownloadFailsWhileItsOriginalsAreLost(t *testing.T) {
 		restore, download := n.loseUnseen("warc/"+originals.ID), "GET /v1/crawls/"+revisits.ID+"/warc?originals=true"
 		defer time.AfterFunc(time.Minute, restore).Stop()
 		if !strings.Contains(n.unpacked(download), "WARC-Type: response") {
+			n.Error("it passes for whole without them")
+		}
+	})
+}
+
+func TestAnImportsDownloadFailsWhileTheRecordOfItsDeletedOriginalsIsLost(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		originals := n.imported("a.warc", foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage"))
+		restore := n.loseUnseen("ended/segments/")
+		revisits := n.imported("b.warc", foreignRecord("revisit", "http://old.test/", someDigest, htmlOK+"\r\n"))
+		n.call("DELETE /v1/crawls/"+originals.ID+"?discard=true", "", nil)
+		time.Sleep(time.Minute)
+		defer time.AfterFunc(time.Minute, restore).Stop()
+		if !strings.Contains(n.unpacked("GET /v1/crawls/"+revisits.ID+"/warc?originals=true"), "WARC-Type: response") {
 			n.Error("it passes for whole without them")
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -42,6 +43,8 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 	var err error
 	if s.Repaid, err = c.addLoans(ctx, read, needs); err != nil {
 		return err
+	} else if unread != nil && len(needs) > 0 && c.Ledger.IsKept(id) && lendsOriginals(read) { // Its borrowers must miss it. A review adds the rest.
+		found.Record, found.Spec.Import.From = new(wire.CrawlRecord), crawl.FromUpload
 	} else if unread != nil && (len(needs) > 0 || len(s.Repaid) < len(read.Loans)) { // The record may yet be restored. Until then nothing of the crawl can be served.
 		return unread
 	}
@@ -49,6 +52,13 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 		s.Embeds[collection] = archive.EmbedsOf(some...)
 	}
 	return c.Ledger.SettleGuest(ctx, found, read, s)
+}
+
+func lendsOriginals(g *wire.Guest) bool {
+	for _, loan := range g.Loans {
+		return len(loan.Embeds) == 0 // All are of one kind.
+	}
+	return false
 }
 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.

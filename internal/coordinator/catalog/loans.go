@@ -182,6 +182,9 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 		}
 		err = unlessGone(err)
 	}
+	if err == nil && unlessReplaced && own.HasPassedOver() { // That has a replica restore it, or else warns its borrowers.
+		_ = m.Ledger.AskToVerify(ctx, m.crawl.ID, m.crawl.Record.Tenant) // or the patrol will
+	}
 	return err
 }
 
