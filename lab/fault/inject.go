@@ -60,7 +60,11 @@ func (c *Cluster) Inject(ctx context.Context, schedule []workload.Fault, seed ui
 			if err != nil {
 				return fmt.Errorf("%s %s at %v: %w", f.Do, f.Target, f.At, err)
 			}
-			group.Go(func() error { return c.strike(ctx, f, nodes, o, &done[i], say) })
+			if !f.Outlast {
+				group.Go(func() error { return c.strike(ctx, f, nodes, o, &done[i], say) })
+			} else if err := c.strike(ctx, f, nodes, o, &done[i], say); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
@@ -205,6 +209,8 @@ func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o O
 	if !wait.Sleep(ctx, done.At+f.For-time.Since(o.Epoch())) {
 		return ctx.Err()
 	}
+	for f.Outlast && time.Since(o.Epoch()) < done.At+f.For+longestLease && holdsAny(ctx, o, done.Nodes) && wait.Sleep(ctx, 200*time.Millisecond) {
+	}
 	done.Until = time.Since(o.Epoch())
 	defer c.release(nodes)
 	if !stops {
@@ -219,6 +225,13 @@ func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o O
 		}
 	}
 	return nil
+}
+
+// longestLease is that of docs/architecture.md.
+const longestLease = 12 * time.Second
+
+func holdsAny(ctx context.Context, o Observer, nodes []string) bool {
+	return slices.ContainsFunc(o.Holders(ctx, ""), func(holder string) bool { return slices.Contains(nodes, holder) })
 }
 
 func (c *Cluster) release(nodes []*Node) {

@@ -264,6 +264,9 @@ type Fault struct {
 	Count  int           `yaml:"count"`
 	Group  string        `yaml:"group"`
 	For    time.Duration `yaml:"for"`
+	// Outlast keeps a frozen worker so beyond For, until it has lost its crawls. One that has been slow has a
+	// longer lease than usual. Later faults wait for that.
+	Outlast bool `yaml:"outlast"`
 	// Disk is what becomes of a stopped node's directory. With several words, the nodes take them in turn.
 	Disk string `yaml:"disk"`
 	// Cores is how many the starved nodes have among them. Zero means one.

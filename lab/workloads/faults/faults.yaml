@@ -39,5 +39,5 @@ faults:
   - {at: 5s, do: kill, target: holder, group: wide, disk: wipe, for: 5s}
   - {at: 9s, do: kill, target: worker, count: 2, for: 4s}
   - {at: 13s, do: kill, target: leader, for: 5s}
-  - {at: 20s, do: freeze, target: holder, group: long, for: 8s}
+  - {at: 20s, do: freeze, target: holder, group: long, for: 8s, outlast: true}
   - {at: 32s, do: kill, target: all, for: 1s}
