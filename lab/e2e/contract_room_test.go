@@ -84,19 +84,21 @@ func ledgerStoreIsAdded(in *installation) {
 	eventually(in.T, "the store holds it once", func() bool { return len(hog.sealed()) == 21 && q.usedBesideReserve() < 22<<20 })
 	_, finish := in.lasting("cramped.test")
 	in.copyDisks()
-	q.leave(-4 << 20)
+	used := q.leave(-1 << 30) // so that the deletion must be confirmed before it has made room
 	apart := "--ledger-store=file://" + in.path("apart")
 	in.convene(apart)
 	in.awaitService()
-	in.repeats = false // It must be confirmed before it has made room.
 	in.call(204, "DELETE", "/v1/crawls/"+hog.id, "")
+	q.mu.Lock()
+	q.limit = used - 4<<20
+	q.mu.Unlock()
 	finish()
 
 	in.returnOn(coordinators)
 	in.allWait("needs --ledger-store")
 	in.convene(apart)
 	in.awaitService()
-	in.call(200, "GET", "/v1/crawls", "").has(in.T, "crawls.#", 1, "crawls.0.progress.saved", 1001)
+	in.poll("/v1/crawls").has(in.T, "crawls.#", 1, "crawls.0.progress.saved", 1001)
 }
 
 func mountedLate(in *installation) {

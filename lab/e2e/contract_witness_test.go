@@ -160,9 +160,11 @@ type crowd struct {
 }
 
 // grow adds crawls that end within a second, in ten seconds, and in a minute.
-func (c *crowd) grow() {
+func (c *crowd) grow() { c.growBy(c.submit) }
+
+func (c *crowd) growBy(submit func(seeds string, fields ...string) job) {
 	for _, pages := range []int{0, 3, 40, 40, 200, 200} {
-		j := c.submit(c.web.site(fmt.Sprintf("crowd%d.test", len(c.jobs)), broad(pages, 0)), `"politeness": {"delay_ms": 250}`)
+		j := submit(c.web.site(fmt.Sprintf("crowd%d.test", len(c.jobs)), broad(pages, 0)), `"politeness": {"delay_ms": 250}`)
 		c.jobs, c.pages = append(c.jobs, j), append(c.pages, pages)
 		c.add(j)
 	}
@@ -215,6 +217,25 @@ func promptly(t *testing.T, what string, call func()) {
 	same(t, fmt.Sprint(what, " was prompt, at ", time.Since(began)), time.Since(began) < 2*time.Second, true)
 }
 
+// postUnconfirmed requires the answer that a change is in force, but not yet safe.
+func (u user) postUnconfirmed(path, body string) reply {
+	u.Helper()
+	r := u.call(503, "POST", path, body)
+	r.has(u.T, "type", "urn:fairshare:problem:unconfirmed")
+	return r
+}
+
+func (u user) submitUnconfirmed(seed string, fields ...string) job {
+	u.Helper()
+	body := "{" + strings.Join(append(fields, fmt.Sprintf(`"seeds": [%q]`, seed)), ", ") + "}"
+	return job{u, u.postUnconfirmed("/v1/crawls", body).text("result.id")}
+}
+
+func (j job) doUnconfirmed(verb, state string) {
+	j.Helper()
+	j.postUnconfirmed("/v1/crawls/"+j.id+"/"+verb, "").has(j.T, "result.state", state)
+}
+
 // storeAway moves the store's folder aside, as if its volume were unmounted, and puts a substitute in its place.
 func storeAway(in *installation, substitute func(path string) error) {
 	without := func(meanwhile func()) {
@@ -234,15 +255,15 @@ func storeAway(in *installation, substitute func(path string) error) {
 	c.grow()
 	time.Sleep(8 * time.Second)
 	without(func() {
-		c.grow()
+		c.growBy(in.submitUnconfirmed)
 		var j job
-		promptly(in.T, "a submission", func() { j = in.submit(in.web.site("meanwhile.test", broad(1000, 0))) })
+		promptly(in.T, "a submission", func() { j = in.submitUnconfirmed(in.web.site("meanwhile.test", broad(1000, 0))) })
 		eventually(in.T, "it starts", func() bool { return len(in.web.requests("meanwhile.test", "/")) > 0 })
 		promptly(in.T, "a status", func() { j.get("").has(in.T, "state", "running", "progress.saved", 0) })
-		promptly(in.T, "a cancellation", func() { doomed.do("cancel").has(in.T, "state", "cancelled") })
-		j.do("suspend").has(in.T, "state", "suspended")
-		j.do("resume").has(in.T, "state", "running")
-		j.do("cancel")
+		promptly(in.T, "a cancellation", func() { doomed.doUnconfirmed("cancel", "cancelled") })
+		j.doUnconfirmed("suspend", "suspended")
+		j.doUnconfirmed("resume", "running")
+		j.doUnconfirmed("cancel", "cancelled")
 		in.signal("w1 c2", syscall.SIGKILL)
 		in.start("w1 c2")
 		time.Sleep(15 * time.Second)
