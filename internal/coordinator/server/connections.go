@@ -216,13 +216,14 @@ func (c *conn) belongsTo(caller Caller) {
 }
 
 // hungUp reports whether the client has closed the connection, without waiting for net/http to read that far.
-func (c *conn) hungUp() (closed bool) {
+// A cut or a proxy can hide that, so a client that has waited for longer than some patience counts as gone too.
+func (c *conn) hungUp(patience time.Duration) (closed bool) {
 	if c == nil {
 		return false
 	}
 	if socket, ok := c.socket.(syscall.Conn); ok {
 		raw, err := socket.SyscallConn()
-		if err != nil || raw.Control(func(fd uintptr) { closed = peerHasClosed(fd) }) != nil {
+		if err != nil || raw.Control(func(fd uintptr) { closed = peerHasClosed(fd) || peerSilence(fd) > patience }) != nil {
 			return true
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -30,7 +32,7 @@ func keyParameter() *huma.Param {
 func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I) (*O, error)) func(context.Context, Caller, *I) (*O, error) {
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
-		call := ledger.Call{Tenant: caller.Tenant, Token: caller.token, HungUp: admitted.conn.hungUp}
+		call := ledger.Call{Tenant: caller.Tenant, Token: caller.token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
 		switch key := admitted.key; {
 		case len([]rune(key)) > maxKeyLength:
 			return nil, invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
@@ -54,6 +56,15 @@ func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Ca
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
 		return out, s.confirmAnswer(ctx, rt, out, err)
 	}
+}
+
+// patience is for how long after its arrival at this machine a change may be made. Without a key
+// it could undo a newer one, and a coordinator that was frozen begins the call's own time late.
+func (a admission) patience(rt route) time.Duration {
+	if a.key != "" || !rt.isTimed() {
+		return math.MaxInt64
+	}
+	return min(a.waited, maxWait) + callTimeout
 }
 
 // confirmAnswer returns a handler's error, or another if the answer rests on something that the store lacks.

@@ -1,6 +1,10 @@
 package server
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // peerHasClosed asks the kernel, which knows that even while the peer's last bytes are unread.
 func peerHasClosed(socket uintptr) bool {
@@ -10,4 +14,13 @@ func peerHasClosed(socket uintptr) bool {
 			return n > 0
 		}
 	}
+}
+
+// peerSilence is the time since the peer's last bytes reached this machine, however late they were read.
+func peerSilence(socket uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

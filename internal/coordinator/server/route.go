@@ -35,6 +35,9 @@ type route struct {
 	replies   map[string]*huma.Response // for those that OpenAPI cannot derive
 }
 
+// isTimed reports whether its calls have callTimeout.
+func (rt route) isTimed() bool { return !rt.download && !rt.long && rt.upload == nil }
+
 // reply is an answer that consists of a JSON body.
 type reply[T any] struct{ Body T }
 
@@ -56,6 +59,7 @@ type admission struct {
 	caller  Caller
 	key     string // its Idempotency-Key
 	conn    *conn
+	waited  time.Duration                  // for its turn
 	decoded func()                         // says that its body is, or will never be; it may be called twice
 	leave   func()                         // frees its place in the limiter; it may be called twice
 	pay     func(work time.Duration) error // returns once its tenant has paid for that
@@ -91,7 +95,7 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 	}
 	rt.access.document(&op)
 	huma.Register(s.routes, op, func(ctx context.Context, in *I) (*O, error) {
-		if !rt.download && !rt.long && rt.upload == nil {
+		if rt.isTimed() {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, callTimeout)
 			defer cancel()
@@ -150,11 +154,12 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			if caller.byLink {
 				limiter = s.limiters.of(caller.Tenant, links)
 			}
+			queued := time.Now()
 			if err := limiter.enter(r.Context()); err != nil {
 				s.refuse(ctx, err)
 				return
 			}
-			admitted.leave = sync.OnceFunc(limiter.leave)
+			admitted.leave, admitted.waited = sync.OnceFunc(limiter.leave), time.Since(queued)
 			admitted.pay = s.limiters.of(caller.Tenant, uploadWork).meter(r.Context())
 			if rt.archive {
 				admitted.pay = limiter.meter(r.Context())
