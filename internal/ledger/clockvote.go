@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -57,3 +58,13 @@ func (l *Ledger) doubtsClock() bool {
 
 // AgreedTime is this coordinator's time, unless that is ahead of most others'.
 func (l *Ledger) AgreedTime() time.Time { return time.Now().Add(-l.clockLead()) }
+
+// Ago returns the latest time that most clocks call so long ago, and since which the cluster has seen so much pass.
+func (l *Ledger) Ago(age time.Duration) time.Time {
+	return view(l, func(s *rules.State) time.Time { return s.Ago(l.AgreedTime(), age) })
+}
+
+// NoteTime must be called every few minutes, or the time does not count for Ago.
+func (term *Term) NoteTime(ctx context.Context) error {
+	return term.update(ctx, func(t *rules.Tx) { t.NoteTime(term.ledger.AgreedTime()) })
+}

@@ -104,7 +104,7 @@ func (term *Term) ExpireRequests(ctx context.Context, before time.Time) error {
 	if term.ledger.doubtsClock() {
 		return nil
 	}
-	before = before.Add(-term.ledger.clockLead())
+	before = term.ledger.Ago(time.Since(before))
 	keys := view(term.ledger, func(s *rules.State) []rules.Leftover { return s.LeftoverRequests(before) })
 	return updateEach(ctx, term, keys, rules.KeysPerTxn, (*rules.Tx).Drop)
 }

@@ -592,6 +592,112 @@ func (x *IdentifyReply) GetMark() string {
 	return ""
 }
 
+// Watched is the time, by the leaders' clocks, that the cluster has seen pass.
+type Watched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UntilUnix     int64                  `protobuf:"varint,1,opt,name=until_unix,json=untilUnix,proto3" json:"until_unix,omitempty"`
+	Gaps          []*Watched_Gap         `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"` // the oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watched) Reset() {
+	*x = Watched{}
+	mi := &file_upkeep_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watched) ProtoMessage() {}
+
+func (x *Watched) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watched.ProtoReflect.Descriptor instead.
+func (*Watched) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Watched) GetUntilUnix() int64 {
+	if x != nil {
+		return x.UntilUnix
+	}
+	return 0
+}
+
+func (x *Watched) GetGaps() []*Watched_Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// A Gap is a time in which no leader ran, or over which its clock jumped.
+type Watched_Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndUnix       int64                  `protobuf:"varint,1,opt,name=end_unix,json=endUnix,proto3" json:"end_unix,omitempty"`
+	Seconds       int64                  `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watched_Gap) Reset() {
+	*x = Watched_Gap{}
+	mi := &file_upkeep_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watched_Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watched_Gap) ProtoMessage() {}
+
+func (x *Watched_Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watched_Gap.ProtoReflect.Descriptor instead.
+func (*Watched_Gap) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Watched_Gap) GetEndUnix() int64 {
+	if x != nil {
+		return x.EndUnix
+	}
+	return 0
+}
+
+func (x *Watched_Gap) GetSeconds() int64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
@@ -638,7 +744,14 @@ const file_upkeep_proto_rawDesc = "" +
 	"\rIdentifyReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04mark\x18\x03 \x01(\tR\x04markB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x04mark\x18\x03 \x01(\tR\x04mark\"\x90\x01\n" +
+	"\aWatched\x12\x1d\n" +
+	"\n" +
+	"until_unix\x18\x01 \x01(\x03R\tuntilUnix\x12*\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x16.fairshare.Watched.GapR\x04gaps\x1a:\n" +
+	"\x03Gap\x12\x19\n" +
+	"\bend_unix\x18\x01 \x01(\x03R\aendUnix\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x03R\asecondsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_upkeep_proto_rawDescOnce sync.Once
@@ -652,7 +765,7 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 	return file_upkeep_proto_rawDescData
 }
 
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_upkeep_proto_goTypes = []any{
 	(*WorkRequest)(nil),     // 0: fairshare.WorkRequest
 	(*WorkReply)(nil),       // 1: fairshare.WorkReply
@@ -663,27 +776,30 @@ var file_upkeep_proto_goTypes = []any{
 	(*SettleReply)(nil),     // 6: fairshare.SettleReply
 	(*IdentifyRequest)(nil), // 7: fairshare.IdentifyRequest
 	(*IdentifyReply)(nil),   // 8: fairshare.IdentifyReply
-	(*Head)(nil),            // 9: fairshare.Head
-	(*Gap)(nil),             // 10: fairshare.Gap
-	(*Digests)(nil),         // 11: fairshare.Digests
-	(*SealedFile)(nil),      // 12: fairshare.SealedFile
-	(*Ref)(nil),             // 13: fairshare.Ref
+	(*Watched)(nil),         // 9: fairshare.Watched
+	(*Watched_Gap)(nil),     // 10: fairshare.Watched.Gap
+	(*Head)(nil),            // 11: fairshare.Head
+	(*Gap)(nil),             // 12: fairshare.Gap
+	(*Digests)(nil),         // 13: fairshare.Digests
+	(*SealedFile)(nil),      // 14: fairshare.SealedFile
+	(*Ref)(nil),             // 15: fairshare.Ref
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: fairshare.WorkReply.job:type_name -> fairshare.Job
-	9,  // 1: fairshare.Job.head:type_name -> fairshare.Head
-	10, // 2: fairshare.Job.gap:type_name -> fairshare.Gap
-	11, // 3: fairshare.Job.digests:type_name -> fairshare.Digests
-	12, // 4: fairshare.Job.merge:type_name -> fairshare.SealedFile
-	12, // 5: fairshare.SealRequest.file:type_name -> fairshare.SealedFile
-	10, // 6: fairshare.SealRequest.gap:type_name -> fairshare.Gap
-	12, // 7: fairshare.SealRequest.merged:type_name -> fairshare.SealedFile
-	13, // 8: fairshare.SettleRequest.log:type_name -> fairshare.Ref
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 1: fairshare.Job.head:type_name -> fairshare.Head
+	12, // 2: fairshare.Job.gap:type_name -> fairshare.Gap
+	13, // 3: fairshare.Job.digests:type_name -> fairshare.Digests
+	14, // 4: fairshare.Job.merge:type_name -> fairshare.SealedFile
+	14, // 5: fairshare.SealRequest.file:type_name -> fairshare.SealedFile
+	12, // 6: fairshare.SealRequest.gap:type_name -> fairshare.Gap
+	14, // 7: fairshare.SealRequest.merged:type_name -> fairshare.SealedFile
+	15, // 8: fairshare.SettleRequest.log:type_name -> fairshare.Ref
+	10, // 9: fairshare.Watched.gaps:type_name -> fairshare.Watched.Gap
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -698,7 +814,7 @@ func file_upkeep_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,7 +48,7 @@ func (p *pruner) prune(ctx context.Context) (failure error) {
 }
 
 func (p *pruner) pruneSome(ctx context.Context, s ledger.Schedule) (more bool, _ error) {
-	before, pruned := p.catalog.Ledger.AgreedTime().Add(-s.Keep()), 0
+	before, pruned := p.catalog.Ledger.Ago(s.Keep()), 0
 	for query := (ledger.Query{Tenant: s.Record.Tenant, Before: catalog.FirstID(before), Limit: prunedAtOnce}); query.Before != "" && pruned < prunedAtOnce; {
 		page, err := p.catalog.Search(ctx, query, catalog.Filter{Schedule: s.ID})
 		for _, run := range slices.Backward(page.Crawls) {

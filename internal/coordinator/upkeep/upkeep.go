@@ -148,6 +148,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	matcher := newMatcher(k.cfg, retirer.editor.Catalog)
 	defer matcher.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "find what moved crawls lend", guestInterval, matcher.start) })
+	loops.Go(func() error { return k.repeat(ctx, "note the time", pruneInterval, k.cfg.Term.NoteTime) })
 	pruner := &pruner{catalog: retirer.editor.Catalog}
 	loops.Go(func() error { return k.repeat(ctx, "delete old runs", pruneInterval, pruner.prune) })
 	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)

@@ -170,6 +170,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		if s.witness.advance(now, as[wire.WitnessRecord](c)); len(s.UnwitnessedLeases()) != unwitnessed {
 			s.leasesChanged.Fire()
 		}
+	case keyWatched:
+		s.watched = as[wire.Watched](c)
 	case keyGenerations:
 		s.generations = as[wire.Generations](c)
 		s.dropStaleTrail()

@@ -69,6 +69,7 @@ const (
 	keyCatalog     = "catalog/"     // wire.Catalog
 	keyKeyring     = "keyring/"     // wire.Keyring
 	keyRetired     = "retired/"     // wire.Retirement
+	keyWatched     = "watched/"     // wire.Watched
 
 	WitnessKey = "witness/" // wire.WitnessRecord; package witness writes it
 
@@ -221,6 +222,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.LeaderRecord)
 	case WitnessKey:
 		return new(wire.WitnessRecord)
+	case keyWatched:
+		return new(wire.Watched)
 	case keyGenerations:
 		return new(wire.Generations)
 	}

@@ -51,6 +51,7 @@ type State struct {
 	reloaded    time.Time // see Reloaded
 	leader      *wire.LeaderRecord
 	generations *wire.Generations
+	watched     *wire.Watched
 	retired     *wire.Retirement
 	deleted     map[string]*wire.Deletion
 	damage      map[string]*wire.Damage
