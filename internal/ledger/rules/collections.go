@@ -183,6 +183,7 @@ func (t *Tx) DeleteCollection(record *wire.CollectionRecord) error {
 	if t.collection(record.Tenant, record.Name).GetId() != record.Id {
 		return nil // an earlier try has landed
 	}
+	t.depend(keyDependents + record.Tenant) // for a schedule that is being made
 	named := fmt.Appendf(nil, `"collection":%q`, record.Name)
 	for _, id := range t.schedules.ids[record.Tenant] {
 		if s := t.schedules.byID[id]; bytes.Contains(s.Record.Spec, named) {

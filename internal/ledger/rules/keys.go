@@ -79,7 +79,7 @@ const (
 
 	// These have no value. All that matters is that they were written.
 	keyAdmissions    = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
-	keyDependents    = "resting/"    // + tenant: by each batch in which one of its new crawls has a base, or is a retry
+	keyDependents    = "resting/"    // + tenant: by each batch in which one of its new crawls has a base or is a retry, and by each schedule that gets a crawl
 	keyTokensChanged = "tokens/"     // + tenant: by each change of its tokens
 	keyRenderers     = "renderers/"  // it exists once the cluster has had a renderer
 	keyListsChanged  = "lists/"      // + tenant: by each seed list that is completed

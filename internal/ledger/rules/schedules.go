@@ -161,8 +161,8 @@ func (t *Tx) setCrawl(record *wire.ScheduleRecord, runs *wire.ScheduleRuns, s Su
 			return err
 		}
 		runs.Base, runs.BaseSaved = s.Spec.Base(), 0
-		t.touch(keyDependents + s.Tenant)
 	}
+	t.touch(keyDependents + s.Tenant)
 	if s.SeedList != "" && s.SeedList != record.SeedList {
 		if _, err := t.attach(&wire.CrawlRecord{Tenant: s.Tenant}, s.SeedList, 0); err != nil {
 			return err

@@ -193,3 +193,15 @@ func TestAScheduleKeepsItsSeedList(t *testing.T) {
 		t.Error("the list, or the schedule, would stay")
 	}
 }
+
+func TestACollectionIsNotDeletedWhileAScheduleComesToNameIt(t *testing.T) {
+	b, spec := newBookOfTenants(t, 10, nil), crawl.DefaultSpec()
+	news := &wire.CollectionRecord{Id: "news", Tenant: "library", Name: "news"}
+	b.do(func(t *rules.Tx) { b.check(t.CreateCollection(news, "")) })
+	deletion := b.plan(func(t *rules.Tx) { b.check(t.DeleteCollection(news)) })
+	spec.Collection = news.Name
+	_, err := b.trySchedule(rules.Submission{Tenant: "library", Spec: spec})
+	if b.check(err); b.write(deletion) {
+		t.Error("both have succeeded")
+	}
+}
