@@ -118,6 +118,7 @@ func (c *courier) serve(ctx context.Context, id string) {
 		failing   time.Time // since when the first in line has failed
 		aside     []string  // crawls, which take turns at tries that come ever more seldom, down to one in each timeout/2
 		nextAside time.Time
+		pardoned  []string      // those that were aside until the receiver seemed to have recovered
 		refusals  int           // of those tries, since a crawl was last set aside
 		passing   time.Duration // what the latest look has cost
 	)
@@ -135,8 +136,11 @@ func (c *courier) serve(ctx context.Context, id string) {
 		n, err := c.sendSome(ctx, ways[0], hook, events)
 		if n > 0 {
 			if failures = 0; events[0].Crawl == retried { // The receiver has recovered, so it gets the oldest first again.
-				aside = nil
+				aside, pardoned = nil, append(aside, pardoned...)
 			}
+			pardoned = slices.DeleteFunc(pardoned, func(crawl string) bool {
+				return slices.ContainsFunc(events[:n], func(e *wire.Event) bool { return e.Crawl == crawl })
+			})
 		}
 		status, answered := errors.AsType[refusal](err)
 		if err != nil && !answered {
@@ -149,6 +153,10 @@ func (c *courier) serve(ctx context.Context, id string) {
 		case events[n].Crawl == retried:
 			refusals++
 			aside, nextAside = append(aside, retried), time.Now().Add(wait.Backoff(refusals, time.Second, timeout/2))
+		case answered && status.mayBeOfOneEvent() && slices.Contains(pardoned, events[n].Crawl): // It has not, and each would cost a second again.
+			i := slices.Index(pardoned, events[n].Crawl)
+			aside, pardoned, refusals = slices.Concat(aside, pardoned[:i], pardoned[i+1:], pardoned[i:i+1]), nil, 0
+			pause, nextAside = time.Second, time.Time{}
 		case answered && status.mayBeOfOneEvent():
 			aside, refusals = slices.Insert(aside, 0, events[n].Crawl), 0
 			pause, nextAside = time.Second, time.Now().Add(3*time.Second/2)

@@ -51,6 +51,7 @@ func TestEventsWaitNeitherForOthersNorForTheLeaderNorForACrawlDelay(t *testing.T
 			}
 
 			var accepted atomic.Int64
+			var hiccup atomic.Bool
 			sound := must(fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
 				near, far := net.Pipe()
 				go func() {
@@ -61,7 +62,7 @@ func TestEventsWaitNeitherForOthersNorForTheLeaderNorForACrawlDelay(t *testing.T
 					}
 					_, _ = io.Copy(io.Discard, request.Body)
 					status, body := 200, "OK"
-					if id := strings.Split(request.Header.Get("Webhook-Id"), "_"); len(id) > 1 && refused[id[1]] {
+					if id := strings.Split(request.Header.Get("Webhook-Id"), "_"); len(id) > 1 && (refused[id[1]] || hiccup.Swap(false)) {
 						status = 500
 					} else if len(id) > 1 {
 						accepted.Add(1)
@@ -79,6 +80,16 @@ func TestEventsWaitNeitherForOthersNorForTheLeaderNorForACrawlDelay(t *testing.T
 			tasks.Go(func() { _ = courier.Run(ctx, term, own, l.Cipher(), otherCoordinator{courier.Service{Dialer: sound}}) })
 			if time.Sleep(30 * time.Second); accepted.Load() < 20 {
 				t.Errorf("with %s, %d events have arrived", trouble, accepted.Load())
+			}
+			if trouble != "refused crawls" {
+				return
+			}
+			hiccup.Store(true)
+			for want := int64(21); want <= 22; want++ {
+				must(l.Submit(ctx, "library", spec, ""))
+				if time.Sleep(5 * time.Second); accepted.Load() < want {
+					t.Errorf("after one passing error, event %d waits for the refused ones again", want)
+				}
 			}
 		})
 	}
