@@ -88,7 +88,7 @@ func (r *request) showCollections() error {
 	var listed []fields
 	for after := ""; ; {
 		some, err := r.cfg.Ledger.Collections(r.ctx, "", after, collectionsListed)
-		if err = cmp.Or(err, r.account.pay(r.ctx, time.Duration(len(some))*listedCost)); err != nil {
+		if err = cmp.Or(err, r.cfg.Ledger.CheckContact(), r.account.pay(r.ctx, time.Duration(len(some))*listedCost)); err != nil {
 			return err
 		}
 		for _, c := range some {

@@ -164,6 +164,9 @@ func (r *request) home() string { return r.cfg.Origin.URL(r.tenant, r.name) }
 
 // published does not tell a private collection from none.
 func (r *request) published(ctx context.Context) (*wire.CollectionRecord, error) {
+	if err := r.cfg.Ledger.CheckContact(); err != nil {
+		return nil, err
+	}
 	c, err := r.cfg.Ledger.Collection(ctx, r.tenant, r.name)
 	if access := c.Record.GetAccess(); errors.Is(err, ledger.ErrNotFound) || err == nil && access != api.AccessPublic && access != api.AccessUnlisted {
 		return nil, errNoSuchPage
