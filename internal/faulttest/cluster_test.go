@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
@@ -83,6 +84,8 @@ type process struct {
 	api     *server.Server     // of a coordinator
 	kv      *ledgertest.Client // likewise
 	doubted atomic.Int64       // when one of its transactions last went unanswered, by the history's clock
+
+	newPublic func() *public.Server
 
 	lease       atomic.Value // a worker's latest
 	predecessor string       // its lease, if the disk has kept it
@@ -199,10 +202,11 @@ func (c *cluster) newCoordinator(p *process, server *rpctest.Server) (run func()
 	}
 	node := coordinator.New(coordinator.Parts{
 		Address: p.node + nodePort, Names: names, Store: c.openStore(p), Network: c.net.From(p.id), Dialer: c.dialerOf(p),
-		Identity: c.identity(), MaxRunning: 5, Upkeep: c.upkeep, Log: c.log.With("node", p.id),
+		Identity: c.identity(), MaxRunning: 5, Upkeep: c.upkeep, OperatorToken: "operator", Log: c.log.With("node", p.id),
 	})
 	node.Register(server)
 	p.api, p.kv = node.Server(), c.kv.Client(uint64(c.started))
+	p.newPublic = node.NewPublic
 	p.kv.SetFaults(c.weather.ledgerFaults(p.node))
 	return func() error {
 		defer p.kv.Settle()

@@ -4,6 +4,7 @@ package ledger
 // says who asks, and each transaction checks that. So no kind of change can leave a check out.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type Call struct {
 	Token  *wire.TokenRecord // nil for the operator's own
 	// Key, unless it is empty, is noted by the call's first transaction. Whatever has the same key then changes nothing.
 	Key string
+	// OnlyIfRefused is for a change that notes a key of its own. Key is then noted only by NoteRefusal.
+	OnlyIfRefused bool
 	// HungUp, unless it is nil, reports whether the client has gone. It may have made a newer change since.
 	HungUp func() bool
 }
@@ -61,6 +64,17 @@ func WithCall(ctx context.Context, c Call) context.Context {
 
 // WithoutCall is for tidying up after a call, which must work whatever has become of its caller.
 func WithoutCall(ctx context.Context) context.Context { return WithCall(ctx, Call{}) }
+
+// WithoutKey is for a step before the transaction that is to note the call's key.
+func WithoutKey(ctx context.Context) context.Context {
+	c := callOf(ctx)
+	if c == nil {
+		return ctx
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return WithCall(ctx, Call{Tenant: c.Tenant, Token: c.Token, HungUp: c.HungUp})
+}
 
 // Unattended lets a call go on although its client has gone. It is for the last step of an upload, which undoes nothing.
 func Unattended(ctx context.Context) context.Context {
@@ -89,21 +103,46 @@ func (l *Ledger) Require(ctx context.Context, term func(*rules.Tx) error) error 
 	return err
 }
 
-// inVain ends the id under which a call that has found nothing to change notes its key.
-const inVain = "-"
+// These end the id under which a refused call notes its key.
+const notFound, inConflict = "-", "!"
 
-// NoteNotFound uses up the key of a call that has found nothing to change, since a late copy of it might find
-// something. It reports whether an earlier try with that key has made the change.
-func (l *Ledger) NoteNotFound(ctx context.Context) (changed bool, _ error) {
+// refusalOf returns how the call that has noted its key under an id was refused, or nil.
+func refusalOf(id string) error {
+	switch {
+	case strings.HasSuffix(id, notFound):
+		return fmt.Errorf("%w when this Idempotency-Key was first used", ErrNotFound)
+	case strings.HasSuffix(id, inConflict):
+		return fmt.Errorf("%w: an earlier call with this Idempotency-Key was refused; use a new key to try again", ErrConflict)
+	}
+	return nil
+}
+
+// NoteRefusal uses up the key of a call that has met a conflict or found nothing to change, since a late copy of it
+// might succeed. It reports whether an earlier try with that key has made the change.
+func (l *Ledger) NoteRefusal(ctx context.Context, conflict bool) (changed bool, _ error) {
 	c := callOf(ctx)
 	c.mu.Lock()
-	c.id += inVain
+	if c.OnlyIfRefused, c.terms, c.restsOn = false, nil, 0; conflict {
+		c.id += inConflict
+	} else {
+		c.id += notFound
+	}
 	c.mu.Unlock()
-	if err := l.update(ctx, l.control, func(*rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) {
+	if err := l.update(ctx, l.control, func(*rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict) {
 		return false, err
 	}
 	first := view(l, func(s *rules.State) string { return s.MadeBy(c.request) })
-	return first != "" && !strings.HasSuffix(first, inVain), nil
+	return first != "" && refusalOf(first) == nil, nil
+}
+
+// RestOnCrawl says that the context's call has found its change made to a crawl, so that Confirm waits for nothing newer.
+func (l *Ledger) RestOnCrawl(ctx context.Context, id string) {
+	if c := callOf(ctx); c != nil {
+		changed := view(l, func(s *rules.State) rules.Mark { return s.LastChangeOf(id) })
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.group, c.restsOn = cmp.Or(c.group, changed.Group), changed.Revision
+	}
 }
 
 // decideFor makes a decision on the terms of the context's call, if it has one.
@@ -128,15 +167,16 @@ func decideFor(ctx context.Context, t *rules.Tx, decide func() error) (err error
 			return err
 		}
 	}
-	revision := t.Repeats(func() { c.repeated, err = t.Once(c.request, c.Tenant, c.id, decide) })
-	if strings.HasSuffix(t.MadeBy(c.request), inVain) {
-		return fmt.Errorf("%w when this Idempotency-Key was first used", ErrNotFound)
+	id := c.id
+	if c.OnlyIfRefused {
+		id = ""
 	}
+	revision := t.Repeats(func() { c.repeated, err = t.Once(c.request, c.Tenant, id, decide) })
 	if revision == 0 {
 		revision = math.MaxInt64
 	}
 	c.restsOn = max(c.restsOn, revision)
-	return err
+	return cmp.Or(refusalOf(t.MadeBy(c.request)), err)
 }
 
 // outcome is what the call's transactions have found so far. It takes nil.

@@ -159,6 +159,7 @@ func (s *Server) changeState(ctx context.Context, caller Caller, id string, do w
 	if err == nil && !slices.Contains(accepted, c.State) {
 		return api.Crawl{}, conflict
 	}
+	s.cfg.Ledger.RestOnCrawl(ctx, id)
 	awaitStop(ctx, c)
 	return c, err
 }

@@ -33,12 +33,14 @@ func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Ca
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
 		call := ledger.Call{Tenant: caller.Tenant, Token: caller.token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
-		switch key := admitted.key; {
-		case len([]rune(key)) > maxKeyLength:
+		key := admitted.key
+		if len([]rune(key)) > maxKeyLength {
 			return nil, invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
-		case rt.notesKey:
+		}
+		if call.OnlyIfRefused = rt.notesKey; rt.notesKey {
 			caller.Key = key
-		case key != "" && !rt.final: // It includes what is asked for, so that a key which is used again by mistake loses no change.
+		}
+		if key != "" && rt.hasKeyAtDoor() { // It includes what is asked for, so that a key which is used again by mistake loses no change.
 			asked, err := json.Marshal(in)
 			if err != nil {
 				return nil, err
@@ -47,15 +49,28 @@ func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Ca
 		}
 		ctx = ledger.WithCall(ctx, call)
 		out, err := handler(ctx, caller, in)
-		if err = s.unlessDeleted(ctx, caller, in, err); call.Key != "" && rt.method == http.MethodDelete && errors.Is(err, ledger.ErrNotFound) {
-			deleted, failure := s.cfg.Ledger.NoteNotFound(ctx)
-			if _, hasBody := any(out).(result); failure != nil || deleted && !hasBody {
+		err = s.unlessDeleted(ctx, caller, in, err)
+		noted := false
+		if call.Key != "" && isRefusal(err) {
+			changed, failure := s.cfg.Ledger.NoteRefusal(ctx, Status(err) == http.StatusConflict)
+			if _, hasBody := any(out).(result); failure != nil || changed && !hasBody {
 				out, err = nil, failure
 			}
+			noted = !changed
 		}
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
-		return out, s.confirmAnswer(ctx, rt, out, err)
+		return out, s.confirmAnswer(ctx, noted, out, err)
 	}
+}
+
+// hasKeyAtDoor reports whether the door notes its key, if only when it is refused. A late call that only makes or adds something undoes nothing.
+func (rt route) hasKeyAtDoor() bool {
+	return !rt.final && (!rt.notesKey || rt.status != http.StatusCreated && rt.upload == nil)
+}
+
+// isRefusal reports whether an error rests on the ledger's state.
+func isRefusal(err error) bool {
+	return err != nil && (Status(err) == http.StatusNotFound || Status(err) == http.StatusConflict)
 }
 
 // patience is for how long after its arrival at this machine a change may be made. Without a key
@@ -68,7 +83,8 @@ func (a admission) patience(rt route) time.Duration {
 }
 
 // confirmAnswer returns a handler's error, or another if the answer rests on something that the store lacks.
-func (s *Server) confirmAnswer(ctx context.Context, rt route, out any, err error) error {
+// A refusal that has been noted rests on that note, and any other on everyone's changes.
+func (s *Server) confirmAnswer(ctx context.Context, noted bool, out any, err error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err == nil {
@@ -77,10 +93,14 @@ func (s *Server) confirmAnswer(ctx context.Context, rt route, out any, err error
 		}
 		return err
 	}
-	if status := Status(err); status != http.StatusNotFound && status != http.StatusConflict {
+	if !isRefusal(err) {
 		return err
 	}
-	doubt := cmp.Or(s.Confirm(ledger.WithoutCall(ctx)), s.cfg.Ledger.CheckSameGroup(ctx)) // Anyone's change may be the reason.
+	basis := ctx
+	if !noted {
+		basis = ledger.WithoutCall(ctx)
+	}
+	doubt := cmp.Or(s.Confirm(basis), s.cfg.Ledger.CheckSameGroup(ctx))
 	if !errors.Is(doubt, ledger.ErrUnconfirmed) {
 		return cmp.Or(doubt, err)
 	}

@@ -48,7 +48,7 @@ func (s *Server) addImportRoutes() {
 		summary: "Get an import and its progress"}, onCrawl(func(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
 		return s.answer(s.ownedImport(ctx, caller, id))
 	}))
-	add(s, route{id: "delete-import", method: http.MethodDelete, path: "/v1/imports/{id}", access: admin, final: true,
+	add(s, route{id: "delete-import", method: http.MethodDelete, path: "/v1/imports/{id}", access: admin,
 		summary: "Delete an import with its files and captures, also while it runs",
 		details: "The revisits of other imports no longer replay if their originals were only in this one."}, s.deleteImport)
 	s.addImportFileRoutes()
@@ -250,7 +250,7 @@ func (s *Server) deleteImport(ctx context.Context, caller Caller, in *CrawlPath)
 }
 
 func (s *Server) discard(ctx context.Context, caller Caller, id string) error {
-	if _, err := s.cfg.Ledger.Cancel(ctx, id); errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
+	if _, err := s.cfg.Ledger.Cancel(ledger.WithoutKey(ctx), id); errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
 		return err
 	}
 	return s.DeleteCrawl(ctx, caller, id)

@@ -30,3 +30,39 @@ func TestARepeatedCallGivesANewTenantsTokenUntilThatIsReplaced(t *testing.T) {
 	operator.want(409, call, body, "Idempotency-Key", "k")
 	operator.as(token).want(401, "GET /v1/me", "")
 }
+
+func TestARefusedChangeIsRefusedAgainOnceItCouldBeMade(t *testing.T) {
+	_, operator := start(t)
+	const (
+		crawl      = `POST /v1/crawls {"seeds": ["http://NAME.test/100000/1"]}`
+		collection = `POST /v1/collections {"name": "c"}`
+		schedule   = `POST /v1/schedules {"cron": "@yearly", "crawl": {"seeds": ["http://a.test/"], "collection": "c"}}`
+	)
+	for name, c := range map[string]doorCase{
+		"running": {before: []string{crawl}, call: "DELETE /v1/crawls/ID", inverse: []string{"POST /v1/crawls/ID/cancel"}},
+		"named":   {before: []string{collection, schedule}, call: "DELETE /v1/collections/c", inverse: []string{"DELETE /v1/schedules/ID"}},
+		"absent":  {call: `PATCH /v1/collections/c {"access": "public"}`, inverse: []string{collection}},
+	} {
+		u := c.begin(operator, name)
+		line, body := u.spell(c.call)
+		first := u.insist(line, body, "key").StatusCode
+		u.succeed(c.inverse[0])
+		if again := u.insist(line, body, "key").StatusCode; again != first || first != 404 && first != 409 {
+			t.Errorf("%s got %d, and then %d", line, first, again)
+		}
+		u.succeed(c.call)
+	}
+}
+
+func TestARepeatedDeletionOfAnImportSucceeds(t *testing.T) {
+	_, operator := start(t)
+	c := doorCases()["delete-import"]
+	c.before = c.before[:2] // The deletion cancels it too.
+	u := c.begin(operator, "library")
+	for range 2 {
+		u.succeedWith(c.call, "key")
+	}
+	if a := u.insist("GET /v1/imports/"+u.id, "", ""); a.StatusCode != 404 {
+		t.Errorf("it is still there: %s", a.raw)
+	}
+}

@@ -36,8 +36,13 @@ func (s *Server) retryCrawl(ctx context.Context, caller Caller, in *retryInput) 
 func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch api.CrawlPatch, idempotencyKey string) (api.Crawl, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
+	if idempotencyKey != "" {
+		idempotencyKey += "\x00" + id
+	}
 	old, err := s.owned(ctx, caller, id)
-	if err != nil {
+	if made := s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey); made != "" && errors.Is(err, ledger.ErrNotFound) {
+		return s.Crawl(ctx, caller, made) // The old one has been deleted since the first try.
+	} else if err != nil {
 		return api.Crawl{}, err
 	}
 	if !crawl.State(old.Record.State).Ended() {
@@ -60,9 +65,6 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	}
 	if err := s.cfg.Catalog.CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {
 		spec.DedupAgainst = "" // It has been deleted.
-	}
-	if idempotencyKey != "" {
-		idempotencyKey += "\x00" + id
 	}
 	if spec.Seeds == nil {
 		seeds, w := io.Pipe()

@@ -328,6 +328,7 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 	}
 	switch {
 	case c.HasChangeKey(caller.Key):
+		s.cfg.Ledger.RestOnCrawl(ctx, id)
 		return s.describe(c), nil
 	case refusal != nil:
 		return api.Crawl{}, refusal

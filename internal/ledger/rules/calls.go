@@ -27,12 +27,12 @@ func (t *Tx) CheckCaller(token *wire.TokenRecord) error {
 }
 
 // Once makes a decision under a new id, unless one has been made with the same idempotency key.
-// It reports whether that had another id.
+// It reports whether that had another id. Without an id it leaves the key unused.
 func (t *Tx) Once(digest, tenant, id string, decide func() error) (repeated bool, err error) {
 	if earlier := t.earlierRequest(digest); earlier != "" {
 		return earlier != id, nil
 	}
-	if err = decide(); err == nil && t.footprints[tenant] < maxTenantBytes+keyReserve {
+	if err = decide(); err == nil && id != "" && t.footprints[tenant] < maxTenantBytes+keyReserve {
 		t.noteRequest(digest, tenant, id)
 	}
 	return false, err

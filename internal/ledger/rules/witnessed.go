@@ -225,6 +225,11 @@ func (s *State) LastChange() (change Mark, since time.Time) {
 	return Mark{s.witness.record.GetGroup(), s.witness.lastChange}, s.witness.since
 }
 
+// LastChangeOf returns the latest change of a crawl's record. The revision is zero if that is not in the ledger.
+func (s *State) LastChangeOf(id string) Mark {
+	return Mark{s.witness.record.GetGroup(), s.stamps[keyCrawl+id].revision}
+}
+
 // LastCreation is LastChange for the records of those assigned crawls that have yet to commit. The revision is zero if there are none.
 func (s *State) LastCreation(assignments []*wire.Assignment) (change Mark, since time.Time) {
 	change.Group = s.witness.record.GetGroup()

@@ -1,0 +1,91 @@
+package faulttest
+
+// These tests are of what users are answered while the store is slow or away.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+// statusOf makes one call as the operator, with the key "k".
+func statusOf(h http.Handler, line, body string) int {
+	method, target, _ := strings.Cut(line, " ")
+	request, answer := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header = http.Header{"Authorization": {"Bearer operator"}, "Content-Type": {"application/json"}, "Idempotency-Key": {"k"}}
+	h.ServeHTTP(answer, request)
+	return answer.Code
+}
+
+func TestEveryRepeatIsConfirmedByAStoreThatIsAlwaysBehind(t *testing.T) {
+	nobody := func(r *run) { r.users = nil }
+	forSeeds(t, 2, nobody, func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		h := r.process(r.coordinators[0]).api.Handler(prometheus.NewRegistry())
+		statusOf(h, "POST /v1/tenants", `{"name": "user0", "max_running": 0}`)
+		c, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+			u := newUser(r.cluster, r.dice, 0)
+			return b.CreateCrawl(ctx, u.caller(), u.spec, "k")
+		})
+		check(err)
+		r.troubled = append(r.troubled, interval{r.now(), never})
+		defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 5 * second }})()
+		r.tasks.Go(func() {
+			for i := 0; r.sleep(500 * ms); i++ {
+				r.tasks.Go(func() { statusOf(h, fmt.Sprintf("PUT /v1/hosts/h%d.test", i), `{"delay_ms": 7, "connections": 1}`) })
+			}
+		})
+		for _, call := range []struct {
+			line, body string
+			want       int
+		}{
+			{"POST /v1/crawls/" + c.ID + "/seeds", `{"seeds": ["http://a.test/"]}`, 200},
+			{"DELETE /v1/crawls/" + c.ID, "", 409},
+			{"POST /v1/crawls/" + c.ID + "/cancel", "", 200},
+			{"DELETE /v1/collections/none", "", 404},
+		} {
+			got := 503
+			for tries := 0; got == 503 && tries < 60 && r.sleep(second); tries++ {
+				got = statusOf(h, call.line, call.body)
+			}
+			if got != call.want {
+				r.breach("%s gets %d", call.line, got)
+			}
+		}
+	})
+}
+
+// They may have been replaced, and their successors may have taken pages down.
+func TestCoordinatorsThatHaveLostTheStoreAndAllWorkersShowThePublicNothing(t *testing.T) {
+	forSeeds(t, 1, func(r *run) { r.users = nil }, func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		p := r.process(r.coordinators[0])
+		statusOf(p.api.Handler(prometheus.NewRegistry()), "POST /v1/collections", `{"name": "news", "access": "public"}`)
+		public := p.newPublic()
+		want := func(status int) {
+			for _, path := range []string{"/", "/" + api.OperatorTenant + "/news/cdx?url=a.test"} {
+				if got := statusOf(public, "GET "+path, ""); (got == 503) != (status == 503) {
+					r.breach("%s gets %d", path, got)
+				}
+			}
+		}
+		want(200)
+		r.troubled = append(r.troubled, interval{r.now(), never})
+		defer r.impose(failStore(everyone))()
+		for _, node := range r.workers {
+			r.process(node).kill()
+			defer r.start(node)
+		}
+		r.sleep(30 * second)
+		want(503)
+	})
+}
