@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // namedBy counts the seed, and the pages to which some saved ones lead.
@@ -64,25 +65,44 @@ func TestACrawlThatIsCancelledWhileNoWorkerLivesHasItsLinksCountedLater(t *testi
 	})
 }
 
+const distinctSeeds = 3000
+
+// submitSlowList starts a crawl whose list has each seed twice, and takes a minute to read. Its robots.txt names one more URL.
+func (n *newsroom) submitSlowList(limits string) (c api.Crawl) {
+	n.slowSeeds.Store(true)
+	o := n.open(smallOutlet())
+	var text []byte
+	for i := range 2 * distinctSeeds {
+		text = fmt.Appendf(text, "%s%0600d\n", o.url("/"), i/2)
+	}
+	var list api.SeedList
+	n.call("POST /v1/seed-lists", string(text), &list)
+	n.call("POST /v1/crawls", fmt.Sprintf(`{"seed_list": %q, "limits": {%s}}`, list.ID, limits), &c)
+	return c
+}
+
 func TestACrawlThatReachesALimitHasCountedAllItsSeeds(t *testing.T) {
-	const distinct = 3000
 	for _, limit := range []string{"max_pages", "max_bytes", "max_seconds"} {
 		t.Run(limit, func(t *testing.T) {
 			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-				n.slowSeeds.Store(true)
-				o := n.open(smallOutlet())
-				var list []byte
-				for i := range 2 * distinct {
-					list = fmt.Appendf(list, "%s%0100d\n", o.url("/"), i/2)
-				}
-				var seeds api.SeedList
-				var c api.Crawl
-				n.call("POST /v1/seed-lists", string(list), &seeds)
-				n.call("POST /v1/crawls", fmt.Sprintf(`{"seed_list": %q, "limits": {%q: 3}}`, seeds.ID, limit), &c)
-				if c = n.ended(c); c.Reason == nil || *c.Reason != limit || c.Progress.Discovered != distinct+1 { // Its robots.txt names a sitemap.
+				c := n.ended(n.submitSlowList(fmt.Sprintf("%q: 3", limit)))
+				if c.Reason == nil || *c.Reason != limit || c.Progress.Discovered != distinctSeeds+1 {
 					t.Errorf("it is %s, with %+v", c.State, c.Progress)
 				}
 			})
 		})
 	}
+}
+
+func TestACrawlThatIsCancelledEarlyHasCountedAllItsSeeds(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		c := n.submitSlowList("")
+		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
+		time.Sleep(3 * time.Minute)
+		var breach error
+		if found := n.ended(c).Progress.Discovered; found < distinctSeeds {
+			breach = fmt.Errorf("it has discovered %d of %d seeds", found, distinctSeeds)
+		}
+		knownbug.Shows(t, "113", breach)
+	})
 }

@@ -1,7 +1,7 @@
 # 119. A clock that jumps ahead upsets schedules
 
 Status: partly mended
-Still wrong: If most coordinators' clocks, or a lone one's, stay ahead for over ten minutes or are ahead from the start, schedules run and prune early. A worker's jump can still delay a crawl by five minutes.
+Still wrong: If most coordinators' clocks, or a lone one's, stay ahead for over ten minutes or are ahead from the start, schedules run and seed lists expire early. A worker's jump can still delay a crawl by five minutes.
 
 **Found by** a test with losses of power and clocks that jump.
 
@@ -9,10 +9,14 @@ Still wrong: If most coordinators' clocks, or a lone one's, stay ahead for over 
 
 **Cause.** A schedule's times follow from the leader's clock.
 
-**Fix.** Each coordinator compares its wall clock with its monotonic one. While that has jumped ahead, the leader makes and prunes no run, and lets no seed list or key expire. A jump that lasts for ten minutes is believed, since a correction looks the same. If it was wrong all the same, the leader later brings back each run that lies too far ahead, to the first time after the last run's. Runs that old disks had made again are [133](133-reads-show-unconfirmed-changes.md). Workers' clocks were not attempted.
+**Fix.** Each coordinator compares its wall clock with its monotonic one. While that has jumped ahead, the leader makes and prunes no run, and lets no seed list or key expire. A jump that lasts for ten minutes is believed, since a correction looks the same. If it was wrong all the same, the leader later brings back each run that lies too far ahead, to the first time after the last run's. Runs that old disks had made again are [133](133-reads-show-unconfirmed-changes.md).
 
-One clock that stays wrong is now outvoted. Each coordinator reads the others' once a second. Runs, pruning and expiry go by the latest time that most clocks have reached, or by the leader's own if that is earlier. None of them happens before most have been read, except after `ledger override`. If most clocks are wrong together, nothing in the cluster tells that from a correction, or from machines that were switched off for as long.
+One clock that stays wrong is now outvoted. Each coordinator reads the others' once a second. Runs, pruning and expiry go by the latest time that most clocks have reached, or by the leader's own if that is earlier. None of them happens before most have been read, except after `ledger override`. If most clocks are wrong together, nothing in the cluster tells that from a correction, or from machines that were switched off for as long. After either, the runs that are due must be made, so early runs cannot be avoided.
 
-**Cost.** After a correction forwards, or a machine's sleep, runs wait for ten minutes. While only two of three coordinators answer, the earlier clock counts, so one that is behind delays runs.
+Early deletions can. The leader notes its time in the ledger every ten minutes, and a gap of over an hour between two notes does not count towards the age of a run or of an idempotency key. So one jump brings pruning forward by an hour at most, however many clocks make it. A seed list still expires at the date that its user was told, and can be uploaded again.
 
-**Test.** `TestRunsGoByATimeThatMostClocksHaveReached`, `TestNoRunIsMadeOrPrunedWhileTheLeadersClockHasJumpedAhead` and `TestARunThatAWrongClockHasPutFarAheadIsBroughtBack` in `internal/ledger`, with simulated clocks. `TestAClockThatStaysAheadMakesNoRunEarly` is expected to fail.
+A worker's jump reaches others through the times at which troubled hosts and pages are next tried. A successor cannot tell a time that a wrong clock wrote from a long rest, so it waits, but never for more than the longest rest. Storing the rest's length too would mend that, and was not attempted.
+
+**Cost.** A cluster that is switched off for over an hour prunes that much later. After a correction forwards, or a machine's sleep, runs wait for ten minutes. While only two of three coordinators answer, the earlier clock counts, so one that is behind delays runs.
+
+**Test.** `TestRunsGoByATimeThatMostClocksHaveReached`, `TestNoRunIsMadeOrPrunedWhileTheLeadersClockHasJumpedAhead` and `TestARunThatAWrongClockHasPutFarAheadIsBroughtBack` in `internal/ledger`, with simulated clocks. `TestAnAgeCountsOnlyTheTimeThatALeaderHasSeenPass` in `internal/ledger/rules`, and `TestAClockThatIsAheadFromTheStartPrunesNoRunEarly` in `internal/faulttest`. `TestAClockThatStaysAheadMakesNoRunEarly` is expected to fail.

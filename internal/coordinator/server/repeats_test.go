@@ -1,6 +1,11 @@
 package server_test
 
-import "testing"
+import (
+	"net/http/httptest"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+)
 
 func TestARepeatedUploadMakesOneSeedList(t *testing.T) {
 	_, operator := start(t)
@@ -64,5 +69,18 @@ func TestARepeatedDeletionOfAnImportSucceeds(t *testing.T) {
 	}
 	if a := u.insist("GET /v1/imports/"+u.id, "", ""); a.StatusCode != 404 {
 		t.Errorf("it is still there: %s", a.raw)
+	}
+}
+
+func TestARepeatedRetryOutlastsItsCrawl(t *testing.T) {
+	site := httptest.NewServer(&mendingSite{pages: map[string]string{"news.test/": `<a href=/broken></a>`}, broken: map[string]int{"news.test/broken": 1}})
+	defer site.Close()
+	cluster := localtest.StartWith(t, "*="+site.Listener.Addr().String())
+	u := &doorUser{user: user{t, cluster.URL, cluster.Token}}
+	old := "/v1/crawls/" + cluster.Finished(t, localtest.Hasty("http://news.test/")).ID
+	first := u.succeedWith("POST "+old+"/retry {}", "key").json["id"]
+	u.succeed("DELETE " + old)
+	if again := u.succeedWith("POST "+old+"/retry {}", "key").json["id"]; again != first {
+		t.Errorf("the retries are %s and %s", first, again)
 	}
 }

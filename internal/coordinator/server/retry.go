@@ -40,9 +40,12 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 		idempotencyKey += "\x00" + id
 	}
 	old, err := s.owned(ctx, caller, id)
-	if made := s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey); made != "" && errors.Is(err, ledger.ErrNotFound) {
-		return s.Crawl(ctx, caller, made) // The old one has been deleted since the first try.
-	} else if err != nil {
+	if errors.Is(err, ledger.ErrNotFound) { // It may have been deleted since the first try.
+		if made := s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey); made != "" {
+			return s.Crawl(ctx, caller, made)
+		}
+	}
+	if err != nil {
 		return api.Crawl{}, err
 	}
 	if !crawl.State(old.Record.State).Ended() {
