@@ -40,7 +40,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 		idempotencyKey += "\x00" + id
 	}
 	old, err := s.owned(ctx, caller, id)
-	if errors.Is(err, ledger.ErrNotFound) { // It may have been deleted since the first try.
+	if idempotencyKey != "" && errors.Is(err, ledger.ErrNotFound) { // It may have been deleted since the first try.
 		if made := s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey); made != "" {
 			return s.Crawl(ctx, caller, made)
 		}
