@@ -4,14 +4,21 @@ These were seen once, or only read, by independent checks. None has been reprodu
 
 | where | the lead |
 |---|---|
-| limits | Raising `max_pages` just as it is reached twice left pages `not_rendered`. Lowering and lifting it twice saved a page behind a check of cookies as its redirect |
-| limits | A change that takes a finish back may double `crawl_limit_reached` |
-| added seeds | One that an exclusion covers failed without a warning, and its links stayed missing once that was lifted |
-| proxies | Behind one that passes no half-close on, seven pages of equal size took 6 s instead of 1 |
 | the recorded check | [Five breaches](../lab/reports/recorded-check.md) of rows 20, 78, 145 and 174, each in one run of ten |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
+
+## Limits, seeds and proxies
+These have been followed up.
+
+| the lead | what came of it |
+|---|---|
+| Raising `max_pages` just as it is reached leaves pages `not_rendered` | Bug [665](bugs/665-raised-limit-loses-renders.md) |
+| Lowering and lifting it saves a page behind a check of cookies as its redirect | Not reproduced, in the 60 seeds that `TestALimitThatIsLiftedLeavesNoTraceOnPagesBehindChecks` has for it |
+| A change that takes a finish back doubles `crawl_limit_reached` | Not so, by reading. That count is part of the conclusion, which replaces and does not add |
+| An added seed that an exclusion covers fails without a warning | So it does, like any queued URL that is excluded, and `skips` counts it. Added again once the exclusion was lifted, it was saved, and so was its link |
+| Behind a proxy that passes no half-close on, pages of equal size are slow | The fix of [510](bugs/510-answers-of-others.md) sends a proxy no half-close |
 
 ## The store and the replica
 These have been followed up.

@@ -78,6 +78,9 @@ func (e Entry) InCharset(charset string) Entry {
 	return e
 }
 
+// IsScout reports whether e is a link that goes ahead of the others.
+func (e Entry) IsScout() bool { return e.Details.Get(Scout) != "" }
+
 // IsSeed reports whether e is a seed, or was reached from one by redirects alone.
 func (e Entry) IsSeed() bool { return strings.TrimRight(e.Path, "R") == "" }
 

@@ -58,6 +58,7 @@ const (
 	Trial         Detail = 23 // by which protocol it is to be made, since the other seems to be refused
 	EndedAt       Detail = 24 // the sizes of earlier bodies that may have been cut short
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
+	Scout         Detail = 26 // it goes ahead of its host's other links: see package novelty
 	Apart         Detail = 84 // its ScriptHeaders may get another answer than a visitor would. It has another key than a link to its URL
 )
 

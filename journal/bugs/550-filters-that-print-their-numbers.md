@@ -1,7 +1,6 @@
 # 550. Numbered filters that print their numbers do not end
 
-Status: open
-Still wrong: Filters that are numbered folders, on pages that print those numbers, are taken for a catalogue, and only a limit ends them.
+Status: mended
 
 **Found by** an independent check of the fix for bug 504, as a lead.
 
@@ -9,8 +8,9 @@ Still wrong: Filters that are numbered folders, on pages that print those number
 
 **Cause.** Each page has new numbers, as the listing of a journal's volume has.
 
-**Fix.** One was built in db36cb46, and taken back. It stopped counting a URL's numbers once some levels in a row had offered all of their parent's names but their own. With two levels that shop ended after 1,029 pages, but a timetable from each stop to each other by way of a third lost 288 of 2,184 pages. With three, one with a fourth stop lost pages. Any such bound cuts some real tree, whose pages are the same until its leaves. A fix must first follow one way to its end.
+**Fix.** A first one was built in db36cb46, and taken back. It stopped counting a URL's numbers once some levels in a row had offered all of their parent's names but their own. With two levels that shop ended after 1,029 pages, but a timetable from each stop to each other by way of a third lost 288 of 2,184 pages. With three, one with a fourth stop lost pages. Any such bound cuts some real tree, whose pages are the same until its leaves.
+So ways are now followed to their ends first (`web/novelty/trees.go`). Once three levels have offered the same numbered folders, 16 links go ahead of the queue as scouts. The tree loses its further folders, with a warning, only if 12 of them have ended on its ninth level or deeper, and nothing below its third has had new words, a new picture or a new file. That shop ends after 1,100 to 1,600 requests in simulation, and after 7,294 in one real crawl without a delay, where scouts wait for whole visits. The trees and timetables that the first fix had cut keep their pages.
 
-**Cost.** None.
+**Cost.** A real tree of nine such levels loses pages if nearly all of its leaves are empty. Filters that bring anything new below their third level, and fewer than eight of them, are followed to their end.
 
-**Test.** `TestNumberedFiltersEndAlthoughPagesPrintThem` in `internal/web/novelty` is expected to fail.
+**Test.** `TestNumberedFiltersEndAlthoughPagesPrintThem`, `TestATreeAsDeepAsATrapIsAllSavedIfItsLeavesAreNew` and `TestTreesAndTimetablesWhoseFoldersHaveTheSameNumbersAreAllSaved` in `internal/web/novelty`. The first had given each page with all filters a text of its own, which made its shop a real tree. It no longer does.

@@ -1,7 +1,7 @@
 package frontier
 
 // A young embed is taken early: before the older URLs of its host, so that a page is complete soon after
-// it is saved. The target of a redirect counts as one here, so that a chain is soon known. It keeps its number and its place in every commit, so a crash only queues it again.
+// it is saved. The target of a redirect counts as one here, so that a chain is soon known, and so does a scout. It keeps its number and its place in every commit, so a crash only queues it again.
 //
 // If it is done while still young, it never reaches the queue tree, and leaves no trace in its host's
 // record. If a flush has begun meanwhile, the record must skip it until the queue has passed it.
@@ -40,7 +40,7 @@ func (h *host) appendYoung(item *Item) {
 }
 
 func goesEarly(e crawl.Entry) bool {
-	return e.Path != "" && crawl.Hop(e.Path[len(e.Path)-1]) != crawl.HopLink
+	return e.Path != "" && crawl.Hop(e.Path[len(e.Path)-1]) != crawl.HopLink || e.IsScout()
 }
 
 // takeNext removes h's oldest young embed, or else its first ready URL.

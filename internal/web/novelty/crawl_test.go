@@ -172,7 +172,7 @@ func (c *trial) save(page Page) {
 	for link := range verdict.Links.Each() {
 		if !c.seen[string(link.URL)] {
 			at := len(c.queue)
-			if link.Hop == crawl.HopEmbed {
+			if link.Hop == crawl.HopEmbed || from.Follow(link).IsScout() {
 				at = 0
 			}
 			c.seen[string(link.URL)], c.queue = true, slices.Insert(c.queue, at, from.Follow(link))

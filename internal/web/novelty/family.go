@@ -171,6 +171,7 @@ func (t *Tracker) judgeFile(p *page) {
 		t.settleEmbed(p, isNew)
 	}
 	if isNew {
+		t.noteFind(p)
 		t.reward(p, findLinks, maxEvidence)
 	}
 }
@@ -204,6 +205,7 @@ func (t *Tracker) isNarrow(p *page) bool {
 	unseen := 0
 	for link := range p.Links.Each() {
 		if link.Hop == crawl.HopLink && !t.marks.has(p.key(linkKey, xxh3.Hash(link.URL))) {
+			p.hasNewLink = true
 			if unseen++; unseen > narrowLinks {
 				return false
 			}

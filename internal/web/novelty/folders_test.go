@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // printingItsPath is a site of folders, each of which has the links that below gives it for the names in its path.
@@ -27,20 +25,35 @@ func others(names []string, format string, count int) []string {
 	return slices.DeleteFunc(series(format, 100, 100+count), func(name string) bool { return slices.Contains(names, strings.Trim(name, "/")) })
 }
 
-func TestNumberedFiltersEndAlthoughPagesPrintThem(t *testing.T) {
-	var breach error
-	if c := run(t, printingItsPath(func(names []string) []string { return others(names, "%d/", 14) }), modes()[0], 10_000); len(c.queue) > 0 {
-		breach = fmt.Errorf("%d URLs are queued after %d requests", len(c.queue), c.requests)
+func endsWithAWarning(t *testing.T, name string, s site) {
+	for _, m := range modes() {
+		c := run(t, s, m, 10_000)
+		if t.Logf("%s, %s: %d requests", name, m.name, c.requests); len(c.queue) > 0 || c.dropped == 0 {
+			t.Errorf("%s, %s: %d URLs are queued, and %d dropped", name, m.name, len(c.queue), c.dropped)
+		}
 	}
-	knownbug.Shows(t, "550", breach)
+}
+
+func TestNumberedFiltersEndAlthoughPagesPrintThem(t *testing.T) {
+	for _, filters := range []int{9, 14, 25} {
+		endsWithAWarning(t, fmt.Sprint(filters), printingItsPath(func(names []string) []string { return append(others(names, "%d/", filters), "") }))
+	}
 }
 
 func TestNumberedRelativeLinksEndAlthoughPagesPrintThem(t *testing.T) {
-	var breach error
-	if c := run(t, printingItsPath(func([]string) []string { return series("%d/", 101, 104) }), modes()[0], 3000); len(c.queue) > 0 {
-		breach = fmt.Errorf("%d URLs are queued after %d requests", len(c.queue), c.requests)
+	for _, names := range []int{3, 10} {
+		endsWithAWarning(t, fmt.Sprint(names), printingItsPath(func([]string) []string { return series("%d/", 101, 101+names) }))
 	}
-	knownbug.Shows(t, "560", breach)
+}
+
+func TestATreeAsDeepAsATrapIsAllSavedIfItsLeavesAreNew(t *testing.T) {
+	whole(t, "ten levels", 3*3*3*3*2*2, printingItsPath(func(names []string) []string {
+		if len(names) < 4 {
+			return series("%d/", 101, 104)
+		}
+		first := 100 * len(names)
+		return series("%d/", first, first+[]int{2, 1, 1, 1, 1, 2, 0}[len(names)-4])
+	}))
 }
 
 func TestTreesAndTimetablesWhoseFoldersHaveTheSameNumbersAreAllSaved(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 func (t *Tracker) grade(p *page) {
 	shape := p.key(shapeKey, p.at.shape)
 	knownShape := t.knowsShape(shape)
-	if !knownShape {
+	if p.hasNewShape = !knownShape; p.hasNewShape {
 		t.marks.keep(shape)
 		t.countFigures(p)
 	}

@@ -69,6 +69,8 @@ const (
 	tableKey
 	linkedShapeKey
 	foldersKey
+	scoutsKey
+	deadScoutsKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
@@ -147,6 +149,8 @@ type page struct {
 	parent, own trail
 	newMarks    int
 	isNarrow    bool // it has few links that its family has not had
+	hasNewLink  bool
+	hasNewShape bool
 }
 
 // key makes a hash the site's own, so that one site's pages are never stale because of another's.
@@ -182,6 +186,10 @@ func (t *Tracker) Judge(saved Page) Verdict {
 		t.settle(p)
 	}
 	verdict.Links, verdict.Dropped = t.sift(p)
+	if !p.Rendered {
+		links, dropped := t.scoutTree(p, verdict.Links)
+		verdict.Links, verdict.Dropped = links, verdict.Dropped+dropped
+	}
 	if !p.Rendered && p.flags&isUnread == 0 {
 		t.countForLane(p)
 	}
@@ -208,6 +216,7 @@ func (t *Tracker) JudgeAgain(saved Page) Verdict {
 	p.source = p.own.source
 	p.at.parse([]byte(saved.Entry.URL))
 	links, _ := t.sift(p)
+	links, _ = t.pruneTree(p, links)
 	return Verdict{Trail: trail, Links: links}
 }
 

@@ -36,6 +36,9 @@ type trail struct {
 	basis  basis
 
 	withheld uint32 // is 1 if the page has set cookies that its links do not get
+
+	// See trees.go.
+	names, tree, level uint32 // the sum of the hashes of its numbered folders, and the hash of its root
 }
 
 // A basis is what the numbers in a family's URLs are taken for.
@@ -47,13 +50,13 @@ const (
 	byOtherDates // whose years do not look like years
 )
 
-func (t *trail) fields() [13]*uint32 {
-	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld}
+func (t *trail) fields() [16]*uint32 {
+	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.names, &t.tree, &t.level}
 }
 
 // encode leaves out the zeros at the end, which are most of a fresh page's trail.
 func (t *trail) encode() string {
-	var buffer [48]byte
+	var buffer [64]byte
 	data, end := buffer[:0], 0
 	for _, field := range t.fields() {
 		if data = binary.AppendUvarint(data, uint64(*field)); *field != 0 {
