@@ -15,7 +15,7 @@ These have been followed up.
 | the lead | what came of it |
 |---|---|
 | Raising `max_pages` just as it is reached leaves pages `not_rendered` | Bug [665](bugs/665-raised-limit-loses-renders.md) |
-| Lowering and lifting it saves a page behind a check of cookies as its redirect | Not reproduced, in the 60 seeds that `TestALimitThatIsLiftedLeavesNoTraceOnPagesBehindChecks` has for it |
+| Lowering and lifting it saves a page behind a check of cookies as its redirect | Not reproduced, in the 60 seeds that `TestALimitThatIsLiftedLeavesNoTraceOnPagesBehindChecks` has for it, nor in one more run of the check that had shown it |
 | A change that takes a finish back doubles `crawl_limit_reached` | Not so, by reading. That count is part of the conclusion, which replaces and does not add |
 | An added seed that an exclusion covers fails without a warning | So it does, like any queued URL that is excluded, and `skips` counts it. Added again once the exclusion was lifted, it was saved, and so was its link |
 | Behind a proxy that passes no half-close on, pages of equal size are slow | The fix of [510](bugs/510-answers-of-others.md) sends a proxy no half-close |

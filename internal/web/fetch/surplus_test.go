@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A stammerer answers each request with its path. After /twice it is one answer behind on that connection.
 type stammerer struct {
 	second, farewell string
+	forgets          bool // what it owes at the end
 	requests, conns  atomic.Int32
 }
 
@@ -28,7 +30,9 @@ func (s *stammerer) serve(conn net.Conn) {
 	for in := bufio.NewReader(conn); ; {
 		r, err := http.ReadRequest(in)
 		if err != nil {
-			io.WriteString(conn, owed+s.farewell)
+			if !s.forgets {
+				io.WriteString(conn, owed+s.farewell)
+			}
 			return
 		}
 		s.requests.Add(1)
@@ -98,6 +102,17 @@ func TestALateSecondAnswerIsTakenForNoLaterPage(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASecondAnswerIsNoticedAlthoughTheSiteHangsUpWithoutItsLast(t *testing.T) {
+	client, series := (&stammerer{second: responseWith("Thank you."), forgets: true}).start(t, "http")
+	mustFetch(t, client, Request{URL: "http://a.test/twice", Series: series})
+	x := mustFetch(t, client, Request{URL: "http://a.test/news", Series: series})
+	var breach error
+	if series.Settle(); stands(x) {
+		breach = fmt.Errorf("/news got %q", text(x.Payload()))
+	}
+	knownbug.Shows(t, "510", breach)
 }
 
 func TestASoundSiteIsAskedOnceForEachURLOnOneConnection(t *testing.T) {
