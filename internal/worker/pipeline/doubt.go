@@ -3,6 +3,7 @@ package pipeline
 // A response that may be another request's (fetch.Doubt) is processed like any other, but its page waits here for the verdict.
 
 import (
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -22,7 +23,7 @@ func (p *Pipeline) deliverIfItStands(r *response, page Page, judged bool) {
 	p.work.Add(1)
 	r.Doubt.Then(func(stands bool) {
 		defer p.finishWork()
-		p.submit(0, func() {
+		p.submitInOrder(func() {
 			defer r.noteProcessed()
 			if !stands {
 				page.RecordsCharge.Release()
@@ -34,6 +35,34 @@ func (p *Pipeline) deliverIfItStands(r *response, page Page, judged bool) {
 			}
 		})
 	})
+}
+
+// verdicts are the deliveries that are due. They keep their order, or an older cookie could replace a newer one.
+type verdicts struct {
+	turn sync.Mutex // held during one
+	mu   sync.Mutex
+	due  []func()
+}
+
+func (v *verdicts) add(deliver func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.due = append(v.due, deliver)
+}
+
+func (v *verdicts) runOldest() {
+	v.turn.Lock()
+	defer v.turn.Unlock()
+	v.mu.Lock()
+	deliver := v.due[0]
+	v.due[0], v.due = nil, v.due[1:]
+	v.mu.Unlock()
+	deliver()
+}
+
+func (p *Pipeline) submitInOrder(deliver func()) {
+	p.verdicts.add(deliver)
+	p.submit(0, p.verdicts.runOldest)
 }
 
 func (r *response) awaitVerdict() (stands bool) {

@@ -110,6 +110,7 @@ type Pipeline struct {
 	standIns  *memory.Charge // for those of prepared
 
 	backlog      backlog
+	verdicts     verdicts
 	searching    chan struct{} // holds a token for each slow page that is searched for links
 	uploading    atomic.Int64  // what is charged for large pages on their way to the store
 	firstRequest sync.Once
