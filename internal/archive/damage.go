@@ -30,6 +30,11 @@ func isDamage(err error) bool { return pack.IsDamage(err) }
 // DamageMark names an empty object, which says that a Reader has met damage in a crawl. No new revisit then names an original there.
 func DamageMark(crawl string) string { return Folder(crawl) + "damaged" }
 
+// IsOfAnother reports whether an object lies in the folder of a different crawl.
+func IsOfAnother(crawl, object string) bool {
+	return strings.HasPrefix(object, Prefix) && !strings.HasPrefix(object, Folder(crawl))
+}
+
 // IsLateTable reports whether an object belongs to a table that was made after its file was sealed.
 func IsLateTable(object string) bool { return strings.Contains(object, ".index-") }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"regexp"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -14,6 +15,16 @@ import (
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
+
+const keptMark, warcSuffix = "_kept-", ".warc.gz"
+
+// CutFrom returns the name of the file that has all the records of one, if that is named like a copy.
+func CutFrom(name string) (_ string, isCopy bool) {
+	stem, _, isCopy := strings.Cut(name, keptMark)
+	return stem + warcSuffix, isCopy && sealedStem.MatchString(stem)
+}
+
+var sealedStem = regexp.MustCompile(`^[0-9a-z]{21}-[0-9]{15}-\w+$`)
 
 // An Offer is a WARC file as it is listed and downloaded.
 type Offer struct {
@@ -37,7 +48,7 @@ func (m Manifest) Offers(sealed []*wire.SealedFile, undated int64) (offers []Off
 			Name: path.Base(f.Object), Size: f.HeaderBytes + f.Length, SealedUnix: cmp.Or(f.SealedUnix, undated), Md5: f.Md5, Sha1: f.Sha1,
 		}}
 		if isCopy(m.Crawl, f.Object) {
-			o.Name = fmt.Sprintf("%s-kept-%015d%s", m.Crawl, f.Start, o.Name[strings.LastIndexByte(o.Name, '-'):])
+			o.Name = fmt.Sprintf("%s%s%015d%s", cmp.Or(f.CutFrom, m.Crawl), keptMark, f.Start, o.Name[strings.LastIndexByte(o.Name, '-'):])
 			o.info = warc.Info(m.Crawl, o.Name, m.Created, m.Info)
 			o.Size += int64(len(o.info))
 		}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 	"sort"
 	"strings"
@@ -110,17 +111,20 @@ func Thin(ctx context.Context, s store.Store, m Manifest, needed *Runs) (files [
 		for _, part := range parts {
 			need += part.end - part.start
 		}
-		kept, sealed := all[:n], all[0].SealedUnix
+		kept, first, sealed, cutFrom := all[:n], all[0].Object, all[0].SealedUnix, all[0].CutFrom
 		if all = all[n:]; len(needed.runs) > 0 && IsWorthThinning(need, size) && need <= maxThinnedBytes {
 			if kept, err = copyRuns(ctx, s, m, prefix, parts); err != nil {
 				return nil, false, err
 			}
-			changed = true
+			if changed = true; !isCopy(m.Crawl, first) {
+				cutFrom = strings.TrimSuffix(path.Base(first), warcSuffix)
+			}
 		}
 		for _, f := range kept {
 			files = append(files, &wire.SealedFile{
-				Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs, Layout: f.Layout, SealedUnix: sealed, Md5: f.Md5, Sha1: f.Sha1,
+				Object: f.Object, Start: f.Start, Length: f.Length, HeaderBytes: f.HeaderBytes, Crcs: f.Crcs, Layout: f.Layout, SealedUnix: sealed, Md5: f.Md5, Sha1: f.Sha1, CutFrom: cutFrom,
 			})
+			cutFrom = "" // The first run of an object says it for all.
 		}
 	}
 	return files, changed, nil

@@ -69,6 +69,8 @@ func title(c api.Crawl) string { return cmp.Or(c.Name, c.Seeds[0]) }
 
 func stateOf(c api.Crawl) string {
 	switch {
+	case c.Pruned:
+		return "pruned"
 	case c.QueuePosition != nil:
 		return fmt.Sprintf("%s (%s)", c.State, humanize.Ordinal(*c.QueuePosition))
 	case c.Reason != nil:

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -152,5 +153,51 @@ func TestAKeyThatWasAnsweredWithTheImportUnderWayMakesNoOtherLater(t *testing.T)
 			}
 			n.awaitImport(&first, crawl.Finished)
 		}
+	})
+}
+
+func TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		source := n.open(smallOutlet())
+		var before, after api.WebdataPage
+		listed := time.AfterFunc(9*time.Minute, func() { n.call("GET /wasapi/v1/webdata", "", &before) })
+		defer listed.Stop()
+		n.call("GET /wasapi/v1/webdata?crawl="+n.pruneRuns(source, onlyNew, func() {}, func() {})[0], "", &after)
+		synctest.Wait()
+		if before.Files[0].Filename == after.Files[0].Filename {
+			n.Fatal("the run has not been thinned")
+		}
+		page := foreignRecord("response", "http://old.test/", "", htmlOK+"\r\npage")
+		o := n.offer(map[string]string{before.Files[0].Filename: page + foreignRecord("response", "http://old.test/more", "", htmlOK+"\r\n")})
+		thinned := n.offer(map[string]string{after.Files[0].Filename: page})
+		for range 2 {
+			n.awaitImport(new(n.importList(o, "")), crawl.Finished)
+			n.edit(func() { o.special = thinned.special })
+		}
+		n.wantCaptures("http://old.test/", 1)
+	})
+}
+
+func TestMendingAnImportNeitherDoublesNorBlamesOneThatOnlyReliesOnIt(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		files := map[string]string{"a.warc": foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage")}
+		o := n.offer(files)
+		imported := func() api.Crawl { c := n.importList(o, ""); n.awaitImport(&c, crawl.Finished); return c }
+		first := imported()
+		files["b.warc"] = foreignRecord("revisit", "http://old.test/", someDigest, htmlOK+"\r\n") + foreignRecord("response", "http://old.test/new", "", htmlOK+"\r\n")
+		both := n.offer(files)
+		n.edit(func() { o.special = both.special })
+		second := imported()
+		time.Sleep(time.Minute)
+		n.loseFiles(first.ID)
+		if !n.verifiesAsDamaged(second.ID) {
+			n.Fatal("the second is called sound")
+		}
+		n.delete(first)
+		imported()
+		if n.wantCaptures("http://old.test/new", 1); n.verifiesAsDamaged(second.ID) {
+			n.Error("the second is still called damaged")
+		}
+		n.await("the first is erased", func() bool { return n.storedBytes("warc/"+first.ID) == 0 })
 	})
 }

@@ -125,6 +125,11 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 	if origin += ".news.test"; path == "" { // It is the empty page of a control.
 		return result, nil
 	}
+	if query := (browser.Miss{URL: origin + "/query", Used: true, Details: crawl.Details("").With(crawl.Method, http.MethodPost).With(crawl.Body, "article=7")}); path == "/posting" {
+		if _, err := saved.Open(ctx, query.Name()); errors.Is(err, browser.ErrMissing) {
+			return browser.Result{Missed: []browser.Miss{query}}, nil
+		}
+	}
 	for _, url := range []string{origin + "/app.js", origin + "/data" + path, origin + "/more" + path} {
 		response, err := saved.Open(ctx, url)
 		if result.Needed = append(result.Needed, url); errors.Is(err, browser.ErrMissing) {

@@ -208,3 +208,15 @@ func TestDamageToALentEmbedShowsOnTheRunThatBorrowsIt(t *testing.T) {
 		n.wantWhole(o, 1, 3)
 	})
 }
+
+func TestAThinnedFileHasTheRequestOfAPOST(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.startRenderer()
+		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "<a href=/posting>Article</a>"}, "/posting": {"text/html", `<script src="/app.js"></script>`}}})
+		run := n.pruneRuns(o, onlyNew+`, "render": "all"`, func() {}, func() {})[0]
+		n.awaitThinned(api.Crawl{ID: run})
+		if warc := must(io.ReadAll(must(gzip.NewReader(strings.NewReader(strings.Join(n.backUp("?crawl="+run), "")))))); !strings.Contains(string(warc), "\r\n\r\narticle=7") {
+			n.Errorf("it lacks that, and names the URL %d times", strings.Count(string(warc), "/query"))
+		}
+	})
+}

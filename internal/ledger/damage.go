@@ -49,3 +49,8 @@ func (term *Term) ForgetDamage(ctx context.Context, id string, place *wire.Ref) 
 func (l *Ledger) Followers(id string) []string {
 	return view(l, func(s *rules.State) []string { return s.Followers(id) })
 }
+
+// HasOwnDamage is rules.State.HasOwnDamage.
+func (l *Ledger) HasOwnDamage(id string) bool {
+	return view(l, func(s *rules.State) bool { return s.HasOwnDamage(id) })
+}

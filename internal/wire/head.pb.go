@@ -3176,6 +3176,7 @@ type SealedFile struct {
 	Index       *Ref                   `protobuf:"bytes,9,opt,name=index,proto3" json:"index,omitempty"`                               // the root of its table; absent in files from before this field, or if entries were damaged
 	Digests     *Digests               `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`                          // absent if those of the file before it were not known
 	HasListing  bool                   `protobuf:"varint,40,opt,name=has_listing,json=hasListing,proto3" json:"has_listing,omitempty"` // it is the first of a deleted crawl, and its index stands for all: see archive.Index.List
+	CutFrom     string                 `protobuf:"bytes,41,opt,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"`           // if thinning has copied it: the name of the file that was sealed with it, without .warc.gz
 	// A volume has these too, and of the above only start, length, index, digests, and the latest sealed_unix.
 	Parts         *Ref    `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`   // a Volume
 	Level         int32   `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`  // one more than that of its highest part
@@ -3289,6 +3290,13 @@ func (x *SealedFile) GetHasListing() bool {
 		return x.HasListing
 	}
 	return false
+}
+
+func (x *SealedFile) GetCutFrom() string {
+	if x != nil {
+		return x.CutFrom
+	}
+	return ""
 }
 
 func (x *SealedFile) GetParts() *Ref {
@@ -4019,7 +4027,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
 	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\x12\x1d\n" +
 	"\n" +
-	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\xac\x03\n" +
+	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\xc7\x03\n" +
 	"\n" +
 	"SealedFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
@@ -4035,7 +4043,8 @@ const file_head_proto_rawDesc = "" +
 	"\adigests\x18\n" +
 	" \x01(\v2\x12.fairshare.DigestsR\adigests\x12\x1f\n" +
 	"\vhas_listing\x18( \x01(\bR\n" +
-	"hasListing\x12$\n" +
+	"hasListing\x12\x19\n" +
+	"\bcut_from\x18) \x01(\tR\acutFrom\x12$\n" +
 	"\x05parts\x18\v \x01(\v2\x0e.fairshare.RefR\x05parts\x12\x14\n" +
 	"\x05level\x18\f \x01(\x05R\x05level\x12)\n" +
 	"\x06layout\x18\x14 \x01(\v2\x11.fairshare.LayoutR\x06layout\"\x88\x01\n" +

@@ -10,8 +10,8 @@ Status: mended
 
 **Fix.** It looks. An edition goes only if every four words in a row that it has, and every shorter run, are in the next edition or in a sound capture of a page that it links to. That covers its attributes, comments and scripts too, apart from single words there, which are names and tokens. A page that is itself thinned out cannot vouch for another. The bound of 70 words, the search for passages and the exception for feeds are gone.
 
-Figures may differ, or no page with a clock could ever go. An edition that alone has over 70 of them stays.
+Figures and tokens may differ, or no page with a clock could ever go. An edition stays if over 70 of them have changed, plus 25 for each saved article that it drops. At first only distinct figures in visible text counted. An independent check then lost tables of percentages, lists of URLs and data in JSON, so each value now counts in its place.
 
-**Cost.** A front page stays if a summary or headline that it drops is in no saved article, or if it names the weekday and is that day's last. So does any edition over 3.5 MiB. Pruning reads the pages whose teasers have gone, up to 20,000 for a run.
+**Cost.** A front page stays if a summary or headline that it drops is in no saved article, or if it names the weekday and is that day's last. So does any edition over 3.5 MiB. A seed that changes in no more than 70 figures or single values, and in no text, is still thinned. Pruning reads the pages whose teasers have gone, up to 20,000 for a run.
 
 **Test.** `TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser` and `TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay` in `internal/faulttest`, and `phrases_test.go` in `internal/archive/collection`.

@@ -10,8 +10,10 @@ Status: mended
 
 **Fix.** The ledger tells the two apart, in `rules.State.IsPruned`. A pruned run keeps its files in the catalog until its collection is deleted. Each object that thinning makes is offered as a WARC file, with a warcinfo record before it. It has the time of the file that it replaces and a later name, so a backup of new files does not fetch it again, and a list that is under way cannot miss it.
 
+An independent check of this fix found that a repeated import of the list doubled those captures, and that the file lacked the requests of POSTs. So its name begins with that of the file that it replaces, which an import goes by, and thinning keeps those requests.
+
 `verify` finds such a run, and damage to its sources shows on it. While it is damaged, and once it has been verified, it can be read and deleted by its id. Otherwise a loss that cannot be mended would raise its alert for ever.
 
-**Cost.** A backup that compares names fetches a thinned file beside the one that it has, and a second import of the list then doubles those captures. Runs that format 8 has pruned have lost their names, so the filter `collection` does not find them. If they keep only originals, nothing tells them from deleted ones, and they stay unlisted.
+**Cost.** A backup that compares names fetches a thinned file beside the one that it has. Runs that format 8 has pruned have lost their names, so the filter `collection` does not find them. If they keep only originals, nothing tells them from deleted ones, and they stay unlisted.
 
-**Test.** Those in `prunedfiles_test.go` of `internal/faulttest`.
+**Test.** Those in `prunedfiles_test.go` of `internal/faulttest`, and `TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas` there.

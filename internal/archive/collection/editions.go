@@ -65,12 +65,16 @@ func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture)
 	if all.goBack() || lacksNotice(words[0], words[1], words[2]) {
 		return false, nil
 	}
-	lost := lossOf(words[1])
-	if lost.findInEdition(words[2]); lost.isNone() {
+	lost := lossOf(words[1], words[2])
+	if lost.isNone() {
 		return true, nil
 	}
-	for _, url := range p.linksToFollow(records, second, last) {
+	gone, lasting := p.linksToFollow(records, second, last)
+	for i, url := range slices.Concat(gone, lasting) {
 		page, err := p.linkedText(ctx, records, url, second)
+		if i < len(gone) && page != "" {
+			lost.allowTeaser()
+		}
 		if lost.findInPage(wordsOf(page)); err != nil || lost.isNone() {
 			return err == nil, err
 		}
@@ -78,9 +82,8 @@ func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture)
 	return false, ctx.Err()
 }
 
-// linksToFollow returns those of an edition, beginning with the ones that the next lacks.
-func (p *Pruning) linksToFollow(records *archive.Records, edition, next *Capture) []string {
-	var gone, lasting []string
+// linksToFollow returns those of an edition that the next lacks, and some of the others.
+func (p *Pruning) linksToFollow(records *archive.Records, edition, next *Capture) (gone, lasting []string) {
 	later, seen := slices.Sorted(slices.Values(p.linksOf(records, next))), map[string]bool{}
 	for _, url := range p.linksOf(records, edition) {
 		if _, lasts := slices.BinarySearch(later, url); !seen[url] && !lasts {
@@ -90,7 +93,7 @@ func (p *Pruning) linksToFollow(records *archive.Records, edition, next *Capture
 		}
 		seen[url] = true
 	}
-	return append(gone, lasting...)
+	return gone, lasting
 }
 
 func (p *Pruning) linksOf(records *archive.Records, c *Capture) []string {

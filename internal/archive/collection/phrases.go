@@ -2,13 +2,18 @@ package collection
 
 // No rule can tell a teaser from a short article. So an edition goes only if all that it says is found again in captures that stay.
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"slices"
+)
 
 const (
 	// phraseWords in a row must be found together. A shorter run must be found whole.
 	phraseWords = 4
-	// maxLostFigures is more than a page's dates and counters have, and less than a table.
-	maxLostFigures = 70
+	// maxLostValues is more than a page's dates, counters and tokens have, and less than a table.
+	maxLostValues = 70
+	// teaserValues covers a teaser's date, byline, id and picture.
+	teaserValues = 25
 )
 
 // hash is the same whatever the figures are.
@@ -22,40 +27,75 @@ func (w wording) hash() (sum uint64) {
 	return sum
 }
 
-// A loss is what only one edition is known to have, as hashes.
-type loss struct{ phrases, figures map[uint64]bool }
+// A loss is what only one edition is known to have.
+type loss struct {
+	phrases map[uint64]bool // by their hashes
+	excess  int             // of its lost values, over those that may go
+}
 
-func lossOf(edition wording) loss {
-	l := loss{map[uint64]bool{}, map[uint64]bool{}}
+// lossOf counts only on those phrases of the next edition that would have to be found again if that were to go in turn.
+func lossOf(edition, next wording) *loss {
+	l := &loss{map[uint64]bool{}, lostValues(edition, next) - maxLostValues}
 	for run := range edition.runs {
-		for i, word := range run {
-			if i+1 >= min(phraseWords, len(run)) {
-				l.phrases[run[max(0, i+1-phraseWords):i+1].hash()] = true
-			}
-			if word.isFigure && !word.inCode {
-				l.figures[word.hash] = true
-			}
+		for end := min(phraseWords, len(run)); end <= len(run); end++ {
+			l.phrases[run[max(0, end-phraseWords):end].hash()] = true
 		}
+	}
+	for run := range next.runs {
+		l.findPhrases(run)
 	}
 	return l
 }
 
-func (l loss) isNone() bool { return len(l.phrases) == 0 && len(l.figures) <= maxLostFigures }
-
-// findInPage looks across markup and punctuation, since an excerpt leaves those out.
-func (l loss) findInPage(page wording) {
-	for i, word := range page {
-		delete(l.figures, word.hash)
-		for first := max(0, i+1-phraseWords); first <= i; first++ {
-			delete(l.phrases, page[first:i+1].hash())
+// lostValues counts the figures, tokens and words of short runs that the next edition lacks. As in a table, those mean
+// something only after the words that stand before them. So it also counts each stretch in which those differ.
+func lostValues(edition, next wording) (lost int) {
+	alone, placed := map[uint64]int{}, map[uint64]int{}
+	for i, word := range next {
+		alone[word.hash]++
+		placed[next.place(i)]++
+	}
+	isShort, counted := false, -phraseWords
+	for i, word := range edition {
+		if word.beginsRun {
+			isShort = edition[i:].firstRun() < phraseWords
+		}
+		if !isShort && !word.isFigure {
+			continue
+		}
+		place := edition.place(i)
+		alone[word.hash]--
+		if placed[place]--; alone[word.hash] < 0 || placed[place] < 0 && i >= counted+phraseWords {
+			lost, counted = lost+1, i
 		}
 	}
+	return lost
 }
 
-// findInEdition counts only on what would have to be found again if that one were to go in turn.
-func (l loss) findInEdition(edition wording) {
-	for run := range edition.runs {
-		l.findInPage(run)
+// place is a hash of a word and those before it.
+func (w wording) place(i int) (sum uint64) {
+	for _, word := range w[max(0, i+1-phraseWords) : i+1] {
+		sum = maphash.Comparable(wordSeed, [2]uint64{sum, word.hash})
+	}
+	return sum
+}
+
+func (l *loss) isNone() bool { return len(l.phrases) == 0 && l.excess <= 0 }
+
+// allowTeaser is for each link to a saved page that the next edition lacks.
+func (l *loss) allowTeaser() { l.excess -= teaserValues }
+
+// findInPage looks across markup and punctuation, since an excerpt leaves those out.
+func (l *loss) findInPage(page wording) {
+	l.findPhrases(page)
+	l.findPhrases(slices.DeleteFunc(page, func(w word) bool { return w.inCode }))
+}
+
+func (l *loss) findPhrases(w wording) {
+	for i := range w {
+		for first := max(0, i+1-phraseWords); first <= i; first++ {
+			delete(l.phrases, w[first:i+1].hash())
+		}
 	}
 }
 

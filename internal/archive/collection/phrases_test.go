@@ -8,8 +8,7 @@ import (
 )
 
 func saysMore(edition, next string, linked ...string) bool {
-	lost := lossOf(wordsOf(edition))
-	lost.findInEdition(wordsOf(next))
+	lost := lossOf(wordsOf(edition), wordsOf(next))
 	for _, page := range linked {
 		lost.findInPage(wordsOf(page))
 	}
@@ -39,12 +38,29 @@ func TestTokensAndCountersAreNothingThatAnEditionSays(t *testing.T) {
 	if saysMore(fmt.Sprintf(page, "xyz", 12), fmt.Sprintf(page, "abc", 13)) {
 		t.Error("they keep it")
 	}
-	var tables [2]string
-	for i := range 4 * maxLostFigures {
-		tables[i%2] += fmt.Sprint("<td>", i)
+}
+
+func TestATableWhoseValuesChangeSaysSomethingInAnyFormat(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	for _, format := range [][2]string{
+		{"%s", "row%d,%s\n"}, {"%s", "http://a.test/%d/%s\n"}, {"<table>%s", "<tr><td>Road %d<td>%s"}, {`[%s 0]`, `{"id": %d, "is": "%s"},`},
+		{`<script>show([%s])</script>`, `{id: %d, is: '%s'},`}, {"<rates>%s</rates>", `<rate id="%d" is="%s"/>`},
+	} {
+		for _, values := range [][]string{{"open", "closed", "flooded"}, {"4.1", "1.4", "4.4"}} {
+			var rows [2]string
+			for i := range 800 {
+				rows[i%2] += fmt.Sprintf(format[1], i/2, values[r.IntN(3)])
+			}
+			if !saysMore(fmt.Sprintf(format[0], rows[0]), fmt.Sprintf(format[0], rows[1])) {
+				t.Errorf("%q with %v does not", format, values)
+			}
+		}
 	}
-	if !saysMore(tables[0], tables[1]) {
-		t.Error("a table does not")
+}
+
+func TestAnExcerptIsFoundAcrossItsArticlesLinks(t *testing.T) {
+	if saysMore("<p>The mayor has resigned", "", `The <a href="/people/mayor" title="Ann Lee">mayor</a> has resigned.`) {
+		t.Fail()
 	}
 }
 

@@ -84,15 +84,22 @@ func unescape(text string) string {
 	return " "
 }
 
+var token = regexp.MustCompile(`^[\w./:?&=+#~-]+$`)
+
 func (w *wording) readCode(code string, depth int) {
-	if depth > maxNesting || !strings.Contains(code, `"`) || !json.Valid([]byte(code)) {
+	if token.MatchString(code) {
+		w.addToken(code)
+		return
+	} else if depth > maxNesting || !strings.Contains(code, `"`) || !json.Valid([]byte(code)) {
 		w.read(escape.ReplaceAllStringFunc(code, unescape), true)
 		return
 	}
 	tokens := json.NewDecoder(strings.NewReader(code))
 	tokens.UseNumber()
-	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
-		if text, _ := token.(string); strings.Contains(text, "<") {
+	for value, err := tokens.Token(); err == nil; value, err = tokens.Token() {
+		if number, ok := value.(json.Number); ok {
+			w.addToken(number.String())
+		} else if text, _ := value.(string); strings.Contains(text, "<") {
 			w.readMarkup(text, depth+1)
 		} else {
 			w.readCode(html.UnescapeString(text), depth+1)
@@ -103,7 +110,11 @@ func (w *wording) readCode(code string, depth int) {
 // threeLetters tells a word from a figure such as 3h or 5th.
 var threeLetters = regexp.MustCompile(`\pL{3}`)
 
-// read passes over URLs, and takes each letter for a word in scripts that have no spaces.
+func (w *wording) addToken(text string) {
+	*w = append(*w, word{hash: hashOf(text), beginsRun: true, inCode: true})
+}
+
+// read takes a URL for a token, and each letter for a word in scripts that have no spaces.
 func (w *wording) read(text string, inCode bool) {
 	beginsRun := true
 	for text != "" {
@@ -111,6 +122,7 @@ func (w *wording) read(text string, inCode bool) {
 		switch {
 		case strings.HasPrefix(text, "http://"), strings.HasPrefix(text, "https://"):
 			n, beginsRun = lengthWhile(text, func(r rune) bool { return ' ' < r && r < unicode.MaxASCII && !strings.ContainsRune("\"'`<", r) }), true
+			w.addToken(text[:n])
 		case isInWord(r):
 			if !isUnspaced(r) {
 				n = lengthWhile(text, func(r rune) bool { return isInWord(r) && !isUnspaced(r) })
@@ -138,13 +150,16 @@ func isUnspaced(r rune) bool {
 	return r > unicode.MaxLatin1 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.Tibetan)
 }
 
+func (w wording) firstRun() (words int) {
+	for words = 1; words < len(w) && !w[words].beginsRun; words++ {
+	}
+	return words
+}
+
 // runs leaves out the words that stand alone in code.
 func (w wording) runs(yield func(wording) bool) {
 	for len(w) > 0 {
-		n := 1
-		for n < len(w) && !w[n].beginsRun {
-			n++
-		}
+		n := w.firstRun()
 		if (n > 1 || !w[0].inCode) && !yield(w[:n]) {
 			return
 		}

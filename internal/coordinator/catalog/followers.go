@@ -54,22 +54,24 @@ func (c Catalog) importsBeside(ctx context.Context, id string) (ids []string, _ 
 }
 
 // EachOriginal calls see with the place of each original that an import's revisits have in other crawls.
-func (c Catalog) EachOriginal(ctx context.Context, imported ledger.Crawl, indexes *archive.Index, see func(archiveindex.Place)) error {
+func (c Catalog) EachOriginal(ctx context.Context, imported ledger.Crawl, indexes *archive.Index, see func(archiveindex.Place)) (foundAll bool, _ error) {
 	m := &match{Catalog: c, indexes: indexes}
 	home := m.home(imported)
 	if home == nil {
-		return nil
+		return false, nil
 	}
+	foundAll = true
 	for revisit, err := range m.revisits(ctx, imported.ID) {
 		if err != nil {
-			return err
+			return false, err
 		}
 		original, found, err := home.OriginalOf(ctx, revisit, nil)
 		if err != nil {
-			return err
+			return false, err
 		} else if place := original.Payload(original.Crawl); found && place.Crawl != imported.ID {
 			see(place)
 		}
+		foundAll = foundAll && found
 	}
-	return nil
+	return foundAll, nil
 }

@@ -41,7 +41,7 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 		s.Widened[collection] = slices.ContainsFunc(some, archive.MayBeWidened)
 	}
 	var err error
-	if s.Repaid, err = c.addLoans(ctx, read, needs); err != nil {
+	if s.Repaid, err = c.addLoans(ctx, id, read, needs); err != nil {
 		return err
 	} else if unread != nil && len(needs) > 0 && c.Ledger.IsKept(id) && lendsOriginals(read) { // Its borrowers must miss it. A review adds the rest.
 		found.Record, found.Spec.Import.From = new(wire.CrawlRecord), crawl.FromUpload
@@ -89,10 +89,12 @@ func (c Catalog) settleAround(all ...ledger.Crawl) {
 }
 
 // addLoans adds what a guest has lent to the needs of the borrowers' collections. It returns the borrowers that have none any more.
-func (c Catalog) addLoans(ctx context.Context, g *wire.Guest, byCollection map[string][]*wire.Need) (repaid []string, _ error) {
+func (c Catalog) addLoans(ctx context.Context, lender string, g *wire.Guest, byCollection map[string][]*wire.Need) (repaid []string, _ error) {
 	for id, loan := range g.Loans {
 		switch borrower, err := c.Needed(kv.Synced(ctx), "", id); {
 		case errors.Is(err, ledger.ErrNoCrawl), c.Ledger.IsUnlisted(id):
+			repaid = append(repaid, id)
+		case err == nil && len(loan.Embeds) == 0 && c.Ledger.HasOwnDamage(lender) && c.hasAllOriginals(ctx, borrower): // or its alert would never end
 			repaid = append(repaid, id)
 		case err == nil:
 			byCollection[borrower.Record.Collection] = append(byCollection[borrower.Record.Collection], loan)

@@ -220,6 +220,20 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 	return nil
 }
 
+// hasAllOriginals reports whether an import is sure to need no loan.
+func (c Catalog) hasAllOriginals(ctx context.Context, borrower ledger.Crawl) bool {
+	m := &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes)}
+	home := m.home(borrower)
+	for revisit, err := range m.revisits(ctx, borrower.ID) {
+		if err != nil {
+			return false
+		} else if lacks, err := lacksOriginal(ctx, home, revisit); lacks || err != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // lacksOriginal counts only on the imports that are in a collection, since only they are matched when they leave.
 func lacksOriginal(ctx context.Context, home *collection.Reader, revisit *collection.Capture) (bool, error) {
 	if home == nil {

@@ -164,10 +164,16 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 	l.has = func(e *archiveindex.Entry) bool {
 		return e.Failure == "" && (isOwn(e) || e.IsEmbed() && (l.hasPages || isEmbed(e)))
 	}
+	var last int64 // the end of the entry before
 	err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
+		start := e.Offset
+		if e.Method != "" { // Only its request tells a backup what was sent.
+			start = min(start, last)
+		}
+		last = max(last, e.End())
 		if original := e.Payload(id); l.has(e) {
 			l.count++
-			x.keep(archiveindex.Place{Crawl: id, Offset: e.Offset, Length: e.Length})
+			x.keep(archiveindex.Place{Crawl: id, Offset: start, Length: e.Offset + e.Length - start})
 			if x.keep(original); original.Crawl != id && c.Spec.Base() == "" {
 				l.needs = l.needs.With(archive.NeedOfOriginal(original))
 			}

@@ -46,13 +46,17 @@ func (k *keeper) neededRuns(ctx context.Context, c ledger.Crawl) (map[string]*ar
 	if k.Ledger.IsUnlisted(c.ID) { // It has only what others need.
 		return runs, nil
 	}
-	for lender, loan := range k.Ledger.Borrowed(c.ID) {
-		if of(lender).AddAll(loan.Embeds); len(loan.Embeds) == 0 { // An import lends all.
-			of(lender).Add(index.Place{Length: math.MaxInt64})
-		}
-	}
 	if c.Spec.IsImport() && crawl.State(c.Record.State).Ended() {
-		return runs, k.catalog.EachOriginal(ctx, c, k.indexes, func(original index.Place) { of(original.Crawl).Add(original) })
+		foundAll, err := k.catalog.EachOriginal(ctx, c, k.indexes, func(original index.Place) { of(original.Crawl).Add(original) })
+		for lender := range k.Ledger.Borrowed(c.ID) {
+			if !foundAll { // The others may lie anywhere in it.
+				of(lender).Add(index.Place{Length: math.MaxInt64})
+			}
+		}
+		return runs, err
+	}
+	for lender, loan := range k.Ledger.Borrowed(c.ID) {
+		of(lender).AddAll(loan.Embeds)
 	}
 	parts := []ledger.Crawl{c}
 	for _, id := range c.Spec.Retry.Of {
@@ -109,7 +113,7 @@ func (k *keeper) sourcesOf(ctx context.Context, c ledger.Crawl) (sources []sourc
 
 // isBorrowed reports whether a place in a crawl's warning is that of a source.
 func isBorrowed(id string, place *wire.Ref) bool {
-	return strings.HasPrefix(place.Object, archive.Prefix) && !strings.HasPrefix(place.Object, archive.Folder(id))
+	return archive.IsOfAnother(id, place.Object)
 }
 
 // harms returns the damaged places of a source that matter.

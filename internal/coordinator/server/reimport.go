@@ -49,11 +49,10 @@ func (s *Server) followEarlier(ctx context.Context, caller Caller, spec *crawl.S
 		return same, err
 	}
 	for _, c := range earlier {
-		isDamaged := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == crawl.WarnDamaged })
 		switch {
 		case !slices.Equal(c.Seeds, spec.Seeds): // Deleting the import of one list must not take files from that of another.
 		case c.State.Ended():
-			if c.Files.DoneBytes+c.Progress.Saved > 0 && !isDamaged {
+			if c.Files.DoneBytes+c.Progress.Saved > 0 && !s.cfg.Ledger.HasOwnDamage(c.ID) {
 				spec.Import.After = append(spec.Import.After, c.ID)
 			}
 		case !c.Import.Overlaps(spec.Import):

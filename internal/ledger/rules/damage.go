@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -54,4 +55,10 @@ func HasUnnamedDamage(places []*wire.Ref) bool { return len(places) == maxDamage
 // Followers returns the crawls in the ledger that have one as their base, or need records of it.
 func (s *State) Followers(id string) []string {
 	return slices.Concat(s.dependents[id], s.catalog.needers[id])
+}
+
+// HasOwnDamage leaves out what a crawl only suffers from in another's folder.
+func (s *State) HasOwnDamage(id string) bool {
+	isOwn := func(place *wire.Ref) bool { return !archive.IsOfAnother(id, place.Object) }
+	return s.crawls[id] != nil && len(s.crawls[id].head.GetGaps()) > 0 || slices.ContainsFunc(s.Damage(id), isOwn)
 }

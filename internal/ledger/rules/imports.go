@@ -68,7 +68,7 @@ func (s *State) listsUnknownTo(next Submission, collection string) (specs []craw
 		if c.spec.Import.From != crawl.FromWASAPI || c.record.Collection != collection || slices.Contains(next.Spec.Import.After, id) {
 			continue
 		}
-		if spec := c.spec; !c.state().Ended() || c.head.Position.GetSaved() > 0 && len(s.Damage(id))+len(c.head.Gaps) == 0 {
+		if spec := c.spec; !c.state().Ended() || c.head.Position.GetSaved() > 0 && !s.HasOwnDamage(id) {
 			spec.Seeds = c.seeds
 			specs = append(specs, spec)
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/store/imported"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -22,11 +23,13 @@ type holdings struct {
 	files map[[2]uint64]ranges
 }
 
+func (h holdings) key(text string) [2]uint64 {
+	return [2]uint64{maphash.String(h.seeds[0], text), maphash.String(h.seeds[1], text)}
+}
+
 // keysOf goes by the checksums that a list has given, and by our own once the file is stored.
 func (h holdings) keysOf(file *wire.ImportFile) (keys [][2]uint64) {
-	add := func(text string) {
-		keys = append(keys, [2]uint64{maphash.String(h.seeds[0], text), maphash.String(h.seeds[1], text)})
-	}
+	add := func(text string) { keys = append(keys, h.key(text)) }
 	if file.Sha256 != nil {
 		add(string(file.Sha256))
 	}
@@ -38,6 +41,9 @@ func (h holdings) keysOf(file *wire.ImportFile) (keys [][2]uint64) {
 
 // of returns nothing for a file that is new.
 func (h holdings) of(file *wire.ImportFile) (held ranges) {
+	if whole, isCopy := archive.CutFrom(file.Name); isCopy && h.files[h.key(whole)].isWhole() { // Another cluster's keep_days has thinned it.
+		return h.files[h.key(whole)]
+	}
 	for _, key := range h.keysOf(file) {
 		held = held.with(h.files[key])
 	}
@@ -46,6 +52,13 @@ func (h holdings) of(file *wire.ImportFile) (held ranges) {
 
 func (h holdings) add(file *wire.ImportFile, held ranges) {
 	held = h.of(file).with(held)
+	name, isCopy := archive.CutFrom(file.Name)
+	if !isCopy {
+		name = file.Name
+	}
+	if held.isWhole() {
+		h.files[h.key(name)] = held
+	}
 	for _, key := range h.keysOf(file) {
 		h.files[key] = held
 	}
