@@ -155,6 +155,7 @@ type newsroom struct {
 	log         *slog.Logger
 	net         *rpctest.Net
 	kv          *ledgertest.Cluster
+	link        *ledgertest.Client // the coordinator's, to kv
 	store       *storetest.Store
 	policy      upkeep.Policy
 	fixity      fixity.Options
@@ -238,6 +239,7 @@ func (n *newsroom) restart(node string) {
 		c.Register(server)
 		n.api, n.public = c.Server().Handler(prometheus.NewRegistry()), c.NewPublic()
 		kv := n.kv.Client(uint64(n.started))
+		n.link = kv
 		n.tasks.Go(func() { _ = c.Run(ctx, kv, func() bool { return true }) })
 	case 'w':
 		cfg := worker.Config{Name: node, Dir: n.TempDir(), Advertise: address, Join: join, Slots: cmp.Or(n.slots, 64), MemoryBytes: 512 << 20, Log: log}

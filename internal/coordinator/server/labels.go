@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -44,16 +45,28 @@ func (s *Server) PatchCrawl(ctx context.Context, caller Caller, id string, patch
 	return s.UpdateCrawl(ctx, caller, id, edit)
 }
 
-// followCrawl puts a retry that has been planned into the collection that its crawl is in now. The call stands only while that stays so.
-func (s *Server) followCrawl(ctx context.Context, id string, retry *crawl.Spec) error {
-	old, err := s.cfg.Catalog.Crawl(ctx, id)
-	if err != nil {
-		return err
+// createRetry makes a retry that has been planned, in the collection that its crawl is in at that moment.
+// It reads the crawl again if that has moved meanwhile, or may have, as when it has just retired.
+func (s *Server) createRetry(ctx context.Context, caller Caller, id string, planned crawl.Spec, idempotencyKey string) (api.Crawl, error) {
+	var read atomic.Pointer[ledger.Crawl] // The terms of earlier tries stay with the call.
+	for {
+		old, err := s.cfg.Catalog.Crawl(ctx, id)
+		if err != nil {
+			return api.Crawl{}, err
+		}
+		read.Store(&old)
+		spec := planned
+		if spec.Collection = old.Spec.Collection; spec.Collection == "" { // It may have had one.
+			spec.OnlyNew, spec.DedupAgainst = nil, spec.Base()
+		}
+		var retry api.Crawl
+		if err = s.cfg.Ledger.Require(ctx, func(t *rules.Tx) error { return t.CheckUnmoved(*read.Load()) }); err == nil {
+			retry, err = s.CreateCrawl(ctx, caller, spec, idempotencyKey)
+		}
+		if !errors.Is(err, ledger.ErrStale) {
+			return retry, err
+		}
 	}
-	if retry.Collection = old.Spec.Collection; retry.Collection == "" { // It may have had one.
-		retry.OnlyNew, retry.DedupAgainst = nil, retry.Base()
-	}
-	return s.cfg.Ledger.Require(ctx, func(t *rules.Tx) error { return t.CheckUnmoved(old) })
 }
 
 // lastRetried returns the latest of the crawls that one retries which users still have, or else the zero one.

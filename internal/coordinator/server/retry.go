@@ -90,8 +90,5 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	}
 	submitting, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if err := s.followCrawl(submitting, id, &spec); err != nil {
-		return api.Crawl{}, err
-	}
-	return s.CreateCrawl(submitting, Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name}, spec, idempotencyKey)
+	return s.createRetry(submitting, Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name}, id, spec, idempotencyKey)
 }
