@@ -4,6 +4,7 @@ package faulttest
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -17,13 +18,15 @@ import (
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
-// statusOf makes one call as the operator, with the key "k".
-func statusOf(h http.Handler, line, body string) int {
+func statusOf(h http.Handler, line, body string) int { return answerOf(h, line, body).Code }
+
+// answerOf makes one call as the operator, with the key "k".
+func answerOf(h http.Handler, line, body string) *httptest.ResponseRecorder {
 	method, target, _ := strings.Cut(line, " ")
 	request, answer := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header = http.Header{"Authorization": {"Bearer operator"}, "Content-Type": {"application/json"}, "Idempotency-Key": {"k"}}
 	h.ServeHTTP(answer, request)
-	return answer.Code
+	return answer
 }
 
 func TestEveryRepeatIsConfirmedByAStoreThatIsAlwaysBehind(t *testing.T) {
@@ -60,6 +63,32 @@ func TestEveryRepeatIsConfirmedByAStoreThatIsAlwaysBehind(t *testing.T) {
 			if got != call.want {
 				r.breach("%s gets %d", call.line, got)
 			}
+		}
+	})
+}
+
+func TestAConfirmedCancelHasTheFinalCounts(t *testing.T) {
+	giantAlone := func(r *run) {
+		r.users = r.users[:1]
+		r.users[0].plan, r.users[0].spec.Limits.MaxPages, r.users[0].spec.Limits.MaxSlots = nil, nil, new(3)
+	}
+	forSeeds(t, 4, giantAlone, func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		u, h := r.users[0], r.process(r.coordinators[0]).api.Handler(prometheus.NewRegistry())
+		u.locked(func() { u.cancelled = true })
+		answers := make(chan *httptest.ResponseRecorder, 1)
+		r.during("the coordinators lack the store", func() {
+			defer r.impose(failStore(func(node string) bool { return !isWorker(node) }))()
+			r.sleep(1500 * ms)
+			r.tasks.Go(func() { answers <- answerOf(h, "POST /v1/crawls/"+u.crawlID()+"/cancel", "") })
+			r.sleep(1200 * ms)
+		})
+		answer := <-answers
+		r.awaitCrawls()
+		var first api.Crawl
+		final, _ := insist(r.cluster, u.status)
+		if answer.Code == http.StatusOK && (json.Unmarshal(answer.Body.Bytes(), &first) != nil || first.Progress.Saved != final.Progress.Saved) {
+			r.breach("the cancel was answered with %+v, and the crawl has %+v", first.Progress, final.Progress)
 		}
 	})
 }

@@ -187,7 +187,7 @@ func (c Catalog) filesOf(ctx context.Context, found ledger.Crawl, from string) (
 
 // AwaitsSealing reports whether a crawl has ended, and will have more files than it shows.
 func AwaitsSealing(c ledger.Crawl) bool {
-	return crawl.State(c.Record.GetState()).Ended() && (c.Head.GetSealedBytes() < c.Head.GetPosition().GetArchiveBytes() || c.Head.GetHolder() != "")
+	return crawl.State(c.Record.GetState()).Ended() && (c.Head.GetSealedBytes() < c.Head.GetPosition().GetArchiveBytes() || c.Head.GetHolder() != "" || c.Growing)
 }
 
 // gather adds the files of a crawl that is at hand.

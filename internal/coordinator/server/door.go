@@ -16,6 +16,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
@@ -59,7 +60,10 @@ func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Ca
 			noted = !changed
 		}
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
-		return out, s.confirmAnswer(ctx, noted, out, err)
+		if err = s.confirmAnswer(ctx, noted, out, err); err != nil {
+			return out, err
+		}
+		return out, s.recount(ctx, caller, out)
 	}
 }
 
@@ -105,6 +109,20 @@ func (s *Server) confirmAnswer(ctx context.Context, noted bool, out any, err err
 		return cmp.Or(doubt, err)
 	}
 	return fmt.Errorf("%w: the store lacks the latest changes, so this refusal is not final: %v", errUnavailable, err)
+}
+
+// recount describes a cancelled crawl again once the store has its last pages, since its user takes those counts for final.
+func (s *Server) recount(ctx context.Context, caller Caller, out any) error {
+	answer, ok := out.(*reply[api.Crawl])
+	if !ok || answer.Body.State != crawl.Cancelled {
+		return nil
+	}
+	final, err := s.Crawl(ctx, caller, answer.Body.ID)
+	if errors.Is(err, ledger.ErrNotFound) { // It has been deleted meanwhile.
+		return nil
+	}
+	answer.Body = final
+	return err
 }
 
 // Confirm must follow each change, before it is answered. It returns nil once the store has the change.
