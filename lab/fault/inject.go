@@ -28,7 +28,7 @@ import (
 type Observer interface {
 	Epoch() time.Time
 	Leader(ctx context.Context) string
-	// Holders returns the holder of each running crawl of a group, or of all for "".
+	// Holders returns the holder of each running crawl of a group, or of all for "". It is "" if none is shown.
 	Holders(ctx context.Context, group string) []string
 	// Hurry is told which nodes have just been hit.
 	Hurry(nodes []string)
@@ -209,7 +209,7 @@ func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o O
 	if !wait.Sleep(ctx, done.At+f.For-time.Since(o.Epoch())) {
 		return ctx.Err()
 	}
-	for f.Outlast && time.Since(o.Epoch()) < done.At+f.For+longestLease && holdsAny(ctx, o, done.Nodes) && wait.Sleep(ctx, 200*time.Millisecond) {
+	for f.Outlast && time.Since(o.Epoch()) < done.At+f.For+longestLease && !areReplaced(done.Nodes, o.Holders(ctx, f.Group)) && wait.Sleep(ctx, 200*time.Millisecond) {
 	}
 	done.Until = time.Since(o.Epoch())
 	defer c.release(nodes)
@@ -230,8 +230,8 @@ func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o O
 // longestLease is that of docs/architecture.md.
 const longestLease = 12 * time.Second
 
-func holdsAny(ctx context.Context, o Observer, nodes []string) bool {
-	return slices.ContainsFunc(o.Holders(ctx, ""), func(holder string) bool { return slices.Contains(nodes, holder) })
+func areReplaced(nodes, holders []string) bool {
+	return !slices.ContainsFunc(holders, func(holder string) bool { return holder == "" || slices.Contains(nodes, holder) })
 }
 
 func (c *Cluster) release(nodes []*Node) {

@@ -360,7 +360,7 @@ func (d *Driver) Holders(ctx context.Context, group string) []string {
 	)
 	inParallel(ctx, 64, len(d.crawls), func(ctx context.Context, i int) error {
 		if c := d.crawls[i]; c.last().State == record.Running {
-			if worker := c.pollHolder(ctx); worker != "" && (group == "" || c.Plan.Group == group) {
+			if worker := c.pollHolder(ctx); group == "" || c.Plan.Group == group {
 				mu.Lock()
 				defer mu.Unlock()
 				workers = append(workers, worker)
