@@ -37,7 +37,7 @@ These have been followed up.
 | A script's redirect after five seconds makes another site a seed | Bug [450](bugs/450-late-script-makes-a-seed.md) |
 | Siblings and unusual sign-on services lack the session | True, and meant: no redirect adds a host to those that get the session, and a sibling's own cookie opens no document. Each case warns, and a seed at that host mends it |
 | A retry does not try the old cookie if a stranger gets 404 | Bug [413](bugs/413-retry-takes-strangers-404.md) |
-| the checks | Row 3 of `lab/promises` rejects the HEADs that [607](bugs/607-broken-pages-hold-crawl.md) sends past caches. Three clauses of `TestContractOfTheWitness` still want 201 while the store is away |
+| the checks | Row 3 of `lab/promises` rejects the HEADs that [607](bugs/607-broken-pages-hold-crawl.md) sends past caches |
 
 ## Collections and pruning
 These have been followed up too.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // article is a crawl with the default politeness, whose pages each have so many embeds.
@@ -210,6 +212,11 @@ func TestCrawlsWithLongDelaysKeepTheirOwnAndAMinuteTogether(t *testing.T) {
 	if len(s.log) != 9 || s.calls > 2000 {
 		t.Errorf("%d requests, for %d calls", len(s.log), s.calls)
 	}
+	var breach error
+	if len(s.log) > 3 {
+		breach = fmt.Errorf("%d requests, where one crawl would make 3", len(s.log))
+	}
+	knownbug.Shows(t, "165", breach)
 }
 
 func TestCrawlsThatFollowEachOtherRestAsOneWould(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -259,7 +260,11 @@ func TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped(t *testing.T) {
 		w := newWard(c, 3)
 		innocents, guilty := w.unleash([]habit{{savesAfter: 100 * time.Millisecond, killsAfter: 10 * time.Second}}, true)
 		time.Sleep(40 * time.Minute)
-		c.Log(w.harmTo(innocents))
+		var breach error
+		if harm := w.harmTo(innocents); harm.deaths > 30 {
+			breach = fmt.Errorf("its neighbours have had %v", harm)
+		}
+		knownbug.Shows(t, "164", breach)
 		c.wantState(guilty[0], crawl.Paused)
 		for _, id := range innocents {
 			c.wantState(id, crawl.Running)

@@ -84,6 +84,6 @@ func TestAHostilePageOnTheOnlyBrowserDelaysNoOtherTenant(t *testing.T) {
 		if waited := time.Since(began); waited > 2*time.Second {
 			breach = fmt.Errorf("the other tenant waited %v", waited)
 		}
-		knownbug.Shows(t, "S5 (a renderer with one browser)", breach)
+		knownbug.Shows(t, "166", breach)
 	})
 }

@@ -38,7 +38,13 @@ func leaveLargeFrontier(u user) (check func()) {
 	}
 	site["*"] = linksTo(seen)
 	j := u.submit(u.web.site("large.test", site), hasty, fmt.Sprintf(`"limits": {"max_frontier": %d}`, hubs*each-each/2))
-	j.until("paused")
+	for last := j.progress(); last.text("state") != "paused"; { // Counting takes the old program 2 s, and far longer on busy cores.
+		counted := last.number("progress.discovered")
+		eventually(u.T, j.id+" counts on, or is paused", func() bool {
+			last = j.progress()
+			return last.number("progress.discovered") > counted || last.text("state") == "paused"
+		})
+	}
 	j.awaitRelease()
 	dropped := hubs*each - hubs*each/oneIn
 	early, _ := j.archive()

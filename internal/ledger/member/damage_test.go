@@ -283,5 +283,5 @@ func TestALoneCoordinatorNoticesAWrongBitFromAReleaseWithoutChecksums(t *testing
 	if !hasMarker(t, startAll(t, cfg)[0]) {
 		breach = errors.New("it serves a wrong value")
 	}
-	knownbug.Shows(t, "L4 (a lone coordinator's damage at the upgrade)", breach)
+	knownbug.Shows(t, "162", breach)
 }

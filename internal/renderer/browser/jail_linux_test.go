@@ -383,7 +383,7 @@ func TestAJailIsChargedForMemoryThatItHasNotMapped(t *testing.T) {
 		breach = fmt.Errorf("it holds %d MiB, and is charged %d", mebibytes, memory>>20)
 	}
 	if noCgroup != nil {
-		knownbug.MayShow(t, "S5 (a jail's unmapped memory)", breach) // The jail's first process is this test, whose size varies.
+		knownbug.MayShow(t, "166", breach) // The jail's first process is this test, whose size varies.
 		return
 	}
 	if breach != nil {

@@ -1,0 +1,14 @@
+# 171. The largest crawls count late and run slowly
+
+Status: open
+Still wrong: Beyond about 100 million URLs, `discovered` trails, also for good after a cancel, and links to other hosts are checked late, by an estimated one to two and a half hours at 10 billion. If most links cross hosts, the crawl runs at under half its speed.
+
+**Found by** the project's own measurements, before format 9. It was not measured again.
+
+**Showed as** the rates of the seen-set's benchmarks, from which those times are estimated ([entry 80](../80-the-seen-set-at-ten-billion.md)).
+
+**Cause.** The seen-set no longer fits a worker's disk, so links to other hosts are filed until a lap through it reaches them.
+
+**Fix.** None was attempted.
+
+**Test.** None. It needs a real clock and a seen-set of that size, so a test of it could fail by chance.

@@ -1,0 +1,14 @@
+# 172. Links wait for the seed list
+
+Status: open
+Still wrong: No link or embed is fetched, and no limit finishes the crawl, until the seed list is read, at 12,000 to 31,000 seeds a second. A crawl of millions of hosts saves about 1,900 pages a second at most.
+
+**Found by** the project's own measurements, before format 9. It was not measured again.
+
+**Showed as** those rates, in the national crawl ([entry 114](../114-the-design-target-again.md)).
+
+**Cause.** The seeds are the scope, so no link can be judged before all are read ([entry 34](../34-millions-of-seeds.md)). One holder does that, and lends every visit.
+
+**Fix.** None was attempted.
+
+**Test.** None. It needs a real clock and millions of seeds, so a test of it could fail by chance.
