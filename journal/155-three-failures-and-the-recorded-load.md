@@ -20,4 +20,4 @@ An independent checker judges clients' calls while coordinators return on old di
 | Damage is reported | The checker finds `"damaged": 0` in the `result` of an unconfirmed 503 |
 | An answer cannot be read | The load takes an imported file whose name has no extension for JSON |
 | A damaged file was not restored | It was. The load asks for the WARC of a pruned run, whose files WASAPI now lists, and rightly gets 404 |
-| A listed record was not served | A real fault, once: a run was pruned and purged on a full store, and a restore brought it back. Pruned runs now wait for the witness |
+| A listed record was not served | Bug [174](bugs/174-full-store-purges-pruned-run.md), once |

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -116,5 +117,18 @@ func TestCoordinatorsThatHaveLostTheStoreAndAllWorkersShowThePublicNothing(t *te
 		}
 		r.sleep(30 * second)
 		want(503)
+	})
+}
+
+func TestAFullStoreErasesNoPrunedRunThatARestoreCouldBringBack(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "An article"}, "/robots.txt": {"text/plain", ""}}})
+		n.noSnapshots.Store(true)
+		runs := n.pruneRuns(o, `"name": "weekly"`, func() {}, func() {})
+		n.full.Store(true)
+		n.submit(o, `"name": "finds no room"`)
+		if time.Sleep(5 * time.Minute); n.storedBytes("warc/"+runs[0]) == 0 {
+			n.Error("it is erased")
+		}
 	})
 }

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A deleted crawl's folder was erased as soon as the store had the deletion. That is right only if a user has asked for it.
 
-**Fix.** A pruned run's folder waits like other garbage, until a snapshot has its deletion. In a full store it does not.
+**Fix.** A pruned run's folder waits like other garbage, until a snapshot has its deletion. At first it did not in a full store, which was bug [174](174-full-store-purges-pruned-run.md).
 
 **Cost.** Its room comes up to five minutes later.
 

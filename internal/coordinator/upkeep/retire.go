@@ -202,9 +202,7 @@ func (r *retirer) purge(ctx context.Context) error {
 // holdBackPruned takes out the runs that a restore could bring back, without the later ones that have made them spare.
 func (r *retirer) holdBackPruned(due map[string]*wire.Deletion) {
 	passed := r.pruned.Passed(r.cfg.Ledger, slices.Collect(maps.Keys(due)))
-	if r.cfg.StoreIsFull == nil || !r.cfg.StoreIsFull() {
-		maps.DeleteFunc(due, func(id string, d *wire.Deletion) bool { return d.Pruned && !passed[id] })
-	}
+	maps.DeleteFunc(due, func(id string, d *wire.Deletion) bool { return d.Pruned && !passed[id] })
 }
 
 // deleteOrphans leaves most of a giant's extents to the search for strays, so that it can retire.
