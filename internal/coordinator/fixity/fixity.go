@@ -34,6 +34,8 @@ const (
 	turnTime = 10 * time.Second
 
 	failureRest = 5 * time.Second
+	// replicaPatience is how long users' checks wait for a replica that is away, or that a new leader has yet to reach.
+	replicaPatience = 30 * time.Second
 
 	indexCacheBytes = 8 << 20
 )
@@ -79,7 +81,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	k.running.Go(func() { k.keepPatrolling(ctx) })
 	verifiers := k.newCrew("verify a crawl")
-	k.repeat(ctx, "verify crawls", func(ctx context.Context) error { k.startVerifying(ctx, verifiers); return nil })
+	k.repeat(ctx, "verify crawls", k.preferablyWithReplica(func(ctx context.Context) { k.startVerifying(ctx, verifiers) }))
 	k.repeat(ctx, "find the crawls that rely on a damaged one", (&spreader{k, map[string]spreading{}}).step)
 	if cfg.Replica != nil {
 		k.startReplicating(ctx)
@@ -101,6 +103,21 @@ func (k *keeper) repeat(ctx context.Context, name string, step func(context.Cont
 			k.complain(ctx, name, step(ctx))
 		}
 	})
+}
+
+// preferablyWithReplica puts a step off for the first replicaPatience of each time without the replica.
+func (k *keeper) preferablyWithReplica(step func(context.Context)) func(context.Context) error {
+	seen := time.Now()
+	return func(ctx context.Context) error {
+		isUp := k.replicaIsUp.Load()
+		if isUp {
+			seen = time.Now()
+		}
+		if isUp || k.Replica == nil || time.Since(seen) > replicaPatience {
+			step(ctx)
+		}
+		return nil
+	}
 }
 
 func (k *keeper) complain(ctx context.Context, name string, err error) {
