@@ -77,6 +77,15 @@ func (p *Partition) limitReached(now time.Time) (_ crawl.Skip, deadline time.Tim
 	return "", deadline
 }
 
+// byteRoom returns the wire.Visit.ByteRoom of a visit that has just begun.
+func (p *Partition) byteRoom() int64 {
+	limit := p.spec.Limits.MaxBytes
+	if limit == nil || p.limits.reached != "" {
+		return 0
+	}
+	return max(1, (*limit-p.limits.bytes)/int64(2*len(p.queue.turns)))
+}
+
 // reviewLimits stops the crawl's links once it has reached a limit. It returns when to look again, or zero.
 func (p *Partition) reviewLimits(now time.Time) time.Time {
 	reached, deadline := p.limitReached(now)

@@ -51,7 +51,7 @@ func (p *Partition) newVisit(now time.Time, l *loan, turn *gate.Turn, h *host) (
 func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {
 	h := tasks[0].host
 	v, lent := p.newVisit(now, l, turn, h)
-	v.tasks, lent.Tasks = tasks, make([]*wire.Task, len(tasks))
+	v.tasks, lent.Tasks, lent.ByteRoom = tasks, make([]*wire.Task, len(tasks)), p.byteRoom()
 	if tasks[0].lookup == nil {
 		v.Visit = h.trouble.Begin(now, h.gap)
 		h.visits = append(h.visits, v)

@@ -211,6 +211,7 @@ type Visit struct {
 	EmbedDelayNs  int64                  `protobuf:"varint,6,opt,name=embed_delay_ns,json=embedDelayNs,proto3" json:"embed_delay_ns,omitempty"` // the shortest rest
 	Locate        bool                   `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                   // if the host's address is subject to a bound, only look it up
 	Cookies       []*Cookie              `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`                                 // of the host's site, if the crawl shares all its cookies
+	ByteRoom      int64                  `protobuf:"varint,51,opt,name=byte_room,json=byteRoom,proto3" json:"byte_room,omitempty"`              // its part of what max_bytes has left; zero if that does not bind it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +286,13 @@ func (x *Visit) GetCookies() []*Cookie {
 		return x.Cookies
 	}
 	return nil
+}
+
+func (x *Visit) GetByteRoom() int64 {
+	if x != nil {
+		return x.ByteRoom
+	}
+	return 0
 }
 
 // Task is one URL to fetch, with the fields of crawl.Entry.
@@ -1534,14 +1542,15 @@ var File_visit_proto protoreflect.FileDescriptor
 const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"\vvisit.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xca\x01\n" +
+	"head.proto\"\xe7\x01\n" +
 	"\x05Visit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12%\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12$\n" +
 	"\x0eembed_delay_ns\x18\x06 \x01(\x03R\fembedDelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\x8f\x04\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x1b\n" +
+	"\tbyte_room\x183 \x01(\x03R\bbyteRoomJ\x04\b\x05\x10\x06\"\x8f\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +

@@ -37,3 +37,15 @@ func TestAfterASecondAnswerNoPageIsSavedWithAnothersContent(t *testing.T) {
 		t.Errorf("it is saved as %q", got)
 	}
 }
+
+// Three pages reach the limit, and a visit has 32.
+func TestPagesThatAreHeldForTheirConnectionsEndCountAgainstMaxBytes(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	seed := s.web.site("a.test", routes{"/": linksTo(numbered("/%d", 100)), "/robots.txt": respond(404, ""), "*": noise(50 << 10)})
+	j := s.up("--workers", "1").submit(seed, `"politeness": {"delay_ms": 50}`, `"limits": {"max_bytes": 150000}`)
+	if saved := j.until("finished").number("progress.saved"); saved > 20 {
+		t.Errorf("%d pages are saved", saved)
+	}
+}

@@ -97,6 +97,9 @@ func (s *Series) settle(stands bool) {
 	}
 }
 
+// IsOpen reports whether Settle has anything to do.
+func (s *Series) IsOpen() bool { return s.conn != nil }
+
 // Settle uses up the connection of a series to settle its doubt, and does not wait for that. The series can then go on.
 func (s *Series) Settle() {
 	conn, doubt := s.conn, s.doubt

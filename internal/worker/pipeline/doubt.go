@@ -9,8 +9,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// cookiesWait is how long a visit waits at its end for the delivery of cookies that the next one needs.
-const cookiesWait = time.Second
+// deliveryWait is how long a visit waits at its end for the deliveries that the next one needs.
+const deliveryWait = time.Second
 
 // deliverIfItStands does not wait. The caller says whether it has heard the verdict already.
 func (p *Pipeline) deliverIfItStands(r *response, page Page, judged bool) {
@@ -84,19 +84,32 @@ func (r *response) noteProcessed() {
 	}
 }
 
-// awaitCookies notes a response in doubt whose cookies may replace those that other URLs are sent with.
-func (v *visit) awaitCookies(r *response) {
-	if r.Doubt != nil && len(r.cookies) > 0 && (v.terms.Spec.SharesCookies() || len(v.renewed) > 0) {
+// noteHeld has the visit's end wait for a response in doubt if the next visit depends on it: its cookies
+// may replace those that other URLs are sent with, or it takes much of what max_bytes has left.
+func (v *visit) noteHeld(r *response) {
+	v.fetchedBytes += r.Size() + recordBytes
+	setsCookies := len(r.cookies) > 0 && (v.terms.Spec.SharesCookies() || len(v.renewed) > 0)
+	if r.Doubt != nil && (setsCookies || v.lent.ByteRoom > 0 && v.fetchedBytes >= v.lent.ByteRoom/16) {
 		r.processed = make(chan struct{})
 		v.awaited = append(v.awaited, r.processed)
 	}
 }
 
+// recordBytes is about what a response's records add to it.
+const recordBytes = 1 << 10
+
+// hasFilledRoom reports whether the pages that are held may have reached max_bytes, which the holder cannot know yet.
+func (v *visit) hasFilledRoom() bool {
+	return len(v.awaited) > 0 && v.lent.ByteRoom > 0 && v.fetchedBytes >= v.lent.ByteRoom
+}
+
 func (p *Pipeline) endSeries(v *visit) {
-	v.series.Settle()
-	deadline := time.Now().Add(cookiesWait)
-	for _, processed := range v.awaited {
+	if v.series.IsOpen() || len(v.awaited) > 0 {
 		p.swapSlot(v, nil)
+	}
+	v.series.Settle()
+	deadline := time.Now().Add(deliveryWait)
+	for _, processed := range v.awaited {
 		p.await(v, processed, time.Until(deadline))
 	}
 }

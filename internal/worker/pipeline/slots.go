@@ -15,6 +15,17 @@ import (
 // at a nearby site. If it were charged for that, a crawl of a 20 ms site would get 3% too little.
 const requestOverhead = 600 * time.Microsecond
 
+// connectOverhead bounds what opening a connection adds to that, which each visit does about once.
+const connectOverhead = 30 * time.Millisecond
+
+// takeOverhead returns the part of a request's time that is not charged. That is a tenth at most, so the visit's later requests get the rest.
+func (v *visit) takeOverhead(held time.Duration) time.Duration {
+	owed := min(v.connecting, connectOverhead)
+	overhead := min(requestOverhead+owed, held/10)
+	v.connecting = owed - max(overhead-requestOverhead, 0)
+	return overhead
+}
+
 // Slots divides a worker's slots among its crawls. It runs a share.Slicer, which makes
 // the decisions, on the real clock.
 type Slots struct {
@@ -106,7 +117,7 @@ func (p *Pipeline) swapSlot(v *visit, next *wire.Task) {
 	s := p.shared.Slots
 	s.change(func(now time.Time) {
 		if v.slot != nil {
-			s.slicer.Release(now, v.slot, min(requestOverhead, now.Sub(v.slotAt)/10))
+			s.slicer.Release(now, v.slot, v.takeOverhead(now.Sub(v.slotAt)))
 			v.slot = nil
 		}
 		if next != nil {

@@ -41,19 +41,21 @@ type visit struct {
 	recalled chan struct{}      // closed when it must make no further request
 
 	// The rest belongs to the visit's goroutine.
-	slot     *share.Request // nil while it has none
-	slotAt   time.Time      // when it got that
-	series   *fetch.Series
-	awaited  []chan struct{} // the deliveries that must come before its end
-	cookies  cookies.List    // as lent, and as its responses have set them since
-	renewed  cookies.List    // the session's credentials, as its responses have set them
-	end      wire.VisitEnd
-	lastSent *wire.Task // the latest that got as far as a connection
-	lastEnd  time.Time  // of its latest request
-	pageEnd  time.Time  // of its latest page
-	requests int64
-	detours  int           // responses that were temporary redirects
-	busy     time.Duration // of all its requests
+	slot         *share.Request // nil while it has none
+	slotAt       time.Time      // when it got that
+	connecting   time.Duration  // see takeOverhead
+	fetchedBytes int64
+	series       *fetch.Series
+	awaited      []chan struct{} // the deliveries that must come before its end
+	cookies      cookies.List    // as lent, and as its responses have set them since
+	renewed      cookies.List    // the session's credentials, as its responses have set them
+	end          wire.VisitEnd
+	lastSent     *wire.Task // the latest that got as far as a connection
+	lastEnd      time.Time  // of its latest request
+	pageEnd      time.Time  // of its latest page
+	requests     int64
+	detours      int           // responses that were temporary redirects
+	busy         time.Duration // of all its requests
 }
 
 // recallLocked needs the pipeline's lock.
@@ -76,7 +78,7 @@ func (p *Pipeline) run(v *visit) {
 	}
 	for i, task := range v.lent.Tasks {
 		if i > 0 {
-			if v.detours == maxDetours || !p.rest(v, task) {
+			if v.detours == maxDetours || v.hasFilledRoom() || !p.rest(v, task) {
 				return
 			}
 			p.swapSlot(v, task)
@@ -233,7 +235,7 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.FirstByteNs = int64(r.FirstByte) // Not that of robots.txt, which is often a static file, and much faster than the site's pages.
 		answer := answerOf(r.Exchange)
 		v.end.Answers = append(v.end.Answers, answer)
-		v.awaitCookies(r)
+		v.noteHeld(r)
 		p.capture(r)
 		return answer != wire.Answer_FORBIDDEN // A run of those slows the crawl.
 	}
@@ -306,8 +308,9 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 
 func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Tenant, p.opts.Crawl)
+	began := time.Now()
 	request.Series, request.Disk, request.MaySend = v.series, disk, func() bool {
-		v.lastSent = task
+		v.lastSent, v.connecting = task, v.connecting+time.Since(began)
 		return p.opts.MayRequest()
 	}
 	r := &response{task: task, terms: v.terms, disk: disk}
