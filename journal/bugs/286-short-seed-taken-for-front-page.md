@@ -1,6 +1,7 @@
 # 286. `keep_days` takes a short text at a seed for a teaser
 
-Status: mended
+Status: partly mended
+Still wrong: `keep_days` thins a seed whose editions differ in up to 70 figures or single values and in no text, such as a short table of rates. Those of the editions between are lost.
 
 **Found by** trying what the fix for [280](280-keep-days-takes-article-beside-summaries.md) had left.
 
@@ -12,6 +13,6 @@ Status: mended
 
 Figures and tokens may differ, or no page with a clock could ever go. An edition stays if over 70 of them have changed, plus 25 for each saved article that it drops. At first only distinct figures in visible text counted. An independent check then lost tables of percentages, lists of URLs and data in JSON, so each value now counts in its place.
 
-**Cost.** A front page stays if a summary or headline that it drops is in no saved article, or if it names the weekday and is that day's last. So does any edition over 3.5 MiB. A seed that changes in no more than 70 figures or single values, and in no text, is still thinned. Pruning reads the pages whose teasers have gone, up to 20,000 for a run.
+**Cost.** A front page stays if a summary or headline that it drops is in no saved article, or if it names the weekday and is that day's last. So does any edition over 3.5 MiB. Pruning reads the pages whose teasers have gone, up to 20,000 for a run.
 
-**Test.** `TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser` and `TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay` in `internal/faulttest`, and `phrases_test.go` in `internal/archive/collection`.
+**Test.** `TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser` and `TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay` in `internal/faulttest`, and `phrases_test.go` in `internal/archive/collection`. There `TestAShortTableOfRatesSaysSomething` is expected to fail.

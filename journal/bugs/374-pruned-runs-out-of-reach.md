@@ -1,6 +1,7 @@
 # 374. What `keep_days` keeps is out of reach of the operator's tools
 
-Status: mended
+Status: partly mended
+Still wrong: WASAPI does not list a run that format 8 has pruned down to the originals of later revisits. Its filter `collection` finds no run that format 8 has pruned.
 
 **Found by** an independent check of the operator's tools.
 

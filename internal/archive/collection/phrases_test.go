@@ -1,10 +1,13 @@
 package collection
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func saysMore(edition, next string, linked ...string) bool {
@@ -56,6 +59,15 @@ func TestATableWhoseValuesChangeSaysSomethingInAnyFormat(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAShortTableOfRatesSaysSomething(t *testing.T) {
+	const rates = "<table><tr><td>Euro<td>%s<tr><td>Pound<td>%s</table>"
+	var breach error
+	if !saysMore(fmt.Sprintf(rates, "1.08", "1.27"), fmt.Sprintf(rates, "1.11", "1.31")) {
+		breach = errors.New("the first day's rates would be lost")
+	}
+	knownbug.Shows(t, "286", breach)
 }
 
 func TestAnExcerptIsFoundAcrossItsArticlesLinks(t *testing.T) {
