@@ -67,7 +67,7 @@ func TestACrawlThatIsCancelledWhileNoWorkerLivesHasItsLinksCountedLater(t *testi
 
 const distinctSeeds = 3000
 
-// submitSlowList starts a crawl whose list has each seed twice, and takes a minute to read. Its robots.txt names one more URL.
+// submitSlowList starts a crawl whose list has each seed twice, and takes a minute to read.
 func (n *newsroom) submitSlowList(limits string) (c api.Crawl) {
 	n.slowSeeds.Store(true)
 	o := n.open(smallOutlet())
@@ -81,14 +81,22 @@ func (n *newsroom) submitSlowList(limits string) (c api.Crawl) {
 	return c
 }
 
+func uncountedSeeds(c api.Crawl) error {
+	if c.Progress.Discovered < distinctSeeds {
+		return fmt.Errorf("it has discovered %d of %d seeds", c.Progress.Discovered, distinctSeeds)
+	}
+	return nil
+}
+
 func TestACrawlThatReachesALimitHasCountedAllItsSeeds(t *testing.T) {
 	for _, limit := range []string{"max_pages", "max_bytes", "max_seconds"} {
 		t.Run(limit, func(t *testing.T) {
 			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 				c := n.ended(n.submitSlowList(fmt.Sprintf("%q: 3", limit)))
-				if c.Reason == nil || *c.Reason != limit || c.Progress.Discovered != distinctSeeds+1 {
+				if c.Reason == nil || *c.Reason != limit {
 					t.Errorf("it is %s, with %+v", c.State, c.Progress)
 				}
+				knownbug.Shows(t, "113", uncountedSeeds(c))
 			})
 		})
 	}
@@ -99,10 +107,6 @@ func TestACrawlThatIsCancelledEarlyHasCountedAllItsSeeds(t *testing.T) {
 		c := n.submitSlowList("")
 		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
 		time.Sleep(3 * time.Minute)
-		var breach error
-		if found := n.ended(c).Progress.Discovered; found < distinctSeeds {
-			breach = fmt.Errorf("it has discovered %d of %d seeds", found, distinctSeeds)
-		}
-		knownbug.Shows(t, "113", breach)
+		knownbug.Shows(t, "113", uncountedSeeds(n.ended(c)))
 	})
 }

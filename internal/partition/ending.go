@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -30,13 +29,13 @@ type departure struct {
 func (p *Partition) ending() (wire.Ending, string) {
 	stats, limits := p.frontier.Stats(), p.spec.Limits
 	switch {
-	case !p.run, p.leaving && p.isCounting(stats): // the next holder counts the rest, and then checks the limits
+	case !p.run, p.leaving && stats.Unsieved > 0: // the next holder counts those links, and then checks the limits
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
 	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && !p.awaitsRereads(stats):
 		return wire.Ending_FINISH, p.finishReason()
-	case p.isPastMaxFrontier(stats):
+	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
 	case p.leaving:
 		return wire.Ending_RELEASE, ""
@@ -53,7 +52,7 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 	p.reviewRedirects(now)
 	p.reviewHandOver(now)
 	ending, _ := p.ending()
-	counting := p.hurrySieve(ending)
+	unsieved := p.hurrySieve(ending)
 	if ending == wire.Ending_KEEP {
 		if !p.stopBy.IsZero() {
 			p.stopBy = time.Time{}
@@ -69,8 +68,8 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 		p.recallAll()
 	}
 	stopped = ending == wire.Ending_FINISH || p.queue.lent == 0 || !now.Before(p.stopBy)
-	if counting && !p.leaving {
-		// Nobody will check the remaining seeds and links after this commit, so wait until they are
+	if unsieved && !p.leaving {
+		// Nobody will check the remaining links after this commit, so wait until they are
 		// counted. Only a suspension or a cancel has a deadline for that, since its user is waiting.
 		stopped = !p.run && !now.Before(p.stopBy.Add(sieveGrace))
 	}
@@ -80,26 +79,13 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 	return stopped
 }
 
-// hurrySieve reports whether the frontier is counting, and hurries its links if the crawl is
-// ending, or if they could take it past max_frontier.
-func (p *Partition) hurrySieve(ending wire.Ending) (counting bool) {
+// hurrySieve reports whether links are unsieved, and hurries them if the crawl is
+// ending, or if they could take it past max_frontier. Those that wait behind
+// unread seeds are not worth waiting for, as that can take minutes.
+func (p *Partition) hurrySieve(ending wire.Ending) (unsieved bool) {
 	stats := p.frontier.Stats()
 	if stats.Unsieved > 0 && (ending != wire.Ending_KEEP && !p.leaving || p.frontierRoom() == 0) {
 		p.frontier.Hurry()
 	}
-	return p.isCounting(stats)
-}
-
-// isCounting reports whether seeds or links have yet to be counted as discovered. Beyond max_frontier
-// nobody waits for more seeds, or for the links behind them.
-func (p *Partition) isCounting(stats frontier.Stats) bool {
-	if stats.Unread {
-		return !p.isPastMaxFrontier(stats)
-	}
-	return stats.Unsieved > 0
-}
-
-func (p *Partition) isPastMaxFrontier(stats frontier.Stats) bool {
-	limit := p.spec.Limits.MaxFrontier
-	return limit != nil && stats.Pending > *limit
+	return stats.Unsieved > 0 && !stats.Unread
 }

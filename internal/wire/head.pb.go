@@ -159,7 +159,7 @@ type Head struct {
 	Copies          []string               `protobuf:"bytes,23,rep,name=copies,proto3" json:"copies,omitempty"`                                           // the addresses of the holder and the standby at its last commit, if it had one
 	Slow            bool                   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                                              // its requests can outlast a short lease, if their worker freezes
 	HeldSince       int64                  `protobuf:"varint,27,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`                   // in Unix seconds: no later than when its holder began from the head
-	Counters        int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                      // how many more holders a cancelled crawl may get, to count its seeds and links
+	Counters        int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                      // how many more holders a cancelled crawl may get, to count its links
 	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
 	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
@@ -552,7 +552,7 @@ type Position struct {
 	FrontierBytes int64             `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
 	EntryBytes    int64             `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
 	Outside       []*OutsideHost    `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
-	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`                                                          // it may have seeds or links that are not counted in discovered
+	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`                                                          // it may have links that are not counted in discovered
 	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                                                                      // archive.Needs
 	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                                                                     // some of its embeds may belong to pages of earlier crawls
 	Shallower     map[uint64]uint32 `protobuf:"bytes,160,rep,name=shallower,proto3" json:"shallower,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.RetryKey: the depths of failures to which a better way was found later

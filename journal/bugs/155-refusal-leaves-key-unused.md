@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** The door notes every 404 and 409 of a keyed change, and each transaction looks for that note. Calls that only make or add something are left out, since they undo nothing. An import's deletion notes its key, and a retry looks for its own before it says 404.
 
-**Cost.** One write for each such refusal. A program that tries again after a 409 needs a new key.
+**Cost.** One write for each such refusal. While the store is away it therefore gets 503, as others' refusals do after any change. A repeated 409 may not repeat its reason. A program that tries again after a 409 needs a new key.
 
 **Test.** `TestARefusedChangeIsRefusedAgainOnceItCouldBeMade`, `TestARepeatedDeletionOfAnImportSucceeds` and `TestARepeatedRetryOutlastsItsCrawl` in `internal/coordinator/server`.

@@ -1,7 +1,7 @@
 # 172. Links wait for the seed list
 
 Status: open
-Still wrong: No link or embed is fetched, and no limit finishes the crawl, until the seed list is read, at 12,000 to 31,000 seeds a second. A crawl of millions of hosts saves about 1,900 pages a second at most.
+Still wrong: No link or embed is fetched until the seed list is read, at 12,000 to 31,000 seeds a second. A crawl of millions of hosts saves about 1,900 pages a second at most.
 
 **Found by** the project's own measurements, before format 9. It was not measured again.
 

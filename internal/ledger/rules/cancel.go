@@ -37,7 +37,7 @@ func (t *Tx) cancel(c *crawlState, head *wire.Head) {
 	t.putCrawl(c.id, record, head)
 }
 
-// BeginCancel is Cancel, unless the crawl has a holder and seeds or links that are not counted yet. That
+// BeginCancel is Cancel, unless the crawl has a holder and links that are not counted yet. That
 // holder then stops and counts them, as for a suspension, and the crawl is cancelled when it is released.
 func (t *Tx) BeginCancel(id string) error {
 	c, err := t.unended(id)

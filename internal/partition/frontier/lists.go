@@ -23,7 +23,7 @@ import (
 type lists struct {
 	refs       []*wire.SeedListRef
 	keepsScope bool  // it may have keys of the scope, although it has no lists
-	skip       bool  // the crawl wants nothing that is put off, for now
+	skip       bool  // the crawl wants no more seeds, for now
 	next       int64 // the crawl's number for the next seed to read
 }
 
@@ -36,13 +36,13 @@ func (l *lists) unread() *wire.SeedListRef {
 	for n > 0 && l.refs[n-1].First+l.refs[n-1].Seeds > l.next {
 		n--
 	}
-	if n == len(l.refs) {
+	if n == len(l.refs) || l.skip {
 		return nil
 	}
 	return l.refs[n]
 }
 
-// SetLists replaces the lists, and says whether to leave what is put off unfetched.
+// SetLists replaces the lists, and says whether to leave the rest of them unread, and what is put off unfetched.
 func (f *Frontier) SetLists(refs []*wire.SeedListRef, skip bool) {
 	f.locked(func() {
 		f.lists.refs, f.lists.skip = refs, skip
