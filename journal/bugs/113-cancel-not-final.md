@@ -11,7 +11,7 @@ Still wrong: `discovered` stays too low if a crawl ends before its seed list is 
 
 **Fix.** Such a crawl's outputs and its retry get 503 until the store has its last pages.
 
-Three ways to count unread seeds were built and undone. Showing at least the number of its seeds is too high if some are repeated, and `TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults` rightly failed. Adding the unread ones counted 3,583 twice, since a commit can fall into a batch. Reading them all before the end (d712b466) was exact. But an independent check gave a crawl of three pages 3 million seeds: its frontier filled its tenant's quota, so it never finished, and that tenant's other crawls were paused. A cancel took 6 s, and held WASAPI back for 24. That was worse than the bug. An exact count of distinct URLs needs their set, so it would have to be built where nobody is charged or waits.
+Three ways to count unread seeds were built and undone. Showing at least the number of its seeds is too high if some are repeated, and `TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults` rightly failed. Adding the unread ones counted 3,583 twice, since a commit can fall into a batch. Reading them all before the end ([the patch](../experiments/113-read-all-seeds.patch)) was exact. But an independent check gave a crawl of three pages 3 million seeds: its frontier filled its tenant's quota, so it never finished, and that tenant's other crawls were paused. A cancel took 6 s, and held WASAPI back for 24. That was worse than the bug. An exact count of distinct URLs needs their set, so it would have to be built where nobody is charged or waits.
 
 Only a holder can count late links, since only the seen-set tells how many are distinct. So each commit says whether links are uncounted, and a crawl that is cancelled in that state keeps its log and gets up to three more holders, for 6 s each. The ledger takes a commit of theirs only if it leaves the archive as it is. To hold the cancel back instead would let nobody cancel while no worker lives.
 
