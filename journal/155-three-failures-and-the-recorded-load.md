@@ -12,11 +12,11 @@ That set-up now waits for as long as `discovered` rises. What is asked of the ne
 So that the deletion cannot pass by making room first, the bucket stays full until it is confirmed.
 
 ## The recorded load
-An independent checker judges clients' calls while coordinators return on old disks in outages of the store. It finds no confirmed change lost, but has these complaints.
+An independent checker judges clients' calls while coordinators return on old disks in outages of the store. On five new seeds, with 5,799 changes, it found no confirmed one lost. But it has these complaints.
 
 | the complaint | why |
 |---|---|
-| A value went back and forth. An ended crawl changed or ran again. A state had no event. A link served a page of a running crawl | Bug [133](bugs/133-reads-show-unconfirmed-changes.md). None is left without the reads that saw a thing in an outage, while a change of it was unconfirmed |
+| A value went back and forth. An ended crawl changed or ran again. A state had no event. A link served a page of a running crawl, or a collection lacked those of an ended one | Bug [133](bugs/133-reads-show-unconfirmed-changes.md). None is left without the reads that saw a thing in an outage, while a change of it was unconfirmed |
 | Damage is reported | The checker finds `"damaged": 0` in the `result` of an unconfirmed 503 |
 | An answer cannot be read | The load takes an imported file whose name has no extension for JSON |
 | A damaged file was not restored | It was. The load asks for the WARC of a pruned run, whose files WASAPI now lists, and rightly gets 404 |
