@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** The learning is deleted. Only well-known names count, `cfid` only beside `cftoken`, and `utm_` only in its usual forms, since maps have `utm_zone`. The clean URL is always fetched. Exempting only that would still have let an expired session's notice stand for a live session's page, so a page stands for further sessions only once two have got the same words. Blocks keep the wider list of names (`urlwords.Barest`), so that none is lifted by the upgrade.
 
-**Cost.** A forum of 40 topics with an unknown session parameter takes thousands of requests where it took under 160, and ends whole with a warning. With a known name each page is fetched at least twice.
+**Cost.** A forum of 40 topics with an unknown session parameter takes thousands of requests where it took under 160, and ends whole with a warning. With a known name each page is fetched at least twice. A real crawl of 40 topics with a session in `sid` ended with all of them after 1,723 requests.
 
 **Test.** `TestPagesThatLookAlikeMakeNoParameterIdle` and `TestTheNoticeOfAnExpiredSessionStandsForNoPage` in `internal/web/novelty`. The cases of `TestPagesAreNotFetchedAgain*` with unknown names now demand that no alias is made.

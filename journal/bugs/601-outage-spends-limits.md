@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** Crawls end later after outages.
 
-**Test.** `TestAnOutageOfOursUsesUpNoLimit` and `TestAHaltUsesUpNoPatienceWithAHost` in `internal/partition`.
+**Test.** `TestAnOutageOfOursUsesUpNoLimit` and `TestAHaltUsesUpNoPatienceWithAHost` in `internal/partition`. `TestNoPageIsLostToAnOutageOfOursThatOutlastsEveryPatience` in `internal/faulttest` takes the ledger, the leader, the store and the web from whole clusters.
