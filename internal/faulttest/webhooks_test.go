@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -167,7 +168,7 @@ func TestNoReceiverHearsOfAChangeThatARestoreUndoes(t *testing.T) {
 	})
 }
 
-// noteStates follows the ledger from within.
+// noteStates follows the ledger from within. A finish that a change takes back was never shown, so nobody may hear of it.
 func (c *cluster) noteStates(changes []kv.Entry) {
 	c.receivers.mu.Lock()
 	defer c.receivers.mu.Unlock()
@@ -175,7 +176,8 @@ func (c *cluster) noteStates(changes []kv.Entry) {
 		if id, ok := strings.CutPrefix(e.Key, "crawl/"); ok && e.Version > 0 {
 			var record wire.CrawlRecord
 			check(proto.Unmarshal(e.Value, &record))
-			c.receivers.states[id] = slices.Compact(append(c.receivers.states[id], record.State))
+			standing := slices.DeleteFunc(c.receivers.states[id], func(state string) bool { return state == string(crawl.Finished) })
+			c.receivers.states[id] = slices.Compact(append(standing, record.State))
 		}
 	}
 }

@@ -209,7 +209,7 @@ func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o O
 	if !wait.Sleep(ctx, done.At+f.For-time.Since(o.Epoch())) {
 		return ctx.Err()
 	}
-	for f.Outlast && time.Since(o.Epoch()) < done.At+f.For+longestLease && !areReplaced(done.Nodes, o.Holders(ctx, f.Group)) && wait.Sleep(ctx, 200*time.Millisecond) {
+	for f.Outlast && time.Since(o.Epoch()) < done.At+replacedWithin && !areReplaced(done.Nodes, o.Holders(ctx, f.Group)) && wait.Sleep(ctx, 200*time.Millisecond) {
 	}
 	done.Until = time.Since(o.Epoch())
 	defer c.release(nodes)
@@ -227,8 +227,8 @@ func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o O
 	return nil
 }
 
-// longestLease is that of docs/architecture.md.
-const longestLease = 12 * time.Second
+// replacedWithin is the longest lease of docs/architecture.md, and two seconds for a successor to begin.
+const replacedWithin = 14 * time.Second
 
 func areReplaced(nodes, holders []string) bool {
 	return !slices.ContainsFunc(holders, func(holder string) bool { return holder == "" || slices.Contains(nodes, holder) })
