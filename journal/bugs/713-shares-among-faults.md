@@ -1,7 +1,7 @@
 # 713. Shares and starts fall short among faults
 
 Status: partly mended
-Still wrong: Among faults, shares can fall to 89%, or 82% on busy cores, and starts take up to 7 s.
+Still wrong: Among faults, shares can fall to 87%, or 75% on busy cores. Starts can take 5 s, or longer on busy cores.
 
 **Found by** an independent check.
 
@@ -31,8 +31,12 @@ Three more, with three cores each, all kept their shares: `giant2` had 92.7% to 
 
 **What stays.** Nothing was changed for these.
 - A crawl whose demand is met can never be repaid. Restarts of the coordinators cost it 2 to 4 points, and lost holders up to as much again. In 71304 it lost 4 more, since its next holder found no copy of its log while the store was away.
-- Starts were late in three cases. Coordinators that restart at a slow store took 5 s to have a leader. A leader that loses a quarter of its packets keeps the lead, and starts took up to 7 s.
-  A restore with a silent coordinator took 3.4 s: 1.5 in surveys that wait for it, 0.75 for the election, and a second of notice. By reading, `callFirstElection` also waits for the silent one, and so comes too late to save that election's timeout.
+- A holder that drains while the store is slow can stop a crawl for 9 s.
+- Coordinators that convene at a slow store take 5 s to have a leader, since an epoch opens by several calls in a row. Any restore also waits a second, as notice to coordinators that it may have replaced.
+- After a restore, no host is granted until every lease has been heard or has ended.
+- On busy cores the coordinators take 3 to 4 s to return, and not 1. Each run has five such restarts or more.
+
+Two further causes of late starts are mended, as [719](719-lossy-leader-stays.md) and [720](720-convening-waits-in-vain.md). With those, four of ten new seeds passed.
 
 **Cost.** In the simulations' calm cases the worst share is 98.7% on average, where it was 98.8%. With the new order of [714](714-shares-at-scale.md), they make about a tenth more loans.
 

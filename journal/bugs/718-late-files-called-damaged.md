@@ -2,7 +2,7 @@
 
 Status: mended
 
-**Found by** the recorded check, as a breach of its row 20 in every one of six runs.
+**Found by** the recorded check, as a breach of its row 20 in six runs of seven.
 
 **Showed as** a 503 on the last page of a WASAPI list, which named damage among three possible causes.
 
