@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // The site sends what it owes only once it has the next request, or the end of them, so that no pause shows the surplus.
@@ -48,4 +50,33 @@ func TestPagesThatAreHeldForTheirConnectionsEndCountAgainstMaxBytes(t *testing.T
 	if saved := j.until("finished").number("progress.saved"); saved > 20 {
 		t.Errorf("%d pages are saved", saved)
 	}
+}
+
+func TestARenewedCookieReachesTheNextVisitAlthoughTheSiteIsSlowToHangUp(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	var renewed atomic.Bool
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		conn, stream, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		for n := 0; err == nil; n++ {
+			body, cookie := "", ""
+			if r.URL.Path == "/" {
+				body = numbered("<a href=/%d></a>", 40)
+			} else if n > 0 && renewed.CompareAndSwap(false, true) {
+				cookie = "Set-Cookie: id=new\r\n"
+			} else if renewed.Load() && r.Header.Get("Cookie") != "id=new" {
+				t.Errorf("%s lacks the cookie", r.URL.Path)
+			}
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n%sContent-Length: %d\r\n\r\n%s", cookie, len(body), body)
+			r, err = http.ReadRequest(stream.Reader)
+		}
+		time.AfterFunc(2*time.Second, func() { conn.Close() })
+	}
+	seed := s.web.site("a.test", routes{"/robots.txt": respond(404, "", "Connection", "close"), "/": serve, "*": serve})
+	s.up("--workers", "1").submit(seed, hasty, `"cookies": "all"`).finishes("a.test", "/ "+numbered("/%d", 40), 0)
 }

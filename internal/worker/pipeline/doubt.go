@@ -10,7 +10,8 @@ import (
 )
 
 // deliveryWait is how long a visit waits at its end for the deliveries that the next one needs.
-const deliveryWait = time.Second
+// It outlasts the wait for a site that is slow to hang up.
+const deliveryWait = 15 * time.Second
 
 // deliverIfItStands does not wait. The caller says whether it has heard the verdict already.
 func (p *Pipeline) deliverIfItStands(r *response, page Page, judged bool) {
@@ -110,6 +111,10 @@ func (p *Pipeline) endSeries(v *visit) {
 	v.series.Settle()
 	deadline := time.Now().Add(deliveryWait)
 	for _, processed := range v.awaited {
-		p.await(v, processed, time.Until(deadline))
+		select { // A recall does not end this wait, as it ends no open request.
+		case <-processed:
+		case <-time.After(time.Until(deadline)):
+		case <-v.ctx.Done():
+		}
 	}
 }
