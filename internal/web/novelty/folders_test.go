@@ -46,6 +46,19 @@ func TestNumberedRelativeLinksEndAlthoughPagesPrintThem(t *testing.T) {
 	}
 }
 
+func TestATreeThatEndsByItselfIsAllSavedHoweverFewOfItsLeavesAreNew(t *testing.T) {
+	whole(t, "one leaf in 64", 8, printingItsPath(func(names []string) []string {
+		switch {
+		case len(names) < 9:
+			first := 100 * max(len(names)-2, 1)
+			return series("%d/", first, first+2)
+		case !slices.ContainsFunc(names[3:], func(name string) bool { return strings.HasSuffix(name, "0") }):
+			return nil
+		}
+		return []string{""}
+	}))
+}
+
 func TestATreeAsDeepAsATrapIsAllSavedIfItsLeavesAreNew(t *testing.T) {
 	whole(t, "ten levels", 3*3*3*3*2*2, printingItsPath(func(names []string) []string {
 		if len(names) < 4 {

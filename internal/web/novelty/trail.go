@@ -39,6 +39,7 @@ type trail struct {
 
 	// See trees.go.
 	names, tree, level uint32 // the sum of the hashes of its numbered folders, and the hash of its root
+	width              uint32 // the folders of the next level, if all had as many as those on the way here. At most endlessWidth
 }
 
 // A basis is what the numbers in a family's URLs are taken for.
@@ -50,8 +51,8 @@ const (
 	byOtherDates // whose years do not look like years
 )
 
-func (t *trail) fields() [16]*uint32 {
-	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.names, &t.tree, &t.level}
+func (t *trail) fields() [17]*uint32 {
+	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.names, &t.tree, &t.level, &t.width}
 }
 
 // encode leaves out the zeros at the end, which are most of a fresh page's trail.

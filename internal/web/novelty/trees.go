@@ -18,7 +18,9 @@ const (
 	// A tree's root has level 1. From suspectLevel on, its pages send scouts, and may lose links.
 	suspectLevel = 3
 	// A tree is a trap once deadScouts of its scouts have ended at endlessLevel or below. The others may have been lost.
-	scouts, deadScouts, endlessLevel = 16, 12, 9
+	scouts, deadScouts, endlessLevel = 32, 24, 9
+	// A tree with fewer folders than this on a level ends by itself, and may have files in only a few.
+	endlessWidth = 50_000
 )
 
 // numberedPart returns the name that a link adds to the URL of a folder, if that has a digit.
@@ -35,8 +37,10 @@ func (p *page) placeInTree() {
 	if p.parent.level == 0 && !strings.HasSuffix(url, "/") {
 		return
 	}
+	folders := uint64(0)
 	for link := range p.Links.Each() {
 		if name := numberedPart(link, url); name != nil {
+			folders++
 			p.own.names += uint32(xxh3.Hash(name))
 		}
 	}
@@ -44,8 +48,10 @@ func (p *page) placeInTree() {
 	switch isBelow := p.parent.level > 0 && partOf([]byte(url), p.Entry.Via) != nil; {
 	case isBelow && (isAlike || p.parent.level >= suspectLevel):
 		p.own.tree, p.own.level = p.parent.tree, p.parent.level+1
+		p.own.width = uint32(min(uint64(p.parent.width)*folders, endlessWidth))
 	case p.own.names != 0:
 		p.own.tree, p.own.level = uint32(xxh3.HashString(url)), 1
+		p.own.width = uint32(min(folders, endlessWidth))
 	}
 }
 
@@ -74,7 +80,7 @@ func (t *Tracker) scoutTree(p *page, links crawl.Links) (_ crawl.Links, dropped 
 	case t.scores.get(dead) == deadScouts:
 		return t.pruneTree(p, links)
 	case p.own.names == 0:
-		if isScout && p.own.level >= endlessLevel && p.own.grade != fresh && !p.hasNewLink && p.flags&isShell == 0 {
+		if isScout && p.own.level >= endlessLevel && p.parent.width == endlessWidth && p.own.grade != fresh && !p.hasNewLink && p.flags&isShell == 0 {
 			t.addScore(dead, 1, deadScouts)
 		}
 	case isScout, t.scores.get(sent) < scouts:
