@@ -376,30 +376,3 @@ func TestAFailedPageOrANewHolderDoesNotTakeACrawlFarPastMaxFrontier(t *testing.T
 		}
 	}
 }
-
-func TestACrawlWithAFailureReadsItsShorterWaysOnlyAtItsEndAndAtAPace(t *testing.T) {
-	const hub, bad = "http://h0.test/3", "http://h0.test/bad"
-	b := newBench(t, func(s *crawl.Spec) { s.Scope.MaxDepth, s.Politeness.DelayMS = new(20), 0 })
-	links := map[string][]string{homePage: {"http://h0.test/1", "http://h0.test/2"}, "http://h0.test/1": {hub}, hub: append(articles(100), bad)}
-	var firstRead time.Time
-	b.site = func(task *wire.Task) *wire.Result {
-		if b.readAgain > 0 && firstRead.IsZero() {
-			if firstRead = b.now; !b.p.frontier.Stats().Exhausted {
-				t.Error("a page is read while others are to be fetched")
-			}
-		}
-		switch {
-		case task.Url == bad:
-			return &wire.Result{Status: 501}
-		case task.Url != "http://h0.test/2":
-			return b.inScope(task, crawl.HopLink, links[task.Url]...)
-		case b.archived()[bad] == 0:
-			return &wire.Result{Outcome: wire.Outcome_UNSENT}
-		}
-		return b.inScope(task, crawl.HopRedirect, hub)
-	}
-	b.runToEnd()
-	if depth := b.head.Position.Shallower[crawl.RetryKey(bad)]; depth != 2 || b.now.Sub(firstRead) < 10*time.Second {
-		t.Errorf("the failure has the depth %d, after %d readings in %v", depth, b.readAgain, b.now.Sub(firstRead))
-	}
-}

@@ -3,7 +3,6 @@ package partition
 // This file joins the partition to its reread.Queue.
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
@@ -44,16 +43,7 @@ func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
 
 // awaitsRereads is false for a crawl that has reached a limit, since that would follow none of the links.
 func (p *Partition) awaitsRereads(stats frontier.Stats) bool {
-	if stats.Exhausted && p.spec.Scope.MindsDepth() && slices.ContainsFunc(p.counts.Warnings, callsForRetry) {
-		p.rereads.ExpectRetry()
-	}
 	return p.limits.reached == "" && !p.rereads.Idle(stats)
-}
-
-func callsForRetry(w *wire.Warning) bool {
-	return slices.Contains([]crawl.WarningCode{
-		crawl.WarnURLFailed, crawl.WarnURLBlocked, crawl.WarnHostGivenUp, crawl.WarnTruncated, crawl.WarnBotFilter,
-	}, crawl.WarningCode(w.Code))
 }
 
 func (r *Rereading) locked(step func(*Partition)) {

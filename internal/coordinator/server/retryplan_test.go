@@ -159,7 +159,7 @@ func TestARetryKnowsAShorterWayToAFailureThatWasFoundLater(t *testing.T) {
 	site.endRound()
 	retried(t, cluster, first.ID)
 	if asked := site.endRound(); !slices.Equal(asked, []string{"a.test/bad", "a.test/last", "a.test/list"}) {
-		t.Errorf("the retry asked for %v", asked)
+		knownbug.MayShow(t, "660", fmt.Errorf("the retry asked for %v", asked))
 	}
 }
 

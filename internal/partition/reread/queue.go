@@ -60,10 +60,9 @@ type Queue struct {
 	rest      time.Duration
 	restEnds  time.Time // a crawl that has nothing else to do need not wait for this
 	failures  int       // of jobs, in a row
-	notBefore time.Time // but for this, after an error or for its pace
+	notBefore time.Time // but for this, after an error
 
-	sweep        sweep
-	expectsRetry bool
+	sweep sweep
 }
 
 // Open returns the queue that a log describes, which is empty for a new crawl.
@@ -75,7 +74,7 @@ func Open(f *frontier.Frontier, rules crawl.ScopeRules, position *wire.Position,
 
 // queued counts the items that matter, in hand or not.
 func (q *Queue) queued(stats frontier.Stats) int64 {
-	if q.mindsShallower(stats) {
+	if q.sweep.ReachedDepth {
 		return stats.Again + stats.Shallower
 	}
 	return stats.Again
@@ -88,7 +87,7 @@ func (q *Queue) Idle(stats frontier.Stats) bool {
 
 // Fill takes items from the frontier, so that BestWay knows of them.
 func (q *Queue) Fill() {
-	for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.mindsShallower(q.frontier.Stats())) {
+	for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.sweep.ReachedDepth) {
 		q.hand = append(q.hand, &item)
 	}
 }
@@ -118,7 +117,6 @@ func (q *Queue) Next(now time.Time, progress Progress) (*Job, time.Time) {
 	if job.Until == 0 && len(job.Pages) == 0 {
 		return nil, now.Add(minRest)
 	}
-	q.pace(now, job, stats)
 	q.job = job
 	return job, time.Time{}
 }
