@@ -76,7 +76,7 @@ func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) 
 // maySwitch reports whether a task could change, in the site's own memory of the seed's visitor, how later pages are shown.
 func (p *Partition) maySwitch(t *task) bool {
 	e := t.item.Entry
-	return t.lookup == nil && !p.spec.SharesCookies() && e.Via != "" && !e.IsSeed() && !e.IsEmbed() && (e.Details.Get(crawl.Chooses) != "" || cookies.MaySwitch(e.URL))
+	return t.lookup == nil && !p.spec.SharesCookies() && e.Via != "" && !e.IsSeed() && !e.IsEmbed() && cookies.MaySwitch(e.URL)
 }
 
 // switchesBack reports whether a task's redirect only returns from a switch.
@@ -87,7 +87,7 @@ func (p *Partition) switchesBack(t *task, target string) bool {
 
 // hasSwitched reports whether a task's redirect is a switch's, wherever it leads, and so is no refusal for want of cookies.
 func (p *Partition) hasSwitched(t *task, target string) bool {
-	return p.switchesBack(t, target) || hasOwnIDs(t) && (t.item.Details.Get(crawl.Chooses) != "" || cookies.OnlySwitches(t.item.URL, t.item.Via))
+	return p.switchesBack(t, target) || hasOwnIDs(t) && cookies.OnlySwitches(t.item.URL, t.item.Via)
 }
 
 func hasOwnIDs(t *task) bool { return len(t.item.Details.Get(crawl.OwnIDs)) > len(crawl.NoOwnIDs) }

@@ -1,7 +1,7 @@
 package partition
 
 // A crawl that is signed in has only one visitor, its user. So the links that may switch that visitor's language or the
-// like are asked for last, when they can change no other page. A link that is taken for one by mistake is only late.
+// like are asked for last, when they can change no other page. A link that is taken for one by mistake, and the pages behind it, may come after a true one.
 
 import (
 	"time"
@@ -24,7 +24,7 @@ func (p *Partition) putOffSwitch(t *task) bool {
 	if !p.terms.Session.SignsIn() || p.lastLinks.due || t.checkKey != 0 || e.Details.Get(crawl.Chain) != "" || e.Key() != e.URL || !p.maySwitch(t) {
 		return false
 	}
-	if e.Details.Get(crawl.Chooses) == "" && cookies.KeepsChoice(e.URL, e.Via) {
+	if cookies.KeepsChoice(e.URL, e.Via) {
 		return false
 	}
 	p.frontier.Stop(t.item) // A frame or a script may need its URL sooner.

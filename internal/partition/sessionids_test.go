@@ -127,7 +127,7 @@ func TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn(t *testing.T) {
 				return b.redirecting(task, search, cookie)
 			case search:
 				var links crawl.LinksBuilder
-				for query, label := range map[string]string{"?l=cy": "", "?set=2": "Cymraeg", "?page=2": "Next"} {
+				for query, label := range map[string]string{"?lang=cy": "", "?page=2": "Next"} {
 					url := []byte(search + query)
 					links.AddLink(crawl.Link{URL: url, Hop: crawl.HopLink, Details: crawl.DetailsByLabel(url, func() []byte { return []byte(label) })})
 				}
@@ -135,8 +135,37 @@ func TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn(t *testing.T) {
 			}
 			return &wire.Result{Status: 200}
 		}
-		if b.runToEnd(); got[search+"?l=cy"] != want || got[search+"?set=2"] != want || got[search+"?page=2"] != "" {
+		if b.runToEnd(); got[search+"?lang=cy"] != want || got[search+"?page=2"] != "" {
 			t.Errorf("after %s the ways are %q", cookie, got)
+		}
+	}
+}
+
+func TestNeitherALabelNorAValueMakesALinkASwitch(t *testing.T) {
+	for path, label := range map[string]string{"doc/1": "English", "phones/": "Mobile", "results?page=2&sort=az": "Next", "results?q=irish": "Next"} {
+		for _, headers := range []crawl.Headers{nil, {"Cookie": "sid=f00d4711"}} {
+			b := newBench(t, func(spec *crawl.Spec) { spec.Headers = headers })
+			link, pages := frontPage+path, articles(6)
+			var order []string
+			b.site = func(task *wire.Task) *wire.Result {
+				order = append(order, task.Url)
+				switch at := slices.Index(pages, task.Url); {
+				case task.Url == homePage:
+					var links crawl.LinksBuilder
+					links.AddLink(crawl.Link{URL: []byte(link), Hop: crawl.HopLink, Details: crawl.DetailsByLabel([]byte(link), func() []byte { return []byte(label) })})
+					links.Add([]byte(pages[0]), crawl.HopLink)
+					return b.setting(task, &wire.Result{Status: 200, Links: links.Links()}, "id=f00d4711")
+				case task.Url == link && headers == nil && cookieOf(task, "id") != "f00d4711":
+					t.Errorf("%s went without the seed's id", link)
+				case at >= 0 && at+1 < len(pages):
+					return linking(crawl.HopLink, pages[at+1])
+				}
+				return &wire.Result{Status: 200}
+			}
+			b.runToEnd()
+			if at := slices.Index(order, link); at < 0 || at > slices.Index(order, pages[len(pages)-1]) {
+				t.Errorf("%s was put off: %q", link, order)
+			}
 		}
 	}
 }
@@ -166,7 +195,7 @@ func TestASignedInCrawlAsksForWhatMaySwitchLast(t *testing.T) {
 	for seed := range uint64(8) {
 		b := newBench(t, func(spec *crawl.Spec) { spec.Headers = crawl.Headers{"Cookie": "sid=f00d4711"} })
 		pages, last := articles(12), map[string]int{}
-		switches, requests := []string{frontPage + "?l=cy", frontPage + "prefs.php?c=EUR"}, 0
+		switches, requests := []string{frontPage + "?lang=cy", frontPage + "prefs.php?currency=EUR"}, 0
 		b.site = func(task *wire.Task) *wire.Result {
 			requests++
 			if !slices.Contains(switches, task.Url) || last[task.Url] == 0 {
@@ -186,7 +215,7 @@ func TestASignedInCrawlAsksForWhatMaySwitchLast(t *testing.T) {
 }
 
 func TestAFrameDoesNotWaitForALinkThatIsAskedForLast(t *testing.T) {
-	const framed = homePage + "?l=cy"
+	const framed = homePage + "?lang=cy"
 	b := newBench(t, func(spec *crawl.Spec) { spec.Headers = crawl.Headers{"Cookie": "sid=f00d4711"} })
 	pages := articles(6)
 	var order []string

@@ -32,17 +32,7 @@ var choices = sync.OnceValue(func() map[string]bool {
 	return all
 })
 
-// IsChoice reports whether a word is a language or a currency, such as cy, pt-BR, Welsh, Cymraeg or EUR.
-func IsChoice(word string) bool {
-	if len(word) == len("pt-BR") && (word[2] == '-' || word[2] == '_') {
-		word = word[:2]
-	} else if len(word) == len("CA") && word != strings.ToLower(word) {
-		return false // So states and countries are written.
-	}
-	return len(word) <= maxChoiceBytes && choices()[strings.ToLower(word)]
-}
-
-// LabelChooses reports whether a label says no more than that or a style, as do "English (UK)", "En español" and "Mobile site".
+// LabelChooses reports whether a label names only a language, a currency or a style, as do "English (UK)", "En español" and "Mobile site".
 func LabelChooses(label []byte) (chooses bool) {
 	if len(label) > maxChoiceBytes {
 		return false

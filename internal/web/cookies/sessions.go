@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -77,7 +76,7 @@ func pathMaySwitch(link string) bool {
 }
 
 func mayChoose(name, value string) bool {
-	return urlwords.IsChoice(value) || namesChoice(name) && (!namesView(name) || isStyle(value))
+	return namesChoice(name) && (!namesView(name) || isStyle(value))
 }
 
 func lacks(page, name, value string) bool {

@@ -17,6 +17,14 @@ func TestASwitchInUnknownWordsGoesWithoutTheSeedsSession(t *testing.T) {
 	knownbug.Shows(t, "502", breach)
 }
 
+func TestASwitchThatOnlyItsValueShowsGoesWithoutTheSeedsSession(t *testing.T) {
+	var breach error
+	if !MaySwitch("http://a.test/?l=cy") {
+		breach = errors.New("it gets the seed's ids")
+	}
+	knownbug.Shows(t, "502", breach)
+}
+
 func TestTheWayToAVisitorsIDsOutlivesItsHolder(t *testing.T) {
 	const seed = "http://a.test/search?q=harbour"
 	var old, next Jar
