@@ -49,7 +49,7 @@ func TestATableWhoseValuesChangeSaysSomethingInAnyFormat(t *testing.T) {
 		{"%s", "row%d,%s\n"}, {"%s", "http://a.test/%d/%s\n"}, {"<table>%s", "<tr><td>Road %d<td>%s"}, {`[%s 0]`, `{"id": %d, "is": "%s"},`},
 		{`<script>show([%s])</script>`, `{id: %d, is: '%s'},`}, {"<rates>%s</rates>", `<rate id="%d" is="%s"/>`},
 	} {
-		for _, values := range [][]string{{"open", "closed", "flooded"}, {"4.1", "1.4", "4.4"}} {
+		for _, values := range [][]string{{"open", "closed", "flooded"}, {"4.1", "1.4", "4.4"}, {"✓", "✗", "★★☆"}} {
 			var rows [2]string
 			for i := range 800 {
 				rows[i%2] += fmt.Sprintf(format[1], i/2, values[r.IntN(3)])

@@ -114,7 +114,7 @@ func (w *wording) addToken(text string) {
 	*w = append(*w, word{hash: hashOf(text), beginsRun: true, inCode: true})
 }
 
-// read takes a URL for a token, and each letter for a word in scripts that have no spaces.
+// read takes a URL or a row of symbols for a token, and each letter for a word in scripts that have no spaces.
 func (w *wording) read(text string, inCode bool) {
 	beginsRun := true
 	for text != "" {
@@ -128,6 +128,9 @@ func (w *wording) read(text string, inCode bool) {
 				n = lengthWhile(text, func(r rune) bool { return isInWord(r) && !isUnspaced(r) })
 			}
 			*w, beginsRun = append(*w, word{hashOf(text[:n]), beginsRun, unicode.IsDigit(r) && !threeLetters.MatchString(text[:n]), inCode}), false
+		case isSymbol(r):
+			n, beginsRun = lengthWhile(text, isSymbol), true
+			w.addToken(text[:n])
 		case !unicode.IsSpace(r):
 			beginsRun = true
 		}
@@ -145,6 +148,9 @@ func hashOf(word string) uint64 {
 func lengthWhile(text string, holds func(rune) bool) int {
 	return len(text) - len(strings.TrimLeftFunc(text, holds))
 }
+
+// isSymbol is true of ticks, stars and the like.
+func isSymbol(r rune) bool { return unicode.Is(unicode.So, r) && r != utf8.RuneError }
 
 func isUnspaced(r rune) bool {
 	return r > unicode.MaxLatin1 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.Tibetan)
