@@ -31,11 +31,12 @@ func (w wording) hash() (sum uint64) {
 type loss struct {
 	phrases map[uint64]bool // by their hashes
 	excess  int             // of its lost values, over those that may go
+	figures int             // that readers saw, for which no teaser makes room
 }
 
 // lossOf counts only on those phrases of the next edition that would have to be found again if that were to go in turn.
 func lossOf(edition, next wording) *loss {
-	l := &loss{map[uint64]bool{}, lostValues(edition, next) - maxLostValues}
+	l := &loss{map[uint64]bool{}, lostValues(edition, next) - maxLostValues, lostFigures(edition, next)}
 	for run := range edition.runs {
 		for end := min(phraseWords, len(run)); end <= len(run); end++ {
 			l.phrases[run[max(0, end-phraseWords):end].hash()] = true
@@ -80,7 +81,23 @@ func (w wording) place(i int) (sum uint64) {
 	return sum
 }
 
-func (l *loss) isNone() bool { return len(l.phrases) == 0 && l.excess <= 0 }
+// lostFigures counts the different figures in an edition's visible text that the next one has nowhere.
+func lostFigures(edition, next wording) int {
+	lost := map[uint64]bool{}
+	for _, word := range edition {
+		if word.isFigure && !word.inCode {
+			lost[word.hash] = true
+		}
+	}
+	for _, word := range next {
+		delete(lost, word.hash)
+	}
+	return len(lost)
+}
+
+func (l *loss) isNone() bool {
+	return len(l.phrases) == 0 && l.excess <= 0 && l.figures <= maxLostValues
+}
 
 // allowTeaser is for each link to a saved page that the next edition lacks.
 func (l *loss) allowTeaser() { l.excess -= teaserValues }

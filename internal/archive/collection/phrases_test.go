@@ -61,6 +61,20 @@ func TestATableWhoseValuesChangeSaysSomethingInAnyFormat(t *testing.T) {
 	}
 }
 
+func TestTeasersMakeNoRoomForATableBesideThem(t *testing.T) {
+	var tables [2]string
+	for i := range 400 {
+		tables[i%2] += fmt.Sprint("<td>", 100_000+i)
+	}
+	lost := lossOf(wordsOf(tables[0]), wordsOf(tables[1]))
+	for range 30 {
+		lost.allowTeaser()
+	}
+	if lost.isNone() {
+		t.Error("200 figures would be lost")
+	}
+}
+
 func TestAShortTableOfRatesSaysSomething(t *testing.T) {
 	const rates = "<table><tr><td>Euro<td>%s<tr><td>Pound<td>%s</table>"
 	var breach error
