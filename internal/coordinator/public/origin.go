@@ -10,8 +10,6 @@ import (
 	"net"
 	"net/url"
 	"strings"
-
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // An Origin is where readers find the collections. The zero Origin is that of a cluster which serves none.
@@ -72,16 +70,4 @@ func label(host string) string {
 // isReplayingAt reports whether a host is one at which some collection's pages may run.
 func (o Origin) isReplayingAt(host string) bool {
 	return len(label(host)) == len(labelOf("", "")) && label(host) != label(o.host)
-}
-
-// Cited returns the tenant and the archived URL of one of the archive's own links, which must be normalised.
-// That URL is empty for a link that shows no page of a site.
-func (o Origin) Cited(link string) (tenant, archived string, isOwn bool) {
-	tenant, name, rest := splitPath(weburl.RequestURI(link))
-	_, host, _ := strings.Cut(weburl.Origin(link), "://")
-	if replaying, _ := o.replaying(tenant, name); host != o.host && host != replaying.host {
-		return "", "", false
-	}
-	l, _ := parseLink(rest) // One that is malformed has no URL.
-	return tenant, l.url, true
 }

@@ -23,6 +23,19 @@ func slugOf(tenant, name string) string {
 	return "c" + base64.RawURLEncoding.EncodeToString([]byte(tenant+"/"+name))
 }
 
+// namesOf undoes slugOf.
+func namesOf(slug string) (tenant, name string) {
+	names, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(slug, "c"))
+	tenant, name, _ = strings.Cut(string(names), "/")
+	return tenant, name
+}
+
+// withoutModifier turns the viewer's TIMESTAMPmp_/URL and the like into the end of a link to cite.
+func withoutModifier(rest string) string {
+	stamp, page, _ := strings.Cut(rest, "/")
+	return strings.TrimRight(stamp, "abcdefghijklmnopqrstuvwxyz_") + "/" + page
+}
+
 // loaderURL returns nothing if the cluster has no viewer.
 func (r *request) loaderURL() string {
 	origin, ok := r.cfg.Origin.replaying(r.tenant, r.name)
@@ -49,8 +62,7 @@ func (r *request) serveViewer(target string) error {
 		return err
 	}
 	kind, slug, rest := splitPath(target)
-	names, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(slug, "c"))
-	r.tenant, r.name, _ = strings.Cut(string(names), "/")
+	r.tenant, r.name = namesOf(slug)
 	if label(r.Host) != labelOf(r.tenant, r.name) {
 		return errNoSuchPage
 	}
@@ -66,8 +78,7 @@ func (r *request) serveViewer(target string) error {
 		}
 		return r.show(http.StatusOK, "loader", fields{"Slug": slug, "Captures": capturesPath + slug + "/", "Home": r.home() + "/"})
 	case rewrittenPath: // A link was opened in a new tab, where the browser keeps another service worker.
-		stamp, page, _ := strings.Cut(rest, "/")
-		r.redirect(http.StatusFound, r.home()+"/"+strings.TrimRight(stamp, "abcdefghijklmnopqrstuvwxyz_")+"/"+page)
+		r.redirect(http.StatusFound, r.home()+"/"+withoutModifier(rest))
 		return nil
 	case capturesPath:
 		if l, err := parseLink(rest); err == nil && l.view == asServed {

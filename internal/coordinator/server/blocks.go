@@ -55,13 +55,15 @@ func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlock
 
 // aimBlock gives a block its tenant, and takes one of the archive's own links for the page that it shows.
 func (s *Server) aimBlock(ctx context.Context, caller Caller, block *wire.Block) error {
-	if tenant, archived, isOwn := s.cfg.Public.Cited(block.Url); isOwn {
-		if archived == "" {
+	if cited, isOwn, err := s.cited(ctx, caller, block.Url); err != nil {
+		return err
+	} else if isOwn {
+		if cited.URL == "" {
 			return invalid("body.url", "that address of the archive shows no page of a site; to take down a whole collection, make it private")
-		} else if cmp.Or(block.Tenant, tenant) != tenant || !caller.sees(tenant) {
+		} else if cmp.Or(block.Tenant, cited.Tenant) != cited.Tenant || !caller.sees(cited.Tenant) {
 			return invalid("body.url", "that link leads to a collection of another tenant")
 		}
-		block.Tenant, block.Url = tenant, archived
+		block.Tenant, block.Url = cited.Tenant, cited.URL
 	}
 	if block.Tenant == "" && caller.Operator {
 		own, err := s.cfg.Ledger.Collections(ctx, caller.Tenant, "", 1)
@@ -74,6 +76,20 @@ func (s *Server) aimBlock(ctx context.Context, caller Caller, block *wire.Block)
 	}
 	block.Tenant = cmp.Or(block.Tenant, caller.Tenant)
 	return nil
+}
+
+// cited does not tell another tenant's private collection from none.
+func (s *Server) cited(ctx context.Context, caller Caller, url string) (_ public.Citation, isOwn bool, _ error) {
+	cited, ok := s.cfg.Public.Cited(url)
+	if !ok || !cited.Elsewhere {
+		return cited, ok, nil
+	}
+	c, err := s.cfg.Ledger.Collection(ctx, cited.Tenant, cited.Collection)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return cited, false, nil
+	}
+	access := c.Record.GetAccess()
+	return cited, caller.sees(cited.Tenant) || access == api.AccessPublic || access == api.AccessUnlisted, err
 }
 
 // checkBlock refuses a block that could cover nothing, since its maker would believe that it does.
