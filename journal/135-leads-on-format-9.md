@@ -5,6 +5,11 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | where | the lead |
 |---|---|
 | the recorded check | [Breaches](../lab/reports/recorded-check.md) of rows 25 and 78, which are traced, and of 145, which is not |
+| the checks | Row 3 of `lab/promises` allows marked HEADs for ever after one failure, which is more than the manual does |
+| repairs | After an import's lost lender was discarded, its files stayed and the borrower warned, but none of ten revisits replayed. After a damaged lender was uploaded again, `crawls_damaged` was still 1 after 40 s |
+| repairs | A restore on MinIO did not name a spoiled pair within 30 s. After an upgrade from 059d430 and a repair from the replica, about a dozen differences from the earlier answers were not examined |
+| imports | A file that is thinned between a list and its download is missed, with exit code 6 |
+| limits | A cluster that knows only one domain spends `max_seconds` while its uplink is away |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
@@ -37,7 +42,6 @@ These have been followed up.
 | A script's redirect after five seconds makes another site a seed | Bug [450](bugs/450-late-script-makes-a-seed.md) |
 | Siblings and unusual sign-on services lack the session | True, and meant: no redirect adds a host to those that get the session, and a sibling's own cookie opens no document. Each case warns, and a seed at that host mends it |
 | A retry does not try the old cookie if a stranger gets 404 | Bug [413](bugs/413-retry-takes-strangers-404.md) |
-| the checks | Row 3 of `lab/promises` rejects the HEADs that [607](bugs/607-broken-pages-hold-crawl.md) sends past caches |
 
 ## Collections and pruning
 These have been followed up too.

@@ -1,0 +1,14 @@
+# 175. A restart of the only coordinator that reaches the store stops confirmations
+
+Status: open
+Still wrong: If only one coordinator reaches the store, and it restarts, counts stand still and changes get 503 until another reaches it.
+
+**Found by** an independent check that recorded clients' calls.
+
+**Showed as** `saved` standing at 56 for 65 s, and a 503 for a block, while `/healthz` said 200. 059d430 went on.
+
+**Cause.** Since the fix for [150](150-copy-on-slow-store.md), a coordinator that has started must see another's mark in the store, or it may be on a copy. The others can store none.
+
+**Fix.** None has been tried. Nothing else tells the store from a copy of it.
+
+**Test.** There is none yet.

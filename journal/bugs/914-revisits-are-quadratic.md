@@ -1,0 +1,14 @@
+# 914. Each imported revisit reads all others of its URL
+
+Status: open
+Still wrong: If a page has thousands of imported revisits, a block of some of its dates makes its public lists answer 503, and slows its collection's front page.
+
+**Found by** an independent check of collections.
+
+**Showed as** 503 for the dates and `/cdx` of a page with 3,649 imported revisits, and 17 s for its collection's front page, once a later version was blocked. 059d430 answers them.
+
+**Cause.** The search for an original walks from the revisit's date through the URL's rows. Since the fix for 208, public lists search once for each revisit.
+
+**Fix.** None is finished. A request could keep a directory of each URL's possible originals. Remembering answers by digest would leave revisits slow whose digests differ.
+
+**Test.** `lab/bugs/scripts/clients/914-revisits_are_quadratic.py` is expected to fail.
