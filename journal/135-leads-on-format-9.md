@@ -10,6 +10,9 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | repairs | A restore on MinIO did not name a spoiled pair within 30 s. After an upgrade from 059d430 and a repair from the replica, about a dozen differences from the earlier answers were not examined |
 | imports | A file that is thinned between a list and its download is missed, with exit code 6 |
 | limits | A cluster that knows only one domain spends `max_seconds` while its uplink is away |
+| downloads | By reading, `download --skip-damaged` overwrites a whole file |
+| damage | By reading, `mends.go` and `unnoted.go` pass over damage without reporting it |
+| blocks | One of our links under an unrelated host, whose page lacks its `http://`, is taken for a site's URL |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.

@@ -9,6 +9,6 @@ Still wrong: If a page has thousands of imported revisits, a block of some of it
 
 **Cause.** The search for an original walks from the revisit's date through the URL's rows. Since the fix for 208, public lists search once for each revisit.
 
-**Fix.** None is finished. A request could keep a directory of each URL's possible originals. Remembering answers by digest would leave revisits slow whose digests differ.
+**Fix.** [A patch](../experiments/914-directories-of-originals.patch) has each request keep a directory of a URL's possible originals. With an earlier form of it, `/cdx` took 0.3 s and the front page 2.2 s. It has not been through the long tests or the race detector. Remembering answers by digest would leave revisits slow whose digests differ.
 
 **Test.** `lab/bugs/scripts/clients/914-revisits_are_quadratic.py` is expected to fail.
