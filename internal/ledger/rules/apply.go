@@ -311,7 +311,7 @@ func (s *State) wakeHolder(lease string) {
 
 // indexOrphan notes whether a crawl is an orphan, and forgets one that was deleted.
 func (s *State) indexOrphan(c *crawlState) {
-	orphan := c.wantsHolder()
+	orphan := c.state() == crawl.Running
 	if holder := c.head.GetHolder(); holder != "" {
 		orphan = s.leases[holder] == nil || s.leases[holder].Barred
 	}

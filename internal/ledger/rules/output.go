@@ -152,10 +152,10 @@ func (s *State) Roots() []Root {
 	return roots
 }
 
-// DropLog lets go of a crawl's log and frontier, if it has ended, and is wholly sealed and counted.
+// DropLog lets go of a crawl's log and frontier, if it has ended and is wholly sealed.
 func (t *Tx) DropLog(id string) {
 	c := t.crawl(id)
-	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) || c.wantsHolder() || c.head.Holder != "" {
+	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) {
 		return
 	}
 	head := copyHead(c.head)
