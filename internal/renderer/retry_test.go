@@ -2,6 +2,7 @@ package renderer
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -26,6 +28,24 @@ func TestARetrysRoundTakesNoLinkForNewUnlessTheOldCrawlLacksItOrIsGone(t *testin
 			})
 			if (err != nil) != fails || !fails && (len(result.Links) != 1 || time.Since(began) > 0) {
 				t.Errorf("%v: after %v the links are %v: %v", code, time.Since(began), result.Links, err)
+			}
+		})
+	}
+}
+
+func TestARetryNamesPagesUpToItsBoundAndBeyondItIsIncomplete(t *testing.T) {
+	for pages, whole := range map[int]bool{15_000: true, 20_000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			scope, err := crawl.NewScope(crawl.DefaultSpec().Scope, []string{"http://h.test/"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			j := &round{scope: scope}
+			for n := range pages {
+				j.again(index.Entry{URL: fmt.Sprintf("http://h.test/%050d", n)}, index.Entry{})
+			}
+			if (len(j.Again) == pages) != whole || j.Incomplete == whole {
+				t.Errorf("of %d pages it names %d, and is incomplete: %t", pages, len(j.Again), j.Incomplete)
 			}
 		})
 	}
