@@ -19,9 +19,10 @@ func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 	if !p.spec.SharesCookies() {
 		p.cookies.Add(now, cookies.Member, t.host.name, p.terms.Session.Renewed(t.item.URL, result.Cookies))
 	}
+	crowded := false
 	switch set := cookies.List(result.Cookies); {
 	case !p.spec.SharesCookies() && t.lookup == nil && p.spec.Retry.WasSeed(t.item.Entry):
-		p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
+		crowded = p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
 		if result.Outcome == wire.Outcome_CAPTURED && !p.terms.Session.SignsIn() {
 			p.cookies.NoteWay(cookies.FromSeed(t.item.Seed), t.item.URL)
 		}
@@ -31,6 +32,9 @@ func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 		p.cookies.Add(now, cookies.Everyone, t.host.name, set)
 	case t.lookup != nil && result.RobotsRedirect != "":
 		p.cookies.Add(now, cookies.Robot, t.host.name, set)
+	}
+	if crowded {
+		p.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
 	}
 	for _, site := range p.cookies.Trim(p.jarLimit(before)) {
 		p.warn(crawl.WarnCookiesForgotten, 1, "http://"+site+"/")

@@ -167,8 +167,10 @@ func (l List) With(now time.Time, set List) List {
 }
 
 // Fitted returns the list without the cookies that have expired, and without the oldest of those that a request has no room for.
-func (l List) Fitted(now time.Time) List {
-	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool { return expired(c, now) }).trimmed()
+func (l List) Fitted(now time.Time) List { return l.live(now).trimmed() }
+
+func (l List) live(now time.Time) List {
+	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool { return expired(c, now) })
 }
 
 // Lasting returns the same cookies without their time limits, for a visitor who would have gone on at once.

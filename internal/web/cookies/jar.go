@@ -76,11 +76,15 @@ func (j *Jar) For(visitor Visitor, host string) List {
 	return s.list
 }
 
-// Add takes the cookies that a host has set. Trim must follow.
-func (j *Jar) Add(now time.Time, visitor Visitor, host string, set List) {
-	if len(set) > 0 {
-		j.put(&site{key: key{visitor, strings.Clone(siteOf(host))}, list: j.For(visitor, host).With(now, set), way: j.Way(visitor, host), changed: true})
+// Add takes the cookies that a host has set, and reports whether they have crowded out others of its site. Trim must follow.
+func (j *Jar) Add(now time.Time, visitor Visitor, host string, set List) (crowded bool) {
+	if len(set) == 0 {
+		return false
 	}
+	all := j.For(visitor, host).Merged(set).live(now)
+	crowded = all.Size() > maxListBytes
+	j.put(&site{key: key{visitor, strings.Clone(siteOf(host))}, list: all.trimmed(), way: j.Way(visitor, host), changed: true})
+	return crowded
 }
 
 // maxWay has room for a seed and its redirects within a site.
