@@ -11,4 +11,4 @@ Still wrong: Beyond about 100 million URLs, `discovered` trails, also for good a
 
 **Fix.** None was attempted.
 
-**Test.** None. It needs a real clock and a seen-set of that size, so a test of it could fail by chance.
+**Test.** `TestALargeFrontierCountsLinksToOtherHostsWithinSeconds` in `internal/partition/frontier` is expected to fail. It makes a small frontier behave like a large one, and passes without that.

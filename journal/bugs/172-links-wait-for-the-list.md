@@ -11,4 +11,4 @@ Still wrong: No link or embed is fetched until the seed list is read, at 12,000 
 
 **Fix.** None was attempted.
 
-**Test.** None. It needs a real clock and millions of seeds, so a test of it could fail by chance.
+**Test.** `TestAnEmbedDoesNotWaitForTheRestOfTheLists` in `internal/partition/frontier` is expected to fail. No test asserts the rates.

@@ -11,4 +11,4 @@ Still wrong: Once `keep_days` has kept pages of two million runs, their tenant g
 
 **Fix.** None was attempted.
 
-**Test.** None, since either needs millions of crawls.
+**Test.** `TestRunsThatKeepDaysHasKeptLeaveTheirTenantRoomForNewCrawls` in `internal/ledger/rules` is expected to fail. No test times the search.
