@@ -11,8 +11,6 @@ func (s *Scope) SignsOut(url []byte, label func() []byte) bool {
 func DetailsByLabel(url []byte, label func() []byte) (details Details) {
 	if urlwords.MayNameVote(url) && urlwords.LabelNamesRecord(url, label()) {
 		return details.With(NoAction, "1")
-	} else if urlwords.LabelChooses(label()) {
-		return details.With(Chooses, "1")
 	}
 	return ""
 }

@@ -26,7 +26,7 @@ func (r Request) Key() string {
 // A new field needs only a new constant: frontiers, links and tasks carry whatever is set.
 type Detail byte
 
-// The optional fields of a request.
+// The optional fields of a request. Format 9 has also stored a 74.
 const (
 	Method        Detail = 1  // absent for a GET
 	Body          Detail = 2  // only with a Method
@@ -51,7 +51,10 @@ const (
 	WayToIDs      Detail = 70 // the seed's URLs that are yet to be asked for, so that it has ids of its own in their place
 	OwnIDs        Detail = 71 // NoOwnIDs, followed by those that it has got there, as a wire.Chain
 	BrokenWay     Detail = 73 // trouble has kept it from getting those
-	Chooses       Detail = 74 // its label is a language or a currency
+	Witness       Detail = 75 // the URL at which two visitors are being compared for its sake
+	Comparison    Detail = 76 // how far that has got, as a cookies.Comparison
+	Compared      Detail = 77 // what it has found, as a cookies.Verdict
+	Previewed     Detail = 78 // a second visitor has asked for it, only to see its links, or is not to
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go
 	NoAction      Detail = 56 // its URL is named like an action, but its label is that of a record
@@ -86,6 +89,11 @@ func (d Details) With(field Detail, value string) Details {
 	}
 	head := binary.AppendUvarint([]byte{byte(field)}, uint64(len(value)))
 	return before + Details(head) + Details(value) + after
+}
+
+// WithVerdict returns the details once the comparison of two visitors has ended.
+func (d Details) WithVerdict(verdict string) Details {
+	return d.With(Witness, "").With(Comparison, "").With(Compared, verdict)
 }
 
 // split returns a field's value, and the fields on either side of it. Malformed bytes end the details.

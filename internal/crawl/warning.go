@@ -60,7 +60,7 @@ func (c WarningCode) Advice() string {
 		return "These pages ask crawlers not to follow their links, so what only they link to is missing. With the owner's leave, crawl them with nofollow set to ignore."
 	case WarnCookiesForgotten:
 		return "Cookies of these sites were forgotten, since a seed set over 8 KiB of them, or too many seeds set some. If their pages need them, crawl those sites again with fewer other seeds, or with a session. " +
-			"Or a link that may switch the language went without the seed's cookies, and a HEAD request for the seed gave it no others. If that page looks wrong, set cookies to all."
+			"Or a link that may switch the language went without the seed's session and may lack a part, or a page was found only after such a link had gone with that session. If the page looks wrong, crawl it as a seed, or set cookies to all."
 	case WarnRedirectLoop:
 		return "These URLs redirect through a check of cookies, and could be saved only as redirects. If a browser shows pages there, give them as seeds of another crawl."
 	case WarnSearchCutShort:

@@ -36,6 +36,10 @@ func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 	if crowded {
 		p.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
 	}
+	p.trimCookies(before)
+}
+
+func (p *Partition) trimCookies(before int) {
 	for _, site := range p.cookies.Trim(p.jarLimit(before)) {
 		p.warn(crawl.WarnCookiesForgotten, 1, "http://"+site+"/")
 	}
@@ -68,7 +72,12 @@ func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) 
 				lent.Tasks[i].Cookies = own.For(now, t.item.URL)
 			} else {
 				lent.Tasks[i].Cookie = []byte(own.Header(now, t.item.URL))
+				p.noteChoices(now, t)
 			}
+			if p.chooseWitness(t) && !p.terms.Session.SignsIn() {
+				lent.Tasks[i].Cookies = p.cookiesOf(now, t, false).For(now, t.item.URL)
+			}
+			lent.Tasks[i].Unsaved = lent.Tasks[i].Unsaved || isPreview(t)
 			lent.Cookies, lent.Tasks[i].Details = nil, []byte(t.item.Details)
 		}
 		if t.lookup != nil && len(lent.Cookies)+len(lent.Tasks[i].Cookie)+len(lent.Tasks[i].Cookies) > 0 {

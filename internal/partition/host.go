@@ -23,18 +23,24 @@ type host struct {
 	clearance
 	stay
 	membership
+	visitors
 	trouble  trouble.Host[*task] // it has the pages that have failed
 	controls *trouble.Controls   // the crawl's
 
-	futile int           // see maxFutile
-	hangs  bool          // its latest failure took long
-	paced  bool          // it has refused or forbidden a request, so the gate must hear of its answers
-	gap    time.Duration // that the gate keeps between its requests
+	hangs bool          // its latest failure took long
+	paced bool          // it has refused or forbidden a request, so the gate must hear of its answers
+	gap   time.Duration // that the gate keeps between its requests
 
 	// Only hostChanged changes these.
 	room
 	counted
 	alarm alarm
+}
+
+// visitors is what a host has shown of how it serves those with other cookies than the seed's.
+type visitors struct {
+	futile int      // see maxFutile
+	alike  likeness // the latest
 }
 
 // A backlog is a host's pages that have not failed.

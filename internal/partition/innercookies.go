@@ -47,10 +47,7 @@ func (p *Partition) restoreCookies(stored []*wire.SiteCookies) {
 
 // withInnerCookies adds them to a task's own if it has been turned away, and otherwise notes in the task that there are some.
 func (p *Partition) withInnerCookies(now time.Time, t *task) cookies.List {
-	// So it is with the seed's ids, for a request that must neither change what the site has noted under them, nor suffer from it.
-	hasSeeds := len(p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)) > 0
-	apart := hasSeeds && !p.terms.Session.SignsIn() && t.checkKey == 0 && t.item.Details.Get(crawl.NeedsIDs) == "" &&
-		!wasTurnedAway(t) && (t.item.Details.Get(crawl.Counted) != "" || p.maySwitch(t))
+	apart := p.goesApart(t)
 	own := p.cookiesOf(now, t, apart)
 	var withheld []string
 	if apart {

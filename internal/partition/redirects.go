@@ -43,7 +43,10 @@ func withChain(details crawl.Details, chain *wire.Chain) crawl.Details {
 
 // answered takes the response to a request for a page.
 func (p *Partition) answered(now time.Time, t *task, result *wire.Result) {
+	p.holdLastLinks(t)
 	switch role := t.item.Details.Get(crawl.WasCheck); {
+	case isPreview(t):
+		p.previewed(now, t, result)
 	case role == checkSavedLast: // This was only to see its links.
 		p.addLinks(t.item.InCharset(result.Charset), result.Links)
 		p.settle(t)
@@ -66,6 +69,7 @@ func (p *Partition) saveAnswer(now time.Time, t *task, result *wire.Result) {
 	p.changes.addRecords(pack.Run{Records: result.Redirect.GetRecords(), Entries: result.Redirect.GetEntries()})
 	p.limits.bytes += result.RecordBytes
 	p.keepInnerCookies(now, t, result.Cookies)
+	p.judgeVisitor(t, result)
 	p.save(t, result)
 }
 

@@ -129,8 +129,7 @@ func (p *Partition) expireTargets(now time.Time) {
 func (p *Partition) bringBack() {
 	all := &p.redirects
 	if room := all.room(p.cfg.Memory.OverBudget()); room > len(all.awaited) && p.limits.reached == "" && p.frontier.CountPutOff() > 0 {
-		p.frontier.BringBack(room / 4)
-		p.cfg.Wake()
+		p.bringBackSome(room / 4)
 	}
 }
 
@@ -140,8 +139,7 @@ func (p *Partition) bringBackStopped() {
 		return
 	}
 	if stats := p.frontier.Stats(); stats.Pending+stats.Unsieved < maxTasks {
-		p.frontier.BringBack(maxAwaited)
-		p.cfg.Wake()
+		p.bringBackSome(maxAwaited)
 	}
 }
 

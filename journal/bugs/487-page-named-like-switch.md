@@ -1,7 +1,6 @@
 # 487. A members' page that is named like a switch is saved as a redirect to the front page
 
-Status: partly mended
-Still wrong: A members' page that is both named and labelled like a switch of the language is saved as a redirect, with a warning, if the site gives strangers a session and sends them back.
+Status: mended
 
 **Found by** an independent check of the fixes for signed-in crawls and the renderer.
 
@@ -10,8 +9,8 @@ Still wrong: A members' page that is both named and labelled like a switch of th
 **Cause.** The fix for 441 took any redirect to `/` for a switch's.
 
 **Fix.** A switch must set a cookie that can remember a stranger's choice, which a bare flag or a bot filter's id cannot. Without one, such a link is asked for again with the session.
-A new session alone no longer counts, unless the label is a language. With both it may be either, and nothing that a stranger can ask tells which: a switch whose effect only members see answers every stranger's request as the page does. Only the user's session would show it, and by then a switch has changed the account. So the session is held back, and the crawl warns.
+If it sets only an id, the front page [must show](../146-two-visitors-compared.md) that stranger something that it shows no other. The link's label counted for a while, and is no longer read for this.
 
-**Cost.** A switch under a doubtful name that sets nothing for a stranger, or only an id under no telling label, gets the session at the crawl's end. Others warn `session_not_sent`.
+**Cost.** Two more requests for such a link. A switch under a doubtful name whose effect no stranger sees gets the session at the crawl's end, as bug 502 says.
 
-**Test.** `TestAPageThatSendsStrangersToTheFrontIsNoSwitch` in `internal/worker/pipeline`. `lab/bugs/scripts/capture/487-page_greets_strangers.py` shows the rest.
+**Test.** `TestAPageThatSendsStrangersToTheFrontIsNoSwitch` and `TestALinkGetsTheUsersSessionUnlessItChangesWhatAStrangerIsShown` in `internal/worker/pipeline`.

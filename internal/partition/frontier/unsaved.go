@@ -36,15 +36,17 @@ func (f *Frontier) FirstPutOff() string {
 	return ""
 }
 
-// BringBack moves up to n of the items that were put off to the ends of their hosts' queues.
-func (f *Frontier) BringBack(n int) {
+// BringBack moves up to n of the items that were put off to the ends of their hosts' queues, and returns how many.
+func (f *Frontier) BringBack(n int) (moved int) {
 	f.locked(func() {
 		items, _ := f.takeFrom(f.hosts[putOffQueue], n)
 		for _, item := range items {
 			f.addOwn(toFollow, nextKey(item.Entry, false))
 			f.done(item)
 		}
+		moved = len(items)
 	})
+	return moved
 }
 
 // Dropped notes a link that a rule has failed which spares embeds. Its URL is queued again as an embed,

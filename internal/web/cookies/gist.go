@@ -33,13 +33,14 @@ type gist struct {
 	Text      int            // bytes
 	Title     uint32         // its hash, or 0 if it may be that of an offer
 	Sentences map[uint32]int // their bytes, by the hashes of their beginnings
+	Embeds    uint32         // the hash of their addresses
 	Spare     int            // how many of those bytes may be an offer's
 }
 
 // GistOf returns a page's gist, encoded.
 func GistOf(page []byte) string {
 	title, sentences := sentencesOf(page)
-	g := gist{Markup: len(page), Title: title, Sentences: map[uint32]int{}}
+	g := gist{Markup: len(page), Title: title, Embeds: embedsOf(page), Sentences: map[uint32]int{}}
 	slices.SortStableFunc(sentences, func(a, b sentence) int { return cmp.Compare(b.bytes, a.bytes) })
 	for i, s := range sentences {
 		if g.Text += s.bytes; i < gistSentences {
@@ -67,7 +68,14 @@ func HasGist(page []byte, encoded string) bool {
 	for _, missing := range g.Sentences {
 		g.Spare -= missing
 	}
-	return len(page) >= g.Markup && g.Text <= 0 && g.Spare >= 0 && (g.Title == 0 || g.Title == title)
+	hasAll := g.Text < 0 || g.Text == 0 && (g.Markup == 0 || g.Embeds == embedsOf(page) || !speaksOfLimit(bytes.ToLower(page)))
+	return len(page) >= g.Markup && hasAll && g.Spare >= 0 && (g.Title == 0 || g.Title == title)
+}
+
+var source = regexp.MustCompile(`(?i)\bsrc\s*=\s*[^\s>]+`)
+
+func embedsOf(page []byte) uint32 {
+	return crc32.ChecksumIEEE(bytes.Join(source.FindAll(page, -1), nil))
 }
 
 type sentence struct {

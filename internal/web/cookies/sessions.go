@@ -34,7 +34,8 @@ func MayHoldState(name string) bool {
 	return namesSession(name) || !strings.HasPrefix(strings.TrimPrefix(strings.TrimPrefix(name, "__Host-"), "__Secure-"), "_")
 }
 
-func isSitesOwnID(c *wire.Cookie) bool { return Pair{c.Name, c.Value}.IsID() && MayHoldState(c.Name) }
+// IsSitesOwnID reports whether a site may keep anything of its visitor under a cookie.
+func IsSitesOwnID(c *wire.Cookie) bool { return Pair{c.Name, c.Value}.IsID() && MayHoldState(c.Name) }
 
 const (
 	plainWords    = `lang|language|locale|langue|sprache|idioma|lingua|taal|iaith|currency|waehrung|moneda`
@@ -52,6 +53,7 @@ var (
 	namesLanguage  = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + languageWords + `)(_?(id|code))?$`).MatchString
 	namesItPlainly = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + plainWords + `)(_?(id|code))?$`).MatchString
 	namesChoice    = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + choiceWords + `)(_?(id|code))?$`).MatchString
+	abridgesChoice = regexp.MustCompile(`(?i)^(l|la|lan|lc|lg|ln|c|ccy)$`).MatchString
 	// isSwitchsPath is true of /lang/cy, /setlang.php and /switch/mobile.
 	isSwitchsPath = regexp.MustCompile(`(?i)/((` + verbs + `)[/_-]?(` + choiceWords + `)(\.\w+|/[\w-]+)?|(` + languageWords + `)[/_-]?(` + verbs + `)(\.\w+|/[\w-]+)?|` +
 		`(lang|language|locale)/[a-z]{2}([_-][a-z]{2})?|lang(\.\w+)?)/?$`).MatchString
@@ -76,7 +78,7 @@ func pathMaySwitch(link string) bool {
 }
 
 func mayChoose(name, value string) bool {
-	return namesChoice(name) && (!namesView(name) || isStyle(value))
+	return namesChoice(name) && (!namesView(name) || isStyle(value)) || abridgesChoice(name) && isLanguageOrCurrency(value)
 }
 
 func lacks(page, name, value string) bool {
@@ -111,10 +113,15 @@ func SwitchesBack(link, page, target string) bool {
 // LeadsBack reports whether the target of a link's redirect is the link's own page, or the front page.
 func LeadsBack(page, target string) bool { return target == page || pathOf(target) == "/" }
 
-// MayRemember reports whether a cookie can keep what a link has chosen. A bare flag cannot, nor the id of a counter or a bot filter.
-func MayRemember(c *wire.Cookie) bool {
+// NotesChoice reports whether a cookie may itself say what a link has chosen. A bare flag cannot, nor an id.
+func NotesChoice(c *wire.Cookie) bool {
 	isFlag := slices.Contains([]string{"1", "true", "yes"}, c.Value)
-	return isSitesOwnID(c) || namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
+	return namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
+}
+
+// ChoosesCurrency reports whether a link makes a choice that most pages do not show.
+func ChoosesCurrency(link string) bool {
+	return slices.ContainsFunc(Choices(link), func(c *wire.Cookie) bool { return isCurrency(c.Value) })
 }
 
 // MayTurnAway reports whether a redirect that SwitchesBack may as well be that of a page for members, which sends strangers away.
@@ -122,9 +129,12 @@ func MayTurnAway(link, page, target string) bool {
 	return MayBePage(link, page) && !namesTarget(link, target) && !hasVerb(pathOf(link))
 }
 
+// maxQueryBytes is how much of a query is searched for a choice. The holder's time is not charged to the crawl.
+const maxQueryBytes = 256
+
 func hasParameter(link string, is func(name, value string) bool) bool {
 	_, query, _ := strings.Cut(link, "?")
-	parameters, _ := url.ParseQuery(query[:min(len(query), 256)]) // It returns those that are well formed. The holder's time is not charged to the crawl.
+	parameters, _ := url.ParseQuery(query[:min(len(query), maxQueryBytes)]) // It returns those that are well formed.
 	for name, values := range parameters {
 		if is(name, values[0]) {
 			return true

@@ -22,8 +22,13 @@ func (l List) PassedOn(from, to string) List {
 
 func isPreference(c *wire.Cookie) bool { return isLanguageOrCurrency(c.Value) }
 
+func isCurrency(value string) bool {
+	_, err := currency.ParseISO(value)
+	return err == nil
+}
+
 func isLanguageOrCurrency(value string) bool {
-	if _, err := currency.ParseISO(value); err == nil {
+	if isCurrency(value) {
 		return true
 	}
 	// Nearly any three letters are some language's code.

@@ -52,33 +52,6 @@ func (s *Session) accessOf(e crawl.Entry, isPage bool) access {
 	return crossSite
 }
 
-// Switches reports whether a link would change its user's language or the like, and so gets nothing of the session.
-func Switches(e crawl.Entry) bool {
-	return strings.HasSuffix(e.Path, string(crawl.HopLink)) && e.Via != "" && e.Details.Get(crawl.NoSwitch) == "" && cookies.OnlySwitches(e.URL, e.Via)
-}
-
-// IsNoSwitch reports whether a link that got nothing of the session as a switch has answered a stranger like a page. It is then
-// asked for with the session, when the crawl has nothing else left. The target is that of its redirect, or empty.
-func (s *Session) IsNoSwitch(e crawl.Entry, status int, target string, set cookies.List) bool {
-	if !Switches(e) {
-		return false
-	}
-	sendsBack := target != "" && cookies.SwitchesBack(e.URL, e.Via, target)
-	remembers := slices.ContainsFunc(set, func(c *wire.Cookie) bool { return s.siteOf(e.URL).credentials[c.Name] || cookies.MayRemember(c) })
-	if !cookies.MayBePage(e.URL, e.Via) {
-		turnsAway := target != "" && !sendsBack || status/100 == 4
-		return pathOf(e.URL) == pathOf(e.Via) && turnsAway && !remembers
-	}
-	// Many sites give every stranger an id, so that counts only if the link's label names a language too.
-	chooses := remembers && (e.Details.Get(crawl.Chooses) != "" || slices.ContainsFunc(set.WithoutIDs(), cookies.MayRemember))
-	return !sendsBack || !chooses && cookies.MayTurnAway(e.URL, e.Via, target) && pathOf(target) == "/"
-}
-
-func pathOf(url string) string {
-	path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
-	return path
-}
-
 func sameSite(a, b string) bool {
 	return crawl.RegisteredDomain(weburl.Host(a)) == crawl.RegisteredDomain(weburl.Host(b))
 }

@@ -127,6 +127,16 @@ func (s *Session) Keep(r fetch.Request, signed Signed, set cookies.List) (kept c
 	return s.seal.Close(kept)
 }
 
+// OfStranger returns cookies in the form in which they may be stored, and in which Sign gives them to a request that is signed out.
+func (s *Session) OfStranger(set cookies.List) (kept cookies.List) {
+	for _, c := range set {
+		c = proto.CloneOf(c)
+		c.Anonymous = true
+		kept = append(kept, c)
+	}
+	return s.seal.Close(kept)
+}
+
 // speaksForUser reports whether whatever cookie a request's answer sets takes the place of the user's.
 func (s *Session) speaksForUser(r fetch.Request, signed Signed) bool {
 	return signed.access == signOn || signed.access == full && (s.trust.IsHome(r.URL) || r.Script.IsScripted()) || signed.access == shared && r.AsPage

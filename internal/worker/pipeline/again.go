@@ -34,6 +34,8 @@ func askAgain(r *response) *wire.Result {
 		return again(details.With(crawl.OpenToAll, signin.NotOpen))
 	case r.isNoSwitch:
 		return again(details.With(crawl.NoSwitch, "1"))
+	case r.witness != "":
+		return again(withIDs(details, r.terms.Session.OfStranger(r.cookies)).With(crawl.Witness, r.terms.Session.Hide(r.witness)))
 	case details.Get(crawl.Method) != "" && r.Status < http.StatusBadRequest: // It may have changed something.
 	case r.NextTrial != "" && !r.task.LastTry:
 		return again(details.With(crawl.Trial, r.NextTrial))

@@ -64,8 +64,10 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 		if r.isOpenToAll = request.Script.IsScripted() && !v.mayChange(r.task) && s.IsOpenToAll(partition.EntryOf(r.task), r.Header); r.isOpenToAll {
 			return
 		}
-		if r.isNoSwitch = !r.task.Robots && !crawl.IsTrouble(r.Status) && s.IsNoSwitch(partition.EntryOf(r.task), r.Status, target, r.cookies); r.isNoSwitch {
-			return
+		if !r.task.Robots && !crawl.IsTrouble(r.Status) {
+			if r.isNoSwitch, r.witness = signin.IsNoSwitch(partition.EntryOf(r.task), r.Status, target, r.cookies); r.isNoSwitch || r.witness != "" {
+				return
+			}
 		}
 		r.heldBack = signed.HeldBack && !r.task.Robots && (target == "" || weburl.Host(target) != weburl.Host(r.URL) || isTurnedAway(r.task, target))
 		contested := s.IsContested(request, signed, r.cookies)
@@ -80,5 +82,6 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 
 // isTurnedAway reports whether a link that went signed out as a switch may be a page that has sent a stranger away, as to a form for signing in.
 func isTurnedAway(task *wire.Task, target string) bool {
-	return signin.Switches(partition.EntryOf(task)) && (!cookies.SwitchesBack(task.Url, task.Via, target) || cookies.MayTurnAway(task.Url, task.Via, target))
+	e := partition.EntryOf(task)
+	return signin.Switches(e) && (e.Details.Get(crawl.Compared) != "" || !cookies.SwitchesBack(e.URL, e.Via, target) || cookies.MayTurnAway(e.URL, e.Via, target))
 }

@@ -4,6 +4,7 @@ package pipeline
 // by a second visitor, who has come the same way and got other ids. Its steps are HEADs, since no saved page is fetched again. Each takes a turn.
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -29,35 +30,45 @@ func stepToIDs(task *wire.Task) *wire.Task {
 	return &wire.Task{Id: task.Id, Url: url, Seed: task.Seed, Head: true, Cookie: []byte(ownIDs(task).Header(time.Now(), url)), Retry: task.Retry, TimeoutNs: task.TimeoutNs}
 }
 
-// afterStep takes the outcome of a task's stepToIDs. A seed that has come to fail must not hold the task up, so
+// afterStep takes the outcome of a request that was made in a task's place. A seed that has come to fail must not hold the task up, so
 // the task's own request finds out whether the host is in trouble. It reports false if the task is to wait all the same.
-func (p *Pipeline) afterStep(v *visit, task *wire.Task, r *response, err error) bool {
+func (p *Pipeline) afterStep(v *visit, task, step *wire.Task, r *response, err error) bool {
 	if err != nil && fetch.CauseOf(err) == fetch.Local || err == nil && r.Status == http.StatusTooManyRequests {
 		return false
 	}
-	details, own, rest := crawl.Details(task.Details), cookies.List(nil), ""
-	isBroken := err != nil || crawl.IsTrouble(r.Status)
+	after := afterStepToIDs
+	if isView(step) {
+		after = v.afterView
+	}
+	details := after(task, r)
+	v.end.Tried++
+	if isView(step) && err == nil && r.Status == http.StatusOK {
+		v.end.Answers = append(v.end.Answers, answerOf(r.Exchange))
+	} else {
+		v.end.Failure = &wire.Failure{Kind: wire.Failure_LOCAL, HasResult: true} // It neither begins the host's trouble, nor ends it.
+	}
 	switch {
 	case err != nil:
-	case isBroken:
+	case crawl.IsTrouble(r.Status):
 		p.badResponse(v, r) // for its Retry-After
 	default:
-		if r.Status < http.StatusBadRequest {
-			own = ownIDs(task).Then(r.Began, r.cookies)
-			_, rest, _ = strings.Cut(details.Get(crawl.WayToIDs), " ")
-		}
 		r.Close()
 		r.disk.Release()
 	}
-	if isBroken && details.Get(crawl.BrokenWay) == "" {
-		details = details.With(crawl.BrokenWay, "1")
-	}
-	encoded, _ := proto.Marshal(&wire.Chain{Cookies: own}) // Cookies are UTF-8.
-	details = details.With(crawl.WayToIDs, rest).With(crawl.OwnIDs, crawl.NoOwnIDs+string(encoded))
-	v.end.Tried++
-	v.end.Failure = &wire.Failure{Kind: wire.Failure_LOCAL, HasResult: true} // A step neither begins the host's trouble, nor ends it.
 	p.report(&wire.Result{Task: task.Id, Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details)})
 	return true
+}
+
+// afterStepToIDs returns a task's new details. The response is nil if there was none.
+func afterStepToIDs(task *wire.Task, r *response) crawl.Details {
+	details, own, rest := crawl.Details(task.Details), cookies.List(nil), ""
+	if r == nil || crawl.IsTrouble(r.Status) {
+		details = details.With(crawl.BrokenWay, cmp.Or(details.Get(crawl.BrokenWay), "1"))
+	} else if r.Status < http.StatusBadRequest {
+		own = ownIDs(task).Then(r.Began, r.cookies)
+		_, rest, _ = strings.Cut(details.Get(crawl.WayToIDs), " ")
+	}
+	return withIDs(details.With(crawl.WayToIDs, rest), own)
 }
 
 // ownIDs returns the cookies that a task's visitor has got on its way. It has none once it goes with the seed's after all.
@@ -66,8 +77,17 @@ func ownIDs(task *wire.Task) cookies.List {
 	if details.Get(crawl.Withheld) == "" {
 		return nil
 	}
+	return decodeIDs(details)
+}
+
+func withIDs(details crawl.Details, own cookies.List) crawl.Details {
+	encoded, _ := proto.Marshal(&wire.Chain{Cookies: own}) // Cookies are UTF-8.
+	return details.With(crawl.OwnIDs, crawl.NoOwnIDs+string(encoded))
+}
+
+func decodeIDs(details crawl.Details) cookies.List {
 	own := new(wire.Chain)
-	_ = proto.Unmarshal([]byte(strings.TrimPrefix(details.Get(crawl.OwnIDs), crawl.NoOwnIDs)), own) // Only afterStep writes it.
+	_ = proto.Unmarshal([]byte(strings.TrimPrefix(details.Get(crawl.OwnIDs), crawl.NoOwnIDs)), own) // Only withIDs writes it.
 	return own.Cookies
 }
 
@@ -86,8 +106,10 @@ func (r *response) deservesNewWay() bool {
 	return broken != "" && broken != wayBegunAgain && !r.task.LastTry && !crawl.IsTrouble(r.Status)
 }
 
-// isStrangers reports whether a page was served to a visitor who has neither the seed's session nor one like it.
+// isStrangers reports whether a page was served to a visitor who has neither the seed's session nor one that is known to be like it.
 func (r *response) isStrangers() bool {
-	withheld := strings.Fields(crawl.Details(r.task.Details).Get(crawl.Withheld))
-	return r.Status/100 == 2 && slices.ContainsFunc(withheld, cookies.MayHoldState) && len(ownIDs(r.task)) == 0
+	details := crawl.Details(r.task.Details)
+	withheld := strings.Fields(details.Get(crawl.Withheld))
+	return r.Status/100 == 2 && slices.ContainsFunc(withheld, cookies.MayHoldState) && details.Get(crawl.Compared) == "" &&
+		(len(ownIDs(r.task)) == 0 || details.Get(crawl.Witness) != "")
 }

@@ -40,6 +40,9 @@ func (r *response) needsIDs() bool {
 		page := r.page()
 		return !cookies.HasGist(page, counted) || cookies.IsUsedUp(page) || len(page) == 0 && r.Status/100 != 3
 	}
+	if e.Details.Get(crawl.Compared) != "" {
+		return r.Status/100 == 4
+	}
 	// A site that gives any stranger the same kinds of id has given the seed's visitor nothing more.
 	isLacking := func(name string) bool {
 		return !slices.ContainsFunc(r.cookies, func(c *wire.Cookie) bool { return c.Name == name })

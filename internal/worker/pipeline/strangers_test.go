@@ -33,6 +33,7 @@ func TestAStrangersAnswerStandsOnlyIfItIsNoWorse(t *testing.T) {
 		{"a meter", "/a", "You have reached your limit of free articles." + strings.Repeat(" Subscribe!", 50), whole, 200, true, 2},
 		{"a meter in other words", "/a", "Subscribe to read", whole, 200, true, 2},
 		{"a footer", "/a", whole + " Give a free article", "Teaser. Give a free article", 200, true, 3},
+		{"a blurred scan", "/a", "<img src=/WANTED.jpg><p>Subscribe to read", "<img src=/blurred.jpg><p>Subscribe to read", 200, true, 3},
 		{"a footer of a hidden page", "/a", whole + " Give a free article", "", 404, false, 3},
 		{"a consent page", "/a", "<p>" + whole + "<p>One free article a week", strings.Repeat("We value your privacy. ", 50), 200, true, 3},
 		{"a consent page after the last free article", "/a", strings.Repeat("<p>"+whole, 4) + "<p>No more free articles", strings.Repeat("We value your privacy. ", 99), 200, true, 3},

@@ -1,25 +1,22 @@
 #!/usr/bin/env python3
-"""The seed's session opens a paper's scans, and the site refuses HEADs. A link names a language, or a footer speaks of subscribing. Control: neither."""
+"""A document needs the terms that were accepted two pages before it, and its path ends in a language. Control: its query has the language."""
 from _capture import *
 rig.start()
-OWN = "a8f5f167f44f4964"
-WAYS = {"control.test": ("/page", ""), "language.test": ("/page?lang=en", ""), "footer.test": ("/page", "<footer>Subscribe to read every issue</footer>")}
+LINKS, accepted = {"control.test": "/doc?lang=en", "path.test": "/doc/en"}, {}
 
 
 def answer(r):
-    link, footer = WAYS[r.host]
-    if r.command == "HEAD":
-        return 405, {}, ""
-    if r.path == "/":
-        return 200, {"Content-Type": "text/html", "Set-Cookie": "sid=" + OWN}, TEXT + f'<a href="{link}">Read</a>'
-    if r.path == link and cookies_of(r).get("sid") == OWN:
-        return TEXT + "<img src=/scan.jpg>" + footer
-    if r.path == link:
-        return 200, {"Content-Type": "text/html", "Set-Cookie": "sid=" + OWN[::-1]}, TEXT + "<img src=/blurred.jpg>" + footer
+    path, sid = r.path.split("?")[0], cookies_of(r).get("sid", f"f00d4711{len(accepted)}")
+    accepted[sid] = accepted.get(sid) or path == "/terms"
+    headers = {"Content-Type": "text/html", "Set-Cookie": f"sid={sid}; Path=/"}
+    if link := {"/": "/terms", "/terms": "/list", "/list": LINKS[r.host]}.get(path):
+        return 200, headers, TEXT + f'<a href="{link}">Go on</a>'
+    if path.startswith("/doc"):
+        return 200, headers, "WANTED" if accepted[sid] else "Please accept our terms"
 
 
 Web(answer)
 cluster = rig.Cluster()
-saved = {host: f"http://{host}/scan.jpg" in crawl(cluster, f"http://{host}/").saved for host in WAYS}
+saved = {host: b"WANTED" in crawl(cluster, f"http://{host}/").saved[f"http://{host}{link}"] for host, link in LINKS.items()}
 assert saved["control.test"], "the control failed"
-rig.verdict(not all(saved.values()), f"the scan was asked for: {saved}")
+rig.verdict(not saved["path.test"], f"the document was saved: {saved}")
