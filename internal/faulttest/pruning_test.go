@@ -84,7 +84,7 @@ func TestKeepDaysTakesRepeatsAndTheEditionsOfAFrontPage(t *testing.T) {
 		o := n.open(outlet{listed: 1, articles: 1})
 		edition := func() {
 			o.articles++
-			o.special = map[string][2]string{"/": {"text/html", fmt.Sprintf("<title>Gazette</title><a href=/story/1>No. %d</a>", o.articles)}}
+			o.special = map[string][2]string{"/": {"text/html", fmt.Sprintf("<title>Gazette</title><a href=/story/1>First</a><a href=/story/%d>Latest</a>", o.articles)}}
 		}
 		n.pruneRuns(o, `"name": "weekly"`, edition, edition, edition, edition)
 		n.wantCaptures(o.url("/"), 2)
@@ -332,6 +332,20 @@ func TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser(t *testing.T) {
 			n.Error("its only capture is gone")
 		}
 	})
+}
+
+func TestKeepDaysLeavesEachEditionOfASeedWithOneFigureOrIcon(t *testing.T) {
+	for _, page := range []string{"<table><tr><td>Euro<td>1.0%d</table>", `<p>Risk of fire <i class="level-%d"></i>`} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.open(outlet{})
+			edition := func() {
+				o.edition++
+				o.special = map[string][2]string{"/": {"text/html", fmt.Sprintf(page, o.edition)}}
+			}
+			n.pruneRuns(o, `"name": "weekly"`, edition, edition, edition)
+			n.wantCaptures(o.url("/"), 3)
+		})
+	}
 }
 
 func TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay(t *testing.T) {

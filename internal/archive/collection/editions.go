@@ -3,7 +3,6 @@ package collection
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -13,9 +12,7 @@ import (
 
 const (
 	// maxLinked bounds the links that are followed for all of one member's editions.
-	maxLinked = 20_000
-	// maxLasting bounds those of one edition that the next has too. A teaser seldom goes while its link stays.
-	maxLasting   = 200
+	maxLinked    = 20_000
 	maxRedirects = 3
 )
 
@@ -38,62 +35,25 @@ func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (spare bo
 	if first == nil || hasSameBody(&first.Entry, e) { // A copy may be on its way out in favour of this one.
 		return false, nil, err
 	}
-	spare, err = p.liesBetween(ctx, first, &Capture{Entry: *e, Crawl: p.member.Crawl}, next)
+	spare, err = p.givesWayTo(ctx, &Capture{Entry: *e, Crawl: p.member.Crawl}, next)
 	return spare, nil, err
 }
 
-// liesBetween reports whether the second of three editions is a mere step from the first to the last, with nothing of its own to say.
-// It is not if the last is much nearer to the first than to it. The site has then gone back to what it had, so the second may
-// be all that was ever really there. Nor is it unless all three can be read as text, to their ends.
-func (p *Pruning) liesBetween(ctx context.Context, first, second, last *Capture) (bool, error) {
+// givesWayTo reports whether an edition has nothing of its own to say. It has, unless it and the next can be read as text, to their ends.
+func (p *Pruning) givesWayTo(ctx context.Context, own, next *Capture) (bool, error) {
 	p.compared++
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	records := p.reader.index.Records(ctx, p.reader.archives)
-	all := vocabulary{}
-	var words [3]wording
-	for i, c := range []*Capture{first, second, last} {
+	var both [2]edition
+	for i, c := range []*Capture{own, next} {
 		texts, err := records.Texts(c.Crawl, &c.Entry, p.decoders.Words)
-		if err != nil || len(texts) == 0 || max(c.Bytes, int64(len(texts[0]))) > archive.WholeTextBytes {
+		if err != nil || len(texts) == 0 || max(c.Bytes, int64(len(texts[0]))) > archive.WholeTextBytes || texts[0] == "" || strings.Contains(texts[0], replaced) {
 			return false, ctx.Err()
 		}
-		for _, text := range texts {
-			all.add(i, text)
-		}
-		words[i] = wordsOf(texts[0])
+		both[i] = editionOf(c.URL, texts[0], p.linksOf(records, c))
 	}
-	if all.goBack() || lacksNotice(words[0], words[1], words[2]) {
-		return false, nil
-	}
-	lost := lossOf(words[1], words[2])
-	if lost.isNone() {
-		return true, nil
-	}
-	gone, lasting := p.linksToFollow(records, second, last)
-	for i, url := range slices.Concat(gone, lasting) {
-		page, err := p.linkedText(ctx, records, url, second)
-		if i < len(gone) && page != "" {
-			lost.allowTeaser()
-		}
-		if lost.findInPage(wordsOf(page)); err != nil || lost.isNone() {
-			return err == nil, err
-		}
-	}
-	return false, ctx.Err()
-}
-
-// linksToFollow returns those of an edition that the next lacks, and some of the others.
-func (p *Pruning) linksToFollow(records *archive.Records, edition, next *Capture) (gone, lasting []string) {
-	later, seen := slices.Sorted(slices.Values(p.linksOf(records, next))), map[string]bool{}
-	for _, url := range p.linksOf(records, edition) {
-		if _, lasts := slices.BinarySearch(later, url); !seen[url] && !lasts {
-			gone = append(gone, url)
-		} else if !seen[url] && len(lasting) < maxLasting {
-			lasting = append(lasting, url)
-		}
-		seen[url] = true
-	}
-	return gone, lasting
+	return differOnlyInTeasers(both[0], both[1], func(url string) (string, error) { return p.linkedText(ctx, records, url, own) })
 }
 
 func (p *Pruning) linksOf(records *archive.Records, c *Capture) []string {

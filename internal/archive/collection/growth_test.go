@@ -14,6 +14,8 @@ func TestComparingEditionsOutgrowsNone(t *testing.T) {
 	growth.Parser{
 		Starts:    `|<script>|<title>|<a b="|<!--|["`,
 		Fragments: "a| |\x01 |\"|\",\"|\\|\\u0041|%20|\xff|市|.|<|<a |<title>|&lt;|&amp;|<![CDATA[|http://|[", End: `"]`, Drawn: 100,
-		Parse: func(text string, _ func() bool) { saysMore(text, text, text) },
+		Parse: func(text string, _ func() bool) {
+			saysMore("<a href=/story/1></a>"+text, "<a href=/story/2></a>", func(string) string { return text })
+		},
 	}.Check(t)
 }
