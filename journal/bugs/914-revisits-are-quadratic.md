@@ -1,7 +1,6 @@
 # 914. Each imported revisit reads all others of its URL
 
-Status: open
-Still wrong: If a page has thousands of imported revisits, a block of some of its dates makes its public lists answer 503, and slows its collection's front page.
+Status: mended
 
 **Found by** an independent check of collections.
 
@@ -9,6 +8,8 @@ Still wrong: If a page has thousands of imported revisits, a block of some of it
 
 **Cause.** The search for an original walks from the revisit's date through the URL's rows. Since the fix for 208, public lists search once for each revisit.
 
-**Fix.** [A patch](../experiments/914-directories-of-originals.patch) has each request keep a directory of a URL's possible originals. With an earlier form of it, `/cdx` took 0.3 s and the front page 2.2 s. It has not been through the long tests or the race detector. Remembering answers by digest would leave revisits slow whose digests differ.
+**Fix.** Once a search has been long, its request reads the URL's rows once more, and keeps a directory of the possible originals. Later searches begin where they can find something. Downloads, loans and checks do the same. Remembering answers by digest would have left revisits slow whose digests differ.
 
-**Test.** `lab/bugs/scripts/clients/914-revisits_are_quadratic.py` is expected to fail.
+**Cost.** Up to 16 MiB for a request that meets such a URL. Beyond about 100,000 full captures of one URL there is no directory.
+
+**Test.** `directory_test.go` in `internal/archive/collection`.

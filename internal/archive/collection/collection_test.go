@@ -64,7 +64,7 @@ func (s *shelf) someURL() string {
 func pick[T any](s *shelf, among ...T) T { return among[s.IntN(len(among))] }
 
 // add makes a crawl of some sealed files, each of so many entries.
-func (s *shelf) add(files, entries int, url func() string) {
+func (s *shelf) add(files, entries int, url func() string, changes ...func(*index.Entry)) {
 	id := fmt.Sprintf("%021d", len(s.manifests))
 	m := archive.Manifest{Crawl: id, Head: &wire.Head{Position: &wire.Position{}}}
 	base := m.Size()
@@ -75,6 +75,9 @@ func (s *shelf) add(files, entries int, url func() string) {
 			e := index.Entry{URL: url(), Time: s.someTime(), Status: pick[int64](s, 200, 200, 404), MIME: "text/html", Title: pick(s, "Flood WARNING", "Flood", "Élection"), Length: 1}
 			if s.IntN(20) == 0 {
 				e.Failure = "timeout"
+			}
+			for _, change := range changes {
+				change(&e)
 			}
 			encoded = e.Append(encoded)
 			if e.Offset = base + start + int64(i); e.Failure == "" {

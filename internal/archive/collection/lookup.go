@@ -91,6 +91,9 @@ func (r *Reader) Latest(ctx context.Context, urls []string, filter Filter) ([]Ca
 	})
 }
 
+// A seeker is Reader.first, or finds the same sooner.
+type seeker func(ctx context.Context, parts []indexPart, s span, better func(a, b *Capture) bool, filter Filter) (Capture, error)
+
 // first returns the best of the captures that a filter keeps under the first key in a span that has any.
 func (r *Reader) first(ctx context.Context, parts []indexPart, s span, better func(a, b *Capture) bool, filter Filter) (best Capture, err error) {
 	err = r.scan(ctx, parts, s, usualPace(), func(row index.Row) (bool, error) {
@@ -110,17 +113,17 @@ func (r *Reader) first(ctx context.Context, parts []indexPart, s span, better fu
 // Nearest returns the capture that a filter keeps whose second is nearest to a time, of any URL that a replay tool takes for the same as a
 // normalised one. Among equals it prefers that very URL, and then the earlier. So a link to a capture keeps its meaning when others are added.
 func (r *Reader) Nearest(ctx context.Context, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
-	return r.nearest(ctx, spanOf(url), url, at, filter)
+	return r.nearest(ctx, r.first, spanOf(url), url, at, filter)
 }
 
 // Guess is Nearest for the entries that are no captures, since an earlier release has only guessed what their URLs lead to.
 func (r *Reader) Guess(ctx context.Context, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
 	s := spanOf(url)
 	s.guesses = true
-	return r.nearest(ctx, s, url, at, filter)
+	return r.nearest(ctx, r.first, s, url, at, filter)
 }
 
-func (r *Reader) nearest(ctx context.Context, s span, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
+func (r *Reader) nearest(ctx context.Context, first seeker, s span, url string, at time.Time, filter Filter) (best Capture, found bool, err error) {
 	exact := index.Printable(url, "")
 	rank := func(c *Capture) int64 {
 		seconds := c.Time.Unix() - at.Unix()
@@ -136,7 +139,7 @@ func (r *Reader) nearest(ctx context.Context, s span, url string, at time.Time, 
 	err = r.read(ctx, func(parts []indexPart) error {
 		best = Capture{}
 		for _, half := range []span{{s.from, middle, true, s.guesses}, {middle, s.until, false, s.guesses}} {
-			c, err := r.first(ctx, parts, half, better, filter)
+			c, err := first(ctx, parts, half, better, filter)
 			if err != nil {
 				return err
 			} else if c.Crawl != "" && (best.Crawl == "" || better(&c, &best)) {

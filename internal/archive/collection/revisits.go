@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -22,20 +24,33 @@ const (
 	comparedPieceBytes = 512 << 10
 )
 
-// OriginalOf returns the capture that has the payload of an imported revisit, among those that a filter keeps.
-// It may be one of an import that has left, which no other lookup finds.
-func (r *Reader) OriginalOf(ctx context.Context, revisit *Capture, filter Filter) (_ Capture, found bool, _ error) {
-	if listed, found, err := r.originalIn(ctx, index.ByURL, revisit, filter); found || err != nil {
-		return listed, found, err
-	}
-	return r.originalIn(ctx, originals, revisit, filter)
+// Originals finds those of imported revisits. It is safe for concurrent use. Whoever asks for many revisits of
+// one URL must ask the same Originals, or each search reads all their rows.
+type Originals struct {
+	reader      *Reader
+	filter      Filter
+	directories *lru.Cache // see directory.go
+	seed        maphash.Seed
 }
 
-// originalIn searches the rows of one kind.
-func (r *Reader) originalIn(ctx context.Context, kind string, revisit *Capture, filter Filter) (_ Capture, found bool, _ error) {
+// Originals searches among the captures that a filter keeps.
+func (r *Reader) Originals(filter Filter) *Originals {
+	return &Originals{r, filter, lru.New(directoryBytes), maphash.MakeSeed()}
+}
+
+// Of returns the capture that has a revisit's payload. It may be one of an import that has left, which no other lookup finds.
+func (o *Originals) Of(ctx context.Context, revisit *Capture) (_ Capture, found bool, _ error) {
+	if listed, found, err := o.among(ctx, index.ByURL, revisit); found || err != nil {
+		return listed, found, err
+	}
+	return o.among(ctx, originals, revisit)
+}
+
+// among searches the rows of one kind.
+func (o *Originals) among(ctx context.Context, kind string, revisit *Capture) (_ Capture, found bool, _ error) {
 	url, at, dated := revisit.Referent()
 	wanted := index.UsualDigest(revisit.Digest)
-	isOriginal := filter.and(func(c *Capture) bool {
+	isOriginal := o.filter.and(func(c *Capture) bool {
 		switch {
 		case index.UsualDigest(c.Digest) == wanted:
 			return true
@@ -44,17 +59,23 @@ func (r *Reader) originalIn(ctx context.Context, kind string, revisit *Capture, 
 		}
 		return dated && c.Time.Unix() == at.Unix() && c.Status == revisit.Status
 	})
+	traits, requests := []trait{{digest: wanted}}, []string{url}
+	if dated {
+		traits = append(traits, trait{stamp: at.Format(index.TimeLayout)})
+	}
 	if revisit.Method != "" && url == revisit.URL { // The same request is the likeliest.
-		if c, found, err := r.nearest(ctx, spanOf(revisit.ReplayURL()).in(kind), revisit.ReplayURL(), at, isOriginal); found || err != nil {
+		requests = []string{revisit.ReplayURL(), url}
+	}
+	for _, request := range requests {
+		keys := spanOf(request).in(kind)
+		if c, found, err := o.reader.nearest(ctx, o.seeker(keys, traits...), keys, request, at, isOriginal); found || err != nil {
 			return c, found, err
 		}
 	}
-	if c, found, err := r.nearest(ctx, spanOf(url).in(kind), url, at, isOriginal); found || err != nil {
-		return c, found, err
-	} else if revisit.Digest == "" {
-		return r.unmodified(ctx, kind, revisit, filter)
+	if revisit.Digest == "" {
+		return o.unmodified(ctx, kind, revisit)
 	}
-	return r.amongPosts(ctx, kind, url, isOriginal)
+	return o.amongPosts(ctx, kind, url, traits, isOriginal)
 }
 
 // and keeps only such captures as have a payload, and fit.
@@ -67,11 +88,15 @@ func (f Filter) and(fits func(*Capture) bool) Filter {
 
 // amongPosts searches the answers to all requests for a URL that have a method in their keys, which no revisit can name.
 // The parameters of a key are sorted, so none of those keys begins with one that comes after the method.
-func (r *Reader) amongPosts(ctx context.Context, kind, url string, filter Filter) (found Capture, _ bool, err error) {
+func (o *Originals) amongPosts(ctx context.Context, kind, url string, traits []trait, filter Filter) (found Capture, _ bool, err error) {
 	path, _, _ := strings.Cut(index.URLPrefix(index.WithMethod(url, "POST")), "?")
 	keys := span{from: path + "?", until: path + "?__wb_method=~"}.in(kind)
-	err = r.read(ctx, func(parts []indexPart) (err error) {
-		found, err = r.first(ctx, parts, keys, isEarlier, filter.and(func(c *Capture) bool { return c.URL == url && c.Method != "" }))
+	for i := range traits {
+		traits[i].url = url
+	}
+	first := o.seeker(keys, traits...)
+	err = o.reader.read(ctx, func(parts []indexPart) (err error) {
+		found, err = first(ctx, parts, keys, isEarlier, filter.and(func(c *Capture) bool { return c.URL == url && c.Method != "" }))
 		return err
 	})
 	return found, err == nil && found.Crawl != "", err
@@ -79,10 +104,10 @@ func (r *Reader) amongPosts(ctx context.Context, kind, url string, filter Filter
 
 // unmodified returns the version that a server has called "not modified": the latest before it, unless their
 // validators differ. Any other must have the same validators.
-func (r *Reader) unmodified(ctx context.Context, kind string, revisit *Capture, filter Filter) (Capture, bool, error) {
+func (o *Originals) unmodified(ctx context.Context, kind string, revisit *Capture) (Capture, bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	records := r.index.Records(ctx, r.archives)
+	records := o.reader.index.Records(ctx, o.reader.archives)
 	validatorsOf := func(c *Capture) (warc.Validators, error) {
 		return warc.ValidatorsOf(records.Reader(c.Place(c.Crawl), comparedPieceBytes))
 	}
@@ -95,10 +120,11 @@ func (r *Reader) unmodified(ctx context.Context, kind string, revisit *Capture, 
 	if url == revisit.URL {
 		request = revisit.ReplayURL()
 	}
-	keys, isVersion := spanOf(request).in(kind), filter.and(func(c *Capture) bool { return c.URL == url && c.Status == revisit.Status })
+	keys, isVersion := spanOf(request).in(kind), o.filter.and(func(c *Capture) bool { return c.URL == url && c.Status == revisit.Status })
+	first := o.seeker(keys, trait{status: revisit.Status, url: url})
 	middle := keys.from + at.Add(time.Second).UTC().Format(index.TimeLayout)
 	for _, half := range []span{{from: keys.from, until: middle, backward: true}, {from: middle, until: keys.until}} {
-		versions, err := r.some(ctx, half, maxCompared, isVersion)
+		versions, err := o.reader.some(ctx, first, half, maxCompared, isVersion)
 		for i := 0; err == nil && i < len(versions); i++ {
 			var has warc.Validators
 			has, err = validatorsOf(&versions[i])
@@ -114,11 +140,11 @@ func (r *Reader) unmodified(ctx context.Context, kind string, revisit *Capture, 
 }
 
 // some returns the captures that a filter keeps under the first keys of a span, at most so many.
-func (r *Reader) some(ctx context.Context, s span, most int, filter Filter) (found []Capture, _ error) {
+func (r *Reader) some(ctx context.Context, first seeker, s span, most int, filter Filter) (found []Capture, _ error) {
 	err := r.read(ctx, func(parts []indexPart) error {
 		found = nil
 		for rest := s; len(found) < most; {
-			c, err := r.first(ctx, parts, rest, isEarlier, filter)
+			c, err := first(ctx, parts, rest, isEarlier, filter)
 			if err != nil || c.Crawl == "" {
 				return err
 			}

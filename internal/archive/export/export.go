@@ -142,6 +142,7 @@ type job struct {
 
 	// These are nil but for an import whose output needs its originals.
 	collection *collection.Reader
+	imported   *collection.Originals
 	resolved   *resolved
 	state      string // of the collection
 	resolving  *build

@@ -39,6 +39,7 @@ func (j *job) beginResolving() (release func(), err error) {
 		j.resolved, j.crawl.Originals = new(resolved), nil
 		return func() {}, err
 	}
+	j.imported = j.collection.Originals(isNoSecret)
 	state, err := j.collection.Pin(j.ctx)
 	if err != nil {
 		return nil, err
@@ -67,14 +68,16 @@ func (j *job) awaitResolved(giveUp <-chan time.Time) error {
 	return nil
 }
 
-// originalOfImported passes over what signed-in crawls have saved, since a link or a token for one crawl must not give that away.
+// isNoSecret passes over what signed-in crawls have saved, since a link or a token for one crawl must not give that away.
+func isNoSecret(c *collection.Capture) (bool, error) { return !c.Secret, nil }
+
 func (j job) originalOfImported(revisit index.Entry) (original collection.Capture, found bool, _ error) {
 	if j.collection == nil {
 		return original, false, nil
 	}
 	c := collection.Capture{Entry: revisit}
 	c.Crawl = j.crawl.ID
-	return j.collection.OriginalOf(j.ctx, &c, func(c *collection.Capture) (bool, error) { return !c.Secret, nil })
+	return j.imported.Of(j.ctx, &c)
 }
 
 func findOriginals(j job) ([]piece, error) {

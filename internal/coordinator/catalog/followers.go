@@ -61,11 +61,12 @@ func (c Catalog) EachOriginal(ctx context.Context, imported ledger.Crawl, indexe
 		return false, nil
 	}
 	foundAll = true
+	originals := home.Originals(nil)
 	for revisit, err := range m.revisits(ctx, imported.ID) {
 		if err != nil {
 			return false, err
 		}
-		original, found, err := home.OriginalOf(ctx, revisit, nil)
+		original, found, err := originals.Of(ctx, revisit)
 		if err != nil {
 			return false, err
 		} else if place := original.Payload(original.Crawl); found && place.Crawl != imported.ID {

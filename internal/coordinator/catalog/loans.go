@@ -159,15 +159,16 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 	}
 	leaving, err := m.leaving(ctx)
 	own := m.capturesOf(m.crawl)
+	originals := own.Originals(nil)
 	for _, peer := range append(peers, leaving...) {
 		if err != nil || peer.ID == m.crawl.ID || m.Ledger.IsUnlisted(peer.ID) {
 			continue
 		}
-		home := m.home(peer)
+		home := m.originalsAtHome(peer)
 		for revisit, unread := range m.revisits(ctx, peer.ID) {
 			var needed bool
 			if err = unread; err == nil {
-				_, needed, err = own.OriginalOf(ctx, revisit, nil)
+				_, needed, err = originals.Of(ctx, revisit)
 				needed = needed || own.HasPassedOver() // It may yet be restored.
 			}
 			if needed && unlessReplaced {
@@ -197,16 +198,20 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	home, places := m.home(m.crawl), append([]*collection.Reader{m.capturesOf(append(leaving, m.crawl)...)}, m.formerHomes()...)
+	home, places := m.originalsAtHome(m.crawl), append([]*collection.Reader{m.capturesOf(append(leaving, m.crawl)...)}, m.formerHomes()...)
+	var lenders []*collection.Originals
+	for _, place := range places {
+		lenders = append(lenders, place.Originals(func(c *collection.Capture) (bool, error) { return c.IsImported(), nil }))
+	}
 	for revisit, err := range m.revisits(ctx, m.crawl.ID) {
 		var lacks bool
 		if err == nil {
 			lacks, err = lacksOriginal(ctx, home, revisit)
 		}
-		for i := 0; err == nil && lacks && i < len(places); i++ {
+		for i := 0; err == nil && lacks && i < len(lenders); i++ {
 			var original collection.Capture
 			var found bool
-			original, found, err = places[i].OriginalOf(ctx, revisit, func(c *collection.Capture) (bool, error) { return c.IsImported(), nil })
+			original, found, err = lenders[i].Of(ctx, revisit)
 			if lacks = !found; found && original.Crawl != m.crawl.ID {
 				m.loans.Add(strings.Clone(original.Crawl), m.crawl.ID, nil)
 			}
@@ -223,7 +228,7 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 // hasAllOriginals reports whether an import is sure to need no loan.
 func (c Catalog) hasAllOriginals(ctx context.Context, borrower ledger.Crawl) bool {
 	m := &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes)}
-	home := m.home(borrower)
+	home := m.originalsAtHome(borrower)
 	for revisit, err := range m.revisits(ctx, borrower.ID) {
 		if err != nil {
 			return false
@@ -234,12 +239,20 @@ func (c Catalog) hasAllOriginals(ctx context.Context, borrower ledger.Crawl) boo
 	return true
 }
 
-// lacksOriginal counts only on the imports that are in a collection, since only they are matched when they leave.
-func lacksOriginal(ctx context.Context, home *collection.Reader, revisit *collection.Capture) (bool, error) {
+// originalsAtHome counts only on the imports that are in a crawl's collection, since only they are matched when they leave. It may return nil, as home does.
+func (m *match) originalsAtHome(c ledger.Crawl) *collection.Originals {
+	home := m.home(c)
+	if home == nil {
+		return nil
+	}
+	return home.Originals(func(c *collection.Capture) (bool, error) { return c.IsImported() && !c.Deleted, nil })
+}
+
+func lacksOriginal(ctx context.Context, home *collection.Originals, revisit *collection.Capture) (bool, error) {
 	if home == nil {
 		return true, nil
 	}
-	_, found, err := home.OriginalOf(ctx, revisit, func(c *collection.Capture) (bool, error) { return c.IsImported() && !c.Deleted, nil })
+	_, found, err := home.Of(ctx, revisit)
 	return !found && err == nil, err
 }
 

@@ -81,6 +81,7 @@ type request struct {
 	forViewer    bool // it comes from the viewer's service worker
 	collection   *wire.CollectionRecord
 	captures     *collection.Reader
+	originals    *collection.Originals
 	blocks       *blockList
 	sending      atomic.Pointer[collection.Capture]
 }
@@ -141,6 +142,7 @@ func (r *request) serveLink(l link) (err error) {
 		r.reply.Header().Set("X-Robots-Tag", "noindex")
 	}
 	r.blocks, r.captures = r.blocksOf(r.tenant), r.openCaptures()
+	r.originals = r.captures.Originals(r.exists)
 	defer r.watch()()
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()

@@ -15,7 +15,7 @@ func (r *request) resolve(c *collection.Capture) (_ fetch.Saved, bytes int64, _ 
 	if c.Kind != index.KindRevisit || err != nil && !errors.Is(err, fetch.ErrNoResponse) { // A revisit need not have a head.
 		return own, c.Bytes, err
 	}
-	original, found, err := r.captures.OriginalOf(r.ctx, c, r.exists)
+	original, found, err := r.originals.Of(r.ctx, c)
 	switch {
 	case err == nil && !found && own.Status != 0 && (c.Status/100 == 3 || c.HasNoPayload()): // A redirect works without its body.
 		return own, 0, nil

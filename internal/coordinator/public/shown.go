@@ -56,7 +56,7 @@ func (r *request) isBlocked(blocks *blockList, c *collection.Capture) (bool, err
 	} else if url, _, _ := c.Referent(); !blocks.names(url) {
 		return false, nil
 	}
-	original, found, err := r.captures.OriginalOf(r.ctx, c, r.exists)
+	original, found, err := r.originals.Of(r.ctx, c)
 	return err != nil || found && blocks.coversEntry(&original.Entry), err
 }
 
