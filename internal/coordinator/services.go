@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/store"
@@ -141,7 +140,7 @@ func (s ledgerService) Announce(ctx context.Context, report *wire.RendererReport
 }
 
 func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest) (*wire.Manifest, error) {
-	manifest, err := s.server.NeededManifests(server.Caller{Operator: true}, request.Crawl)(ctx)
+	manifest, err := s.server.ManifestForWorker(ctx, request.Crawl)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}

@@ -95,6 +95,14 @@ func (r *timedRecorder) WriteHeader(status int) {
 }
 
 func TestAnImportsWARCBeginsBeforeItsOriginalsAreFoundAndCanBeContinued(t *testing.T) {
+	beginsEarlyAndCanBeContinued(t, "/warc?originals=true")
+}
+
+func TestAnImportsTextBeginsBeforeItsOriginalsAreFoundAndCanBeContinued(t *testing.T) {
+	beginsEarlyAndCanBeContinued(t, "/text")
+}
+
+func beginsEarlyAndCanBeContinued(t *testing.T, output string) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		file := func(kind string, first, last int) (all string) {
 			for i := first; i <= last; i++ {
@@ -102,14 +110,14 @@ func TestAnImportsWARCBeginsBeforeItsOriginalsAreFoundAndCanBeContinued(t *testi
 			}
 			return all
 		}
-		revisits := n.imported("revisits.warc", file("revisit", 0, 999))
+		revisits := n.imported("revisits.warc", file("response", 2000, 2999)+file("revisit", 0, 999))
 		for i := range 8 {
 			n.imported(fmt.Sprint(i, ".warc"), file("response", i, i))
 		}
 		n.await("the index has a table", func() bool { return n.storedBytes("collections/") > 0 })
 		time.Sleep(time.Minute)
 		download := func(header ...string) *timedRecorder {
-			request := httptest.NewRequest(http.MethodGet, "/v1/crawls/"+revisits.ID+"/warc?originals=true", nil)
+			request := httptest.NewRequest(http.MethodGet, "/v1/crawls/"+revisits.ID+output, nil)
 			for header = append(header, "Authorization", "Bearer "+n.token); len(header) > 0; header = header[2:] {
 				request.Header.Set(header[0], header[1])
 			}
@@ -174,6 +182,56 @@ func TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas(t *testin
 			n.awaitImport(new(n.importList(o, "")), crawl.Finished)
 			n.edit(func() { o.special = thinned.special })
 		}
+		n.wantCaptures("http://old.test/", 1)
+	})
+}
+
+func TestAListThatIsImportedAgainBeforeACancelIsWitnessedAddsEachCaptureOnce(t *testing.T) {
+	for _, witnessed := range []int64{0, 2} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			files := map[string]string{}
+			for i := range 10 {
+				files[fmt.Sprint(i)] = foreignRecord("response", fmt.Sprint("http://old.test/", i), "", htmlOK+"\r\npage")
+			}
+			o := n.offer(files)
+			first := n.importList(o, `, "delay_ms": 2000`)
+			n.await("it is under way", func() bool {
+				n.call("GET /v1/imports/"+first.ID, "", &first)
+				return first.State == crawl.Running && first.Progress.Saved >= witnessed
+			})
+			n.refused.Store(new("ledger/"))
+			n.await("it has more files", func() (has bool) { n.edit(func() { has = o.asked["/6"] > 0 }); return has })
+			postOnce := func(target, body string) *httptest.ResponseRecorder {
+				request, answer := httptest.NewRequest(http.MethodPost, target, strings.NewReader(body)), httptest.NewRecorder()
+				request.Header = http.Header{"Authorization": {"Bearer " + n.token}, "Content-Type": {"application/json"}}
+				n.api.ServeHTTP(answer, request)
+				return answer
+			}
+			postOnce("/v1/crawls/"+first.ID+"/cancel", "")
+			if answer := postOnce("/v1/imports?collection=news", fmt.Sprintf(`{"wasapi": %q}`, o.url("/list/0"))); !strings.Contains(answer.Body.String(), "problem:unconfirmed") {
+				n.Errorf("the second import gets %d %s", answer.Code, answer.Body)
+			}
+			time.Sleep(time.Minute)
+			n.refused.Store(nil)
+			n.awaitImport(new(n.importList(o, "")), crawl.Finished)
+			for name := range files {
+				n.wantCaptures("http://old.test/"+name, 1)
+			}
+		})
+	}
+}
+
+func TestAFileThatIsThinnedAfterItWasListedIsMissedAloudAndComesWithTheNextImport(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		stem, page := fmt.Sprintf("%021d-%015d-a", 1, 0), foreignRecord("response", "http://old.test/", "", htmlOK+"\r\npage")
+		whole := map[string]string{stem + ".warc.gz": page + foreignRecord("response", "http://old.test/more", "", htmlOK+"\r\n")}
+		o, thinned := n.offer(whole), n.offer(map[string]string{stem + "_kept-1.warc.gz": page})
+		n.edit(func() { o.broken["/"+stem+".warc.gz"] = http.StatusNotFound })
+		first := n.importList(o, "")
+		n.awaitImport(&first, crawl.Finished)
+		n.wantImported(first.ID, whole, stem+".warc.gz missing 0")
+		n.edit(func() { o.special = thinned.special })
+		n.awaitImport(new(n.importList(o, "")), crawl.Finished)
 		n.wantCaptures("http://old.test/", 1)
 	})
 }

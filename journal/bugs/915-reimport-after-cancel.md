@@ -1,7 +1,6 @@
 # 915. An import after a cancel doubles captures
 
-Status: open
-Still wrong: A list that is imported again just after its import was cancelled, while the coordinators cannot write to the store, doubles captures.
+Status: mended
 
 **Found by** an independent check that recorded clients' calls.
 
@@ -9,6 +8,8 @@ Still wrong: A list that is imported again just after its import was cancelled, 
 
 **Cause.** `followEarlier` takes a cancelled import for ended while its last commits are not yet witnessed, so the new one does not learn of their files.
 
-**Fix.** None has been tried.
+**Fix.** A new import names every cancelled one of its list, whatever its counts say so far. A coordinator tells no worker where such an import lies until its last commits are witnessed, so the new one waits.
 
-**Test.** `lab/bugs/scripts/clients/915-reimport_after_cancel.py` is expected to fail.
+**Cost.** Cancelled imports without a file count among the 4,000 that one list may have in a collection.
+
+**Test.** `TestAListThatIsImportedAgainBeforeACancelIsWitnessedAddsEachCaptureOnce` in `internal/faulttest`.

@@ -1,6 +1,6 @@
 package export
 
-// An import's WARC begins with its own records, so it need not wait until all its originals have been looked up.
+// An import's WARC begins with its own records, so it need not wait until all its originals have been looked up. Nor need its text.
 // Its tag then names the state of the collection, in place of what is found there. A note in the store says what that
 // was, so that any coordinator can go on with such a download after the collection has changed.
 

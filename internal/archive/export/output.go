@@ -52,12 +52,16 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 	if err != nil {
 		return nil, err
 	}
-	mayBeEarly := c.Streams && format == FormatWARC
+	mayBeEarly := c.Streams && (format == FormatWARC || format == FormatText && c.Originals == nil)
 	if mayBeEarly {
 		giveUp = time.After(resolvePatience)
 	}
 	if err = j.awaitResolved(giveUp); mayBeEarly && errors.As(err, new(*Pending)) {
-		return &Output{Version: version, Tag: j.earlyTag(j.state), large: true, job: j, format: format, texts: []text{ownRecords, originalRecords}, stop: release, release: func() {}}, nil
+		texts := []text{ownRecords, originalRecords}
+		if format == FormatText { // Each page looks its own original up.
+			texts = []text{pages(index.ByOffset, "")}
+		}
+		return &Output{Version: version, Tag: j.earlyTag(j.state), large: true, job: j, format: format, texts: texts, stop: release, release: func() {}}, nil
 	}
 	if release(); err != nil {
 		return nil, err
@@ -98,7 +102,7 @@ func (j job) output(format Format, version int64) (*Output, error) {
 	if format == FormatReport {
 		o.AsOf = c.Now()
 		o.Tag += "-" + o.AsOf
-	} else if format == FormatWARC {
+	} else if format == FormatWARC || format == FormatText {
 		if same, err := j.continues(c.Resumes); err != nil {
 			return nil, err
 		} else if same {

@@ -18,11 +18,13 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
+var errGrowing = fmt.Errorf("%w: the crawl is cancelled, but the store has yet to confirm its last pages", errUnavailable)
+
 // ownedWhole is owned for a caller who would take the archive of a cancelled crawl for all that it has saved.
 func (s *Server) ownedWhole(ctx context.Context, caller Caller, id string) (ledger.Crawl, error) {
 	c, err := s.owned(ctx, caller, id)
 	if err == nil && c.Growing {
-		err = fmt.Errorf("%w: the crawl is cancelled, but the store has yet to confirm its last pages", errUnavailable)
+		err = errGrowing
 	}
 	return c, err
 }
@@ -137,4 +139,13 @@ func (s *Server) NeededManifests(caller Caller, id string) archive.Source {
 		c, err := s.cfg.Catalog.Needed(ctx, caller.listsFor(""), id)
 		return s.readable(c), err
 	}
+}
+
+// ManifestForWorker locates any crawl that is kept. It refuses a cancelled import for as long as that seems to have fewer files than it has, since the next would add those again.
+func (s *Server) ManifestForWorker(ctx context.Context, id string) (archive.Manifest, error) {
+	c, err := s.cfg.Catalog.Needed(ctx, "", id)
+	if err == nil && c.Growing && c.Spec.IsImport() {
+		err = errGrowing
+	}
+	return s.readable(c), err
 }

@@ -52,7 +52,8 @@ func (s *Server) followEarlier(ctx context.Context, caller Caller, spec *crawl.S
 		switch {
 		case !slices.Equal(c.Seeds, spec.Seeds): // Deleting the import of one list must not take files from that of another.
 		case c.State.Ended():
-			if c.Files.DoneBytes+c.Progress.Saved > 0 && !s.cfg.Ledger.HasOwnDamage(c.ID) {
+			mayHaveFiles := c.Files.DoneBytes+c.Progress.Saved > 0 || c.State == crawl.Cancelled // whose counts can still grow
+			if mayHaveFiles && !s.cfg.Ledger.HasOwnDamage(c.ID) {
 				spec.Import.After = append(spec.Import.After, c.ID)
 			}
 		case !c.Import.Overlaps(spec.Import):
