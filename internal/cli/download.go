@@ -68,9 +68,9 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals
 		}
 		return j.deliver(ctx, c, last)
 	}
-	outcome := checkOutcome(current)
-	if outcome != nil && (j.holdsEarlierPart(ctx, c, id) || !j.spareOutput(id)) {
-		outcome = nil
+	outcome := j.spareFromSalvage(ctx, c, id)
+	if incomplete := checkOutcome(current); outcome == nil && incomplete != nil && !j.holdsEarlierPart(ctx, c, id) && j.spareOutput(id) {
+		outcome = incomplete
 	}
 	saved, err := j.save(ctx, c, id)
 	if err != nil {
@@ -82,10 +82,25 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals
 	return cmp.Or(outcome, saved.announce())
 }
 
+// spareFromSalvage keeps --skip-damaged from replacing an archive, which may be the last whole copy. It returns an error if it has chosen another name.
+func (j *crawlJob) spareFromSalvage(ctx context.Context, c *client.Client, id string) error {
+	if !j.skipDamaged {
+		return nil
+	}
+	if j.output = j.outputFor(id); j.holdsEarlierPart(ctx, c, id) || !j.spareOutput(id+"-sound") {
+		return nil
+	}
+	return &failure{fmt.Errorf("the archive may lack damaged records, so it was written to %s", j.output), exitIncomplete, ""}
+}
+
+func (j *crawlJob) outputFor(id string) string {
+	return cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
+}
+
 // holdsEarlierPart reports whether the output is the beginning of the crawl's WARC, so that replacing it loses nothing.
 func (j *crawlJob) holdsEarlierPart(ctx context.Context, c *client.Client, id string) bool {
 	info, err := os.Stat(j.output)
-	if err != nil || !info.Mode().IsRegular() || isStdout(j.output) || formatOf(j.output) != "warc" || j.skipDamaged {
+	if err != nil || !info.Mode().IsRegular() || isStdout(j.output) || formatOf(j.output) != "warc" {
 		return false
 	}
 	file, err := os.Open(j.output)
@@ -94,7 +109,7 @@ func (j *crawlJob) holdsEarlierPart(ctx context.Context, c *client.Client, id st
 	}
 	defer file.Close()
 	rest := &comparer{file, info.Size()}
-	_, _ = c.Download(ctx, client.Download{Crawl: id, Format: "warc", Originals: j.originals, To: rest}) // The comparer ends it.
+	_, _ = c.Download(ctx, client.Download{Crawl: id, Format: "warc", Originals: j.originals, SkipDamaged: j.skipDamaged, To: rest}) // The comparer ends it.
 	return rest.unmatched == 0
 }
 
@@ -181,7 +196,7 @@ func formatOf(path string) string {
 // save downloads a crawl. The file gets its name only when it is whole; until then
 // it bears the crawl's id, so that a later run resumes the right download.
 func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (savedFile, error) {
-	path := cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
+	path := j.outputFor(id)
 	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, Text: j.text, SkipDamaged: j.skipDamaged}
 	if d.Originals {
 		id += "-originals" // or a later run without them would resume it

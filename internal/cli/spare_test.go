@@ -62,3 +62,33 @@ func TestARetryCanBeSalvaged(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASalvageReplacesNoArchiveThatHasMore(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/warc") {
+			io.WriteString(w, "sound pages")
+		} else {
+			_ = json.NewEncoder(w).Encode(api.Crawl{ID: "c", State: crawl.Finished, SeedSaved: true})
+		}
+	}))
+	defer server.Close()
+	t.Setenv("FAIRSHARE_URL", server.URL)
+	t.Setenv("FAIRSHARE_TOKEN", "any")
+	for _, flags := range []string{"", "-o c.warc.gz", "--wait"} {
+		for before, diverted := range map[string]bool{"sound pages, and lost ones": true, "sound pages": false} {
+			t.Chdir(t.TempDir())
+			if err := os.WriteFile("c.warc.gz", []byte(before), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			command := downloadCommand()
+			command.SetArgs(strings.Fields("c --skip-damaged " + flags))
+			command.SilenceErrors, command.SilenceUsage = true, true
+			err := command.ExecuteContext(t.Context())
+			got, _ := os.ReadFile("c.warc.gz")
+			beside, _ := os.ReadFile("c.c-sound.warc.gz")
+			if string(got) != before || (err != nil) != diverted || (string(beside) == "sound pages") != diverted {
+				t.Errorf("with %q, %q has become %q beside %q: %v", flags, before, got, beside, err)
+			}
+		}
+	}
+}
