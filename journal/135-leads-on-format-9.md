@@ -8,11 +8,8 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | the checks | Row 3 of `lab/promises` allows marked HEADs for ever after one failure, which is more than the manual does |
 | repairs | After an import's lost lender was discarded, its files stayed and the borrower warned, but none of ten revisits replayed. After a damaged lender was uploaded again, `crawls_damaged` was still 1 after 40 s |
 | repairs | A restore on MinIO did not name a spoiled pair within 30 s. After an upgrade from 059d430 and a repair from the replica, about a dozen differences from the earlier answers were not examined |
-| imports | A file that is thinned between a list and its download is missed, with exit code 6 |
 | limits | A cluster that knows only one domain spends `max_seconds` while its uplink is away |
-| downloads | By reading, `download --skip-damaged` overwrites a whole file |
 | damage | By reading, `mends.go` and `unnoted.go` pass over damage without reporting it |
-| blocks | One of our links under an unrelated host, whose page lacks its `http://`, is taken for a site's URL |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
@@ -55,4 +52,7 @@ These have been followed up too.
 | A damaged lender was not thinned, and nothing warned | Bug [376](bugs/376-damage-to-a-loan-is-silent.md) |
 | The upgrade unlists segments of DASH films | Bug [288](bugs/288-upgrade-unlists-segments.md) |
 | An upload slips into a full bucket's reserve | Bug [380](bugs/380-upload-slips-into-the-reserve.md) |
+| `download --skip-damaged` overwrites a whole file | Bug [916](bugs/916-salvage-replaces-whole-file.md) |
+| One of our links under an unrelated host, whose page lacks its `http://`, is taken for a site's URL | Bug [218](bugs/218-block-of-a-shortened-link.md) |
+| An import misses a file that is thinned between the list and its download | True, as for any file that its source removes. The import names it as missing, and the next one of that list fetches the thinned file: see `TestAFileThatIsThinnedAfterItWasListedIsMissedAloudAndComesWithTheNextImport` |
 | A released run lacks the embeds that it borrows from a withheld one | True, by reading, and as the manual says: each run needs its own release. Those embeds may have been fetched with another person's session. The lender can be released even after its deletion |

@@ -13,6 +13,9 @@ import (
 // wholeURL fits what follows the collection in every link that the archive makes to a page.
 var wholeURL = regexp.MustCompile(`(?i)^([^/?]*/|timemap/link/)?https?(:/|%3A)`)
 
+// bareURL fits those that a reader has shortened by the page's scheme, and not a site's own /2020/story.html.
+var bareURL = regexp.MustCompile(`(?i)^((\d{14}([a-z]{2}_)?|\*|timemap/link)/[^/?]+\.|\d+([a-z]{2}_)?/[\w.-]+\.[a-z][\w-]+(:\d+)?/)`)
+
 // A Citation is what one of the archive's links leads to.
 type Citation struct {
 	Tenant, Collection string
@@ -32,7 +35,7 @@ func (o Origin) Cited(link string) (c Citation, ok bool) {
 	}
 	l, _ := parseLink(rest) // One that is malformed has no URL.
 	c.URL, c.Elsewhere = l.url, at.host != o.host && label(at.host) != labelOf(c.Tenant, c.Collection)
-	return c, at.host != "" && (!c.Elsewhere || o.sharesMachineWith(at) || wholeURL.MatchString(rest))
+	return c, at.host != "" && (!c.Elsewhere || o.sharesMachineWith(at) || wholeURL.MatchString(rest) || bareURL.MatchString(rest))
 }
 
 // sharesMachineWith reports whether another origin differs only in its port, or lies below this one.
