@@ -1,7 +1,7 @@
 # 161. The later of two captures in one second has no link
 
-Status: open
-Still wrong: Of two captures of a URL in one second, public links reach only the earlier. `/cdx` lists both, and downloads have both.
+Status: partly mended
+Still wrong: Of two captures of a URL in one second, the timestamps of `/cdx`, and so pywb and the dashboard's links, reach only the earlier. The page's dates and its TimeMap link to both.
 
 **Found by** sorting `docs/limits.md` against the brief.
 
@@ -9,6 +9,10 @@ Still wrong: Of two captures of a URL in one second, public links reach only the
 
 **Cause.** Memento and the replay tools name a second, and our links follow them.
 
-**Fix.** None was attempted. It needs a form of link that those tools do not have.
+**Fix.** The dates and the TimeMap list each further capture of a second that has another body or status. Its link has nine more digits, which are a checksum of those two. Milliseconds would not do, since most imported records have none, and a serial number would change when a capture is deleted.
 
-**Test.** `TestEachOfTwoCapturesInOneSecondHasALink` in `internal/coordinator/public` is expected to fail.
+`/cdx` keeps the 14 digits that its format has, so its readers still cannot tell the two apart.
+
+**Cost.** None for other links.
+
+**Test.** `TestEachOfTwoCapturesInOneSecondHasALink` in `internal/coordinator/public`. Its part with `/cdx` is expected to fail.

@@ -15,6 +15,8 @@ An independent check of this fix found that a repeated import of the list double
 
 `verify` finds such a run, and damage to its sources shows on it. While it is damaged, and once it has been verified, it can be read and deleted by its id. Otherwise a loss that cannot be mended would raise its alert for ever.
 
-**Cost.** A backup that compares names fetches a thinned file beside the one that it has. Runs that format 8 has pruned have lost their names, so the filter `collection` does not find them. If they keep only originals, nothing tells them from deleted ones, and they stay unlisted.
+**Cost.** A backup that compares names fetches a thinned file beside the one that it has.
 
-**Test.** Those in `prunedfiles_test.go` of `internal/faulttest`, and `TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas` there.
+**What cannot be mended.** Format 8 erased what the rest would need. It blanked a pruned run's name in its record, and the WARC has only the id. The schedule's present name would be a guess, since either can be renamed. And it marked a run as pruned only in its membership, which goes with its last listed page. A run that keeps only originals is then the same as one that a user has taken down, and listing those would hand out deleted pages. The changelog tells backups how to get both.
+
+**Test.** Those in `prunedfiles_test.go` of `internal/faulttest`, and `TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas` there. The last step of `TestWASAPIListsARunThatFormat8HasPruned` in `lab/e2e` is expected to fail.

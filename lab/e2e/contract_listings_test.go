@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -205,5 +206,29 @@ func TestAPageKeepsThePictureThatARunOfFormat8HasMended(t *testing.T) {
 		eventually(t, "the picture is with the story of "+name, func() bool {
 			return strings.Contains(string(u.cited(collection, "/cdx?filter==status:200&url="+name+".test/pic.png").body), "image/png")
 		})
+	}
+}
+
+func TestWASAPIListsARunThatFormat8HasPruned(t *testing.T) {
+	t.Parallel()
+	web := newInternet(t)
+	seed := web.site("news.test", routes{"/": html("<title>Election</title>")})
+	u := upgradeUp(t, 8, web, func(u user) {
+		u.call(201, "POST", "/v1/collections", `{"name": "news"}`)
+		schedule := "/v1/schedules/" + u.call(201, "POST", "/v1/schedules", fmt.Sprintf(`{"cron": "* * * * *", "crawl": {"name": "watch", "seeds": [%q], "collection": "news"}}`, seed)).text("id")
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute))) // It is due no later.
+		eventually(t, "a run has a file", func() bool { return u.poll("/wasapi/v1/webdata?collection=watch").number("count") > 0 })
+		u.call(200, "PATCH", schedule, `{"cron": "@yearly", "keep_days": 0.00001}`)
+		eventually(t, "it is pruned", func() bool { return u.poll("/wasapi/v1/webdata").number("count") == 0 })
+		eventually(t, "its record has left the ledger", func() bool {
+			segments, _ := filepath.Glob(filepath.Join(u.dir, "store", "ended", "segments", "*"))
+			return len(segments) > 0
+		})
+	})
+	eventually(t, "its file is listed again", func() bool { return u.poll("/wasapi/v1/webdata").number("count") > 0 })
+	if found := u.poll("/wasapi/v1/webdata?collection=watch").number("count"); found == 0 && os.Getenv("FAIRSHARE_KNOWN_BUGS") == "fail" {
+		t.Error("known bug 374: its name finds no file")
+	} else {
+		t.Logf("expected failure, known bug 374: its name finds %d files", found)
 	}
 }

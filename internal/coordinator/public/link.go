@@ -24,12 +24,12 @@ const (
 // A link is what follows a collection's public_url and a slash.
 type link struct {
 	view  view
-	stamp string // may be cut short
+	stamp string // may be cut short, or have a mark: see seconds.go
 	url   string // normalised
 }
 
 var (
-	stamped = regexp.MustCompile(`^(\d{0,17})(id_|\*|%2[aA]|)/`)
+	stamped = regexp.MustCompile(`^(\d{23}|\d{0,17})(id_|\*|%2[aA]|)/`)
 	// Proxies and mail programs merge slashes, and some clients escape the whole URL.
 	schemed = regexp.MustCompile(`(?i)^https?(:/|%3A)`)
 )

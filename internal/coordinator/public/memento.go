@@ -28,12 +28,14 @@ const (
 // inLink escapes what would end a URL in a Link header.
 func inLink(url string) string { return index.Printable(api.InLink(url), `<>"`) }
 
-func (r *request) mementoURL(c *collection.Capture) string {
-	return r.home() + "/" + stampOf(c.Time) + "/" + inLink(c.URL)
+func (r *request) mementoURL(c *collection.Capture) string { return r.urlAt(c, stampOf(c.Time)) }
+
+func (r *request) urlAt(c *collection.Capture, stamp string) string {
+	return r.home() + "/" + stamp + "/" + inLink(c.URL)
 }
 
-func (r *request) mementoLink(c *collection.Capture, relation string) string {
-	return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, r.mementoURL(c), relation, c.Time.Format(http.TimeFormat))
+func (r *request) mementoLink(c *collection.Capture, stamp, relation string) string {
+	return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, r.urlAt(c, stamp), relation, c.Time.Format(http.TimeFormat))
 }
 
 // linksOf gives a URL's TimeMap some relation, which is "self" within that.
@@ -84,10 +86,10 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 		case !found || r.mementoURL(&other) == r.mementoURL(c):
 			relation = end.relation + relation
 		default:
-			ends = append(ends, r.mementoLink(&other, end.relation+"memento"))
+			ends = append(ends, r.mementoLink(&other, stampOf(other.Time), end.relation+"memento"))
 		}
 	}
-	r.setLinks(l.url, append(ends, r.mementoLink(c, relation))...)
+	r.setLinks(l.url, append(ends, r.mementoLink(c, stampOf(c.Time), relation))...)
 	r.redirect(http.StatusFound, r.mementoURL(c))
 	return nil
 }
@@ -146,10 +148,9 @@ func pathAndQuery(name string) string {
 func secondsApart(a, b time.Time) int64 { return max(a.Unix()-b.Unix(), b.Unix()-a.Unix()) }
 
 // eachCapture calls see with those of a URL that are listed, oldest first, within a period that is the start of a timestamp. It fails if there is none.
-func (r *request) eachCapture(ctx context.Context, url, period string, see func(*collection.Capture) error) error {
+func (r *request) eachCapture(ctx context.Context, url, period string, see func(c *collection.Capture, stamp string) error) error {
 	var outcome error = errNotArchived
-	var key string
-	inSecond := map[string]bool{} // Captures that one link would name are listed once.
+	var inSecond []collection.Capture
 	from := index.URLPrefix(url) + period
 	for c, err := range r.captures.Scan(ctx, from, from+"~", false) {
 		if err == nil {
@@ -158,24 +159,24 @@ func (r *request) eachCapture(ctx context.Context, url, period string, see func(
 		if err != nil {
 			return err
 		}
-		if c.Key != key {
-			key = c.Key
-			clear(inSecond)
+		if len(inSecond) > 0 && c.Key != inSecond[0].Key {
+			if err := eachOfSecond(inSecond, see); err != nil {
+				return err
+			}
+			inSecond = inSecond[:0]
 		}
 		exists, unknown := r.exists(&c)
 		switch blocked, err := r.isBlocked(r.blocks, &c); {
 		case unknown != nil, err != nil:
 			return cmp.Or(unknown, err)
-		case !exists, inSecond[c.URL]:
+		case !exists:
 		case !blocked:
-			if inSecond[c.URL], outcome = true, see(&c); outcome != nil {
-				return outcome
-			}
+			inSecond, outcome = append(inSecond, c), nil
 		case outcome != nil:
 			outcome = errBlocked
 		}
 	}
-	return outcome
+	return cmp.Or(outcome, eachOfSecond(inSecond, see))
 }
 
 // serveTimeMap writes as it reads, so a URL may have any number of captures. It marks none as first or last, since some clients then skip them.
@@ -184,8 +185,8 @@ func (r *request) serveTimeMap(l link) error {
 	r.reply.Header().Set("Link", fmt.Sprintf(`%s; anchor="%s"`, r.linksOf(l.url, "timemap")[2], inLink(l.url)))
 	text := bufio.NewWriterSize(r.reply, pieceBytes)
 	start := strings.Join(r.linksOf(l.url, "self"), ",\n")
-	err := r.eachCapture(r.ctx, l.url, "", func(c *collection.Capture) error {
-		_, err := text.WriteString(start + ",\n" + r.mementoLink(c, "memento"))
+	err := r.eachCapture(r.ctx, l.url, "", func(c *collection.Capture, stamp string) error {
+		_, err := text.WriteString(start + ",\n" + r.mementoLink(c, stamp, "memento"))
 		start = ""
 		return err
 	})
@@ -213,7 +214,10 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 		r.account.owed.Add(int64(len(body)) * 20 * int64(byteCost))
 		wanted.SetPost(r.Header.Get("Content-Type"), string(body))
 	}
-	c, err := r.choose(ctx, wanted, at, r.exists)
+	c, err := r.marked(ctx, l)
+	if err == errNotArchived {
+		c, err = r.choose(ctx, wanted, at, r.exists)
+	}
 	if err == errNotArchived && len(body) > 0 {
 		earlier := *wanted
 		if earlier.Query = index.Printable(post.EarlierQuery(r.Header.Get("Content-Type"), string(body)), ""); earlier.Query != wanted.Query {
@@ -236,21 +240,29 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 	} else if blocked, err := r.isBlocked(r.blocks, c); blocked {
 		return cmp.Or[error](err, errBlocked)
 	}
-	r.setLinks(c.URL, r.mementoLink(c, "memento"))
+	return r.serveCapture(c, l)
+}
+
+func (r *request) serveCapture(c *collection.Capture, l link) error {
+	stamp := stampOf(c.Time)
+	if l.stamp == markedStampOf(c) {
+		stamp = l.stamp
+	}
+	r.setLinks(c.URL, r.mementoLink(c, stamp, "memento"))
 	framed := l.view == replayed && c.Status/100 != 3
-	if framed && (l.stamp != stampOf(c.Time) || inLink(l.url) != inLink(c.URL)) {
-		r.redirect(http.StatusFound, r.mementoURL(c))
+	if framed && (l.stamp != stamp || inLink(l.url) != inLink(c.URL)) {
+		r.redirect(http.StatusFound, r.urlAt(c, stamp))
 		return nil
 	}
 	if own, _ := r.cfg.Origin.replaying(r.tenant, r.name); framed && r.needsOwnSite() {
-		r.redirect(http.StatusFound, own.String()+strings.TrimPrefix(r.mementoURL(c), r.cfg.Origin.String()))
+		r.redirect(http.StatusFound, own.String()+strings.TrimPrefix(r.urlAt(c, stamp), r.cfg.Origin.String()))
 		return nil
 	}
 	r.sending.Store(c)
 	r.reply.Header().Set("Memento-Datetime", c.Time.Format(http.TimeFormat))
 	r.reply.Header().Set("Vary", "accept")
 	if framed && r.wantsPage() {
-		return r.showFrame(c)
+		return r.showFrame(c, stamp)
 	}
 	return r.send(c, l)
 }

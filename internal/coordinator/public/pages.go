@@ -108,12 +108,12 @@ type listing struct {
 	Status                        int64
 }
 
-func (r *request) listingOf(c *collection.Capture) listing {
+func (r *request) listingOf(c *collection.Capture, stamp string) listing {
 	r.account.owed.Add(int64(listedCost))
 	home := pathOf(r.tenant, r.name)
 	return listing{
 		URL: c.URL, Title: c.Title, Status: c.Status, Date: c.Time.Format(time.DateTime) + " UTC",
-		Link: home + "/" + stampOf(c.Time) + "/" + inLink(c.URL), Dates: home + "/*/" + inLink(c.URL),
+		Link: home + "/" + stamp + "/" + inLink(c.URL), Dates: home + "/*/" + inLink(c.URL),
 	}
 }
 
@@ -127,7 +127,7 @@ func (r *request) showFront(ctx context.Context) error {
 	}
 	var pages []listing
 	for _, c := range found {
-		pages = append(pages, r.listingOf(&c))
+		pages = append(pages, r.listingOf(&c, stampOf(c.Time)))
 	}
 	var elements crawl.Metadata
 	_ = json.Unmarshal(r.collection.Metadata, &elements) // It is empty, or was checked.
@@ -149,9 +149,9 @@ func (r *request) showDates(ctx context.Context, l link) error {
 	var periods []period
 	within := l.stamp[:min(len(l.stamp), len(stampLayout))]
 	length, last := min(max(4, len(within)/2*2+2), len(stampLayout)), ""
-	err := r.eachCapture(ctx, l.url, within, func(c *collection.Capture) error {
+	err := r.eachCapture(ctx, l.url, within, func(c *collection.Capture, stamp string) error {
 		if len(captures) <= capturesListed {
-			captures = append(captures, r.listingOf(c))
+			captures = append(captures, r.listingOf(c, stamp))
 		}
 		if start := stampOf(c.Time)[:length]; start != last {
 			name := cdx.StartOf(start).Format(time.DateTime)[:4+(length-4)*3/2]
@@ -171,10 +171,10 @@ func (r *request) showDates(ctx context.Context, l link) error {
 }
 
 // showFrame has the status of an archived error, as RFC 7089 asks.
-func (r *request) showFrame(c *collection.Capture) error {
-	data := fields{"Capture": r.listingOf(c), "Loader": "", "Plain": pathOf(r.tenant, r.name) + "/" + stampOf(c.Time) + "id_/" + inLink(c.URL)}
+func (r *request) showFrame(c *collection.Capture, stamp string) error {
+	data := fields{"Capture": r.listingOf(c, stamp), "Loader": "", "Plain": pathOf(r.tenant, r.name) + "/" + stamp + "id_/" + inLink(c.URL)}
 	if loader := r.loaderURL(); loader != "" {
-		data["Loader"] = loader + "#" + stampOf(c.Time) + "/" + inLink(c.URL)
+		data["Loader"] = loader + "#" + stamp + "/" + inLink(c.URL)
 	}
 	if c.Status >= http.StatusBadRequest {
 		return r.showOfCollection(int(c.Status), "frame", data)

@@ -13,7 +13,8 @@ function follow({ url, stamp, title }) {
   const start = `${home}/${time.join("")}/`;
   const link = new URL(start + url, location);
   if (!time.length || !/^https?:\/\//.test(url) || !link.pathname.startsWith(start + "http")) return;
-  history.replaceState(null, "", link);
+  // More digits name a later capture of that second.
+  if (location.href.replace(/(\/\d{14})\d{9}\//, "$1/") !== link.href) history.replaceState(null, "", link);
   document.title = title || url;
   document.querySelector("#url").textContent = url;
   document.querySelector("time").textContent = `${time.slice(0, 3).join("-")} ${time.slice(3).join(":")} UTC`;

@@ -26,7 +26,7 @@ addEventListener("message", ({ source, data }) => {
 });
 // What the viewer has not rewritten, such as its own word for a blocked page, does not report itself.
 page.addEventListener("load", () => {
-  const [, stamp, url] = page.contentDocument?.URL.match(/\/\.w\/[^/]+\/(\d{14})[a-z_]*\/(.*)/) ?? [];
+  const [, stamp, url] = page.contentDocument?.URL.match(/\/\.w\/[^/]+\/(\d{14})\w*\/(.*)/) ?? [];
   if (url && !page.contentWindow.wbinfo) tell({ url, stamp });
 });
 tell({ alive: true });
