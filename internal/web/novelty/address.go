@@ -57,7 +57,7 @@ func (a *address) parse(text []byte) {
 func (a *address) read(text []byte) {
 	if bytes.IndexByte(text, '%') >= 0 {
 		a.addWords(text) // A page may echo it in either form.
-		text = unescape(text)
+		text = new(speller).inASCII(unescape(text))
 	}
 	for at := 0; at < len(text); at++ {
 		end, has := pieceAt(text, at)

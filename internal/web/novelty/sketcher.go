@@ -32,14 +32,15 @@ const (
 // A Sketcher makes the sketch of one page at a time, and keeps its memory for the next. The zero value is ready to use.
 type Sketcher struct {
 	sketch
-	url   string
-	host  []byte // without www
-	page  address
-	inURL uint64 // a bit for each of page.words, by its hash
-	sums  sums
-	block block
-	cells cells
-	parts []uint64
+	url     string
+	host    []byte // without www
+	page    address
+	inURL   uint64 // a bit for each of page.words, by its hash
+	sums    sums
+	block   block
+	cells   cells
+	parts   []uint64
+	speller speller
 }
 
 // sums are what a Sketcher adds up until a page's end.
@@ -99,7 +100,9 @@ func (s *Sketcher) Text(text []byte) {
 	if len(text) == 0 {
 		return
 	}
-	s.textBytes += uint32(len(text))
+	if s.textBytes += uint32(len(text)); len(text) <= maxRespeltBytes {
+		text = s.speller.inASCII(text)
+	}
 	if len(text) >= proseBytes && !hasDigitOrSlash(text) {
 		hash := xxh3.Hash(text)
 		s.addMark(hash, hash)
@@ -412,7 +415,7 @@ func (s *Sketcher) readCode(code []byte) {
 	isFraction := bytes.Count(code, []byte("."))+bytes.Count(code, []byte(",")) == 1
 	for ; len(digits) > 0; digits, rest = nextRun(rest, digit) {
 		n := valueOf(digits)
-		if i := slices.Index(s.page.numbers, n); i < 0 {
+		if i := s.page.placeOf(n); i < 0 {
 			kinds |= 1 << classOf(digits, n, isFraction)
 		} else {
 			s.echoed |= 1 << i
