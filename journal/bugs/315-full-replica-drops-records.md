@@ -1,7 +1,6 @@
 # 315. A full replica loses records that it had
 
-Status: open
-Still wrong: A full replica loses its copy of ended crawls' records when one of those changes. Its lag shows that.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -9,6 +8,10 @@ Still wrong: A full replica loses its copy of ended crawls' records when one of 
 
 **Cause.** `update` in `catalog/mirror.go` deletes a replaced segment whether or not its successor has arrived.
 
-**Fix.** None has been tried.
+**Fix.** The replica keeps a segment until it has a sound copy of each that now holds one of its crawls. If such a successor is lost on both sides, the leader makes its records again from the earlier ones, with the names and collections that the index has (`catalog/fallback.go`).
 
-**Test.** `lab/bugs/scripts/clients/315-full_replica_drops_records.py` is expected to fail.
+Two things that never reached the replica cannot come back from it. One is a change of metadata, so the log names the crawls. The other is the list of files of a deleted crawl that has been thinned since. That stays damaged, since with its earlier list its present files would be deleted as strays.
+
+**Cost.** A deleted crawl's record stays in a replica for as long as that is behind. The leader lists both sides' segments once more, about each minute.
+
+**Test.** `TestAFullReplicaRestoresARecordThatHasChangedSinceItsCopy` and `TestADeletedCrawlGetsAnEarlierRecordUnlessItHasBeenThinnedSince` in `internal/coordinator/upkeep`.

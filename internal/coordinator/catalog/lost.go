@@ -33,10 +33,13 @@ func (c Catalog) noteLost(entries map[string]*wire.CatalogEntry, records map[str
 	_ = c.Ledger.NoteDamages(ctx, places) // or else the next reader will
 }
 
+func (c Catalog) notedLost() []string {
+	return slices.DeleteFunc(c.Ledger.DamagedCrawls(), func(id string) bool { return !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) })
+}
+
 // ForgetRestored takes that note from the crawls whose records the store has again. The Cache must be a new one.
 func (c Catalog) ForgetRestored(ctx context.Context, term *ledger.Term) error {
-	noted := slices.DeleteFunc(c.Ledger.DamagedCrawls(), func(id string) bool { return !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) })
-	for ids := range slices.Chunk(noted, oldAtOnce) {
+	for ids := range slices.Chunk(c.notedLost(), oldAtOnce) {
 		entries, records, err := c.stored(ctx, ids, nil)
 		for _, id := range ids {
 			for _, place := range c.Ledger.Damage(id) {
@@ -50,6 +53,20 @@ func (c Catalog) ForgetRestored(ctx context.Context, term *ledger.Term) error {
 		}
 	}
 	return nil
+}
+
+// reporting is ArchiveOf for a reader that gives a damaged crawl its warning, and logs its own errors.
+func (c Catalog) reporting(id string) archive.Source {
+	return func(ctx context.Context) (archive.Manifest, error) {
+		found, err := c.Needed(ctx, "", id)
+		return c.reportingManifest(found), err
+	}
+}
+
+func (c Catalog) reportingManifest(of ledger.Crawl) archive.Manifest {
+	m := Manifest(of)
+	m.Damaged = c.DamageReporter(of.ID, slog.New(slog.DiscardHandler))
+	return m
 }
 
 // DamageReporter returns what gives a crawl the warning damaged, and so has a replica restore it.

@@ -30,11 +30,12 @@ const (
 )
 
 type mending struct {
-	lost      *tree.Row
-	noticed   time.Time
-	patrolled time.Time
-	readoptAt time.Time
-	from      string // the key at which the patrol goes on
+	lost       *tree.Row
+	noticed    time.Time
+	patrolled  time.Time
+	readoptAt  time.Time
+	fallBackAt time.Time
+	from       string // the key at which the patrol goes on
 }
 
 // Mend takes the errors of the editor's other work, which may tell of a lost node. It reports whether it has replaced one.

@@ -83,6 +83,24 @@ func (r *retirer) keepCatalog(ctx context.Context) error {
 	})
 }
 
+// fallBack holds the editor only for its change, since the replica may hang.
+func (r *retirer) fallBack(ctx context.Context) error {
+	earlier, err := r.editor.EarlierRecords(ctx)
+	if len(earlier) == 0 || err != nil || !r.review.ledgerDone.Load() {
+		return err
+	}
+	return r.inTurn(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+		defer cancel()
+		ids, err := r.editor.FallBack(ctx, earlier)
+		if len(ids) == 0 || err != nil {
+			return err
+		}
+		r.cfg.Log.Warn("records were lost before the replica had them, and have been restored from earlier ones; their metadata may be out of date", "crawls", ids)
+		return r.cfg.Term.CountRepairs(ctx, &wire.Findings{Restored: 1})
+	})
+}
+
 // inTurn lends edit the editor.
 func (r *retirer) inTurn(ctx context.Context, edit func() error) error {
 	if err := r.editing.Acquire(ctx, 1); err != nil {

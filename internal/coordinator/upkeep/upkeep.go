@@ -132,6 +132,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 		return k.repeat(ctx, "encrypt the ledger's secrets", retireInterval, retirer.encryptLedger)
 	})
 	loops.Go(func() error { return k.repeat(ctx, "keep the catalog", retireInterval, retirer.keepCatalog) })
+	// A replica's calls may never return, and the next term must not wait for that. The other loops notice a deposition too.
+	go func() { _ = k.repeat(ctx, "restore lost records", retireInterval, retirer.fallBack) }()
 	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })
 	examiner := newExaminer(k.cfg, retirer)
