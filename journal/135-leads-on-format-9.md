@@ -9,7 +9,6 @@ These were seen once, or only read, by independent checks. None has been reprodu
 | repairs | After an import's lost lender was discarded, its files stayed and the borrower warned, but none of ten revisits replayed. After a damaged lender was uploaded again, `crawls_damaged` was still 1 after 40 s |
 | repairs | A restore on MinIO did not name a spoiled pair within 30 s. After an upgrade from 059d430 and a repair from the replica, about a dozen differences from the earlier answers were not examined |
 | limits | A cluster that knows only one domain spends `max_seconds` while its uplink is away |
-| damage | By reading, `mends.go` and `unnoted.go` pass over damage without reporting it |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.

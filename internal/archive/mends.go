@@ -26,6 +26,7 @@ type mending struct {
 
 // Mends returns, as in a wire.Need, the embeds that a crawl has fetched for the pages of an earlier one.
 // The Decoder that embedsAt returns finds the URLs that a response embeds, or redirects to.
+// If such a response is damaged, it returns that error together with all that it has found.
 func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func(crawl string) Source, decode Decoder, embedsAt func(url string) Decoder) (_ []int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -59,7 +60,7 @@ func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func
 }
 
 // loan makes passes until one adds nothing, since a record may precede that of the redirect, frame or stylesheet that led to it.
-func (m mending) loan(ctx context.Context) ([]int64, error) {
+func (m mending) loan(ctx context.Context) (_ []int64, damage error) {
 	var runs Runs
 	taken := map[int64]bool{} // by offset
 	for had := -1; had < len(taken); {
@@ -76,7 +77,9 @@ func (m mending) loan(ctx context.Context) ([]int64, error) {
 			} else if lacks {
 				m.lent[strings.Clone(e.URL)], taken[e.Offset], runs.runs = true, true, append(runs.runs, run{e.Offset, e.End()})
 				urls, err := m.leadsTo(&e)
-				if err != nil && !isDamage(err) { // A record that cannot be replayed leads nowhere.
+				if isDamage(err) {
+					damage = err
+				} else if err != nil {
 					return nil, err
 				}
 				for _, url := range urls[:min(len(urls), maxSearched-len(m.named))] {
@@ -86,7 +89,7 @@ func (m mending) loan(ctx context.Context) ([]int64, error) {
 		}
 	}
 	slices.SortFunc(runs.runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
-	return runs.encode(len(runs.runs)), nil
+	return runs.encode(len(runs.runs)), damage
 }
 
 func (m mending) isBehindLent(e *index.Entry) bool { return m.lent[e.Via] || m.named[e.Name()] }

@@ -3,14 +3,13 @@ package faulttest
 // These tests are of what is decided while the store lacks objects that it later gets back.
 
 import (
-	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func whenRetired(t *testing.T, test func(*newsroom)) {
@@ -153,16 +152,74 @@ func TestAListingThatIsPutBackIsUsedAgain(t *testing.T) {
 	})
 }
 
+func (n *newsroom) getOnce(of http.Handler, target string) *httptest.ResponseRecorder {
+	request, answer := httptest.NewRequest(http.MethodGet, target, nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+n.token)
+	of.ServeHTTP(answer, request)
+	return answer
+}
+
 func TestALookupGivesNoPartOfItsAnswerWhileARecordIsLost(t *testing.T) {
-	var breach error
+	for _, restored := range []bool{true, false} {
+		whenRetired(t, func(n *newsroom) {
+			o := n.open(smallOutlet())
+			lost, url := n.crawl(o, `"name": "lost"`), o.url("/")
+			stamp := n.captures(url)[0]
+			restore := n.loseUnseen("ended/segments/")
+			n.crawl(o, `"name": "sound"`)
+			want := func(status int) {
+				n.Helper()
+				for _, path := range []string{"cdx?url=" + url, "pages"} {
+					if got := n.getOnce(n.api, "/v1/collections/news/"+path); got.Code != status {
+						n.Errorf("%s answers %d %s", path, got.Code, got.Body)
+					}
+				}
+				for _, path := range []string{"", "cdx?url=" + url, "timemap/link/" + url, "*/" + url, stamp + "id_/" + url} {
+					if got := n.getOnce(n.public, "/library/news/"+path); got.Code != status {
+						n.Errorf("the public %s answers %d", path, got.Code)
+					}
+				}
+			}
+			want(http.StatusServiceUnavailable)
+			if got := n.ask(&n.public, "GET /library/news/2100id_/"+url, ""); got.Code != http.StatusOK {
+				n.Errorf("the other crawl's capture answers %d", got.Code)
+			}
+			left := 2
+			if restored {
+				restore()
+			} else {
+				left = 1
+				n.call("DELETE /v1/crawls/"+lost.ID, "", nil)
+			}
+			time.Sleep(time.Minute)
+			want(http.StatusOK)
+			n.wantCaptures(url, left)
+		})
+	}
+}
+
+func TestWhatAMendedStyleSheetLeadsToIsKeptWhileThatIsLost(t *testing.T) {
 	whenRetired(t, func(n *newsroom) {
-		o := n.open(smallOutlet())
-		n.crawl(o, `"name": "lost"`)
-		restore := n.loseUnseen("ended/segments/")
-		defer time.AfterFunc(time.Minute, restore).Stop()
-		if len(n.captures(o.url("/"))) == 0 {
-			breach = errors.New("the capture is left out")
-		}
+		o := n.open(outlet{special: map[string][2]string{
+			"/":         {"text/html", `<a href=/story>Story</a>`},
+			"/story":    {"text/html", `<link rel=stylesheet href=/site.css>`},
+			"/site.css": {"text/css", `@import "/more.css";`},
+			"/more.css": {"text/css", `p { background: url(/pic.jpg) }`},
+		}})
+		n.edit(func() { o.broken["/site.css"] = http.StatusForbidden })
+		n.crawl(o, onlyNew)
+		n.edit(func() {
+			clear(o.broken)
+			o.special["/"] = [2]string{"text/html", `<a href=/story>Story</a><img src=/pic.jpg>`}
+		})
+		later := n.crawl(o, onlyNew)
+		time.Sleep(10 * time.Minute)
+		restore := n.lose("warc/"+later.ID, ".warc.gz")
+		n.restart("c0")
+		n.delete(later)
+		time.Sleep(5 * time.Minute)
+		restore()
+		time.Sleep(5 * time.Minute)
+		n.wantCaptures(o.url("/pic.jpg"), 1)
 	})
-	knownbug.Shows(t, "289", breach)
 }

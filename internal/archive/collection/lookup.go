@@ -189,7 +189,7 @@ func (r *Reader) Lookup(ctx context.Context, q cdx.Query, filter Filter, line fu
 		p.free = 0
 	}
 	var selection cdx.Selection
-	err := r.read(ctx, func(parts []indexPart) error {
+	err := r.readAll(ctx, func(parts []indexPart) error {
 		selection = cdx.Selection{Query: q}
 		for _, walk := range q.Walks() {
 			enough := selection.Begin(walk)

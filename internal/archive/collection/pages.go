@@ -38,7 +38,7 @@ func (r *Reader) Pages(ctx context.Context, q PageQuery, filter Filter) (found [
 		words[i] = beforeSite.ReplaceAllString(word, "$1")
 	}
 	s.from += string(cursor)
-	err = r.read(ctx, func(parts []indexPart) error {
+	err = r.readAll(ctx, func(parts []indexPart) error {
 		found, next = nil, ""
 		places, began, rows, size := map[string]int{}, time.Now(), 0, 0
 		return r.scan(ctx, parts, s, usualPace(), func(row index.Row) (bool, error) {

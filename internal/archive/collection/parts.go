@@ -3,6 +3,7 @@ package collection
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -110,6 +111,20 @@ func blaming(rows index.Rows, blame func(damage error) error) index.Rows {
 	}
 }
 
+// A recordlessPart is a crawl whose index cannot be found until its record is restored.
+type recordlessPart struct{ *wire.Member }
+
+func (recordlessPart) rows(_ context.Context, s span) index.Rows { return index.From(nil, s.from) }
+
+func recordless(parts []indexPart) (members []*wire.Member) {
+	for _, p := range parts {
+		if lost, ok := p.(recordlessPart); ok {
+			members = append(members, lost.Member)
+		}
+	}
+	return members
+}
+
 type crawlPart struct {
 	*wire.Member
 	view   *archive.View
@@ -133,6 +148,8 @@ func (o *opener) open(ctx context.Context, m *wire.Member) (crawlPart, error) {
 	view, err := o.index.Latest(ctx, func(ctx context.Context) (archive.Manifest, error) {
 		manifest, err := o.archives(m.Crawl)(ctx)
 		switch p := manifest.Head.GetPosition(); {
+		case pack.IsDamage(err):
+			err = fmt.Errorf("%w: %w", ErrRecordLost, err)
 		case err != nil:
 		case p.GetArchiveBytes() < m.Bytes:
 			err = errUnshown

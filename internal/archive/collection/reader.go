@@ -64,6 +64,28 @@ func NewReader(x *archive.Index, source Source, archives func(crawl string) arch
 // HasPassedOver reports whether any lookup has left out a crawl that is lost. What was not found may then lie there.
 func (r *Reader) HasPassedOver() bool { return r.passedOver.Load() }
 
+// Recordless returns the crawls whose captures lookups leave out only because their records are lost.
+func (r *Reader) Recordless(ctx context.Context) (members []*wire.Member, _ error) {
+	err := r.read(ctx, func(parts []indexPart) error {
+		members = recordless(parts)
+		return nil
+	})
+	return members, err
+}
+
+// readAll is read for a list, of which a part would pass for the whole.
+func (r *Reader) readAll(ctx context.Context, look func([]indexPart) error) error {
+	return r.read(ctx, func(parts []indexPart) error {
+		if lost := recordless(parts); len(lost) > 0 {
+			return fmt.Errorf("%w: have the operator restore that of crawl %s, or delete it", ErrRecordLost, lost[0].Crawl)
+		}
+		return look(parts)
+	})
+}
+
+// ErrRecordLost is what a list fails with while it would lack captures that are still stored.
+var ErrRecordLost = errors.New("the collection has a crawl whose record is lost")
+
 // ErrPassedOver is for those who cannot do without knowing.
 var ErrPassedOver = fmt.Errorf("a crawl of the collection cannot be read: %w", pack.ErrDamaged)
 
@@ -139,7 +161,7 @@ func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest,
 		})
 	}
 	err := opens.Wait()
-	if err == nil && slices.ContainsFunc(parts, func(p indexPart) bool { return p == nil }) {
+	if err == nil && slices.ContainsFunc(parts, func(p indexPart) bool { _, isRead := p.(crawlPart); return !isRead }) {
 		r.passedOver.Store(true)
 	}
 	stale := map[string]bool{}
@@ -172,7 +194,10 @@ func (r *Reader) openCrawl(ctx context.Context, o *opener, m *wire.Membership) (
 	c, err := o.open(ctx, m.Now)
 	known, bytes := openedCrawl{membership: m}, int64(1<<10)
 	if pack.IsDamage(err) {
-		known.until = time.Now().Add(reopenAfter)
+		// No user could end the failures that a deleted crawl's embeds or originals would cause.
+		if known.until = time.Now().Add(reopenAfter); errors.Is(err, ErrRecordLost) && !m.Now.Originals && (!m.Now.Deleted || m.Now.Pruned) {
+			known.part = recordlessPart{m.Now}
+		}
 	} else if err != nil {
 		return nil, err
 	} else {

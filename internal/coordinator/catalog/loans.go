@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -42,7 +43,9 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes
 			err = m.narrow(ctx, read)
 		}
 	}
-	if unlessGone(err) != nil {
+	if pack.IsDamage(err) && len(m.loans) > 0 && !m.crawl.Spec.IsImport() { // Those embeds are listed meanwhile, and it stays unmatched.
+		return true, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.Guest{Tenant: read.Tenant}, m.loans))
+	} else if unlessGone(err) != nil {
 		return false, err
 	}
 	return len(m.loans) > 0, c.Ledger.NoteMatched(ctx, id, read, m.loans)
@@ -112,15 +115,15 @@ func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
 	if m.Ledger.IsUnlisted(borrower) {
 		return nil
 	}
-	later, err := m.ArchiveOf(lender)(ctx)
+	later, err := m.reporting(lender)(ctx)
 	if err != nil {
 		return err
 	}
-	earlier, err := m.ArchiveOf(borrower)(ctx)
+	earlier, err := m.reporting(borrower)(ctx)
 	if err != nil {
 		return err
 	}
-	embeds, err := m.indexes.Mends(ctx, later, earlier, m.ArchiveOf, decodeTexts, decodeEmbeds)
+	embeds, err := m.indexes.Mends(ctx, later, earlier, m.reporting, decodeTexts, decodeEmbeds)
 	if len(embeds) > 0 {
 		m.loans.Add(lender, borrower, embeds)
 	}

@@ -19,7 +19,7 @@ func mendsUnnoted(c ledger.Crawl) bool {
 	return c.Head.GetPosition().GetMends() && !slices.ContainsFunc(c.Head.Position.Needs, (*wire.Need).GetMends)
 }
 
-// matchUnnoted passes over damage. No loan is known here, and a crawl that stayed unmatched could never be erased.
+// matchUnnoted passes over damage for a crawl that a user has deleted. No loan is known here, and one that stayed unmatched could never be erased.
 func (m *match) matchUnnoted(ctx context.Context) error {
 	menders, unread := m.unnotedMenders(ctx)
 	mended, unknown := m.unnotedMended(ctx)
@@ -30,7 +30,10 @@ func (m *match) matchUnnoted(ctx context.Context) error {
 	for _, borrower := range mended {
 		failures = append(failures, unlessGone(m.lendEmbeds(ctx, m.crawl.ID, borrower)))
 	}
-	return errors.Join(slices.DeleteFunc(failures, pack.IsDamage)...)
+	if m.Ledger.IsUnlisted(m.crawl.ID) {
+		failures = slices.DeleteFunc(failures, pack.IsDamage)
+	}
+	return errors.Join(failures...)
 }
 
 // unnotedMended returns the crawls that one of format 8 may have mended.
@@ -38,7 +41,7 @@ func (m *match) unnotedMended(ctx context.Context) (ids []string, _ error) {
 	if !mendsUnnoted(m.crawl) {
 		return nil, nil
 	}
-	pages, err := m.indexes.MendedPages(ctx, Manifest(m.crawl))
+	pages, err := m.indexes.MendedPages(ctx, m.reportingManifest(m.crawl))
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +67,7 @@ func (m *match) unnotedMenders(ctx context.Context) (ids []string, _ error) {
 	if len(homes) == 0 {
 		return nil, nil
 	}
-	undone, seeds, err := m.indexes.Undone(ctx, Manifest(m.crawl))
+	undone, seeds, err := m.indexes.Undone(ctx, m.reportingManifest(m.crawl))
 	if err != nil {
 		return nil, err
 	}

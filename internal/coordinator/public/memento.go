@@ -112,13 +112,15 @@ func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time,
 			return nil, err
 		} else if !found {
 			continue
+		} else if err := r.checkRecords(ctx, ranOnlyAt(at, c.Time)); err != nil {
+			return nil, err
 		}
 		if mended, found, err := r.captures.Mended(ctx, &c, filter); err != nil || found {
 			return &mended, err
 		}
 		return &c, nil
 	}
-	return nil, errNotArchived
+	return nil, cmp.Or[error](r.checkRecords(ctx, anyCrawl), errNotArchived)
 }
 
 // unlike is the greatest difference.
@@ -149,6 +151,9 @@ func secondsApart(a, b time.Time) int64 { return max(a.Unix()-b.Unix(), b.Unix()
 
 // eachCapture calls see with those of a URL that are listed, oldest first, within a period that is the start of a timestamp. It fails if there is none.
 func (r *request) eachCapture(ctx context.Context, url, period string, see func(c *collection.Capture, stamp string) error) error {
+	if err := r.checkRecords(ctx, anyCrawl); err != nil {
+		return err
+	}
 	var outcome error = errNotArchived
 	var inSecond []collection.Capture
 	from := index.URLPrefix(url) + period

@@ -19,6 +19,8 @@ func (r *request) resolve(c *collection.Capture) (_ fetch.Saved, bytes int64, _ 
 	switch {
 	case err == nil && !found && own.Status != 0 && (c.Status/100 == 3 || c.HasNoPayload()): // A redirect works without its body.
 		return own, 0, nil
+	case err == nil && !found && r.captures.HasPassedOver():
+		return own, 0, collection.ErrPassedOver
 	case !found:
 		return own, 0, cmp.Or[error](err, errNotArchived)
 	case r.blocks.coversEntry(&original.Entry):

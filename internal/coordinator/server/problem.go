@@ -12,6 +12,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/export"
@@ -103,6 +104,8 @@ func (s *Server) problemFor(operation string, err error) *huma.ErrorModel {
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.location, Message: field.message}}
 	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete),
 		errors.Is(err, ledger.ErrReindexing), errors.Is(err, collection.ErrBehind):
+	case errors.Is(err, collection.ErrRecordLost):
+		p.Type = api.ProblemDamaged
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, context.Canceled):
 		p.Detail = errUnavailable.Error()
 	case pack.IsDamage(err):
