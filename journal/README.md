@@ -159,6 +159,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 134 | [What the fixes of format 9 cost](134-what-format-9-costs.md) |
 | 135 | [Leads on format 9](135-leads-on-format-9.md) |
 | 136 | [Tests that fail by chance](136-tests-that-fail-by-chance.md) |
+| 142 | [A restart is no move](142-a-restart-is-no-move.md) |
 | 154 | [The limits, sorted](154-the-limits-sorted.md) |
 | 155 | [Three failures on a busy machine, and the recorded load](155-three-failures-and-the-recorded-load.md) |
 

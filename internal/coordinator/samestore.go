@@ -3,6 +3,9 @@ package coordinator
 // After a move of the store, a coordinator that still names the old one would confirm uploads that the cluster lacks. So each
 // looks for the others' marks in its own store (see store.Marks), and stays out unless most of those that it has heard share that.
 // One that cannot tell yet serves all the same, since the store may be away, but nothing that it stores counts, and no worker gets its mark.
+//
+// Others that cannot store a mark must not stop one that has only restarted. So until they can, it goes by its last
+// comparison with each (pairings.go), if neither has another --store since, and its store has all that the ledger has confirmed.
 
 import (
 	"context"
@@ -23,11 +26,26 @@ const (
 	// comparePatience is how long a coordinator waits for the others' marks before it serves, and for further ones before it is outvoted.
 	comparePatience = 1500 * time.Millisecond
 	comparePause    = 25 * time.Millisecond
+	// markPatience is how long another coordinator is kept waiting for a mark.
+	markPatience = 5 * time.Second
 	// uploadPatience is how long an upload waits for the comparison to end.
 	uploadPatience = 30 * time.Second
 )
 
 var errOutvoted = fmt.Errorf("%w: the other coordinators use another copy of it; check --store", store.ErrForeign)
+
+// A finding is what is known of another coordinator's store.
+type finding int
+
+const (
+	unknown finding = iota
+	presumedSame
+	same
+	different
+)
+
+// A vote replaces one finding by the next.
+type vote struct{ was, is finding }
 
 // compareStores returns nil once most coordinators are known to share this one's store, however long that takes.
 // It fails with errOutvoted, or with ctx.
@@ -36,29 +54,23 @@ func (c *Coordinator) compareStores(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	votes := make(chan bool, len(c.addresses))
-	for _, address := range c.addresses {
-		if address != c.parts.Address {
-			calls.Go(func() { c.compareWith(ctx, address, votes) })
-		}
-	}
-	began := time.Now()
-	for same, different := 0, 0; same < len(c.addresses)/2; {
+	votes := make(chan vote, 3*len(c.addresses))
+	calls.Go(func() { c.compareWithAll(ctx, func(v vote) { votes <- v }) })
+	began, needed := time.Now(), len(c.addresses)/2
+	for count := map[finding]int{}; count[same] < needed; {
 		var outvoted <-chan time.Time
-		if different > same { // On a slow store the other votes take longer too.
+		if count[different] > count[same] { // On a slow store the other votes take longer too.
 			outvoted = time.After(min(comparePatience+time.Since(began), 4*comparePatience))
 		}
 		select {
-		case shared := <-votes:
-			if shared {
-				same++
-			} else {
-				different++
-			}
+		case v := <-votes:
+			count[v.was]--
+			count[v.is]++
+			c.mayBeOnCopy.Store(count[different] > 0 || count[same]+count[presumedSame] < needed)
 		case <-outvoted:
 			return errOutvoted
 		case <-ctx.Done():
-			if different > same {
+			if count[different] > count[same] {
 				return errOutvoted
 			}
 			return ctx.Err()
@@ -68,23 +80,49 @@ func (c *Coordinator) compareStores(ctx context.Context) error {
 	return nil
 }
 
-// compareWith sends whether one coordinator shares this one's store, unless ctx ends first.
-func (c *Coordinator) compareWith(ctx context.Context, address string, votes chan<- bool) {
-	lacked := false
-	for try := 0; try == 0 || wait.Sleep(ctx, time.Duration(min(try, 8))*comparePause); try++ {
+func (c *Coordinator) compareWithAll(ctx context.Context, cast func(vote)) {
+	var calls sync.WaitGroup
+	for _, address := range c.addresses {
+		if address != c.parts.Address {
+			calls.Go(func() { c.compareWith(ctx, address, cast) })
+		}
+	}
+	calls.Wait()
+}
+
+// compareWith goes on until it knows whether one coordinator shares this one's store, or ctx ends. It casts up to three votes.
+func (c *Coordinator) compareWith(ctx context.Context, address string, cast func(vote)) {
+	found, lacked := unknown, false
+	for try := 0; found < same && (try == 0 || wait.Sleep(ctx, time.Duration(min(try, 8))*comparePause)); try++ {
 		asking, cancel := context.WithTimeout(ctx, uploadPatience)
-		reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(asking, &wire.IdentifyRequest{WantsMark: true, Compares: true})
-		if cancel(); reply.GetMark() == "" {
+		reply, err := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(asking, &wire.IdentifyRequest{WantsMark: true, Compares: true})
+		if cancel(); err != nil {
 			continue
 		}
-		err := store.CheckMark(ctx, c.parts.Store, reply.Mark)
-		lacks := errors.Is(err, store.ErrCopy)
-		if err == nil || lacks && lacked { // The first time, it may have been only one gateway.
-			votes <- err == nil
-			return
+		was := found
+		if reply.Mark == "" {
+			if was == unknown && !lacked && c.pairings.has(address, reply.Store) && c.storeIsCurrent(ctx) {
+				found = presumedSame
+			}
+		} else if err := store.CheckMark(ctx, c.parts.Store, reply.Mark); err == nil {
+			found = same
+			c.pairings.note(address, reply.Store, true)
+		} else if errors.Is(err, store.ErrCopy) {
+			if found = unknown; lacked { // The first time, it may have been only one gateway.
+				found = different
+			}
+			lacked = true
+			c.pairings.note(address, reply.Store, false)
 		}
-		lacked = lacked || lacks
+		if found != was {
+			cast(vote{was, found})
+		}
 	}
+}
+
+func (c *Coordinator) storeIsCurrent(ctx context.Context) bool {
+	w := c.witness.Load()
+	return w != nil && w.StoreIsCurrent(ctx)
 }
 
 // awaitSameStore returns once this coordinator is no longer outvoted, and false if ctx ends first.

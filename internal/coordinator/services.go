@@ -113,10 +113,15 @@ func (s ledgerService) Settle(ctx context.Context, request *wire.SettleRequest) 
 func (s ledgerService) Identify(ctx context.Context, request *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
 	cluster, err := s.identity()
 	reply := &wire.IdentifyReply{Cluster: cluster, Address: s.parts.Address}
-	if err == nil && request.WantsMark {
+	if err == nil && request.Compares {
+		ctx, cancel := context.WithTimeout(ctx, markPatience)
+		defer cancel()
+		reply.Store = s.pairings.own
+		reply.Mark, _ = s.marks.Fresh(ctx) // It asks again.
+	} else if err == nil && request.WantsMark {
 		if reply.Mark, err = s.marks.Fresh(ctx); errors.Is(err, store.ErrFull) { // Workers must start, to help make room.
 			err = nil
-		} else if err == nil && !request.Compares {
+		} else if err == nil {
 			err = s.awaitShared(ctx)
 		}
 	}

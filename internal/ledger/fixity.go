@@ -75,6 +75,11 @@ func (term *Term) OweReplica(ctx context.Context, id string) error {
 	return term.update(ctx, func(t *rules.Tx) { t.OweReplica(id) })
 }
 
+// SetUnchecked is rules.Tx.SetUnchecked.
+func (term *Term) SetUnchecked(ctx context.Context, id string, unchecked bool) error {
+	return term.update(ctx, func(t *rules.Tx) { t.SetUnchecked(id, unchecked) })
+}
+
 // DropDebt forgets one, unless its crawl has changed again.
 func (term *Term) DropDebt(ctx context.Context, debt rules.Debt) error {
 	return term.update(ctx, func(t *rules.Tx) { t.Drop(debt.Key) })

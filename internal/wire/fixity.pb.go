@@ -454,6 +454,7 @@ func (x *Replica) GetEpoch() int64 {
 type ReplicaDebt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Deleted       bool                   `protobuf:"varint,1,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Unchecked     bool                   `protobuf:"varint,2,opt,name=unchecked,proto3" json:"unchecked,omitempty"` // a check has had to leave out the replica, so the crawl's receipts there do not count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +492,13 @@ func (*ReplicaDebt) Descriptor() ([]byte, []int) {
 func (x *ReplicaDebt) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *ReplicaDebt) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
 	}
 	return false
 }
@@ -533,9 +541,10 @@ const file_fixity_proto_rawDesc = "" +
 	"\fbehind_since\x18\x04 \x01(\x03R\vbehindSince\x12\x18\n" +
 	"\aclaimed\x18\x05 \x01(\bR\aclaimed\x12\x1c\n" +
 	"\toverflows\x18\x06 \x01(\x03R\toverflows\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x03R\x05epoch\"'\n" +
+	"\x05epoch\x18\a \x01(\x03R\x05epoch\"E\n" +
 	"\vReplicaDebt\x12\x18\n" +
-	"\adeleted\x18\x01 \x01(\bR\adeletedB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\adeleted\x18\x01 \x01(\bR\adeleted\x12\x1c\n" +
+	"\tunchecked\x18\x02 \x01(\bR\tuncheckedB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_fixity_proto_rawDescOnce sync.Once

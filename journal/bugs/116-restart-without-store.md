@@ -1,7 +1,7 @@
 # 116. Two followers that restart without the store stop the API
 
 Status: partly mended
-Still wrong: If most coordinators restart at once while the store is away, none answers until it is back. Nor does one that is still rejoining on an empty disk.
+Still wrong: If most coordinators restart at once while the store is away, none answers until it is back. So it is if one is down, and one restarts while the third cannot reach the store. Nor does one answer that is still rejoining on an empty disk.
 
 **Found by** an independent check of the known issues.
 

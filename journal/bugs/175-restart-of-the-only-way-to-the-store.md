@@ -1,7 +1,6 @@
 # 175. A restart of the only coordinator that reaches the store stops confirmations
 
-Status: open
-Still wrong: If only one coordinator reaches the store, and it restarts, counts stand still and changes get 503 until another reaches it.
+Status: mended
 
 **Found by** an independent check that recorded clients' calls.
 
@@ -9,6 +8,8 @@ Still wrong: If only one coordinator reaches the store, and it restarts, counts 
 
 **Cause.** Since the fix for [150](150-copy-on-slow-store.md), a coordinator that has started must see another's mark in the store, or it may be on a copy. The others can store none.
 
-**Fix.** None has been tried. Nothing else tells the store from a copy of it.
+**Fix.** While the others can store no mark, a coordinator goes by its last comparison with each, which its directory has. Neither may have another `--store` since, and its store must have the ledger's last confirmed revision. It goes on comparing, and stops at the first mark that it lacks. [142](../142-a-restart-is-no-move.md) has the options.
 
-**Test.** There is none yet.
+**Cost.** A small file for each other coordinator. One that restarts with an empty directory or another `--store` still waits, since it looks just like one on a copy.
+
+**Test.** `TestTheOnlyCoordinatorThatReachesTheStoreReliesOnItAfterARestartUnlessThatMayHaveMoved` in `internal/coordinator`.

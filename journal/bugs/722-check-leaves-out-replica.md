@@ -1,7 +1,6 @@
 # 722. A check leaves out a replica that is away
 
-Status: partly mended
-Still wrong: A check leaves out the replica's copy if the replica is away, or fails meanwhile, so damage there stays until the next check. `verify` first waits 30 s for it.
+Status: mended
 
 **Found by** the recorded check, as a breach of its row 184.
 
@@ -9,8 +8,8 @@ Still wrong: A check leaves out the replica's copy if the replica is away, or fa
 
 **Cause.** A check goes on without the replica unless the leader has reached that, and nothing remembers what it has left out. A debt would not do, since the replica's receipts say that all has arrived.
 
-**Fix.** Users' checks wait for the first 30 s of each time without the replica. The rest needs a kind of debt that distrusts receipts, which is not built.
+**Fix.** A check that cannot read the replica leaves a debt that distrusts the crawl's receipts. Once the replica answers, the leader deletes those, and so reads and mends each of the crawl's objects there. The lag shows that until it is done. Users' checks still wait for the first 30 s of each time without the replica, so that their counts usually include it.
 
-**Cost.** `verify` can take 30 s longer while the replica is away.
+**Cost.** `verify` can take 30 s longer while the replica is away. Beyond 50,000 debts, further crawls wait for the patrol's next round.
 
-**Test.** `TestACheckMendsAReplicaThatIsBrieflyAway` in `internal/coordinator/upkeep`. `TestACheckMendsAReplicaThatIsLongAway` is expected to fail.
+**Test.** `TestACheckMendsAReplicaThatIsBrieflyAway` and `TestACheckMendsAReplicaThatIsLongAway` in `internal/coordinator/upkeep`.

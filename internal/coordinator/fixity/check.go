@@ -95,6 +95,8 @@ type batch struct {
 	only   func(object string) bool
 	copies bool // the store's objects are read only as far as the replica needs them, and that must succeed
 
+	unchecked sync.Map // by crawl
+
 	refused atomic.Bool // the store has not taken a repair for which all pieces were at hand
 	unread  int         // lists, so that it may not know all objects
 	ctx     context.Context
@@ -163,8 +165,10 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 			}
 		}
 	}
-	if err := b.forgetDamage(c.ID, o.Name()); err != nil || replica == nil {
+	if err := b.forgetDamage(c.ID, o.Name()); err != nil || b.Replica == nil {
 		return found, err
+	} else if replica == nil {
+		return found, b.leaveUnchecked(c.ID)
 	}
 	doubt := replica.scan(b.ctx, o, b.pace)
 	written, lost, failure := b.repair(c, o, doubt, replica, b.main)
@@ -180,9 +184,17 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 		}
 	default:
 		b.complain(b.ctx, "mend the replica", errors.Join(failure, b.revokeReceipts(b.ctx, c.ID)))
-		return found, b.Term.OweReplica(b.ctx, c.ID)
+		return found, errors.Join(b.Term.OweReplica(b.ctx, c.ID), b.leaveUnchecked(c.ID))
 	}
 	return found, nil
+}
+
+// leaveUnchecked has the replica's copy of a crawl read once that answers.
+func (b *batch) leaveUnchecked(id string) error {
+	if _, noted := b.unchecked.LoadOrStore(id, true); noted {
+		return nil
+	}
+	return b.Term.SetUnchecked(b.ctx, id, true)
 }
 
 // repair writes an object again, unless a doubt proves unfounded. If it fails for lack of a piece, it returns that.

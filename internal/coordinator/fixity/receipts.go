@@ -39,6 +39,16 @@ func (k *keeper) revokeReceipts(ctx context.Context, id string) error {
 	return errors.Join(err, k.replica.deleteAll(ctx, names))
 }
 
+// distrust turns the debt of a check into a plain one. Copying reads all that has no receipt.
+func (k *keeper) distrust(ctx context.Context, id string) error {
+	if err := k.revokeReceipts(ctx, id); err != nil {
+		return err
+	} else if err := k.replica.answers(ctx); err != nil { // A folder that is not mounted lists none.
+		return err
+	}
+	return k.Term.SetUnchecked(ctx, id, false)
+}
+
 // copy goes on until about a time with the items that have no receipt, and are not known to be there. It copies all
 // that can be read before it fails with errOwed. The crawl was read after began.
 func (k *keeper) copy(ctx context.Context, c ledger.Crawl, known []*wire.SealedFile, began, end time.Time) error {

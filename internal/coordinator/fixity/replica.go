@@ -227,6 +227,9 @@ func (r *replicator) follow(ctx context.Context) error {
 	for id := range sealed {
 		r.copiers.start(ctx, id, func() error {
 			debt, owed := debts[id]
+			if debt.Unchecked {
+				return r.distrust(ctx, id)
+			}
 			err := r.update(ctx, id, debt.Deleted, time.Now().Add(turnTime))
 			if err == nil && owed {
 				err = r.Term.DropDebt(ctx, debt)

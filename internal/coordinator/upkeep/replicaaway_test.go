@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // checkWhileAway has a new leader check a crawl of which the replica has lost a file, and fails unless that gets it back.
@@ -43,5 +42,9 @@ func TestACheckMendsAReplicaThatIsBrieflyAway(t *testing.T) {
 }
 
 func TestACheckMendsAReplicaThatIsLongAway(t *testing.T) {
-	simulateVault(t, func(v *vault) { knownbug.Shows(v.T, "722", v.checkWhileAway(5*time.Minute)) })
+	simulateVault(t, func(v *vault) {
+		if err := v.checkWhileAway(5 * time.Minute); err != nil {
+			v.Error(err)
+		}
+	})
 }

@@ -223,15 +223,15 @@ func (t *Tx) SetReplica(r *wire.Replica, revision int64) {
 
 // A Debt is a wire.ReplicaDebt, and what to Drop once it is paid.
 type Debt struct {
-	Deleted bool
-	Key     Leftover
+	Deleted, Unchecked bool
+	Key                Leftover
 }
 
 // SomeDebts returns up to n, by crawl. Each call may choose others.
 func (s *State) SomeDebts(n int) map[string]Debt {
 	debts := map[string]Debt{}
 	for id, debt := range s.fixity.debts {
-		if debts[id] = (Debt{debt.Deleted, s.leftover(keyDebt + id)}); len(debts) == n {
+		if debts[id] = (Debt{debt.Deleted, debt.Unchecked, s.leftover(keyDebt + id)}); len(debts) == n {
 			break
 		}
 	}
@@ -244,6 +244,15 @@ func (t *Tx) OweReplica(id string) {
 	t.oweReplica(t.fixity.debts[id].GetDeleted(), id)
 }
 
+// SetUnchecked leaves a debt that says whether the replica's copy of a crawl must be read again. If there is no room, that is left to the patrol.
+func (t *Tx) SetUnchecked(id string, unchecked bool) {
+	t.depend(keyDebt + id)
+	debt := t.fixity.debts[id]
+	if t.fixity.replica != nil && debt.GetUnchecked() != unchecked && (debt != nil || len(t.fixity.debts) < maxDebts) {
+		t.put(keyDebt+id, &wire.ReplicaDebt{Deleted: debt.GetDeleted(), Unchecked: unchecked})
+	}
+}
+
 // oweReplica goes with each change to crawls that the ledger will not show afterwards. It never holds that up.
 func (t *Tx) oweReplica(deleted bool, ids ...string) {
 	if len(ids) == 0 {
@@ -254,7 +263,7 @@ func (t *Tx) oweReplica(deleted bool, ids ...string) {
 		t.depend(keyReplica) // or the filling of a new one could pass them too early
 	case len(t.fixity.debts) < maxDebts:
 		for _, id := range ids {
-			t.put(keyDebt+id, &wire.ReplicaDebt{Deleted: deleted})
+			t.put(keyDebt+id, &wire.ReplicaDebt{Deleted: deleted, Unchecked: t.fixity.debts[id].GetUnchecked()})
 		}
 	default:
 		t.depend(keyReplica)
