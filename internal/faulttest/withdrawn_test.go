@@ -259,7 +259,9 @@ func TestRecordsThatAreLostForAWhileCostACollectionNothing(t *testing.T) {
 				}
 			}
 			n.restart("c0")
-			n.captures(o.url("/"))
+			n.await("a lookup names the loss", func() bool {
+				return strings.Contains(n.getOnce(n.api, "/v1/collections/news/cdx?url="+o.url("/")).Body.String(), "record is lost")
+			})
 			time.Sleep(2 * time.Minute)
 			for name, data := range aside {
 				if strings.HasPrefix(name, "ended/") {

@@ -76,10 +76,11 @@ func (r *Reader) Recordless(ctx context.Context) (members []*wire.Member, _ erro
 // readAll is read for a list, of which a part would pass for the whole.
 func (r *Reader) readAll(ctx context.Context, look func([]indexPart) error) error {
 	return r.read(ctx, func(parts []indexPart) error {
-		if lost := recordless(parts); len(lost) > 0 {
+		err := look(parts) // It may find a table damaged.
+		if lost := recordless(parts); err == nil && len(lost) > 0 {
 			return fmt.Errorf("%w: have the operator restore that of crawl %s, or delete it", ErrRecordLost, lost[0].Crawl)
 		}
-		return look(parts)
+		return err
 	})
 }
 
