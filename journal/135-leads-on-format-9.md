@@ -6,12 +6,21 @@ These were seen once, or only read, by independent checks. None has been reprodu
 |---|---|
 | the recorded check | [Breaches](../lab/reports/recorded-check.md) of rows 25 and 78, which are traced, and of 145, which is not |
 | the checks | Row 3 of `lab/promises` allows marked HEADs for ever after one failure, which is more than the manual does |
-| repairs | After an import's lost lender was discarded, its files stayed and the borrower warned, but none of ten revisits replayed. After a damaged lender was uploaded again, `crawls_damaged` was still 1 after 40 s |
-| repairs | A restore on MinIO did not name a spoiled pair within 30 s. After an upgrade from 059d430 and a repair from the replica, about a dozen differences from the earlier answers were not examined |
 | limits | A cluster that knows only one domain spends `max_seconds` while its uplink is away |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
+
+## Repairs
+These have been followed up, each in one run.
+
+| the lead | what it was |
+|---|---|
+| After an import's lost lender was discarded, no revisit replayed | They cannot until the lender's record is put back, and then do ([381](bugs/381-lost-import-lends-nothing.md)). Meanwhile they now answer 503 and not 404 ([289](bugs/289-lookup-passes-over-lost-record.md)) |
+| `crawls_damaged` was 1 for 40 s after a damaged lender was uploaded again | No fault. Loans are looked at once a minute, and it was 0 after 100 s |
+| A restore on MinIO did not name a spoiled pair | It did not repeat with a pair that ends after the last snapshot. The script could choose one that ends with it, which no restore reads |
+| Unexamined differences after an upgrade and a repair from the replica | 14 captures that `keep_days` had unlisted were listed while their runs' listings were lost, and were gone again within 150 s. Nothing was missing |
+| `mends.go` and `unnoted.go` pass over damage | [176](bugs/176-damaged-sheet-lends-too-little.md) |
 
 ## Limits, seeds and proxies
 These have been followed up.

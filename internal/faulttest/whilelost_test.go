@@ -42,6 +42,9 @@ func TestAnImportThatIsDeletedWhileItIsLostStillLendsItsOriginals(t *testing.T) 
 			if time.Sleep(10 * second); lost == "warc/" {
 				n.awaitDamaged(revisits.ID)
 			}
+			if got := n.getOnce(n.public, "/library/news/2100id_/http://old.test/"); got.Code != http.StatusServiceUnavailable {
+				n.Errorf("without %s, the revisit answers %d", lost, got.Code)
+			}
 			restore()
 			if time.Sleep(10 * time.Minute); n.publicBodies("http://old.test/") != "page" {
 				n.Errorf("after the loss of %s, the revisit replays as %.300q", lost, n.publicBodies("http://old.test/"))

@@ -93,4 +93,7 @@ func TestOnlyTheFirstLedgerStoreIsClaimed(t *testing.T) {
 	if err := put(first, main.root); !errors.Is(err, ErrForeign) {
 		t.Errorf("the two stores can be swapped: %v", err)
 	}
+	if err := errors.Join(main.Delete(t.Context(), ApartMarker), put(main.root, t.TempDir())); err != nil {
+		t.Errorf("the operator cannot replace a lost one: %v", err)
+	}
 }
