@@ -169,6 +169,8 @@ type newsroom struct {
 	slowTables  atomic.Bool            // each read of a collection's tables takes five seconds
 	slow        atomic.Bool            // each read of an archive takes a second
 
+	slowSeeds atomic.Bool // each read of a seed list takes two
+
 	api, public http.Handler
 	token       string
 	shown       string // the collection in which captures are looked up
@@ -225,6 +227,8 @@ func (n *newsroom) restart(node string) {
 			return storetest.Fault{Err: io.ErrUnexpectedEOF}
 		} else if n.slow.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "warc/") {
 			return storetest.Fault{Delay: second, Err: ctx.Err()}
+		} else if n.slowSeeds.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "seeds/") {
+			return storetest.Fault{Delay: 2 * second, Err: ctx.Err()}
 		}
 		return storetest.Fault{Err: ctx.Err()}
 	})

@@ -122,7 +122,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
 		Outside:       cloneEach(p.counts.Outside),
-		CountsLate:    p.frontier.Stats().Spilled,
+		CountsLate:    c.frontier.Uncounted,
 		Needs:         p.counts.Needs,
 		Shallower:     maps.Clone(p.counts.Shallower),
 		Mends:         p.counts.Mends,

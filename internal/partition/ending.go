@@ -70,7 +70,7 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 	stopped = ending == wire.Ending_FINISH || p.queue.lent == 0 || !now.Before(p.stopBy)
 	if unsieved && !p.leaving {
 		// Nobody will check the remaining links after this commit, so wait until they are
-		// counted. Only a suspension has a deadline for that, since its user is waiting.
+		// counted. Only a suspension or a cancel has a deadline for that, since its user is waiting.
 		stopped = !p.run && !now.Before(p.stopBy.Add(sieveGrace))
 	}
 	if stopped {

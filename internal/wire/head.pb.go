@@ -159,6 +159,7 @@ type Head struct {
 	Copies          []string               `protobuf:"bytes,23,rep,name=copies,proto3" json:"copies,omitempty"`                                           // the addresses of the holder and the standby at its last commit, if it had one
 	Slow            bool                   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                                              // its requests can outlast a short lease, if their worker freezes
 	HeldSince       int64                  `protobuf:"varint,27,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`                   // in Unix seconds: no later than when its holder began from the head
+	Counters        int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                      // how many more holders a cancelled crawl may get, to count its links
 	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
 	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
@@ -283,6 +284,13 @@ func (x *Head) GetSlow() bool {
 func (x *Head) GetHeldSince() int64 {
 	if x != nil {
 		return x.HeldSince
+	}
+	return 0
+}
+
+func (x *Head) GetCounters() int32 {
+	if x != nil {
+		return x.Counters
 	}
 	return 0
 }
@@ -544,7 +552,7 @@ type Position struct {
 	FrontierBytes int64             `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
 	EntryBytes    int64             `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
 	Outside       []*OutsideHost    `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
-	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`                                                          // it commits links before it has counted them in discovered
+	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`                                                          // it may have links that are not counted in discovered
 	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                                                                      // archive.Needs
 	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                                                                     // some of its embeds may belong to pages of earlier crawls
 	Shallower     map[uint64]uint32 `protobuf:"bytes,160,rep,name=shallower,proto3" json:"shallower,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.RetryKey: the depths of failures to which a better way was found later
@@ -3705,7 +3713,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\x90\x04\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xac\x04\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -3721,7 +3729,8 @@ const file_head_proto_rawDesc = "" +
 	"\x06copies\x18\x17 \x03(\tR\x06copies\x12\x12\n" +
 	"\x04slow\x18\x19 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
-	"held_since\x18\x1b \x01(\x03R\theldSince\x127\n" +
+	"held_since\x18\x1b \x01(\x03R\theldSince\x12\x1a\n" +
+	"\bcounters\x18* \x01(\x05R\bcounters\x127\n" +
 	"\vunconcluded\x18) \x01(\v2\x15.fairshare.ConclusionR\vunconcluded\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"\xae\x01\n" +
 	"\n" +

@@ -1,7 +1,7 @@
 # 113. A cancelled crawl's archive and counts are not final
 
 Status: partly mended
-Still wrong: `discovered` stays too low if a large crawl is cancelled while its worker is frozen, or ends before its seed list is read.
+Still wrong: `discovered` stays too low if a crawl ends before its seed list is read. `seed_count` has all its seeds.
 
 **Found by** an independent check that recorded clients' calls among faults.
 
@@ -9,12 +9,14 @@ Still wrong: `discovered` stays too low if a large crawl is cancelled while its 
 
 **Cause.** The state was shown at once, and the head only once it was witnessed. Nobody counts a fenced holder's late links, and nobody counted unread seeds.
 
-**Fix.** Such a crawl's outputs and its retry get 503 until the store has its last head. Showing at least the number of its seeds was built and undone: repeated seeds make that too high, and `TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults` rightly failed. Adding the unread ones counted 3,583 twice, since a commit can fall into a batch. To read them all would delay the end of a crawl of three pages by minutes.
+**Fix.** Such a crawl's outputs and its retry get 503 until the store has its last pages.
 
-The late links were not attempted. Only a holder can count them, so either the cancel would not end while no worker is left, or a count that users take for final would grow later. The ledger cannot add them itself either: they are unsieved, so only the seen-set tells how many are distinct, and a count that is too high could never be taken back.
+Three ways to count unread seeds were built and undone. Showing at least the number of its seeds is too high if some are repeated, and `TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults` rightly failed. Adding the unread ones counted 3,583 twice, since a commit can fall into a batch. Reading them all before the end ([the patch](../experiments/113-read-all-seeds.patch)) was exact. But an independent check gave a crawl of three pages 3 million seeds: its frontier filled its tenant's quota, so it never finished, and that tenant's other crawls were paused. A cancel took 6 s, and held WASAPI back for 24. That was worse than the bug. An exact count of distinct URLs needs their set, so it would have to be built where nobody is charged or waits.
 
-**Cost.** No download of a crawl that was cancelled in an outage, until that ends.
+Only a holder can count late links, since only the seen-set tells how many are distinct. So each commit says whether links are uncounted, and a crawl that is cancelled in that state keeps its log and gets up to three more holders, for 6 s each. The ledger takes a commit of theirs only if it leaves the archive as it is. To hold the cancel back instead would let nobody cancel while no worker lives.
 
-**Test.** `TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages` in `internal/ledger/witness`. Its script in `lab/bugs` is expected to fail.
+At first such a holder came at once, and that was undone (01bf3e0d): with the store away, 35 of 540 cancels waited over 2 s. The new holder's token made the coordinator think that it had asked the wrong worker to stop. Now it comes only once the store has the cancel, so an outage does not use the three up either.
 
-**Tried and undone** (d712b46). Reading all seeds before a limit ends a crawl filled its tenant's quota with frontier. Giving a cancelled crawl further holders, which only count, mended the counts. But with the store away, 35 of 540 runs of `TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway` then waited over 2 s for the answer. Such a holder should perhaps come only once the cancel is witnessed.
+**Cost.** No download of a crawl that was cancelled in an outage, until that ends. `discovered` can rise after a cancel that no holder could follow.
+
+**Test.** `TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages` in `internal/ledger/witness`, `TestACancelledCrawlGetsAFewHoldersWhichMayOnlyCount` in `internal/ledger/rules`, and those of `internal/faulttest/counts_test.go`. Of these, the two about seeds are expected to fail.

@@ -88,7 +88,7 @@ func (s *Server) CancelCrawl(ctx context.Context, caller Caller, id string) (api
 	return s.changeState(ctx, caller, id, s.cancel, crawl.Finished, crawl.Cancelled)
 }
 
-// cancel gives the holder of a large crawl some time to count its links, since nothing does that afterwards.
+// cancel gives the holder of a large crawl some time to count its links, so that the answer has the final counts.
 func (s *Server) cancel(ctx context.Context, id, key string) (ledger.Crawl, error) {
 	begin := func(ctx context.Context, id, _ string) (ledger.Crawl, error) {
 		if !s.canCommit(id) {

@@ -170,6 +170,7 @@ func (s *State) applyOne(now time.Time, c *change) {
 		if s.witness.advance(now, as[wire.WitnessRecord](c)); len(s.UnwitnessedLeases()) != unwitnessed {
 			s.leasesChanged.Fire()
 		}
+		s.wakeForCounters()
 	case keyWatched:
 		s.watched = as[wire.Watched](c)
 	case keyGenerations:
@@ -311,7 +312,7 @@ func (s *State) wakeHolder(lease string) {
 
 // indexOrphan notes whether a crawl is an orphan, and forgets one that was deleted.
 func (s *State) indexOrphan(c *crawlState) {
-	orphan := c.state() == crawl.Running
+	orphan := c.wantsHolder()
 	if holder := c.head.GetHolder(); holder != "" {
 		orphan = s.leases[holder] == nil || s.leases[holder].Barred
 	}

@@ -57,6 +57,9 @@ func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 		}
 		if why != "" {
 			t.fence(head) // the holder then starts again from the head
+			if c.state() == crawl.Cancelled {
+				head.Holder = "" // or it might do so for ever
+			}
 			t.put(keyHead+c.id, head)
 			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
 		}
@@ -96,6 +99,8 @@ func (t *Tx) whyRejected(c *crawlState, commit *wire.Commit) string {
 	case to.Saved < from.GetSaved(), to.Failed < from.GetFailed(),
 		to.Discovered < from.GetDiscovered(), to.ArchiveBytes < from.GetArchiveBytes():
 		return "a count would fall"
+	case c.state() == crawl.Cancelled && !onlyCounts(from, to):
+		return "the crawl is cancelled"
 	case maxPages != nil && to.Saved > max(*maxPages, from.GetSaved()) && !failpoint.On("unreserved-pages"):
 		return fmt.Sprintf("%d saved pages would pass max_pages, %d", to.Saved, *maxPages)
 	}
@@ -113,7 +118,7 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 	head.Holder = ""
 	endTrial(head, t.env.Now)
 	switch {
-	case c.record.Cancelling:
+	case c.record.Cancelling && !c.state().Ended():
 		t.cancel(c, head)
 	case c.state() != crawl.Running:
 		head.Standby, head.Copies = "", nil

@@ -84,7 +84,7 @@ func (s *State) Crawl(id string) (Crawl, error) {
 	if failpoint.On("show-new-holder") {
 		result.Token = c.head.Token
 	}
-	result.Growing = !s.Showable(id)
+	result.Growing = !s.Showable(id) && !onlyCounts(head.Position, c.head.Position)
 	result.Unwitnessed = !s.HasWitnessed(s.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
 	if c.spec.IsImport() && c.state().Ended() && (s.hidesStop(c) || result.Growing) { // Its unindexed files are dated by its end.
 		result.UnshownSince = c.record.Finished / int64(time.Second)
@@ -244,40 +244,4 @@ func (t *Tx) Suspend(id, key string) error {
 		t.putCrawl(id, record, c.head)
 	}
 	return err
-}
-
-// Cancel ends a crawl and fences its holder, so its counts are final at once.
-func (t *Tx) Cancel(id string) error {
-	c, err := t.unended(id)
-	if c != nil && c.state() == crawl.Cancelled {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	t.cancel(c, copyHead(c.head))
-	return nil
-}
-
-func (t *Tx) cancel(c *crawlState, head *wire.Head) {
-	record := proto.CloneOf(c.record)
-	record.State, record.Reason, record.Finished = string(crawl.Cancelled), "", t.env.Now.UnixNano()
-	head.Holder = ""
-	head.Token++
-	t.putCrawl(c.id, record, head)
-}
-
-// BeginCancel is Cancel, unless the crawl has a holder and may have links that are not counted yet. That
-// holder then stops and counts them, as for a suspension, and the crawl is cancelled when it is released.
-func (t *Tx) BeginCancel(id string) error {
-	c, err := t.unended(id)
-	if err != nil || c.head.Holder == "" || !c.head.Position.GetCountsLate() {
-		return t.Cancel(id)
-	}
-	if !c.record.Cancelling {
-		record := proto.CloneOf(c.record)
-		record.Cancelling = true
-		t.putCrawl(id, record, c.head)
-	}
-	return nil
 }

@@ -214,7 +214,7 @@ func (s *State) OrphansChanged() <-chan struct{} { return s.orphansChanged.Next(
 // RoomChanged returns a channel that is closed when a queued crawl may have got room to run.
 func (s *State) RoomChanged() <-chan struct{} { return s.roomChanged.Next() }
 
-// Adopt gives an orphan a new holder if it is running, and otherwise takes it from its old one.
+// Adopt gives an orphan a new holder if it wants one, and otherwise takes it from its old one.
 // verdicts are those of Judge on the orphan's Loss.
 func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
 	if !t.orphans[orphan.id] || t.crawls[orphan.id].loss != orphan.Loss {
@@ -222,7 +222,7 @@ func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
 	}
 	c := t.crawl(orphan.id)
 	var next *leaseState
-	if c.state() == crawl.Running && t.slots > 0 {
+	if t.mayGetHolder(c) && t.slots > 0 {
 		next = t.placeOrphan(c.head)
 	}
 	if next == nil && c.head.Holder == "" {
@@ -233,6 +233,7 @@ func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
 	t.handOver(head, next)
 	if next != nil {
 		startClock(head, t.env.Now)
+		head.Counters = max(0, head.Counters-1)
 	}
 	t.put(keyHead+c.id, head)
 }

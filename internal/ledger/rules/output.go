@@ -152,10 +152,10 @@ func (s *State) Roots() []Root {
 	return roots
 }
 
-// DropLog lets go of a crawl's log and frontier, if it has ended and is wholly sealed.
+// DropLog lets go of a crawl's log and frontier, if it has ended, and is wholly sealed and counted.
 func (t *Tx) DropLog(id string) {
 	c := t.crawl(id)
-	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) {
+	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) || c.wantsHolder() || c.head.Holder != "" {
 		return
 	}
 	head := copyHead(c.head)

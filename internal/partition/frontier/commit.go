@@ -55,6 +55,7 @@ func (f *Frontier) dirty() bool {
 type PendingCommit struct {
 	Checkpoint  bool     // it replaces all earlier commits; may be true even if none was asked for
 	Discovered  int64    // URLs ever admitted
+	Uncounted   bool     // links have yet to be sieved, and wait for no seeds
 	SeedsRead   int64    // the number of the next seed to read from the lists
 	OutOfScope  int64    // unchecked links that no seed covered, since the last commit
 	DeadEnds    []string // the seeds that have no other links
@@ -108,7 +109,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	f.commits++
 	c := &PendingCommit{
 		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope,
-		DeadEnds: f.delta.deadEnds, LeftOutside: f.delta.leftOutside, Widened: f.delta.widened,
+		DeadEnds: f.delta.deadEnds, LeftOutside: f.delta.leftOutside, Widened: f.delta.widened, Uncounted: f.unsieved() > 0 && f.lists.unread() == nil,
 		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, postponed: f.window.postponed, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position},
 	}
 	if !errors.Is(f.err, ErrDamaged) {
