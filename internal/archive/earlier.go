@@ -21,7 +21,7 @@ import (
 const (
 	// earlierPatience is how long a lookup may take, and for how long none is tried after one has failed.
 	earlierPatience = 5 * time.Second
-	// While lookups fail, those of Has get ever more time, up to slowPatience more. It would wait for ever on a store that is only slow.
+	// While lookups fail, those of Await get ever more time, up to slowPatience more. It would wait for ever on a store that is only slow.
 	slowPatience = time.Minute
 	// earlierLife is how long a manifest is used while it works. A later one may have more records, or fewer tables.
 	earlierLife = 3 * earlierPatience
@@ -63,40 +63,28 @@ func (e *Earlier) Find(ctx context.Context, url string) (_ index.Entry, found bo
 	return e.find(ctx, url, acceptAny)
 }
 
-// Has is Find for a crawl that had rather wait out an outage, or for sealing, than do without the answer. It does not wait for what is
+// Await is Find for a crawl that had rather wait out an outage, or for sealing, than do without the answer. It does not wait for what is
 // damaged or missing, nor after an error of the source that gone accepts. It says for how long it has waited.
-// A URL that went wrong there counts as not found.
-func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (_ index.Entry, found bool, waited time.Duration, _ error) {
-	entry, found, waited, err := e.Await(ctx, url, gone)
-	return entry, found && isSaved(entry), waited, err
-}
-
-// Await is like Has, but also finds a URL that went wrong.
 func (e *Earlier) Await(ctx context.Context, url string, gone func(error) bool) (_ index.Entry, found bool, waited time.Duration, _ error) {
 	for began := time.Now(); ; waited = time.Since(began) {
-		entry, found, sure, err := e.try(ctx, url, gone)
+		entry, sure, err := e.Try(ctx, url, gone)
 		if sure || !wait.Sleep(ctx, earlierPatience/5) {
-			return entry, found, waited, err
+			return entry, entry.URL != "", waited, err
 		}
 	}
 }
 
-// TryHas is one try of Has. It is not sure if a later try may find what this one has not.
-func (e *Earlier) TryHas(ctx context.Context, url string, gone func(error) bool) (_ index.Entry, found, sure bool, err error) {
-	entry, found, sure, err := e.try(ctx, url, gone)
-	return entry, found && isSaved(entry), sure, err
-}
-
-func (e *Earlier) try(ctx context.Context, url string, gone func(error) bool) (entry index.Entry, found, sure bool, err error) {
+// Try is one try of Await, and returns an empty entry if it finds none. It is not sure if a later try may find what this one has not.
+func (e *Earlier) Try(ctx context.Context, url string, gone func(error) bool) (entry index.Entry, sure bool, err error) {
 	if e.mayTry() {
-		if entry, found, err = e.lookUp(ctx, url, e.patience(), acceptAny); err == nil {
-			return entry, found, true, nil
+		if entry, _, err = e.lookUp(ctx, url, e.patience(), acceptAny); err == nil {
+			return entry, true, nil
 		}
 	}
 	e.mu.Lock()
 	failure := e.failure
 	e.mu.Unlock()
-	return index.Entry{}, false, failure != nil && (isDamage(failure) || gone(failure)), err
+	return index.Entry{}, failure != nil && (isDamage(failure) || gone(failure)), err
 }
 
 func (e *Earlier) patience() time.Duration {
@@ -109,9 +97,6 @@ func (e *Earlier) patience() time.Duration {
 }
 
 func acceptAny(context.Context, index.Entry) (bool, error) { return true, nil }
-
-// isSaved is false for what a retry asks for again. If that retry was cut short, the next may still lack it.
-func isSaved(e index.Entry) bool { return !e.NeedsRetry() }
 
 // FindSound is like Find, for a base with this id. It passes over an entry whose payload lies in a crawl that is known to be damaged.
 // It finds nothing unless the base was signed in just if the crawl that asks is.

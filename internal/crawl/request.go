@@ -63,6 +63,9 @@ const (
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
 	Scout         Detail = 26 // it goes ahead of its host's other links: see package novelty
 	Apart         Detail = 84 // its ScriptHeaders may get another answer than a visitor would. It has another key than a link to its URL
+	SavedIn       Detail = 95 // the crawl from which a retry reads it, in place of asking for it. It has another key. See package retried
+	SurveyFrom    Detail = 96 // it is no request, but stands for that crawl's pages from this offset on
+	Followed      Detail = 97 // that crawl has followed all of its links that it wanted
 )
 
 // NoOwnIDs is the OwnIDs of a request that has tried for some in vain.
@@ -115,11 +118,14 @@ func (d Details) split(field Detail) (before Details, value string, after Detail
 }
 
 func (d Details) isPlain() bool {
-	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == "" && d.Get(PutOff) == "" && d.Get(Spared) == "" && d.Get(Apart) == ""
+	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == "" && d.Get(PutOff) == "" && d.Get(Spared) == "" && d.Get(Apart) == "" && d.Get(SavedIn) == ""
 }
 
 // appendIdentity turns a URL into the key of a request that is not plain.
 func (d Details) appendIdentity(url []byte) []byte {
+	if crawl := d.Get(SavedIn); crawl != "" {
+		url = append(url, " "+crawl+" "+d.Get(SurveyFrom)...)
+	}
 	if digest, _, saved := strings.Cut(d.Get(SavedBody), " "); saved {
 		return append(url, " "+d.Get(Method)+" "+digest...)
 	}

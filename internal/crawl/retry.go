@@ -14,21 +14,27 @@ const maxRetried = 8
 // A Retry is what a crawl of another's failures knows of that. Its seeds are the failed URLs, but its
 // scope is the old one: a picture that failed on another site must not make it crawl that site.
 type Retry struct {
-	Of     []string `json:"of" doc:"The crawl that it retries, after the first of those that that retried. It follows no link to a URL that they have, unless it has a max_depth and the link is a shorter way."`
+	Of     []string `json:"of" doc:"The crawl that it retries, after the first of those that that retried. It fetches no link that they have saved."`
 	Seeds  []string `json:"seeds,omitempty" doc:"The first crawl's. They decide its scope, and where its headers go."`
 	Guests int64    `json:"guests" doc:"So many of its own seeds, the first, add nothing to its scope, as they were embeds or may have been let in by a pattern."`
 	Links  int64    `json:"links" doc:"So many more were links, so a site that they redirect to is not added to its scope."`
 
-	Scope  []string    `json:"scope,omitempty" doc:"Further URLs that decide its scope: the old crawl's listed and added seeds, and where its seeds had moved."`
-	Scoped int64       `json:"scoped,omitempty" doc:"The number of its own seeds, if it has the whole of the old scope. Otherwise each page also stands for its host or folder."`
-	Depths []SeedDepth `json:"depths,omitempty" doc:"How far its own seeds lay below the shallowest, if it has a max_depth."`
+	Scope  []string    `json:"scope,omitempty" doc:"Further URLs that decide its scope: the old crawl's listed and added seeds, and where its seeds had moved. Of more than 256 KiB, it does not show all."`
+	Scoped int64       `json:"scoped,omitempty" doc:"The number of its own seeds. A retry that an earlier release made may lack it, and then each page also stands for its host or folder."`
+	Depths []SeedDepth `json:"depths,omitempty" doc:"The depths of its own seeds, if it has a max_depth. That and they may both be less than in the old crawl, by the same amount."`
+
+	Listed int64 `json:"listed,omitempty" hidden:"true"` // so many URLs follow its own seeds in its list. They are no seeds, but what Scope had no room for
 
 	Ways     map[string]Way    `json:"ways,omitempty" hidden:"true"`     // by origin, how the old crawl had asked for the links and embeds that failed
 	Referers map[string]string `json:"referers,omitempty" hidden:"true"` // by URL, where its origin's would give it more or less of a session than it had
 
 	// Lead is what to add to a depth here, to compare it with the links on a way in one of Of. Each crawl counts from its
-	// own seeds, and a way is taken to begin at the deepest. It has only crawls that max_depth has cut short.
+	// own seeds, and a way is taken to begin at the deepest.
+	// Before format 10 it had only crawls that max_depth had cut short.
 	Lead map[string]int `json:"lead,omitempty" hidden:"true"`
+
+	Uncut    bool     `json:"uncut,omitempty" hidden:"true"`    // max_depth has cut none of them short
+	Surveyed []string `json:"surveyed,omitempty" hidden:"true"` // those of them that may have had shorter ways to its seeds than Depths says
 }
 
 // A Way is what requests had from the pages that led to them.
@@ -83,18 +89,30 @@ func (r *Retry) DepthOf(seed uint32) uint32 {
 	return 0
 }
 
-// IsShorterWay reports whether a link on a retry's page is a shorter way than the one by which an earlier crawl has saved its URL.
+// IsShorterWay reports whether a depth in the retry may be less than that of the way by which an earlier crawl has saved a URL.
 // max_depth may then have kept that crawl from pages which it would have reached, had nothing failed.
-func (s *Scope) IsShorterWay(from Entry, crawl string, way Entry) bool {
-	if s.retry == nil {
-		return false
-	}
-	lead, known := s.retry.Lead[crawl]
-	return known && int(from.Depth)+1+lead < int(way.Depth)
+func (r *Retry) IsShorterWay(depth uint32, crawl string, way Entry) bool {
+	lead, known := r.Lead[crawl]
+	return known && (int(depth)+lead < int(way.Depth) || way.HasLongWay())
 }
+
+// WasCutShort reports whether max_depth has kept one of the earlier crawls from following a link.
+func (r *Retry) WasCutShort() bool { return len(r.Lead) > 0 && !r.Uncut }
+
+// HasLongWay reports whether the entry's Path may lack its first hops. Its record then does not show its depth.
+func (e Entry) HasLongWay() bool { return len(e.Path) >= maxPathHops }
+
+// IsPassed reports whether a retry only reads the entry from an earlier crawl.
+func (e Entry) IsPassed() bool { return e.Details.Get(SavedIn) != "" }
 
 // HasScopeFor reports whether Seeds and Scope are all that decides about a page's links.
 func (r *Retry) HasScopeFor(page Entry) bool { return int64(page.Seed) < r.Scoped }
+
+// InList says what the URL of some number in a crawl's lists is for.
+func (r *Retry) InList(number uint32) (isSeed, widensScope bool) {
+	past := int64(number) - r.Scoped
+	return past < 0 || past >= r.Listed, past >= 0
+}
 
 // RetryKey stands for a URL that has gone wrong. It is stored.
 func RetryKey(url string) uint64 {
@@ -102,8 +120,11 @@ func RetryKey(url string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// OtherRetryKeys stands for all for which there was no room.
-const OtherRetryKeys uint64 = 0
+// These stand for shorter ways that a crawl has not noted.
+const (
+	OtherRetryKeys  uint64 = 0 // there was no room for them
+	UnreadRetryKeys uint64 = 1 // it has not read where they lead, since no page lay at max_depth
+)
 
 // IsRetry reports whether the crawl retries another.
 func (s *Spec) IsRetry() bool { return len(s.Retry.Of) > 0 }

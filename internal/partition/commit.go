@@ -124,7 +124,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Outside:       cloneEach(p.counts.Outside),
 		CountsLate:    c.frontier.Uncounted,
 		Needs:         p.counts.Needs,
-		Shallower:     maps.Clone(p.counts.Shallower),
+		Shallower:     p.shallowerWays(),
 		Mends:         p.counts.Mends,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),

@@ -31,7 +31,7 @@ func (p *Partition) noteUnfollowed(e crawl.Entry, result *wire.Result) {
 	}
 	p.rereads.Saved(e, result.Task, left)
 	// The sitemaps in a robots.txt are links of the best page at its origin.
-	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.obeysRobots() && !e.IsEmbed() {
+	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.obeysRobots() && !e.IsEmbed() && !e.IsPassed() {
 		p.frontier.NoteFetched(e, weburl.Origin(e.URL)+robotsPath)
 	}
 }
@@ -42,7 +42,7 @@ func (p *Partition) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOu
 	return reread.LeftOut{
 		Outside:  skips[string(crawl.SkipScope)] > 0 && (limit == nil || *limit > 0),
 		Excluded: skips[string(crawl.SkipExcluded)] > 0,
-		TooDeep:  skips[string(crawl.SkipDepth)] > 0 || limit != nil && (int64(e.Depth) >= int64(*limit) || skips[string(crawl.SkipRetried)] > 0),
+		TooDeep:  skips[string(crawl.SkipDepth)] > 0 || limit != nil && int64(e.Depth) >= int64(*limit) || p.spec.Retry.WasCutShort(),
 	}
 }
 
@@ -66,7 +66,7 @@ func (p *Partition) vetLinks(from crawl.Entry, links crawl.Links) crawl.Links {
 		if isSeed && link.Hop == crawl.HopRedirect {
 			p.addSeed(from, string(link.URL))
 		}
-		return obeys && isRobotsFile(link.URL)
+		return obeys && isRobotsFile(link.URL) && link.Details.Get(crawl.SavedIn) == ""
 	})
 }
 
@@ -93,7 +93,7 @@ func isRobotsFile[URL string | []byte](url URL) bool {
 // addSeed widens the scope by the URL to which a seed has moved.
 func (p *Partition) addSeed(seed crawl.Entry, url string) {
 	if r := &p.spec.Retry; p.spec.IsRetry() && (!r.WasSeed(seed) || !r.HasScopeFor(seed) || p.addedSeedBytes+len(url) > maxAddedSeedBytes) {
-		return // Its frontier keeps no scope.
+		return // Its frontier keeps a scope only if it has had one from the start.
 	}
 	if p.terms.Scope.MovesToFolder(seed.URL, url) || p.terms.Scope.StaysOnPlatform(seed.URL, url) {
 		return // The scope lets links stay in such a folder.

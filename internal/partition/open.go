@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/reread"
+	"github.com/harborlight/fairshare/internal/partition/retried"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
@@ -100,6 +101,7 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 	}
 	p.frontier = frontier.New(cfg)
 	p.frontier.Seed(crawl.SeedEntries(seeds, 0))
+	p.frontier.Pass(retried.Surveys(&p.spec.Retry))
 	return nil
 }
 

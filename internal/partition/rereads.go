@@ -3,6 +3,7 @@ package partition
 // This file joins the partition to its reread.Queue.
 
 import (
+	"maps"
 	"strconv"
 	"time"
 
@@ -91,11 +92,30 @@ func (p *Partition) noteShallower(e crawl.Entry, why frontier.Reason) {
 	}
 	key := crawl.RetryKey(e.URL)
 	if _, known := p.counts.Shallower[key]; !known && len(p.counts.Shallower) >= maxShallower {
-		key = crawl.OtherRetryKeys // The retry had better go too deep than miss pages.
+		key = crawl.OtherRetryKeys
 	}
 	if depth, known := p.counts.Shallower[key]; e.Depth < depth || !known {
 		p.counts.Shallower[key] = e.Depth
 	}
+}
+
+// shallowerWays returns wire.Position.Shallower.
+func (p *Partition) shallowerWays() map[uint64]uint32 {
+	ways := map[uint64]uint32{crawl.UnreadRetryKeys: 0}
+	maps.Copy(ways, p.counts.Shallower)
+	if !p.rereads.LeavesUnread(p.frontier.Stats()) {
+		delete(ways, crawl.UnreadRetryKeys)
+	}
+	return ways
+}
+
+// Surveyed takes what a retry's survey has found at a place that is one of the job's pages.
+func (r *Rereading) Surveyed(page int, next []crawl.Entry) {
+	r.locked(func(p *Partition) {
+		if p.rereads.Found(page) != 0 {
+			p.frontier.Pass(next)
+		}
+	})
 }
 
 func wentWrong(result *wire.Result) bool {
@@ -152,6 +172,10 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 	from, links := p.judgeAgain(e.InCharset(result.Charset), result)
 	p.frontier.AddAgain(from, p.vetLinks(e, links))
 	p.noteUnfollowed(e, result)
+	if e.IsPassed() {
+		p.renders.OfferAgain(e, result, nil, true)
+		return
+	}
 	if why&frontier.NowASeed != 0 {
 		p.warnOfStatus(e, int(result.Status), hasTarget(result))
 	}

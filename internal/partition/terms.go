@@ -53,8 +53,9 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 		scope = scope.SignedIn()
 	}
 	if spec.IsRetry() {
-		scope = scope.ForRetry(&spec.Retry)
-	} else if listed {
+		scope, listed = scope.ForRetry(&spec.Retry), spec.Retry.Listed > 0
+	}
+	if listed {
 		scope = scope.WithLists()
 	}
 	trust := crawl.NewTrust(spec.Scope, own)

@@ -24,7 +24,8 @@ import (
 type crawlArchive struct {
 	*Renderer
 	job        *wire.RenderJob
-	collection *borrowed // nil unless the crawl has OnlyNew
+	collection *borrowed  // nil unless the crawl has OnlyNew
+	passed     *oldCrawls // nil unless a retry only passes through the page
 
 	reading   sync.Mutex
 	reader    *archive.Reader
@@ -66,7 +67,9 @@ func (a *crawlArchive) find(ctx context.Context, name string) (c collection.Capt
 	var found bool
 	c.Crawl = a.job.Crawl
 	if c.Entry, found, err = a.index.Find(ctx, a.locate, name); err == nil && (!found || c.End() > a.reader.Size()) {
-		c, err = a.collection.find(ctx, name)
+		if c, err = a.passed.findSaved(ctx, name); errors.Is(err, browser.ErrMissing) {
+			c, err = a.collection.find(ctx, name)
+		}
 	}
 	if err == nil && c.Failure != "" {
 		err = browser.ErrRefused

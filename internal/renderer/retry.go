@@ -8,9 +8,7 @@ package renderer
 // If the file lies on another host, so may any page of the crawl.
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +20,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -114,35 +111,6 @@ func firstPage(ctx context.Context, views []*archive.View, url string) (e index.
 		}
 	}
 	return index.Entry{}, nil
-}
-
-// dropRetried takes out the links to what an old crawl has, as a worker does with those in a page's text. A round
-// must not wait with its turn, so it fails while that crawl cannot be read, and the holder calls again.
-func (j *round) dropRetried(ctx context.Context, result *browser.Result, old archive.Source) error {
-	isNew := func(link browser.Link) bool { return link.Hop == crawl.HopLink && !j.known[link] }
-	if !slices.ContainsFunc(result.Links, isNew) {
-		return nil
-	}
-	manifest, err := old(ctx)
-	if isGone(err) { // A lookup would go on trying for seconds.
-		return nil
-	} else if err != nil {
-		return err
-	}
-	earlier := j.archive.index.Earlier(j.archive.job.Tenant, old)
-	var kept []browser.Link
-	for _, link := range result.Links {
-		if isNew(link) {
-			if saved, has, sure, err := earlier.TryHas(ctx, link.URL, isGone); !sure {
-				return cmp.Or(err, errors.New("the retried crawl cannot be read"))
-			} else if has && !j.scope.IsShorterWay(j.from, manifest.Crawl, saved.Way()) {
-				continue
-			}
-		}
-		kept = append(kept, link)
-	}
-	result.Links = kept
-	return nil
 }
 
 // isGone takes an error of locating a crawl. Its owner may have deleted it, or its record may be damaged.

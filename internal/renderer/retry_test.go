@@ -23,9 +23,11 @@ func TestARetrysRoundTakesNoLinkForNewUnlessTheOldCrawlLacksItOrIsGone(t *testin
 		synctest.Test(t, func(t *testing.T) {
 			j := &round{archive: &crawlArchive{Renderer: &Renderer{index: archive.NewIndex(storetest.New(), 1<<20)}, job: &wire.RenderJob{}}}
 			result, began := browser.Result{Links: []browser.Link{{URL: "http://h.test/", Hop: crawl.HopLink}}}, time.Now()
-			err := j.dropRetried(t.Context(), &result, func(context.Context) (archive.Manifest, error) {
+			source := func(context.Context) (archive.Manifest, error) {
 				return archive.Manifest{Crawl: "old", Head: &wire.Head{}}, status.Error(code, "")
-			})
+			}
+			old := &oldCrawls{archive: j.archive, retry: &crawl.Retry{Of: []string{"old"}}, sources: func(string) archive.Source { return source }}
+			err := j.dropRetried(t.Context(), &result, old)
 			if (err != nil) != fails || !fails && (len(result.Links) != 1 || time.Since(began) > 0) {
 				t.Errorf("%v: after %v the links are %v: %v", code, time.Since(began), result.Links, err)
 			}

@@ -39,8 +39,9 @@ type round struct {
 	from    crawl.Entry // the page's document
 	scope   *crawl.Scope
 	matched time.Duration
-	bytes   int                   // of the URLs in the reply
-	known   map[browser.Link]bool // to the crawl, or in this reply
+	bytes   int                     // of the URLs in the reply
+	known   map[browser.Link]bool   // to the crawl, or in this reply
+	savedIn map[browser.Link]string // their crawl.SavedIn
 }
 
 // round renders a page, unless it should wait for more of the archive, or nothing has come of its waiting.
@@ -54,7 +55,7 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 		return nil, err
 	}
 	defer saved.reader.Close()
-	j := &round{archive: saved, from: rendering.Document(job.Page), known: map[browser.Link]bool{}}
+	j := &round{archive: saved, from: rendering.Document(job.Page), known: map[browser.Link]bool{}, savedIn: map[browser.Link]string{}}
 	j.Page, j.scope = job.Page, terms.Scope.MatchingWith(crawl.Matcher{Cache: r.patterns}).At(j.from)
 	if terms.Spec.OnlyNew != nil {
 		if err := saved.openCollection(ctx, &terms.Spec, j.from); err != nil {
@@ -84,6 +85,10 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 
 func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	spec := &terms.Spec
+	old := &oldCrawls{archive: j.archive, retry: &spec.Retry, sources: j.archive.coordinators.Archive}
+	if err := j.notePassing(ctx, old); err != nil {
+		return err
+	}
 	document, err := j.archive.record(ctx, j.from.URL)
 	if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap.
 		j.Incomplete = true
@@ -96,7 +101,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 		return err
 	}
 	scripts := slices.DeleteFunc(slices.Clone(embeds), func(url string) bool { return !namesScript(url) })
-	if j.Page.Rounds == 0 && len(j.Page.Missed) == 0 {
+	if j.Page.Rounds == 0 && len(j.Page.Missed) == 0 && !j.from.IsPassed() {
 		embeds = slices.DeleteFunc(embeds, func(url string) bool { return browser.IsPicture(url) || !j.inScope(url, crawl.HopEmbed) })
 		if missing, _, err := j.archive.check(ctx, embeds); err != nil || len(missing) > 0 {
 			j.await(missing)
@@ -116,10 +121,11 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 		j.Incomplete = true
 		j.archive.cfg.Log.Info("a round was cut short", "crawl", j.archive.job.Crawl, "url", j.Page.Url, "why", result.Cut)
 	}
-	for _, retried := range spec.Retry.Of {
-		if err := j.dropRetried(ctx, &result, j.archive.coordinators.Archive(retried)); err != nil {
-			return err
-		}
+	if j.from.IsPassed() { // The old crawl has made its requests, and has warned of what it lacks.
+		result, j.Incomplete = browser.Result{Links: result.Links, Routes: result.Routes, Forward: result.Forward}, false
+	}
+	if err := j.dropRetried(ctx, &result, old); err != nil {
+		return err
 	}
 	known, unread := j.dropKnown(ctx, &result)
 	if unread != nil {
@@ -227,10 +233,11 @@ func (j *round) report(result browser.Result) {
 		}
 	}
 	for _, link := range result.Links {
+		details := crawl.Details("").With(crawl.SavedIn, j.savedIn[link])
 		if link.URL == result.Forward && link.Hop == crawl.HopLink {
 			link.Hop = j.hopOfForward(result)
 		}
-		add(link, "")
+		add(link, details)
 	}
 	j.Links, j.TooDeep = fresh.Links(), tooDeep.Links()
 	j.Sought, j.Sketch = result.Sought, result.Sketch

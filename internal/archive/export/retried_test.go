@@ -46,7 +46,7 @@ func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
 			defer time.AfterFunc(c.lasts, func() { s.SetHook(nil) }).Stop()
 			began := time.Now()
 			for range 100 {
-				if _, found, _, err := earlier.Has(t.Context(), "http://h.test/", func(err error) bool { return errors.Is(err, errGone) }); found != c.found {
+				if _, found, _, err := earlier.Await(t.Context(), "http://h.test/", func(err error) bool { return errors.Is(err, errGone) }); found != c.found {
 					t.Fatalf("%s: found is %v: %v", name, found, err)
 				}
 			}
@@ -75,7 +75,7 @@ func TestARetryFindsPagesThatAreTooManyToLookUpBeforeTheyAreSealed(t *testing.T)
 			manifest.Store(new(must(old.crawl().Source(t.Context()))))
 		}).Stop()
 		for _, page := range []int{0, 199, 200} {
-			if _, found, _, err := earlier.Has(t.Context(), fmt.Sprint(long, page), func(error) bool { return false }); found != (page < 200) || err != nil {
+			if _, found, _, err := earlier.Await(t.Context(), fmt.Sprint(long, page), func(error) bool { return false }); found != (page < 200) || err != nil {
 				t.Errorf("page %d: found is %t: %v", page, found, err)
 			}
 		}
@@ -92,8 +92,8 @@ func TestARetryTakesNoURLThatWentWrongForOneThatAnOldCrawlHas(t *testing.T) {
 		old.fail("http://h.test/failed", crawl.FailRobots, "")
 		earlier := archive.NewIndex(old.store, 1<<20).Earlier("", old.crawl().Source)
 		for page, want := range map[string]bool{"saved": true, "404": true, "503": false, "failed": false} {
-			if _, has, _, err := earlier.Has(t.Context(), "http://h.test/"+page, func(error) bool { return false }); has != want || err != nil {
-				t.Errorf("%s: found is %t: %v", page, has, err)
+			if e, found, _, err := earlier.Await(t.Context(), "http://h.test/"+page, func(error) bool { return false }); (found && !e.NeedsRetry()) != want || err != nil {
+				t.Errorf("%s: found is %t: %v", page, found, err)
 			}
 		}
 	})

@@ -76,6 +76,9 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 		defer fail(nil)
 		go func() {
 			err := plan.writeSeeds(ctx, w)
+			if err == nil && plan.short != nil {
+				err = plan.writeScope(ctx, w)
+			}
 			if err != nil {
 				fail(err) // or it would pass for a fault of the list's text
 			}
@@ -86,7 +89,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 			return api.Crawl{}, cmp.Or(context.Cause(reading), err)
 		}
 		defer s.closeSeedList(ctx, list.ID)
-		spec.SeedList = list.ID
+		spec.SeedList, spec.Retry.Listed = list.ID, max(0, list.Seeds-spec.Retry.Scoped)
 	}
 	submitting, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

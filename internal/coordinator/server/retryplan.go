@@ -1,6 +1,6 @@
 package server
 
-// This file finds a retry's seeds and its scope in the old crawl's archive. The lists that that crawl had are gone by now.
+// This file finds a retry's seeds in the old crawl's archive.
 
 import (
 	"bufio"
@@ -45,7 +45,7 @@ type retryPlan struct {
 	server *Server
 	crawls []ledger.Crawl // the old one, the one that that retries, and so on
 	asked  [][]uint64     // for each but the last, the sorted crawl.RetryKey of the seeds of which it has a record
-	scoped bool           // the whole of the old scope is known
+	short  *crawl.Scope   // nil unless the old scope is too large for the ledger. It is then the part that is there
 
 	ways   retryWays
 	counts map[seedGroup]int64
@@ -75,10 +75,11 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Sp
 	} else if urls == 0 {
 		return spec, nil, fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass", ledger.ErrConflict)
 	}
-	if spec.Retry.Ways, spec.Retry.Referers = p.ways.byOrigin, p.ways.referers; p.scoped {
-		spec.Retry.Scoped = urls
+	if urls > seedfile.MaxSeeds {
+		return spec, nil, invalid("body", "a retry may have at most %d URLs", seedfile.MaxSeeds)
 	}
-	if p.describeSeeds(&spec); urls > crawl.MaxInlineSeeds || size > maxRetryBytes {
+	spec.Retry.Ways, spec.Retry.Referers, spec.Retry.Scoped = p.ways.byOrigin, p.ways.referers, urls
+	if p.describeSeeds(&spec); urls > crawl.MaxInlineSeeds || size > maxRetryBytes || p.short != nil {
 		spec.Seeds = nil
 	}
 	return spec, p, nil
@@ -92,7 +93,10 @@ func (p *retryPlan) describeSeeds(spec *crawl.Spec) {
 	groups := p.groups()
 	shallowest := slices.MinFunc(groups, func(a, b seedGroup) int { return cmp.Compare(a.depth, b.depth) }).depth
 	if limit := spec.Scope.MaxDepth; limit != nil {
-		spec.Scope.MaxDepth = new(max(*limit-int(shallowest), 0))
+		if spec.Retry.Surveyed = toSurvey(p.crawls[0], spec.Retry.Of); len(spec.Retry.Surveyed) > 0 {
+			shallowest = 0 // A survey begins at the old seeds.
+		}
+		spec.Scope.MaxDepth, spec.Retry.Uncut = new(max(*limit-int(shallowest), 0)), !wasCutShort(p.crawls[0])
 		spec.Retry.Lead = leadOver(p.crawls[0], spec.Retry.Of, int(shallowest))
 	}
 	for _, group := range groups {
@@ -115,15 +119,28 @@ func leadOver(old ledger.Crawl, retried []string, shallowest int) map[string]int
 	for _, seeds := range old.Spec.Retry.Depths {
 		leads[old.ID] = min(leads[old.ID], shallowest-int(seeds.Depth))
 	}
-	if at := old.Head.GetPosition(); at.GetSkips()[string(crawl.SkipDepth)] == 0 && !slices.ContainsFunc(at.GetWarnings(), isOfDepth) {
-		clear(leads) // Its pages lead to nothing more.
-	}
 	for id, lead := range old.Spec.Retry.Lead {
 		if slices.Contains(retried, id) {
 			leads[id] = lead + shallowest
 		}
 	}
 	return leads
+}
+
+// toSurvey returns crawl.Retry.Surveyed.
+func toSurvey(old ledger.Crawl, retried []string) []string {
+	ids := slices.DeleteFunc(slices.Clone(old.Spec.Retry.Surveyed), func(id string) bool { return !slices.Contains(retried, id) })
+	noted := old.Head.GetPosition().GetShallower()
+	_, tooMany := noted[crawl.OtherRetryKeys]
+	if _, unread := noted[crawl.UnreadRetryKeys]; tooMany || unread {
+		ids = append(ids, old.ID)
+	}
+	return ids
+}
+
+func wasCutShort(c ledger.Crawl) bool {
+	at := c.Head.GetPosition()
+	return c.Spec.Retry.WasCutShort() || at.GetSkips()[string(crawl.SkipDepth)] > 0 || slices.ContainsFunc(at.GetWarnings(), isOfDepth)
 }
 
 func isOfDepth(w *wire.Warning) bool { return w.Code == string(crawl.WarnDepthLimit) }
@@ -153,63 +170,6 @@ func (p *retryPlan) findCrawls(ctx context.Context, c ledger.Crawl) error {
 		}
 	}
 	return nil
-}
-
-// findScope returns the URLs that widen the scope of the given seeds to the one that the old crawl had at its end.
-func (p *retryPlan) findScope(ctx context.Context) ([]string, error) {
-	old := p.crawls[0]
-	scope, err := crawl.NewScope(old.Spec.Scope, nil)
-	if err != nil {
-		return nil, err
-	}
-	for _, seed := range slices.Concat(old.Spec.GivenSeeds(), old.Spec.Retry.Scope) {
-		if url, err := crawl.ParseSeed(seed); err == nil {
-			scope = scope.Widen(url)
-		}
-	}
-	ways, err := p.findSeedsBeyond(ctx, scope)
-	slices.SortStableFunc(ways, func(a, b crawl.Entry) int { return len(a.Path) - len(b.Path) }) // A redirect can be saved after its target.
-	urls := slices.Clone(old.Spec.Retry.Scope)
-	size := textBytes(urls)
-	for _, way := range ways {
-		wider := scope.Widen(way.URL)
-		if wider == scope || way.Path != "" && scope.MovesToFolder(way.Via, way.URL) {
-			continue
-		}
-		if size += len(way.URL); size > maxRetryBytes {
-			p.scoped = false
-			break
-		}
-		scope, urls = wider, append(urls, way.URL)
-	}
-	return urls, err
-}
-
-// findSeedsBeyond returns the users' seeds, and their targets, that a scope does not cover. It sets p.scoped if those are all.
-func (p *retryPlan) findSeedsBeyond(ctx context.Context, scope *crawl.Scope) (ways []crawl.Entry, _ error) {
-	errTooMany, size, keys := errors.New("too many seeds"), 0, map[string]bool{}
-	for _, c := range p.crawls {
-		err := p.server.cfg.Exports.EachSeed(ctx, p.archiveOf(c), func(e *index.Entry) error {
-			way := e.Way()
-			key := scope.SeedKey(way.URL)
-			if !c.Spec.Retry.WasSeed(way) || keys[key] || scope.Covers(way.URL) {
-				return nil
-			}
-			if size += len(e.URL) + len(e.Via); size > 8*maxRetryBytes {
-				return errTooMany
-			}
-			keys[key], way.Via = way.Path == "", strings.Clone(e.Via)
-			ways = append(ways, way)
-			return nil
-		})
-		if errors.Is(err, errTooMany) {
-			return ways, nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	p.scoped = true
-	return ways, nil
 }
 
 // writeSeeds writes all of them, one group after the other.
@@ -291,16 +251,12 @@ func (p *retryPlan) groupOf(c ledger.Crawl, way crawl.Entry) seedGroup {
 	switch retry := &c.Spec.Retry; {
 	case retry.WasSeed(way):
 		group.kind = givenSeed
-	// It does not run a tenant's patterns, and so takes any link for one that they have let in.
-	case retry.IsGuest(way), !p.scoped && len(c.Spec.Scope.Include) > 0:
+	case retry.IsGuest(way):
 		group.kind = guestSeed
 	}
 	if limit := p.crawls[0].Spec.Scope.MaxDepth; limit != nil {
 		depth := way.Depth + c.Spec.Retry.DepthOf(way.Seed)
-		shallower := c.Head.GetPosition().GetShallower()
-		if best, ok := shallower[crawl.RetryKey(way.URL)]; ok {
-			depth = min(depth, best)
-		} else if best, ok := shallower[crawl.OtherRetryKeys]; ok {
+		if best, ok := c.Head.GetPosition().GetShallower()[crawl.RetryKey(way.URL)]; ok {
 			depth = min(depth, best)
 		}
 		above := *cmp.Or(c.Spec.Scope.MaxDepth, limit) - *limit // Each retry counts from its shallowest seed.

@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // movedTree is a tree of pages in a member's folder, to which a seed has moved. Each also links to a stranger's folder.
@@ -30,7 +29,29 @@ func movedTree(random *rand.Rand) map[string]string {
 	return pages
 }
 
+// movedWeb is like movedTree, but its pages lie in long chains with further links between them, so that most have several ways.
+func movedWeb(random *rand.Rand) map[string]string {
+	const folder = "platform.test/site/ada/"
+	pages, urls := map[string]string{"ada.test/": "http://" + folder}, []string{folder}
+	link := func(from, to string) { pages[from] += "<a href=//" + to + "></a>" }
+	for n := range 60 {
+		url := fmt.Sprintf("%spart%c/page%d", folder, 'a'+n%7, n)
+		link(urls[max(0, len(urls)-3)], url)
+		pages[url], urls = "<p>", append(urls, url)
+	}
+	for n, url := range urls {
+		link(url, urls[min(n+random.IntN(12), len(urls)-1)])
+	}
+	return pages
+}
+
 func TestACrawlWithFailuresAndItsRetriesAskForWhatOneWithoutFailuresDoes(t *testing.T) {
+	t.Parallel()
+	t.Run("one way to each page", func(t *testing.T) { compareWithRetries(t, movedTree) })
+	t.Run("several ways", func(t *testing.T) { compareWithRetries(t, movedWeb) })
+}
+
+func compareWithRetries(t *testing.T, draw func(*rand.Rand) map[string]string) {
 	t.Parallel()
 	site := &mendingSite{}
 	server := httptest.NewServer(site)
@@ -38,11 +59,11 @@ func TestACrawlWithFailuresAndItsRetriesAskForWhatOneWithoutFailuresDoes(t *test
 	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 55))
-		pages, broken := movedTree(random), map[string]int{}
+		pages, broken := draw(random), map[string]int{}
 		for _, url := range slices.Sorted(maps.Keys(pages)) {
 			broken[url] = max(random.IntN(6)-3, 0)
 		}
-		broken["ada.test/"] = int(seed / 2) // So the scope also widens during a retry.
+		broken["ada.test/"] = int(seed / 2 % 2) // So the scope also widens during a retry.
 		serve := func(broken map[string]int) {
 			site.mu.Lock()
 			defer site.mu.Unlock()
@@ -159,7 +180,43 @@ func TestARetryKnowsAShorterWayToAFailureThatWasFoundLater(t *testing.T) {
 	site.endRound()
 	retried(t, cluster, first.ID)
 	if asked := site.endRound(); !slices.Equal(asked, []string{"a.test/bad", "a.test/last", "a.test/list"}) {
-		knownbug.MayShow(t, "660", fmt.Errorf("the retry asked for %v", asked))
+		t.Errorf("the retry asked for %v", asked)
+	}
+}
+
+// The ledger has room for the later ways to 256 failures. Here 600 have one, and one more has none.
+func TestARetryHasTheDepthOfEachOfManyFailuresWithLaterWays(t *testing.T) {
+	t.Parallel()
+	const failures = 600
+	site := &mendingSite{broken: map[string]int{"a.test/deep": 1}, pages: map[string]string{
+		"a.test/": "<a href=/one></a>", "a.test/deep": "<a href=/beyond></a>",
+	}}
+	for n := range failures {
+		bad := fmt.Sprint("a.test/bad", n)
+		site.pages["a.test/one"] += fmt.Sprintf("<a href=//%s></a><a href=/good%d></a>", bad, n)
+		site.pages["slow.test/"] += "<a href=//" + bad + "></a>"
+		site.pages[bad], site.broken[bad] = fmt.Sprintf("<a href=/last%d></a>", n), 1
+	}
+	site.pages["a.test/one"] += "<a href=/deep></a>"
+	failed, fail := context.WithCancel(t.Context())
+	defer fail()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Host+r.URL.Path == "slow.test/" {
+			<-failed.Done()
+		} else if r.URL.Path == "/deep" {
+			fail()
+		}
+		site.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty("http://a.test/", "http://slow.test/")
+	request.Scope.MaxDepth, request.Scope.SkipTraps = api.Nullable[int]{Sent: true, Value: new(2)}, new(false)
+	first := cluster.Finished(t, request)
+	site.endRound()
+	retried(t, cluster, first.ID)
+	if asked := site.endRound(); len(asked) != 2*failures+1 || slices.Contains(asked, "a.test/beyond") {
+		t.Errorf("the retry asked for %d pages, want %d", len(asked), 2*failures+1)
 	}
 }
 
@@ -189,11 +246,9 @@ func TestARetryAsksForNoSavedPageIfMaxDepthHasLeftNothingOut(t *testing.T) {
 
 func TestARetryRisksNoErrorForASavedPageOnAShorterWay(t *testing.T) {
 	t.Parallel()
-	var breach error
-	if asked := askedByRetry(t, 3); slices.Contains(asked, "a.test/hub") {
-		breach = fmt.Errorf("it asked for %v", asked)
+	if asked := askedByRetry(t, 3); !slices.Equal(asked, []string{"a.test/last", "a.test/short"}) {
+		t.Errorf("it asked for %v", asked)
 	}
-	knownbug.Shows(t, "660", breach)
 }
 
 func TestARetryKnowsAShorterWayThatLeadsFromOneFailureThroughASavedPageToAnother(t *testing.T) {
@@ -210,23 +265,24 @@ func TestARetryKnowsAShorterWayThatLeadsFromOneFailureThroughASavedPageToAnother
 	first := cluster.Finished(t, request)
 	site.endRound()
 	retried(t, cluster, first.ID)
-	var breach error
-	if asked := site.endRound(); !slices.Contains(asked, "a.test/last") {
-		breach = fmt.Errorf("it asked only for %v", asked)
+	if asked := site.endRound(); !slices.Equal(asked, []string{"a.test/bad", "a.test/last", "a.test/list", "a.test/short"}) {
+		t.Errorf("it asked for %v", asked)
 	}
-	knownbug.Shows(t, "660", breach)
 }
 
 // Long names stand in for many sites, since a retry's scope is bounded in bytes.
 func TestARetryHasTheScopeOfALongList(t *testing.T) {
 	t.Parallel()
 	const folders = 200
-	site := &mendingSite{pages: map[string]string{}, broken: map[string]int{"a.test/index/": 1}}
+	site := &mendingSite{pages: map[string]string{
+		"a.test/index/": "<a href=/unlisted/></a><iframe src=//guest.test/></iframe>", "guest.test/": "<a href=/own></a>",
+	}, broken: map[string]int{"a.test/index/": 1, "guest.test/": 2}}
 	seeds := []byte("http://a.test/index/\n")
 	for n := range folders {
 		folder := fmt.Sprintf("/%s%d/", strings.Repeat("long", 375), n)
 		seeds = fmt.Appendf(seeds, "http://a.test%s\n", folder)
 		site.pages["a.test/index/"] += "<a href=" + folder + "new></a>"
+		site.pages["guest.test/"] += "<a href=//a.test" + folder + "newer></a>"
 	}
 	server := httptest.NewServer(site)
 	defer server.Close()
@@ -241,10 +297,12 @@ func TestARetryHasTheScopeOfALongList(t *testing.T) {
 	if asked := site.endRound(); len(asked) != 1+folders {
 		t.Fatalf("the crawl asked for %d pages", len(asked))
 	}
-	retried(t, cluster, first.ID)
-	var breach error
-	if asked := site.endRound(); len(asked) != 1+folders {
-		breach = fmt.Errorf("the retry asked for %d of %d pages", len(asked), 1+folders)
+	retry := retried(t, cluster, first.ID)
+	if asked := site.endRound(); len(asked) != 2+folders || retry.SeedCount != 1 {
+		t.Errorf("the retry has %d seeds, and asked for %d of %d URLs", retry.SeedCount, len(asked), 2+folders)
 	}
-	knownbug.Shows(t, "610", breach)
+	retried(t, cluster, retry.ID)
+	if asked := site.endRound(); len(asked) != 1+folders {
+		t.Errorf("the next asked for %d of %d URLs", len(asked), 1+folders)
+	}
 }

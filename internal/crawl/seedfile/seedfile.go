@@ -48,6 +48,7 @@ type Reader struct {
 	text             io.Reader
 	layout           layout
 	refusesPasswords bool
+	room             int // in multiples of MaxSeeds and MaxBytes
 	seeds            int
 	headings         []string // what the rows before the first seed have in its column
 	comments         int
@@ -57,7 +58,10 @@ type Reader struct {
 }
 
 // NewReader returns a Reader of a text in UTF-8, or in UTF-16 with a byte order mark, which may be gzipped.
-func NewReader(text io.Reader) *Reader { return &Reader{text: text} }
+func NewReader(text io.Reader) *Reader { return &Reader{text: text, room: 1} }
+
+// MakeRoom is for a retry's list, which may have as many URLs as a user's, and then the old crawl's seeds and their targets.
+func (r *Reader) MakeRoom() { r.room = 4 }
 
 // RefusePasswords is for seeds that are to be stored as they are.
 func (r *Reader) RefusePasswords() { r.refusesPasswords = true }
@@ -65,7 +69,7 @@ func (r *Reader) RefusePasswords() { r.refusesPasswords = true }
 // Seeds yields the seeds as crawl.SpellSeed spells them. It ends at the first error, which is a *LineError.
 func (r *Reader) Seeds() iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		text, start, err := decode(r.text)
+		text, start, err := decode(r.text, r.room*MaxBytes)
 		if err == nil {
 			r.layout, err = layoutOf(start)
 		}
@@ -118,7 +122,7 @@ func (r *Reader) seedOf(cells []string) (string, error) {
 		return "", err
 	case r.refusesPasswords && crawl.HasPassword(seed):
 		return "", crawl.ErrListedPassword
-	case r.seeds == MaxSeeds:
+	case r.seeds == r.room*MaxSeeds:
 		return "", errTooLarge
 	case noted:
 		r.notes++

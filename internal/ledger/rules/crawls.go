@@ -46,7 +46,7 @@ type Crawl struct {
 }
 
 // SeedCount is how many seeds the crawl has been given, repeats included.
-func (c Crawl) SeedCount() int64 { return seedCount(c.Record, c.Spec.Seeds) }
+func (c Crawl) SeedCount() int64 { return seedCount(c.Record, c.Spec.Seeds) - c.Spec.Retry.Listed }
 
 // HasChangeKey reports whether one of the crawl's latest changes had that idempotency key.
 func (c Crawl) HasChangeKey(key string) bool {

@@ -113,6 +113,15 @@ func (f *Frontier) AddAgain(from crawl.Entry, links crawl.Links) {
 	f.locked(func() { f.add(foundAgain, from, links) })
 }
 
+// Pass queues entries that a retry only reads, unless they have been queued by as good a way.
+func (f *Frontier) Pass(entries []crawl.Entry) {
+	f.locked(func() {
+		for _, e := range entries {
+			f.addOwn(toFollow, e)
+		}
+	})
+}
+
 // NoteFetched gives a page's rank to a URL that is fetched for it without being queued, as a robots.txt is. A better rank has that read again too.
 func (f *Frontier) NoteFetched(page crawl.Entry, url string) {
 	var link crawl.LinksBuilder

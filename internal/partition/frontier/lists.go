@@ -101,8 +101,13 @@ func (s *sieve) admitSeeds(j *job) error {
 			if list.First > 0 {
 				seed.Details = seed.Details.With(crawl.AddedAt, strconv.FormatInt(list.First, 10))
 			}
-			batch.append(toFollow, &seed, nil, 1, limits)
-			s.addScopeKey(&batch, seed.URL, limits)
+			isSeed, widensScope := s.cfg.Retry.InList(seed.Seed)
+			if isSeed {
+				batch.append(toFollow, &seed, nil, 1, limits)
+			}
+			if widensScope {
+				s.addScopeKey(&batch, seed.URL, limits)
+			}
 			if i%blockLinks == 0 {
 				j.pace()
 			}

@@ -156,6 +156,8 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 	case l.kind == tooDeep:
 		a.tooDeep = string(l.URL)
 	case v&wasAdmitted == 0 && l.kind == fetchedApart:
+	case v&wasAdmitted == 0 && l.Details.Get(crawl.SavedIn) != "":
+		a.item = againItem(l.entry(), Shallower)
 	case v&wasAdmitted == 0:
 		a.item, a.regained = &Item{Entry: l.entry(), host: h.hostOf(l.URL)}, v&wasTooDeep != 0
 		a.item.Details = a.item.Details.With(crawl.AddedAt, "")

@@ -85,6 +85,11 @@ func (q *Queue) Idle(stats frontier.Stats) bool {
 	return q.queued(stats) == 0 && !stats.Widened && q.sweep.idle()
 }
 
+// LeavesUnread reports whether there are shorter ways that do not matter to this crawl so far.
+func (q *Queue) LeavesUnread(stats frontier.Stats) bool {
+	return stats.Shallower > 0 && !q.sweep.ReachedDepth
+}
+
 // Fill takes items from the frontier, so that BestWay knows of them.
 func (q *Queue) Fill() {
 	for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.sweep.ReachedDepth) {

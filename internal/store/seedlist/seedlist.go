@@ -68,7 +68,9 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		part, first = part[:0], list.Seeds
 	}
 	file := seedfile.NewReader(text)
-	if _, known := text.(Archived); !known {
+	if _, known := text.(Archived); known {
+		file.MakeRoom()
+	} else {
 		file.RefusePasswords()
 	}
 	for url, err := range file.Seeds() {

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/retried"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 )
@@ -54,32 +55,37 @@ func (p *Pipeline) ifSound(base string, entry index.Entry, size int64) index.Ent
 	return entry
 }
 
-// dropRetried keeps a retry from following links to what the crawls before it have. Embeds stay, so that its pages can be replayed.
+// dropRetried keeps a retry from fetching links that the crawls before it have saved, and from warning that those lie too deep.
 func (p *Pipeline) dropRetried(found *capture.Found, from crawl.Entry, terms *partition.Terms) {
-	retry := &terms.Spec.Retry
-	if len(retry.Of) == 0 {
+	if !terms.Spec.IsRetry() {
 		return
 	}
-	var kept crawl.LinksBuilder
 	cpu, began := p.cpuSeat(), time.Now()
-	for link := range found.Links.Each() {
-		has := func(crawl string) bool {
-			entry, ok, waited, err := p.earlierCrawl(crawl).Has(p.ctx, string(link.URL), isGone)
-			began = began.Add(waited)
-			p.logUnread(crawl, err)
-			return ok && !terms.Scope.IsShorterWay(from, crawl, entry.Way())
-		}
-		if link.Hop == crawl.HopLink && slices.ContainsFunc(retry.Of, has) {
-			found.Skip(crawl.SkipRetried, 1)
-		} else {
-			kept.AddLink(link)
-		}
-		if took := time.Since(began); took > bulkhead.TurnTime {
-			cpu.Pay(took)
+	find := func(crawl, name string) index.Entry {
+		entry, _, waited, err := p.earlierCrawl(crawl).Await(p.ctx, name, isGone)
+		p.logUnread(crawl, err)
+		if began = began.Add(waited); time.Since(began) > bulkhead.TurnTime {
+			cpu.Pay(time.Since(began))
 			began = time.Now()
 		}
+		return entry
 	}
-	found.Links = kept.Links()
+	var kept, tooDeep crawl.LinksBuilder
+	for link := range found.Links.Each() {
+		link, follow := retried.Judge(&terms.Spec.Retry, from, link, find)
+		if follow {
+			kept.AddLink(link)
+		}
+		if !follow || link.Details.Get(crawl.SavedIn) != "" {
+			found.Skip(crawl.SkipRetried, 1)
+		}
+	}
+	for link := range found.TooDeep.Links().Each() {
+		if link, follow := retried.Judge(&terms.Spec.Retry, from, link, find); follow && link.Details.Get(crawl.SavedIn) == "" {
+			tooDeep.AddLink(link)
+		}
+	}
+	found.Links, found.TooDeep = kept.Links(), tooDeep
 }
 
 // retriedCharset returns the encoding of the page that embedded a retry's seed, if the response may need that.

@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/retried"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/links"
@@ -136,7 +137,7 @@ func (s *sifter) leaveTo(c *collection.Capture, way crawl.Entry) bool {
 	if !s.terms.Needs.Admits(needs...) || !archive.Needs(s.result.Needs).Admits(needs...) {
 		return false
 	}
-	if mayHaveLinks(&c.Entry) && !s.opened[way.URL] {
+	if retried.MayHaveLinks(&c.Entry) && !s.opened[way.URL] {
 		found := s.search(c.Crawl, &c.Entry, way)
 		if found == nil {
 			return false
@@ -161,7 +162,7 @@ func (s *sifter) isList(c *collection.Capture, way crawl.Entry) bool {
 	redirects := c.Status/100 == 3
 	if c.Kind == index.KindList || strings.HasSuffix(way.Path, "RRRR") { // Redirects may go in a circle.
 		return true
-	} else if sure, maybe := links.IsList(way.URL, c.MIME); !redirects && (sure || !maybe || !mayHaveLinks(&c.Entry)) {
+	} else if sure, maybe := links.IsList(way.URL, c.MIME); !redirects && (sure || !maybe || !retried.MayHaveLinks(&c.Entry)) {
 		return sure
 	}
 	found := s.search(c.Crawl, &c.Entry, way)

@@ -17,9 +17,9 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/reread"
+	"github.com/harborlight/fairshare/internal/partition/retried"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/web/capture"
-	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
@@ -81,6 +81,9 @@ func (p *Pipeline) reread(job *partition.Rereading) error {
 		pages.Go(func() error {
 			defer crash.Recover(p.opts.Sink.Crashed)
 			defer stalled.Reset(job.Patience)
+			if job.Pages[i].IsPassed() {
+				return r.pass(ctx, i)
+			}
 			return r.readPage(ctx, i)
 		})
 	}
@@ -94,7 +97,7 @@ func (r *rereader) list(ctx context.Context) error {
 	}
 	var pages []crawl.Entry
 	for _, e := range entries {
-		if mayHaveLinks(&e) {
+		if retried.MayHaveLinks(&e) {
 			pages = append(pages, e.Way())
 		}
 	}
@@ -102,15 +105,16 @@ func (r *rereader) list(ctx context.Context) error {
 	return nil
 }
 
-func mayHaveLinks(e *index.Entry) bool {
-	return e.Failure == "" && (e.Status/100 == 3 || links.Searchable(e.URL, e.MIME) || links.MayBeMistyped(e.MIME))
+func (r *rereader) taskOf(way crawl.Entry) *wire.Task {
+	task := partition.TaskOf(way)
+	task.Robots = r.job.Terms.IsRobotsFile(way.URL)
+	task.Sitemaps = task.Robots && !way.IsEmbed()
+	return task
 }
 
 func (r *rereader) readPage(ctx context.Context, page int) error {
 	way := r.job.Pages[page]
-	task := partition.TaskOf(way)
-	task.Robots = r.job.Terms.IsRobotsFile(way.URL)
-	task.Sitemaps = task.Robots && !way.IsEmbed()
+	task := r.taskOf(way)
 	for redirects := 0; ; redirects++ {
 		e, err := r.index.Find(ctx, index.NameOf(crawl.Request{URL: task.Url, Details: way.Details}))
 		if err != nil || e.URL == "" {
@@ -128,26 +132,30 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 			return err
 		}
 		if result.RobotsRedirect == "" || redirects == partition.RobotsRedirects {
-			if r.terms.Spec.OnlyNew != nil && !task.Robots {
-				if r.keepOnlyNew(r.terms, way, result); r.ctx.Err() != nil {
-					return r.ctx.Err()
-				}
-			}
-			defer r.memory.Charge(memory.Links, int64(len(result.Links))).Release()
-			cpu := r.cpuSeat() // Taking in its links is work too.
-			cpu.Take()
-			defer cpu.Leave()
-			r.job.Read(page, result)
-			return nil
+			return r.deliver(page, task, result)
 		}
 		task.Url = result.RobotsRedirect
 	}
 }
 
+func (r *rereader) deliver(page int, task *wire.Task, result *wire.Result) error {
+	if r.terms.Spec.OnlyNew != nil && !task.Robots {
+		if r.keepOnlyNew(r.terms, r.job.Pages[page], result); r.ctx.Err() != nil {
+			return r.ctx.Err()
+		}
+	}
+	defer r.memory.Charge(memory.Links, int64(len(result.Links))).Release()
+	cpu := r.cpuSeat() // Taking in its links is work too.
+	cpu.Take()
+	defer cpu.Leave()
+	r.job.Read(page, result)
+	return nil
+}
+
 // search returns the result that fetching some crawl's saved response would have now. One that is damaged, or breaks the parser, has no links.
 func (r savedPages) search(ctx context.Context, id string, task *wire.Task, e *index.Entry) (result *wire.Result, _ error) {
 	result = &wire.Result{Status: int32(e.Status), Truncated: e.Truncated != ""}
-	if !task.Robots && !mayHaveLinks(e) {
+	if !task.Robots && !retried.MayHaveLinks(e) {
 		return result, nil
 	}
 	unreadable := func(err error) {
