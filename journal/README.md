@@ -134,6 +134,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 39 | [Revisits and retries look into the earlier crawl's index](39-revisits-and-retries.md) |
 | 40 | [Schedules and webhooks live in the ledger](40-schedules-and-webhooks.md) |
 | 57 | [A retry owns the pages before it, and nothing that is sent twice acts twice](57-retries-and-second-clicks.md) |
+| 148 | [A retry passes through saved pages](148-retries-pass-through.md) |
 | 86 | [Any run can be deleted](86-any-run-can-be-deleted.md) |
 | 107 | [Only what is new](107-only-what-is-new.md) |
 | 108 | [Deleting and pruning runs](108-deleting-and-pruning-runs.md) |

@@ -66,6 +66,7 @@ const (
 	SavedIn       Detail = 95 // the crawl from which a retry reads it, in place of asking for it. It has another key. See package retried
 	SurveyFrom    Detail = 96 // it is no request, but stands for that crawl's pages from this offset on
 	Followed      Detail = 97 // that crawl has followed all of its links that it wanted
+	Skipped       Detail = 98 // a segment of a film that was put off, after so many others of its track
 )
 
 // NoOwnIDs is the OwnIDs of a request that has tried for some in vain.

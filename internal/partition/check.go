@@ -43,8 +43,7 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	if p.putOffSwitch(now, t) {
 		return givenUp
 	}
-	if p.content.segments.givesUp(t.item.Entry) {
-		p.fail(now, t, crawl.FailFetch, "hundreds of the film's segments before it are missing")
+	if p.skipSegment(now, t) {
 		return givenUp
 	}
 	if wasForbidden(t) {

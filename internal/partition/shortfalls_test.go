@@ -3,38 +3,13 @@ package partition
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
-	"github.com/harborlight/fairshare/internal/wire"
 )
-
-func TestTheSegmentsBehindALongGapInAFilmAreSaved(t *testing.T) {
-	const gap, behind = 2 * maxMissingSegments, 20
-	b := newBench(t, func(s *crawl.Spec) {
-		ignoringRobots(s)
-		s.Seeds = []string{"http://h0.test/film.mpd"}
-	})
-	urls, served := numbered("http://h0.test/v1-%d.m4s", gap+behind), 0
-	b.site = func(task *wire.Task) *wire.Result {
-		if n := slices.Index(urls, task.Url); n >= gap {
-			served++
-			return &wire.Result{Status: 200}
-		} else if n >= 0 {
-			return &wire.Result{Status: 404}
-		}
-		return withStatus(200, linking(crawl.HopEmbed, urls...))
-	}
-	var breach error
-	if b.runToEnd(); served < behind {
-		breach = fmt.Errorf("%d of %d were asked for", served, behind)
-	}
-	knownbug.Shows(t, "160", breach)
-}
 
 func TestHostsThatShareARateLimitArePacedTogether(t *testing.T) {
 	w := newTroubledWeb(t, 16, 0, nil)

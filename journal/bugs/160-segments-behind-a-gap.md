@@ -1,7 +1,7 @@
 # 160. Segments behind a long gap in a film are lost
 
-Status: open
-Still wrong: After 500 missing segments of a film, most further ones fail unasked until one is found. The crawl warns, and a retry asks for them.
+Status: partly mended
+Still wrong: A short run of a film's segments, between two gaps of about 500 or more, can fail unasked. The crawl warns, and a retry asks for them.
 
 **Found by** sorting `docs/limits.md` against the brief.
 
@@ -9,6 +9,8 @@ Still wrong: After 500 missing segments of a film, most further ones fail unaske
 
 **Cause.** A manifest can name a hundred thousand segments that do not exist, so after 500 only one in 64 is asked for ([entry 122](../122-misjudged-requests.md)).
 
-**Fix.** None was attempted. Going back over the skipped ones when a sample is served would mend most of it.
+**Fix.** The others are put off to the end of their host's queue, and no longer fail at once. By then the samples have shown where a gap ends, and the 448 before each such end are asked for. So are the last 448 of the track. A run that holds no sample can be found only by asking for every segment, which is what the sampling is there to avoid.
 
-**Test.** `TestTheSegmentsBehindALongGapInAFilmAreSaved` in `internal/partition` is expected to fail.
+**Cost.** A track that is wholly missing takes 448 more requests. A new holder does not know where the gaps ended.
+
+**Test.** `TestTheSegmentsBehindALongGapInAFilmAreSaved` in `internal/partition`. `TestAFewSegmentsBetweenTwoLongGapsAreSaved` is expected to fail.
