@@ -86,6 +86,7 @@ type process struct {
 	doubted atomic.Int64       // when one of its transactions last went unanswered, by the history's clock
 
 	newPublic func() *public.Server
+	worker    atomic.Pointer[worker.Worker]
 
 	lease       atomic.Value // a worker's latest
 	predecessor string       // its lease, if the disk has kept it
@@ -237,6 +238,7 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 		succession := worker.Succession{Dead: p.predecessor, Note: func(lease string) { p.lease.Store(lease) }}
 		w, err := worker.New(cfg, worker.Parts{Store: objects, MayBeCopy: mayBeCopy, Network: network, Server: server, Fetcher: fetcher, Succession: succession, Nap: nap})
 		if err == nil {
+			p.worker.Store(w)
 			w.Serve(p.ctx, drain)
 		}
 		return err

@@ -45,7 +45,7 @@ type Config struct {
 
 // Outages is what the worker knows of its own trouble.
 type Outages struct {
-	// Halted reports whether the holder knows that it lacks its lease, the leader, the store or its disk.
+	// Halted reports whether the holder knows that it lacks its lease, the leader, the store, its disk or memory.
 	// That time uses up no limit and no patience. Nil means never.
 	Halted func() bool
 	// Stalled, unless nil, returns for how long the worker has stood still since it started.

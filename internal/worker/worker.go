@@ -357,3 +357,6 @@ func (l *lender) AwaitOrders(ctx context.Context, request *rpc.AwaitOrdersReques
 	}
 	return &rpc.AwaitOrdersReply{}, nil
 }
+
+// Memory returns the accounts of the worker's crawls.
+func (w *Worker) Memory() *memory.Tree { return w.resources.Memory }

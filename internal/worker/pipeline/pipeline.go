@@ -37,6 +37,7 @@ import (
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 )
 
@@ -124,6 +125,8 @@ type Pipeline struct {
 	mu           sync.Mutex
 	visits       map[int64]*visit
 	standInBytes int64
+
+	shortSince atomic.Pointer[time.Time] // of memory; nil if it had some at the last look
 }
 
 // New returns a pipeline without visits, which the caller must close. Once ctx has ended,
@@ -240,7 +243,21 @@ func (p *Pipeline) Reserve(size int64) *memory.Charge { return p.memory.Charge(m
 func (p *Pipeline) Account() *memory.Account { return p.memory }
 
 // HasMemory reports whether the crawl has room for more records. If not, Options.Wake is called once it has.
-func (p *Pipeline) HasMemory() bool { return p.memory.MayFetch() }
+func (p *Pipeline) HasMemory() bool {
+	has := p.memory.MayFetch()
+	if wasShort := p.shortSince.Load() != nil; has && wasShort {
+		p.shortSince.Store(nil)
+	} else if !has && !wasShort {
+		p.shortSince.Store(new(time.Now()))
+	}
+	return has
+}
+
+// IsStarved reports whether the crawl has had no room for a single page, for as long as it takes an outage to count.
+func (p *Pipeline) IsStarved() bool {
+	since := p.shortSince.Load()
+	return since != nil && time.Since(*since) > timing.WellBelow && !p.HasMemory()
+}
 
 // Limit returns the resource of this worker, other than slots, that holds the crawl
 // back. It is empty if there is none.
@@ -261,7 +278,7 @@ func (p *Pipeline) CPUTime() time.Duration { return p.cpu.Spent() }
 
 // hasRoom reports whether the later stages can take another response. If they cannot,
 // resume is called once they can.
-func (p *Pipeline) hasRoom() bool { return !p.backlog.full() && p.memory.MayFetch() }
+func (p *Pipeline) hasRoom() bool { return !p.backlog.full() && p.HasMemory() }
 
 func (p *Pipeline) resume() {
 	p.resumed.Fire()
