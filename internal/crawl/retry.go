@@ -28,6 +28,8 @@ type Retry struct {
 	Ways     map[string]Way    `json:"ways,omitempty" hidden:"true"`     // by origin, how the old crawl had asked for the links and embeds that failed
 	Referers map[string]string `json:"referers,omitempty" hidden:"true"` // by URL, where its origin's would give it more or less of a session than it had
 
+	Served []Served `json:"served,omitempty" hidden:"true"` // by the sites at which URLs went wrong
+
 	// Lead is what to add to a depth here, to compare it with the links on a way in one of Of. Each crawl counts from its
 	// own seeds, and a way is taken to begin at the deepest.
 	// Before format 10 it had only crawls that max_depth had cut short.
@@ -35,6 +37,12 @@ type Retry struct {
 
 	Uncut    bool     `json:"uncut,omitempty" hidden:"true"`    // max_depth has cut none of them short
 	Surveyed []string `json:"surveyed,omitempty" hidden:"true"` // those of them that may have had shorter ways to its seeds than Depths says
+}
+
+// A Served is a URL that an earlier crawl has saved. A HEAD for it can show that its site is well, although the retry gets only errors there.
+type Served struct {
+	URL    string `json:"url"`
+	IsPage bool   `json:"is_page,omitempty"`
 }
 
 // A Way is what requests had from the pages that led to them.

@@ -56,6 +56,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	if err := p.applyAssignment(a); err != nil {
 		return nil, err
 	}
+	p.history.controls.Inherit(p.spec.Retry.Served)
 	if err := p.openFrontier(ctx, stored.Entries); err != nil {
 		return nil, err
 	}

@@ -150,6 +150,13 @@ func (e *Exporter) EachSeed(ctx context.Context, c Crawl, see func(*index.Entry)
 	return e.each(ctx, c, func(e *index.Entry) bool { return crawl.Entry{Path: e.Hops}.IsSeed() }, see)
 }
 
+// EachServed calls see with the entry of each plain GET that was answered whole, with 200. It leaves out robots.txt.
+func (e *Exporter) EachServed(ctx context.Context, c Crawl, see func(*index.Entry) error) error {
+	return e.each(ctx, c, func(e *index.Entry) bool {
+		return e.Status == 200 && !e.NeedsRetry() && !e.IsRobots() && e.Name() == e.URL
+	}, see)
+}
+
 func (e *Exporter) each(ctx context.Context, c Crawl, wanted func(*index.Entry) bool, see func(*index.Entry) error) error {
 	j, err := e.newJob(ctx, c, c.Version, nil)
 	if err != nil {

@@ -57,7 +57,7 @@ func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Posts, spec.Clicks = cmp.Or(spec.Posts, crawl.PostsNone), cmp.Or(spec.Clicks, crawl.ClicksNone)
 	spec = spec.Redacted()
 	spec.Retry.Ways, spec.Retry.Referers, spec.Retry.Lead, spec.SessionOf = nil, nil, nil, ""
-	spec.Retry.Uncut, spec.Retry.Surveyed, spec.Retry.Listed = false, nil, 0
+	spec.Retry.Uncut, spec.Retry.Surveyed, spec.Retry.Listed, spec.Retry.Served = false, nil, 0, nil
 	spec.VerifyTLS = new(spec.VerifiesTLS())
 	return spec
 }

@@ -63,9 +63,10 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Sp
 		return spec, nil, err
 	}
 	var urls, size int64
+	controls := retryControls{}
 	err = p.eachSeed(ctx, func(url string, group seedGroup) error {
 		urls, size, p.counts[group] = urls+1, size+int64(len(url)), p.counts[group]+1
-		if size <= maxPlannedBytes {
+		if controls.want(url); size <= maxPlannedBytes {
 			p.seeds[group] = append(p.seeds[group], url)
 		}
 		return nil
@@ -77,6 +78,9 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Sp
 	}
 	if urls > seedfile.MaxSeeds {
 		return spec, nil, invalid("body", "a retry may have at most %d URLs", seedfile.MaxSeeds)
+	}
+	if spec.Retry.Served, err = p.findServed(ctx, controls); err != nil {
+		return spec, nil, err
 	}
 	spec.Retry.Ways, spec.Retry.Referers, spec.Retry.Scoped = p.ways.byOrigin, p.ways.referers, urls
 	if p.describeSeeds(&spec); urls > crawl.MaxInlineSeeds || size > maxRetryBytes || p.short != nil {

@@ -82,6 +82,23 @@ func (c *Controls) Offer(e crawl.Entry, answer wire.Answer) *wire.Control {
 	return nil
 }
 
+// Inherit gives a retry the controls of the crawls before it, for the origins at which it has none.
+func (c *Controls) Inherit(served []crawl.Served) {
+	var old Controls
+	for _, s := range served {
+		answer := wire.Answer_FILE
+		if s.IsPage {
+			answer = wire.Answer_PAGE
+		}
+		old.Offer(crawl.Entry{URL: s.URL}, answer)
+	}
+	for origin, control := range old.byOrigin {
+		if c.byOrigin[origin] == nil {
+			c.Restore(control)
+		}
+	}
+}
+
 // Restore takes in a control that Offer or All has returned.
 func (c *Controls) Restore(control *wire.Control) {
 	if c.byOrigin == nil {
