@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/renderer"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
@@ -126,6 +129,33 @@ func TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt(t *testing.T) {
 	}, func(r *run, _ *dice) {
 		r.during("the renderer is away", func() { r.sleep(90 * second) })
 		r.start("r0")
+		r.awaitCrawls()
+	})
+}
+
+func TestNoRenderIsLostToAnOutageOfOursThatOutlastsEveryPatience(t *testing.T) {
+	long.Only(t)
+	troubles := []trouble{
+		{"the store fails", func(*cluster, *dice) condition { return failStore(everyone) }},
+		{"the store fails the coordinators", func(c *cluster, _ *dice) condition {
+			return failStore(func(node string) bool { return slices.Contains(c.coordinators, node) })
+		}},
+	}
+	forSeeds(t, 2*len(troubles), func(r *run) {
+		r.mu.Lock()
+		r.renderers = []string{"r0"}
+		r.mu.Unlock()
+		r.start("r0")
+		r.sleep(2 * second)
+		r.users = r.users[:1]
+		u := r.users[0]
+		u.site.scripted, u.site.pages, u.site.large, u.plan, u.spec.Limits.MaxPages = true, 100, -1, nil, nil
+		u.spec.Render, u.spec.Limits.EmbedWaitS, u.judgeMore = crawl.RenderAll, new(int64(60)), u.judgeRenderWarnings
+	}, func(r *run, d *dice) {
+		for len(r.web.requests()) < 20 && r.sleep(100*ms) {
+		}
+		tr := troubles[r.seed%len(troubles)]
+		r.during(tr.name, func() { r.endure(3*time.Minute, tr.draw(r.cluster, d)) })
 		r.awaitCrawls()
 	})
 }

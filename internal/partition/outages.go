@@ -1,6 +1,6 @@
 package partition
 
-// This file keeps the time of our own outages out of max_seconds, embed_wait_s, and the patience with hosts and with the targets of redirects.
+// This file keeps the time of our own outages out of max_seconds, embed_wait_s, and the patience with hosts, with the targets of redirects and with the files that renders await.
 
 import (
 	"cmp"
@@ -42,6 +42,9 @@ func (p *Partition) discountOutages(now time.Time) {
 		lost, o.anyAt = now.Sub(o.anyAt), time.Time{}
 	}
 	p.limits.began, o.lost = p.limits.began.Add(lost), o.lost+lost
+	if lost > 0 {
+		p.renders.Excuse(now, lost)
+	}
 	if p.inOutage() {
 		o.anyAt = now
 	}

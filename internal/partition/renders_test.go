@@ -535,3 +535,21 @@ func TestPagesKeepTheirRendersIfMaxPagesIsRaisedJustAsItIsReached(t *testing.T) 
 	}
 	b.wantWarningCounts(nil)
 }
+
+func TestAPageGoesOnWaitingForItsFileThroughAnOutageOfOurs(t *testing.T) {
+	b := newScriptedBench(t, 0, func(spec *crawl.Spec) { spec.Render, spec.Limits.HostPatienceS = crawl.RenderAll, 20 })
+	rounds := b.browsing(func(string) []string { return []string{"http://h0.test/a.js", "http://h0.test/b.js"} })
+	for len(rounds) == 0 {
+		b.visit()
+		b.commit()
+		b.advance(100 * time.Millisecond)
+	}
+	b.halted = true
+	for range 60 {
+		b.advance(time.Second)
+	}
+	b.halted = false
+	if b.runToEnd(); rounds[homePage] != 3 { // A round without its file would be a real page's last.
+		t.Errorf("the page has had the rounds %v", rounds)
+	}
+}

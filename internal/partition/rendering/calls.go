@@ -70,6 +70,13 @@ func (q *Queue) Review(now time.Time) (calls []*wire.RenderJob) {
 	return calls
 }
 
+// Excuse takes the length of an outage of ours off the time for which the open pages have waited for their files.
+func (q *Queue) Excuse(now time.Time, lost time.Duration) {
+	for _, o := range q.open {
+		o.since = o.since.Add(min(lost, now.Sub(o.since)))
+	}
+}
+
 // hasRoomForJob bounds a crawl's calls in bytes. Each carries the terms, and so up to a megabyte of seeds.
 func (q *Queue) hasRoomForJob() bool {
 	bytes := q.Use().JobBytes

@@ -2,14 +2,19 @@ package hold
 
 import (
 	"context"
+	"errors"
+	"io"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
@@ -25,6 +30,9 @@ func (h *holder) renderers() (live []string, expected bool) {
 // render has a job done, and gives the partition its outcome.
 func (h *holder) render(p *partition.Partition, job *wire.RenderJob) {
 	defer crash.Recover(h.Crashed)
+	if job.Page == nil { // It is a control, so calls are failing.
+		h.awaitArchive(job.ArchiveBytes)
+	}
 	ctx, cancel := context.WithTimeout(h.ctx, renderTimeout)
 	defer cancel()
 	live, _ := h.renderers()
@@ -37,4 +45,46 @@ func (h *holder) render(p *partition.Partition, job *wire.RenderJob) {
 		return reply, err
 	})
 	p.Rendered(time.Now(), job, reply)
+}
+
+// archiveTimeout bounds one try of awaitArchive.
+const archiveTimeout = 30 * time.Second
+
+var errUnwitnessed = errors.New("the store has not witnessed the crawl's latest commit")
+
+// awaitArchive returns once the holder can read its archive as a renderer must. A crawl that only
+// awaits renders makes no other call that would show an outage of the store, or of the ledger's copy.
+func (h *holder) awaitArchive(bytes int64) {
+	h.unreadSince.Store(new(time.Now()))
+	defer h.unreadSince.Store(nil)
+	isNoOutage := func(err error) bool {
+		return errors.Is(err, store.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF) || status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss
+	}
+	_ = wait.Retry(h.ctx, isNoOutage, func() error { return h.tryArchive(bytes) }) // The renderer will meet any other error.
+}
+
+func (h *holder) tryArchive(bytes int64) error {
+	ctx, cancel := context.WithTimeout(h.ctx, archiveTimeout)
+	defer cancel()
+	m, err := h.pipeline.Archive()(ctx)
+	shown := m.Head.GetPosition()
+	switch {
+	case err != nil:
+		return err
+	case shown.GetArchiveBytes() < bytes:
+		return errUnwitnessed
+	case len(shown.GetLog()) == 0:
+		return nil
+	}
+	body, err := h.cfg.Health.Store.Get(ctx, shown.Log[0].Object, 0, 1)
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
+// lacksArchive reports whether awaitArchive has waited for as long as it takes an outage to count.
+func (h *holder) lacksArchive() bool {
+	since := h.unreadSince.Load()
+	return since != nil && time.Since(*since) > timing.WellBelow
 }

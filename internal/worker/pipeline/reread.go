@@ -46,6 +46,9 @@ type rereader struct {
 	index *archive.Own
 }
 
+// Archive locates the crawl's own archive.
+func (p *Pipeline) Archive() archive.Source { return p.shared.cfg.Archives(p.opts.Crawl) }
+
 // Reread carries out a job in the background.
 func (p *Pipeline) Reread(job *partition.Rereading) {
 	go p.asBacklog(1, func() {
@@ -65,7 +68,7 @@ func (p *Pipeline) reread(job *partition.Rereading) error {
 	defer stalled.Stop()
 
 	cfg := &p.shared.cfg
-	own, err := cfg.Index.Own(ctx, cfg.Archives(p.opts.Crawl), job.ArchiveBytes)
+	own, err := cfg.Index.Own(ctx, p.Archive(), job.ArchiveBytes)
 	if err != nil {
 		return err
 	}
