@@ -553,3 +553,39 @@ func TestAPageGoesOnWaitingForItsFileThroughAnOutageOfOurs(t *testing.T) {
 		t.Errorf("the page has had the rounds %v", rounds)
 	}
 }
+
+func TestPagesThatAwaitRendersInTheStoreReturnIfALimitIsLiftedAndAreCountedIfNot(t *testing.T) {
+	const pages = 8000
+	for _, lifted := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newScriptedBench(t, pages-1, func(spec *crawl.Spec) { spec.Render, spec.Politeness.Connections = crawl.RenderAll, 64 })
+			b.renderer = func(*wire.RenderJob) *wire.RenderReply { return nil }
+			for b.p.counts.Saved < pages {
+				for b.advance(100 * time.Millisecond); b.visit(); {
+					synctest.Wait()
+				}
+				b.commit()
+				synctest.Wait()
+			}
+			want, rendered := len(b.p.renders.Pages()), 0
+			if want == pages {
+				t.Fatal("no page waits in the store")
+			}
+			b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+				rendered++
+				return &wire.RenderReply{Page: job.Page}
+			}
+			b.change(func(spec *crawl.Spec) { spec.Limits.MaxBytes = new(int64(0)) })
+			b.advance(time.Second)
+			warnings := map[crawl.WarningCode]int64{crawl.WarnNotRendered: int64(pages - want)}
+			if lifted {
+				b.change(func(spec *crawl.Spec) { spec.Limits.MaxBytes = nil })
+				want, warnings = pages, nil
+			}
+			if b.runToEnd(); rendered != want {
+				t.Errorf("lifted: %t: it rendered %d pages, want %d", lifted, rendered, want)
+			}
+			b.wantWarningCounts(warnings)
+		})
+	}
+}

@@ -52,12 +52,10 @@ func (q *Queue) Review(now time.Time) (calls []*wire.RenderJob) {
 	if job := q.nextControl(now); job != nil {
 		calls = append(calls, job)
 	}
-	if q.crawl.Progress().AtLimit {
-		q.abandonSpilled() // The crawl is to end soon.
-	} else {
+	if !q.crawl.Progress().AtLimit { // Otherwise the crawl is to end soon, and these wait for the limit to be lifted.
 		q.endPutOff(q.enqueue)
+		q.reviewSpill(now)
 	}
-	q.reviewSpill(now)
 	q.passRoom(now)
 	q.passPlace(now)
 	q.openPages(now)

@@ -1,6 +1,7 @@
 package rendering
 
 // A route is a further page, so one that is found while the crawl is at a limit is put off, as a link is. It returns if the limit is raised.
+// So do the pages that wait in the store.
 
 import (
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -23,10 +24,11 @@ func (q *Queue) leaveOut(page *wire.RenderPage) {
 
 // heldByLimit is how many pages do not keep the crawl from ending.
 func (q *Queue) heldByLimit() int {
-	if len(q.putOff) == 0 || !q.crawl.Progress().AtLimit {
+	held := len(q.putOff) + q.spill.pages
+	if held == 0 || !q.crawl.Progress().AtLimit {
 		return 0
 	}
-	return len(q.putOff)
+	return held
 }
 
 // endPutOff passes on each route that is put off.
