@@ -36,7 +36,13 @@ func (p *Pruning) canSpareEdition(ctx context.Context, e *index.Entry) (spare bo
 		return false, nil, err
 	}
 	spare, err = p.givesWayTo(ctx, &Capture{Entry: *e, Crawl: p.member.Crawl}, next)
-	return spare, nil, err
+	if !spare {
+		return false, nil, err
+	}
+	_, revisited, err := p.reader.Nearest(ctx, e.ReplayURL(), e.Time, func(c *Capture) (bool, error) { // An import may need it as an original.
+		return c.Kind == index.KindRevisit && index.UsualDigest(c.Digest) == index.UsualDigest(e.Digest), nil
+	})
+	return !revisited && err == nil, nil, err
 }
 
 // givesWayTo reports whether an edition has nothing of its own to say. It has, unless it and the next can be read as text, to their ends.

@@ -167,7 +167,7 @@ func (o *opener) open(ctx context.Context, m *wire.Member) (crawlPart, error) {
 func (c crawlPart) rows(ctx context.Context, s span) index.Rows {
 	blame := func(damage error) error { return &UnreadCrawl{c.Crawl, damage} }
 	switch kind := s.from[:1]; {
-	case c.Originals != (kind == originals):
+	case kind == originals && !c.Originals, kind != originals && c.Originals && len(c.Embeds) == 0:
 		return index.From(nil, kind)
 	case kind == pages:
 		return blaming(c.pages(ctx, s.from), blame)
@@ -183,9 +183,10 @@ func (c crawlPart) byURL(ctx context.Context, s span) index.Rows {
 		rows, start = c.view.RowsBefore, s.until
 	}
 	return s.clip(rows(ctx, start), func(row index.Row) (index.Row, bool) {
-		if c.Originals {
-			return index.Row{Key: kind + row.Key[1:], Value: stamp + row.Value}, true
+		e := index.Decode(row.Value)
+		if kind == originals {
+			return index.Row{Key: kind + row.Key[1:], Value: stamp + row.Value}, e.Failure == ""
 		}
-		return index.Row{Key: row.Key, Value: stamp + row.Value}, holds(c.Member, new(index.Decode(row.Value)))
+		return index.Row{Key: row.Key, Value: stamp + row.Value}, holds(c.Member, &e)
 	})
 }

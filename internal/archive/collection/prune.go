@@ -31,6 +31,7 @@ type Pruning struct {
 	reader   *Reader
 	member   *wire.Member
 	reliable Filter
+	succeeds Filter
 	decoders Decoders
 	linked   int
 	compared int
@@ -38,14 +39,47 @@ type Pruning struct {
 	views    map[string]*archive.View // by crawl
 }
 
-// Pruning returns one that relies only on the captures that a filter keeps. Those may be pruned in turn,
+// Pruning returns one that relies only on the captures that a filter keeps, and lets only those that another keeps too stand for an entry. Those may be pruned in turn,
 // provided that one crawl is thinned before the next is asked about, or none until all have been.
-func (r *Reader) Pruning(m *wire.Member, decoders Decoders, reliable Filter) *Pruning {
-	return &Pruning{reader: r, member: m, reliable: reliable, decoders: decoders, views: map[string]*archive.View{}}
+func (r *Reader) Pruning(m *wire.Member, decoders Decoders, reliable, succeeds Filter) *Pruning {
+	return &Pruning{reader: r, member: m, reliable: reliable, succeeds: succeeds, decoders: decoders, views: map[string]*archive.View{}}
 }
 
 // CanSpare reports whether other captures stand for an entry. If it has not read the one that does, it returns that too, and the caller must.
 func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, err error) {
+	if spare, unread, err = p.findStandIn(ctx, e); unread == nil || e.IsEmbed() || e.IsError() {
+		return spare, unread, err
+	}
+	all := spanOf(e.ReplayURL())
+	for _, side := range []span{{from: all.from, until: e.URLKey(), backward: true}, {from: e.URLKey() + "\x00", until: all.until}} {
+		if differs, err := p.differsFromFirst(ctx, e, side); differs || err != nil {
+			return false, nil, err
+		}
+	}
+	return true, unread, nil
+}
+
+// differsFromFirst reports whether the capture next to an entry on one side says something else. Without the entry, a link to it could show that one, and nothing would tell when the page changed.
+func (p *Pruning) differsFromFirst(ctx context.Context, e *index.Entry, side span) (bool, error) {
+	seen := 0
+	for c, err := range p.reader.Scan(ctx, side.from, side.until, side.backward) {
+		switch seen++; {
+		case err != nil, seen > maxLookedAt:
+			return false, err
+		case c.Name() != e.Name(), c.Secret != p.member.Secret, c.IsError() && c.Worth() == index.Refused:
+		case hasSameBody(&c.Entry, e):
+			return false, nil
+		case hasEditions(e) && c.Status == e.Status && p.compared < maxEditions:
+			alike, err := p.givesWayTo(ctx, &Capture{Entry: *e, Crawl: p.member.Crawl}, &c)
+			return !alike, err
+		default:
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (p *Pruning) findStandIn(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, err error) {
 	if e.IsRobots() || e.IsGuess() || e.Failure != "" || e.IsError() && (e.Bytes == 0 || e.IsEmbed()) {
 		return true, nil, nil
 	} else if e.IsError() && e.Worth() == index.Refused {
@@ -104,6 +138,9 @@ func (p *Pruning) find(ctx context.Context, e *index.Entry, after bool, fits Fil
 		}
 		if stands && err == nil {
 			stands, err = fits(&c)
+		}
+		if stands && err == nil && after {
+			stands, err = p.succeeds.keeps(&c)
 		}
 		if seen++; err != nil || seen > maxLookedAt {
 			return nil, err

@@ -21,7 +21,7 @@ import (
 const (
 	members = "A" // + its number in the table. The value is a wire.Member
 	pages   = "B" // + its time, inverted, its crawl's id, and the record's end, inverted
-	// originals are like index.ByURL, for the imports that have left. Only revisits look there.
+	// originals are like index.ByURL, for the crawls that have left. Only imported revisits look there.
 	originals = "C"
 )
 

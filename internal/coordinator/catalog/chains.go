@@ -45,7 +45,8 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 	defer c.settleAround(doomed)
 	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error {
-		doomed.LendsNothing = doomed.Spec.IsImport() && c.lendsNothing(ctx, doomed)
+		doomed.LendsNothing = c.lendsNothing(ctx, doomed)
+		doomed.MayLend = !doomed.LendsNothing
 		return c.delete(ctx, doomed, c.Ledger.Delete)
 	})
 }

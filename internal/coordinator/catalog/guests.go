@@ -36,14 +36,19 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 			return err
 		}
 	}
-	s := rules.Settlement{Embeds: map[string][]int64{}, Widened: map[string]bool{}}
+	s := rules.Settlement{Embeds: map[string][]int64{}, Widened: map[string]bool{}, Originals: map[string]bool{}}
 	for collection, some := range needs {
 		s.Widened[collection] = slices.ContainsFunc(some, archive.MayBeWidened)
 	}
 	var err error
-	if s.Repaid, err = c.addLoans(ctx, id, read, needs); err != nil {
+	loans := map[string][]*wire.Need{}
+	if s.Repaid, err = c.addLoans(ctx, id, read, loans); err != nil {
 		return err
-	} else if unread != nil && len(needs) > 0 && c.Ledger.IsKept(id) && lendsOriginals(read) { // Its borrowers must miss it. A review adds the rest.
+	}
+	for collection, some := range loans {
+		needs[collection], s.Originals[collection] = append(needs[collection], some...), slices.ContainsFunc(some, isOfOriginals)
+	}
+	if unread != nil && len(needs) > 0 && c.Ledger.IsKept(id) && slices.ContainsFunc(slices.Collect(maps.Values(read.Loans)), isOfOriginals) { // Its borrowers must miss it. A review adds the rest.
 		found.Record, found.Spec.Import.From = new(wire.CrawlRecord), crawl.FromUpload
 	} else if unread != nil && (len(needs) > 0 || len(s.Repaid) < len(read.Loans)) { // The record may yet be restored. Until then nothing of the crawl can be served.
 		return unread
@@ -54,12 +59,7 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 	return c.Ledger.SettleGuest(ctx, found, read, s)
 }
 
-func lendsOriginals(g *wire.Guest) bool {
-	for _, loan := range g.Loans {
-		return len(loan.Embeds) == 0 // All are of one kind.
-	}
-	return false
-}
+func isOfOriginals(loan *wire.Need) bool { return len(loan.Embeds) == 0 }
 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.
 // It is no part of the caller's change: whatever it fails to do, the leader does.

@@ -20,7 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-const matchedIndexBytes = 4 << 20
+const matchedIndexBytes, importsReadTogether = 4 << 20, 256
 
 // A match is the search for one crawl's loans.
 type match struct {
@@ -42,6 +42,7 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes
 		if err = m.matchEmbeds(ctx); err == nil && read.Narrows {
 			err = m.narrow(ctx, read)
 		}
+		err = errors.Join(unlessGone(err), m.lendOriginals(ctx, true))
 	}
 	if pack.IsDamage(err) && len(m.loans) > 0 && !m.crawl.Spec.IsImport() { // Those embeds are listed meanwhile, and it stays unmatched.
 		return true, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.Guest{Tenant: read.Tenant}, m.loans))
@@ -51,7 +52,7 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes
 	return len(m.loans) > 0, c.Ledger.NoteMatched(ctx, id, read, m.loans)
 }
 
-// lendsNothing lets most imports go at once. It counts on no other copy of an original, since that may be deleted at the same time.
+// lendsNothing lets most crawls go at once. It counts on no other copy of an original, since that may be deleted at the same time.
 func (c Catalog) lendsNothing(ctx context.Context, doomed ledger.Crawl) bool {
 	ctx, cancel := context.WithTimeout(ctx, settlePatience/2)
 	defer cancel()
@@ -156,15 +157,19 @@ func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
 
 // lendOriginals looks for imports with a revisit whose original the crawl has.
 func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
-	peers, err := m.staying(ctx)
+	peers, err := m.peers(ctx)
 	if err != nil {
-		return err
+		return m.unlessFutile(err)
 	}
 	leaving, err := m.leaving(ctx)
+	err = m.unlessFutile(err)
 	own := m.capturesOf(m.crawl)
 	originals := own.Originals(nil)
 	for _, peer := range append(peers, leaving...) {
-		if err != nil || peer.ID == m.crawl.ID || m.Ledger.IsUnlisted(peer.ID) {
+		if err != nil || peer.ID == m.crawl.ID || m.Ledger.IsUnlisted(peer.ID) || peer.Record != nil && !peer.Spec.IsImport() {
+			continue
+		} else if peer.Record == nil {
+			err = m.unlessFutile(errDamaged(peer.ID))
 			continue
 		}
 		home := m.originalsAtHome(peer)
@@ -172,7 +177,7 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 			var needed bool
 			if err = unread; err == nil {
 				_, needed, err = originals.Of(ctx, revisit)
-				needed = needed || own.HasPassedOver() // It may yet be restored.
+				needed = needed || m.crawl.Spec.IsImport() && own.HasPassedOver() // It may yet be restored.
 			}
 			if needed && unlessReplaced {
 				needed, err = lacksOriginal(ctx, home, revisit)
@@ -184,7 +189,7 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 				break
 			}
 		}
-		err = unlessGone(err)
+		err = m.unlessFutile(err)
 	}
 	if err == nil && unlessReplaced && own.HasPassedOver() { // That has a replica restore it, or else warns its borrowers.
 		_ = m.Ledger.AskToVerify(ctx, m.crawl.ID, m.crawl.Record.Tenant) // or the patrol will
@@ -192,7 +197,15 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 	return err
 }
 
-// borrowOriginals looks for the imports that have the originals of the crawl's revisits.
+// unlessFutile is unlessGone, but lets no damage hold up a crawl that is no import. Few of those lend originals, and their embeds would wait too.
+func (m *match) unlessFutile(err error) error {
+	if !m.crawl.Spec.IsImport() && pack.IsDamage(err) {
+		return nil
+	}
+	return unlessGone(err)
+}
+
+// borrowOriginals looks for the crawls that have the originals of the crawl's revisits.
 func (m *match) borrowOriginals(ctx context.Context) error {
 	if m.Ledger.IsUnlisted(m.crawl.ID) {
 		return nil
@@ -201,10 +214,16 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	home, places := m.originalsAtHome(m.crawl), append([]*collection.Reader{m.capturesOf(append(leaving, m.crawl)...)}, m.formerHomes()...)
+	formerHomes, err := m.formerNeighbours(ctx)
+	if err != nil {
+		return err
+	}
+	home, places := m.originalsAtHome(m.crawl), append([]*collection.Reader{m.capturesOf(m.crawl), m.capturesOf(leaving...)}, formerHomes...)
 	var lenders []*collection.Originals
-	for _, place := range places {
-		lenders = append(lenders, place.Originals(func(c *collection.Capture) (bool, error) { return c.IsImported(), nil }))
+	for _, secret := range []bool{false, true} { // One that is withheld is the last resort.
+		for _, place := range places {
+			lenders = append(lenders, place.Originals(func(c *collection.Capture) (bool, error) { return c.Secret == secret, nil }))
+		}
 	}
 	for revisit, err := range m.revisits(ctx, m.crawl.ID) {
 		var lacks bool
@@ -228,6 +247,17 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 	return nil
 }
 
+// formerNeighbours reads the collections that the crawl has left. One that has been deleted has no index, so it reads the imports that were there.
+func (m *match) formerNeighbours(ctx context.Context) ([]*collection.Reader, error) {
+	places, deleted := m.formerHomes(), *m
+	deleted.left = slices.DeleteFunc(slices.Clone(m.left), func(id string) bool { _, err := m.Ledger.Index(id); return err == nil })
+	imports, err := deleted.peers(ctx)
+	for some := range slices.Chunk(imports, importsReadTogether) {
+		places = append(places, m.capturesOf(some...))
+	}
+	return places, err
+}
+
 // hasAllOriginals reports whether an import is sure to need no loan.
 func (c Catalog) hasAllOriginals(ctx context.Context, borrower ledger.Crawl) bool {
 	m := &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes)}
@@ -242,13 +272,18 @@ func (c Catalog) hasAllOriginals(ctx context.Context, borrower ledger.Crawl) boo
 	return true
 }
 
-// originalsAtHome counts only on the imports that are in a crawl's collection, since only they are matched when they leave. It may return nil, as home does.
+// originalsAtHome counts on no guest of a crawl's collection, since that is not matched when it leaves, and on nothing that may be withheld. It may return nil, as home does.
 func (m *match) originalsAtHome(c ledger.Crawl) *collection.Originals {
 	home := m.home(c)
 	if home == nil {
 		return nil
 	}
-	return home.Originals(func(c *collection.Capture) (bool, error) { return c.IsImported() && !c.Deleted, nil })
+	return home.Originals(func(o *collection.Capture) (bool, error) {
+		if o.IsImported() {
+			return !o.Deleted, nil
+		}
+		return !o.Secret && m.Ledger.IsReliable(c.Record.Collection, o.Crawl, o.Payload(o.Crawl).Crawl), nil
+	})
 }
 
 func lacksOriginal(ctx context.Context, home *collection.Originals, revisit *collection.Capture) (bool, error) {
@@ -259,16 +294,7 @@ func lacksOriginal(ctx context.Context, home *collection.Originals, revisit *col
 	return !found && err == nil, err
 }
 
-// staying returns the imports that have ended in the collections that the crawl has left.
-func (m *match) staying(ctx context.Context) ([]ledger.Crawl, error) {
-	imports, err := m.peers(ctx)
-	if i := slices.IndexFunc(imports, func(c ledger.Crawl) bool { return c.Record == nil }); i >= 0 {
-		return nil, errDamaged(imports[i].ID)
-	}
-	return imports, err
-}
-
-// peers is staying, but gives the id of one whose record is damaged.
+// peers returns the imports that have ended in the collections that the crawl has left. Of one whose record is damaged it gives only the id.
 func (m *match) peers(ctx context.Context) (imports []ledger.Crawl, _ error) {
 	for _, id := range m.left {
 		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), id != ""; more; more = query.Before != "" {
@@ -282,18 +308,18 @@ func (m *match) peers(ctx context.Context) (imports []ledger.Crawl, _ error) {
 	return slices.DeleteFunc(imports, func(c ledger.Crawl) bool { return c.Record != nil && !crawl.State(c.Record.State).Ended() }), nil
 }
 
-// leaving returns the other imports that have left those collections, and have not been matched yet.
-func (m *match) leaving(ctx context.Context) (imports []ledger.Crawl, _ error) {
+// leaving returns the other ended crawls that have left those collections, and have not been matched yet.
+func (m *match) leaving(ctx context.Context) (others []ledger.Crawl, _ error) {
 	for id, g := range m.Ledger.Unmatched() {
 		if id == m.crawl.ID || !slices.ContainsFunc(g.Unmatched, func(left string) bool { return left != "" && slices.Contains(m.left, left) }) {
 			continue
 		} else if c, err := m.Needed(ctx, "", id); unlessGone(err) != nil {
 			return nil, err
-		} else if c.Spec.IsImport() {
-			imports = append(imports, c)
+		} else if crawl.State(c.Record.GetState()).Ended() {
+			others = append(others, c)
 		}
 	}
-	return imports, nil
+	return others, nil
 }
 
 // home returns nil for a crawl that is in no collection.

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
@@ -26,7 +29,7 @@ func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*arch
 	pruning := x.captures(x.indexes, home).Pruning(x.kept.Idle[c.ID].Member, collection.Decoders{Words: decodeWords, LinksAt: decodeLinks}, func(other *collection.Capture) (bool, error) {
 		showsLess := x.Ledger.IsReleased(c.ID) && other.Secret && !x.Ledger.IsReleased(other.Crawl)
 		return !showsLess && x.Ledger.IsReliable(home.Id, other.Crawl, other.Payload(other.Crawl).Crawl), nil
-	})
+	}, x.successorsOf(ctx, c))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(copiesReadAtOnce)
 	copies := &copyReader{indexes: x.indexes, records: x.indexes.Records(ctx, x.ArchiveOf), large: make(chan struct{}, 1)}
@@ -51,6 +54,29 @@ func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*arch
 		return nil
 	})
 	return errors.Join(reads.Wait(), err)
+}
+
+// successorsOf keeps the captures that may stand for a run's. They are of its own schedule, since any other crawl looks like a
+// mere duplicate to whoever deletes or moves it. And they lie in the period of no block that may spare the run, whatever its URL.
+func (x *exam) successorsOf(ctx context.Context, run ledger.Crawl) collection.Filter {
+	var periods []archiveindex.Period
+	for _, block := range x.Ledger.Blocks(run.Record.Tenant) {
+		if p := archiveindex.PeriodOf(block.From, block.To); !p.Has(time.Unix(0, run.Record.Created)) || !p.Has(time.Unix(0, run.Record.Finished)) {
+			periods = append(periods, p)
+		}
+	}
+	isRun := map[string]bool{}
+	return func(c *collection.Capture) (bool, error) {
+		if _, known := isRun[c.Crawl]; !known {
+			id := strings.Clone(c.Crawl)
+			other, err := x.Needed(kv.Synced(ctx), "", id)
+			if unlessGone(err) != nil && !pack.IsDamage(err) {
+				return false, err
+			}
+			isRun[id] = err == nil && other.Record.Schedule == run.Record.Schedule
+		}
+		return isRun[c.Crawl] && !slices.ContainsFunc(periods, func(p archiveindex.Period) bool { return p.Has(c.Time) }), nil
+	}
 }
 
 // A copyReader reads no more of a crawl that has shown damage. It is safe for concurrent use.

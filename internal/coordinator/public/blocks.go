@@ -4,7 +4,6 @@ package public
 // it holds however the capture was found. Both URLs are first reduced to a spelling, which all their variants share.
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -19,31 +18,6 @@ import (
 const stampLayout = "20060102150405"
 
 func stampOf(t time.Time) string { return t.UTC().Format(stampLayout) }
-
-// startOf returns the first moment of a timestamp that may be cut short after any of its parts.
-func startOf(stamp string) (time.Time, error) {
-	if n := len(stamp); n >= 4 && n%2 == 0 && n <= len(stampLayout) && strings.Trim(stamp, digits) == "" {
-		if t, err := time.Parse(stampLayout, stamp+"00000101000000"[n:]); err == nil {
-			return t, nil
-		}
-	}
-	return time.Time{}, errors.New("not a time such as 20270131120000, 202701, 2027-01-31 or 2027-01-31T12:00:00Z")
-}
-
-const digits = "0123456789"
-
-// Stamp returns an end of a block's period as a timestamp, or the start of one. It leaves an open end empty.
-func Stamp(text string) (string, error) {
-	if t, err := time.Parse(time.RFC3339, text); err == nil {
-		text = stampOf(t)
-	} else if _, err := time.Parse(time.DateOnly, text); err == nil {
-		text = strings.ReplaceAll(text, "-", "")
-	} else if text == "" {
-		return "", nil
-	}
-	_, err := startOf(text)
-	return text, err
-}
 
 // A spelling is a URL's key in the index, in parts that a block may end after: "org,example," ")" ":8080/path" "?" "a=1&b=2".
 type spelling struct{ domain, path, query string }
@@ -70,11 +44,9 @@ func (s spelling) String() string { return s.path + "?" + s.query + " " }
 
 // A rule is a block, apart from the start of the spellings that it covers.
 type rule struct {
-	from, to   string   // the starts of timestamps
+	index.Period
 	parameters []string // of a prefix: the URL must have them in any order, and the last may go on
 }
-
-func (r rule) spans(stamp string) bool { return stamp >= r.from && stamp[:len(r.to)] <= r.to }
 
 func (r rule) fits(s spelling) bool {
 	for i, wanted := range r.parameters {
@@ -99,8 +71,7 @@ func newBlockList(blocks []*wire.Block) *blockList {
 	l, lengths := &blockList{source: blocks, byStart: map[string][]rule{}}, map[int]bool{}
 	for _, b := range blocks {
 		starts, r := reach(b)
-		r.from, _ = Stamp(b.From) // They were checked.
-		r.to, _ = Stamp(b.To)
+		r.Period = index.PeriodOf(b.From, b.To)
 		for _, start := range starts {
 			l.byStart[start], lengths[len(start)] = append(l.byStart[start], r), true
 		}
@@ -138,7 +109,7 @@ func (l *blockList) isOf(blocks []*wire.Block) bool {
 
 // covers reports whether a capture of a normalised URL is blocked.
 func (l *blockList) covers(url string, captured time.Time) bool {
-	return l.hasRule(url, func(r rule) bool { return r.spans(stampOf(captured)) })
+	return l.hasRule(url, func(r rule) bool { return r.Has(captured) })
 }
 
 // names reports whether a normalised URL is blocked for any time.

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -48,7 +49,7 @@ func TestABlockCoversWhatItNamesAndNoMore(t *testing.T) {
 func TestABlocksPeriodIncludesBothItsEnds(t *testing.T) {
 	list := newBlockList([]*wire.Block{{Url: normal("a.test"), Match: "host", From: "2027-01-31T13:00:00+01:00", To: "202702"}})
 	for stamp, want := range map[string]bool{"20270131115959": false, "20270131120000": true, "20270228235959": true, "202703": false} {
-		if at, _ := startOf(stamp); list.covers(normal("a.test"), at) != want {
+		if at := cdx.StartOf(stamp); list.covers(normal("a.test"), at) != want {
 			t.Errorf("%s is covered: %v", stamp, !want)
 		}
 	}

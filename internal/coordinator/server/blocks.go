@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -109,11 +110,11 @@ func checkBlock(r api.BlockRequest) (*wire.Block, error) {
 		return nil, invalid("body.url", "%.100q is not an http or https URL, like https://example.org/page", r.URL)
 	}
 	block.Url, block.Match = url, cmp.Or(r.Match, "exact")
-	from, err := public.Stamp(block.From)
+	from, err := index.Stamp(block.From)
 	if err != nil {
 		return nil, invalid("body.from", "%v", err)
 	}
-	to, err := public.Stamp(block.To)
+	to, err := index.Stamp(block.To)
 	if err != nil {
 		return nil, invalid("body.to", "%v", err)
 	}

@@ -39,7 +39,7 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	if idempotencyKey != "" {
 		idempotencyKey += "\x00" + id
 	}
-	old, err := s.owned(ctx, caller, id)
+	old, err := s.ownedWhole(ctx, caller, id)
 	if idempotencyKey != "" && errors.Is(err, ledger.ErrNotFound) { // It may have been deleted since the first try.
 		if made := s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey); made != "" {
 			return s.Crawl(ctx, caller, made)

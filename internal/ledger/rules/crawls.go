@@ -38,6 +38,7 @@ type Crawl struct {
 	Relabelled int64 // as in wire.Catalog
 
 	LendsNothing bool // Whoever deletes an import has found that no other has a revisit of it.
+	MayLend      bool // Whoever deletes another crawl could not rule that out.
 
 	// The holder that users are shown. A new one appears only together with all that the
 	// last one committed, or that would seem to have been saved after it was replaced.

@@ -60,9 +60,9 @@ func (t *Tx) doubtGuest(id string) bool {
 }
 
 // asGuest returns a member that adds nothing to its collection's bytes or dates.
-func (s *State) asGuest(c Crawl, embeds []int64) *wire.Member {
+func (s *State) asGuest(c Crawl, embeds []int64, originals bool) *wire.Member {
 	m := ownMember(c)
-	return &wire.Member{Crawl: c.ID, Urls: m.Urls, Finished: m.Finished, Secret: m.Secret || s.catalog.kept[c.ID].GetSecret(), Deleted: true, Embeds: embeds, Originals: c.Spec.IsImport()}
+	return &wire.Member{Crawl: c.ID, Urls: m.Urls, Finished: m.Finished, Secret: m.Secret || s.catalog.kept[c.ID].GetSecret(), Deleted: true, Embeds: embeds, Originals: originals}
 }
 
 // reliedOn returns the crawls that may be guests for the sake of one. The leader's reviews find any that are too many for a transaction.
@@ -202,9 +202,10 @@ func (s *State) Needers(id string) map[string][]*wire.Need {
 
 // A Settlement is what is needed of a crawl.
 type Settlement struct {
-	Embeds  map[string][]int64 // by collection
-	Widened map[string]bool    // likewise: format 8 may have noted more than that
-	Repaid  []string           // the crawls whose loans have ended
+	Embeds    map[string][]int64 // by collection
+	Widened   map[string]bool    // likewise: format 8 may have noted more than that
+	Originals map[string]bool    // likewise: an import there needs those
+	Repaid    []string           // the crawls whose loans have ended
 }
 
 // SettleGuest lists a crawl where it is needed. The settlement, and the crawl, must have been read after its record was. It does nothing if that has been written since.
@@ -226,8 +227,8 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, s Settlement) {
 			delete(g.Loans, borrower)
 		}
 		for collection, runs := range embeds {
-			if collection != home && (len(runs) > 0 || c.Spec.IsImport()) {
-				if g.Members[collection] = t.asGuest(c, runs); s.Widened[collection] && !g.Narrows {
+			if originals := c.Spec.IsImport() || s.Originals[collection]; collection != home && (len(runs) > 0 || originals) {
+				if g.Members[collection] = t.asGuest(c, runs, originals); s.Widened[collection] && !g.Narrows {
 					g.Narrows = true
 					noteUnmatched(g, "")
 				}

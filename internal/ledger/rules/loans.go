@@ -1,7 +1,7 @@
 package rules
 
 // Two kinds of need are in no head. A run's pages replay with the embeds that later runs have fetched for them, and an
-// import's revisits with the originals of other imports. Both work by themselves while the crawls share a collection.
+// import's revisits with the originals of other crawls. Both work by themselves while the crawls share a collection.
 // So only once one has left is it matched with the others (package catalog), and what it lends or borrows is noted as loans.
 // The lender is then a guest, like any crawl that is needed.
 
@@ -15,7 +15,7 @@ import (
 // Loans are needs by the crawls that lend, and then by those that borrow.
 type Loans map[string]map[string]*wire.Need
 
-// Add notes one. An import lends no embeds.
+// Add notes one. An import borrows no embeds, but any original.
 func (l Loans) Add(lender, borrower string, embeds []int64) {
 	if l[lender] == nil {
 		l[lender] = map[string]*wire.Need{}
@@ -35,7 +35,7 @@ func noteUnmatched(g *wire.Guest, collection string) {
 
 // mayLend reports whether a crawl that is being deleted must be matched first.
 func mayLend(c Crawl) bool {
-	return c.Spec.IsImport() && !c.LendsNothing || c.Head.GetPosition().GetMends()
+	return c.Spec.IsImport() && !c.LendsNothing || c.MayLend || c.Head.GetPosition().GetMends()
 }
 
 // Lent returns what others have borrowed of a crawl, by their ids.
@@ -53,10 +53,12 @@ func (s *State) Borrowed(id string) map[string]*wire.Need {
 // IsNarrowed reports whether a crawl's loan, which may be nil, stands in place of its need of the same lender.
 func IsNarrowed(need, loan *wire.Need) bool { return loan != nil && archive.MayBeWidened(need) }
 
-// isWhollyLent is true of an import that lends, since its files are never thinned, and of a crawl whose loans are not known yet.
+// isWhollyLent is true of a crawl that lends to an import, and of one whose loans are not known yet.
 func (s *State) isWhollyLent(id string) bool {
 	for _, loan := range s.Lent(id) {
-		return len(loan.Embeds) == 0 || len(s.collections.guests[id].Unmatched) > 0 // All are of one kind.
+		if len(loan.Embeds) == 0 {
+			return true
+		}
 	}
 	return len(s.collections.guests[id].GetUnmatched()) > 0
 }

@@ -1,0 +1,152 @@
+package faulttest
+
+// These tests are of captures on which others have come to rely, although no head says so.
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func TestKeepDaysTakesNothingInFavourOfACrawlOutsideItsSchedule(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		var s api.Schedule
+		n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "*/5 * * * *", "crawl": {"seeds": [%q], "collection": "news", %s}}`, o.url("/"), onlyNew), &s)
+		n.await("there is a run", func() bool { n.call("GET /v1/schedules/"+s.ID, "", &s); return s.LastCrawl != nil })
+		run := n.ended(api.Crawl{ID: *s.LastCrawl})
+		oneOff := n.crawl(o, `"name": "once"`)
+		n.call("PATCH /v1/schedules/"+s.ID, `{"cron": "@yearly", "keep_days": 0.00001}`, nil)
+		time.Sleep(10 * time.Minute)
+		if answer := n.ask(&n.api, "GET /v1/crawls/"+run.ID, ""); answer.Code != http.StatusNotFound {
+			n.Fatalf("the run answers %d", answer.Code)
+		}
+		n.delete(oneOff)
+		n.wantWhole(o, 1, 3)
+	})
+}
+
+func TestKeepDaysTakesNoPublicCaptureInFavourOfABlockedOne(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q, "match": "host", "from": "200001010012"}`, o.url("/")), nil)
+		n.pruneRuns(o, `"name": "weekly"`, func() {}, func() {}, func() {}, func() {})
+		n.wantCaptures(o.url("/story/3"), 2)
+		n.replay(o, "1999", "/story/3")
+	})
+}
+
+func TestALinkToAPrunedCaptureShowsTheSameVersion(t *testing.T) {
+	for _, path := range []string{"/", "/story/1"} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.open(outlet{listed: 1, articles: 1})
+			versions := []string{"Ten were hurt", "Ten were hurt", "Two were hurt", "Two were hurt", "Two were hurt", "Two were hurt", "Ten were hurt"}
+			var changes []func()
+			for _, text := range versions {
+				changes = append(changes, func() { o.special = map[string][2]string{path: {"text/html", text}} })
+			}
+			n.pruneRuns(o, `"name": "weekly"`, changes...)
+			for i, text := range versions {
+				if got := n.ask(&n.public, fmt.Sprintf("GET /library/news/2000010100%02d00id_/%s", 5*i+5, o.url(path)), "").Body.String(); got != text {
+					n.Errorf("the link to %s of run %d shows %q", path, i+1, got)
+				}
+			}
+			if left := n.captures(o.url(path)); len(left) > 4 {
+				n.Errorf("these are left: %v", left)
+			}
+		})
+	}
+}
+
+// restoredRun returns a crawl, and an import whose revisits have their originals in that.
+func (n *newsroom) restoredRun(o *outlet) (originals, revisits api.Crawl) {
+	originals = n.crawl(o, `"name": "first"`)
+	time.Sleep(time.Minute)
+	later := n.crawl(o, fmt.Sprintf(`"dedup_against": %q`, originals.ID))
+	file := n.ask(&n.api, "GET /v1/crawls/"+later.ID+"/warc", "").Body.String()
+	n.delete(later)
+	return originals, n.imported("later.warc.gz", file)
+}
+
+func TestAnImportedRevisitKeepsItsOriginalInACrawl(t *testing.T) {
+	for _, steps := range []string{"delete", "move", "move delete", "part", "lend delete"} {
+		bothRetentions(t, func(n *newsroom) {
+			o := n.open(smallOutlet())
+			originals, revisits := n.restoredRun(o)
+			rest := []api.Crawl{revisits}
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "delete":
+					n.delete(originals)
+				case "move":
+					n.move(revisits, "other")
+					n.shown = "other"
+				case "part":
+					n.move(originals, "other")
+				case "lend": // embeds too
+					rest = append(rest, n.crawl(o, onlyNew))
+				}
+			}
+			for _, wait := range []time.Duration{10 * second, 15 * time.Minute} {
+				time.Sleep(wait)
+				n.wantCaptures(o.url("/story/3"), 1)
+				n.replay(o, "2001", "/story/3")
+			}
+			if n.delete(rest[0]); len(rest) > 1 {
+				time.Sleep(time.Minute)
+				n.replay(o, "2001", "/")
+				n.delete(rest[1])
+			}
+			if !strings.Contains(steps, "delete") {
+				n.delete(originals)
+			}
+			n.await("the originals are gone", func() bool { return n.storedBytes("warc/"+originals.ID) == 0 })
+		})
+	}
+}
+
+func TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		o := n.open(smallOutlet())
+		originals, _ := n.restoredRun(o)
+		n.crawl(o, `"name": "twin"`)
+		n.delete(originals)
+		n.await("it is gone", func() bool { return n.storedBytes("warc/"+originals.ID) == 0 })
+		n.replay(o, "1999", "/story/3")
+	})
+}
+
+func TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		originals, revisits := n.importRevisited()
+		n.call("DELETE /v1/collections/news", "", nil)
+		time.Sleep(time.Minute)
+		n.move(revisits, "other")
+		time.Sleep(time.Minute)
+		n.delete(originals)
+		time.Sleep(5 * time.Minute)
+		if body := n.ask(&n.public, "GET /library/other/1999id_/http://old.test/", "").Body.String(); body != "page" {
+			n.Errorf("it replays as %.100q", body)
+		}
+	})
+}
+
+func TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite(t *testing.T) {
+	var breach error
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		old := n.crawl(n.open(smallOutlet()), `"name": "old"`)
+		n.submit(n.open(outlet{listed: 100, articles: 100}), onlyNew+`, "politeness": {"delay_ms": 20000}`)
+		time.Sleep(time.Minute)
+		n.delete(old)
+		if time.Sleep(15 * time.Minute); n.storedBytes("warc/"+old.ID) > 0 {
+			breach = fmt.Errorf("%d bytes are still stored", n.storedBytes("warc/"+old.ID))
+		}
+	})
+	knownbug.Shows(t, "222", breach)
+}

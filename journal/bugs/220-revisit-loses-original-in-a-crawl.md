@@ -1,0 +1,15 @@
+# 220. An imported revisit loses an original that lies in a crawl
+
+Status: mended
+
+**Found by** an independent check of schedules and collections.
+
+**Showed as** five revisits that replayed until the crawl with their originals was deleted, or their import was moved. Between two imports the same happened if their collection had been deleted before the move.
+
+**Cause.** Replay took any capture for an original, but only imports were matched when they left a collection. And a deleted collection has no index to search.
+
+**Fix.** Any crawl that leaves is matched with the collection's imports, and an import that leaves with its crawls. A guest can now have both listed embeds and unlisted originals. In place of a deleted collection, its imports are read. `keep_days` leaves an edition of which an import has a revisit.
+
+**Cost.** A crawl that lends an original stays whole until the import goes. Moving or deleting a crawl reads the revisits of its collection's imports. Damage to either does not hold that up, so it can hide a loan. Of a deleted collection, the crawls that are no imports are not read, since there may be millions: move those along with the import.
+
+**Test.** `TestAnImportedRevisitKeepsItsOriginalInACrawl`, `TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas` and `TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted` in `internal/faulttest`.

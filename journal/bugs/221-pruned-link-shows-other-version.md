@@ -1,0 +1,15 @@
+# 221. After `keep_days`, a link to a corrected article shows the uncorrected one
+
+Status: mended
+
+**Found by** an independent check of schedules and collections.
+
+**Showed as** a cited link to the second of four runs that showed the first run's text, although the second to the fourth had the correction.
+
+**Cause.** Only the last copy of each body stayed, and a link shows the nearest capture.
+
+**Fix.** A page also stays if the capture before or after it says something else. So the captures on both sides of a pruned one have its text.
+
+**Cost.** Up to two captures of each version stay, and not one.
+
+**Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` in `internal/faulttest`.
