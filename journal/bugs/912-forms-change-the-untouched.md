@@ -13,3 +13,14 @@ Status: mended
 **Cost.** A program that reads `seeds` may meet one without a scheme. Two edits of different elements conflict in the dashboard. A listed seed without a scheme that did not go by http is repeated with `https://`.
 
 **Test.** Those of `untouched_test.go` in `internal/coordinator/dashboard`, and `TestMetadataThatHasChangedSinceItWasReadIsNotReplaced` in `internal/coordinator/server`. `TestAListedSeedWithoutASchemeIsNoFailureAndStaysBare` has a list.
+
+These browser tests take the steps of the check's numbered finds. Each fails at 059d430.
+
+| find | steps | test |
+|---|---|---|
+| 1 | a schedule's collection is set to none | `TestAScheduleLeavesItsPublicCollection` |
+| 3 | a seed without a scheme is crawled again, or its schedule gets another | `TestASiteWithOnlyHTTPIsCrawledAgain`, `TestAScheduleKeepsItsTimeItsBareSeedAndAColleaguesSeeds` |
+| 4 | only the seconds between pages are changed | `TestACrawlKeepsItsRestAndAColleaguesDescription` |
+| 7 | two people edit a crawl, a schedule's seeds or a collection | the last two, and `TestACollectionKeepsAColleaguesDescription` |
+| 11 | the operator changes the least rest while the dashboard is open | `TestCrawlingAgainSendsTheRestsThatItShows`, `TestANewCrawlHasTheRestThatItsFormShows` |
+| 14 | a weekly schedule gets another day | `TestAWeeklyScheduleKeepsItsTimeOnAnotherDay`, and the second of 3 |

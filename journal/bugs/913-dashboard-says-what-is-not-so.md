@@ -13,3 +13,18 @@ Status: mended
 **Cost.** `progress.failed` and a report's tables still include `other_scheme`, so that the counts add up. The dashboard names the blocks of a capture's site, and does not say which of them covers it.
 
 **Test.** Those of `truth_test.go`, and `TestTheTutorialWorksAsWritten`, in `internal/coordinator/dashboard`.
+
+These browser tests take the steps of the check's numbered finds. Each fails at 059d430, but for `TestASiteWithOnlyHTTPIsSharedThere`, which passes, and the tutorial's, which was not run there.
+
+| find | steps | test |
+|---|---|---|
+| 2 | a cited link is blocked, or the operator blocks a tenant's page | `TestTheOperatorsBlockTakesATenantsPageDownOrIsRefused` |
+| 5 | a site with only http is viewed or shared | `TestASiteWithOnlyHTTPIsViewedThereAndItsUnsentSessionIsWarnedOf`, `TestASiteWithOnlyHTTPIsSharedThere` |
+| 6 | it has a session | the first of those |
+| 8 | a public crawl is deleted | `TestDeletingAPublicCrawlWarnsOfCitedLinks` |
+| 9 | listed seeds lack a scheme | `TestAListedSeedWithoutASchemeIsNoFailureAndStaysBare` |
+| 10 | a retry has saved nothing, and its crawl is deleted | `TestARetryShowsThePagesOfItsDeletedCrawl` |
+| 12 | a reader follows a link to a missing or a blocked page | `TestTheTutorialWorksAsWritten` |
+| 13 | one of two blocks is lifted, or a blocked capture is cited | `TestCitingABlockedCaptureAndLiftingOneOfTwoBlocksSaySo` |
+| 15 | *Go back* follows a deletion without an answer | `TestGoingBackEndsADeletionThatHasNoAnswer` |
+| smaller | names, units and the API's words; stale pages; the public search | `TestNamesAndComplaintsSuitAnyLanguageAndUnit`, `TestACollectionsPagesFollowItsCrawls`, `TestThePublicFindsASiteUnderAnySpelling` |
