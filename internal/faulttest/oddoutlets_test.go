@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,8 +42,8 @@ func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
 			n.await("the first run has ended", func() bool { first = n.captures(o.url("/")); return len(first) > 0 })
 			n.edit(func() { delete(o.special, "/") })
 			var later []string
-			n.await("the next has ended", func() bool { later = n.captures(o.url("/")); return len(later) > 1 })
-			n.await("both are pruned", func() bool { return n.captures(o.url("/"))[1] > later[1] })
+			n.await("two more have ended", func() bool { later = n.captures(o.url("/")); return len(later) > 2 })
+			n.await("all three are pruned", func() bool { return !slices.Contains(n.captures(o.url("/")), later[2]) })
 			n.replay(o, first[0], "/report")
 		})
 	}

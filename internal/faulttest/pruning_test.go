@@ -70,7 +70,7 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 						})
 					}
 					n.pruneRuns(o, `"name": "weekly"`, changes...)
-					if got := strings.Count(n.publicBodies(o.url(path)), "</title>"+story); got != 1 {
+					if got := strings.Count(n.publicBodies(o.url(path)), "</title>"+story); got != strings.Count(fmt.Sprint(c.versions), "</title>"+story) {
 						n.Errorf("%d real captures are left", got)
 					}
 				})
