@@ -59,7 +59,7 @@ func TestContractOfTheDashboard(t *testing.T) {
 		js(find + ".click()")
 	}
 	signIn := func(token string) {
-		sees("Token")
+		sees("Stay signed in") // The last user's page has the word "Token" too.
 		js(`document.querySelector("input").focus()`)
 		noError(t, chromedp.Do(ctx, chromedp.KeyEvent(token+kb.Enter)))
 		sees("Sign out")
