@@ -133,6 +133,9 @@ var (
 	// saysScript and wantsData match the headers by which a site may choose something else than a page.
 	saysScript = regexp.MustCompile(`(?m)^(Hx-[\w-]+|X-Requested-With): `)
 	wantsData  = regexp.MustCompile(`(?m)^Accept: (application/([\w.-]+\+)?json|application/xml|text/(xml|javascript|csv|vnd\.))`)
+
+	asksInLanguage = regexp.MustCompile(`(?m)^(?:[\w-]+-)?(?:Lang|Language|Locale|Culture): ([A-Za-z][A-Za-z_-]{1,11})`)
+	cookieLine     = regexp.MustCompile(`(?m)^Cookie: .*\n`)
 )
 
 // mayBePage reports whether visitors may get a page at a URL that a script asks for.
@@ -143,13 +146,14 @@ func mayBePage(url string) bool {
 // mayBeLinked reports whether a script seems to ask for a part of a page to which some other page may link. Later pages of
 // a list do not count, since many sites give a script JSON for those, without which it would stop.
 func mayBeLinked(url, headers string) bool {
-	return saysOnlyScript.MatchString(headers) && mayBePage(url) && !senseOfURL(url).has(paging|onward)
+	return saysOnlyScript.MatchString(cookieLine.ReplaceAllString(headers, "")) && mayBePage(url) && !senseOfURL(url).has(paging|onward)
 }
 
 // apart returns the details of a GET as the script makes it, if a visitor may get another answer at its URL. Otherwise they are empty.
 func apart(url string, details crawl.Details) crawl.Details {
 	headers := details.Get(crawl.ScriptHeaders) + details.Get(crawl.HeldHeaders)
-	if details.Get(crawl.Method) != "" || !saysScript.MatchString(headers) && !wantsData.MatchString(headers) || !mayBePage(url) {
+	variant := variantOf(headers)
+	if details.Get(crawl.Method) != "" || variant == "" && (!saysScript.MatchString(headers) && !wantsData.MatchString(headers) || !mayBePage(url)) {
 		return ""
 	}
 	kind := crawl.ByScript
@@ -159,20 +163,38 @@ func apart(url string, details crawl.Details) crawl.Details {
 	if wanted := wantsData.FindString(headers); wanted != "" {
 		kind += "-" + strings.TrimSuffix(wanted[strings.LastIndexAny(wanted, "/+")+1:], ".")
 	}
-	return crawl.Details("").With(crawl.ScriptHeaders, headers).With(crawl.Apart, kind)
+	return crawl.Details("").With(crawl.ScriptHeaders, headers).With(crawl.Apart, kind+variant)
 }
 
-// scriptHeaders returns crawl.ScriptHeaders. Only requests that may depend on the page's own cookies carry those.
+// variantOf tells in which language a script asks, and whether with cookies of its own.
+func variantOf(headers string) (variant string) {
+	if found := asksInLanguage.FindStringSubmatch(headers); found != nil {
+		variant = "-in-" + strings.ToLower(found[1])
+	}
+	if cookieLine.MatchString(headers) && !signin.ProvesCookie(headers) {
+		variant += withCookies
+	}
+	return variant
+}
+
+const withCookies = "-cookie"
+
+// needsOwnAnswer is false of a page for which only the cookies differ, or a router would have each page fetched twice.
+func needsOwnAnswer(apart crawl.Details, isPage bool) bool {
+	variant := variantOf(apart.Get(crawl.ScriptHeaders))
+	return variant != "" && !(isPage && variant == withCookies)
+}
+
+// scriptHeaders returns crawl.ScriptHeaders.
 func scriptHeaders(header http.Header, isPost bool) string {
 	names := slices.Sorted(maps.Keys(header))
 	if !isPost && slices.ContainsFunc(names, asksForPage.MatchString) {
 		return ""
 	}
-	withCookies := isPost || slices.ContainsFunc(names, signin.ProvesCookie)
 	var lines strings.Builder
 	for _, name := range names {
 		line := name + ": " + header.Get(name) + "\n"
-		if !notCarried.MatchString(name) && line != "Accept: */*\n" && (name != "Cookie" || withCookies) {
+		if !notCarried.MatchString(name) && line != "Accept: */*\n" {
 			lines.WriteString(line)
 		}
 	}

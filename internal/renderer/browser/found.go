@@ -17,6 +17,7 @@ import (
 // A document is the page or one of its frames, as page.js describes it.
 type document struct {
 	URL, HTML string
+	Charset   string
 	Routes    *[maxURLs + 1]string // Decoding drops what an array has no room for.
 	foreign   bool                 // It lies in a frame of another origin, and so says nothing of how new the page is.
 }
@@ -39,7 +40,7 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 			continue
 		}
 		source := links.Document{
-			URL: base, ContentType: "text/html; charset=utf-8", Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room >= 0 && ctx.Err() == nil },
+			URL: base, ContentType: "text/html; charset=utf-8", QueriesIn: doc.Charset, Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room >= 0 && ctx.Err() == nil },
 		}
 		if !doc.foreign {
 			source.Reader = &sketcher

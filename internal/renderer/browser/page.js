@@ -117,6 +117,7 @@
     const own = {
       url: /^http/.test(url) ? url : real(doc, "baseURI"),
       html: root ? markup(root) : "",
+      charset: real(doc, "characterSet"),
       routes: [...new Set([url, ...all.filter((e) => e.localName === "a").map((a) => a.href)])].filter((url) => /^[^#]*#[!/]/.test(url)),
     };
     return [own, ...all.flatMap((e) => (real(e, "contentDocument") ? describe(real(e, "contentDocument")) : []))];

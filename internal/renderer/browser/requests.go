@@ -66,6 +66,7 @@ type resource struct {
 	forScripts bool          // It is a script, or a script has asked for it as data.
 	apart      crawl.Details // see the function of that name
 	gotPage    bool          // It is a script's own request, and has got a visitor's page.
+	gotOthers  bool          // It has got a visitor's answer in place of its variant.
 	repeats    int
 	surplus    bool // It is served if it is saved, but is never a miss.
 	missed     bool
@@ -141,12 +142,13 @@ type requests struct {
 	routes    map[string]bool
 	tripped   map[string]bool // by the marks of the tripwires that were laid
 	found     Result
+	sitesCookies
 	doubts
 }
 
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
-		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16),
+		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16), sitesCookies: page.sessionsCookies(),
 		resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
 }
@@ -214,7 +216,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		}
 		return empty(0)
 	}
-	details, ok := r.page.details(q, url)
+	details, ok := r.page.details(r.withScriptsCookies(q, url), url)
 	if !ok || len(details.Get(crawl.ScriptHeaders)) > maxHeaderBytes {
 		r.refuse(q, url)
 		if q.ResourceType == "Document" {
@@ -310,7 +312,9 @@ func (r *requests) load(ctx context.Context, res *resource, own string) (answer 
 					res.name = name
 				}
 				res.gotPage = res.apart != "" && i > 0 && answer.status/100 == 2 && strings.Contains(answer.header.Get("Content-Type"), "html")
+				res.gotOthers = i > 0 && needsOwnAnswer(res.apart, res.gotPage)
 			})
+			r.noteCookies(answer)
 			break
 		}
 	}

@@ -88,7 +88,7 @@ func (r *requests) result() Result {
 		if res.forScripts {
 			result.Needed = append(result.Needed, res.name)
 		}
-		if res.gotPage && (r.choked || wantsData.MatchString(res.apart.Get(crawl.ScriptHeaders))) {
+		if res.gotOthers && !res.doubtful || res.gotPage && (r.choked || wantsData.MatchString(res.apart.Get(crawl.ScriptHeaders))) {
 			if res.doubtful { // Nothing has shown that a click's request only reads.
 				result.Withheld = append(result.Withheld[:min(len(result.Withheld), maxExamples-1)], res.URL)
 			} else {

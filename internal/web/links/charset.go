@@ -82,6 +82,12 @@ func (c *charset) settle(named encoding.Encoding) {
 	}
 }
 
+func (c *charset) encodeQueriesIn(label string) {
+	if named := lookup(label); named != nil && named != unicode.UTF8 && !isUTF16(named) {
+		c.query = named
+	}
+}
+
 // guess settles the encoding of a document that declares none.
 func (c *charset) guess() {
 	if !c.settled && !isUTF8(c.body) {

@@ -48,6 +48,7 @@ type Document struct {
 	ContentType string    // all fields of that name, joined by commas
 	Body        []byte    // one byte more than MaxBytes shows that it goes on. A PDF needs none
 	Inherited   string    // the Charset of the document that embeds it, for a style sheet that names none, or a playlist
+	QueriesIn   string    // the encoding that the page had, if the Body has been put into UTF-8
 	Fetched     time.Time // zero if unknown
 	IsSeed      bool      // if it only forwards to another page, that is reported as a redirect
 
@@ -152,6 +153,7 @@ func (f *Finder) findInBody(format format) {
 		f.findInPDF()
 	case !long || !f.findInLongList():
 		text := f.charset.open(f.doc.Body[:min(len(f.doc.Body), MaxBytes)], f.doc.ContentType)
+		f.charset.encodeQueriesIn(f.doc.QueriesIn)
 		if IsManifest(text) {
 			format = formatFilm
 		}

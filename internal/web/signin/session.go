@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"crypto/sha512"
 	"encoding/json"
+	"iter"
 	"math"
 	"regexp"
 	"slices"
@@ -118,6 +119,14 @@ func (s *site) add(c crawl.SessionCookie, need access) {
 // SignsIn reports whether the crawl has a session, or the header Cookie or Authorization. Only then are
 // the cookies that sites set secrets too. Any other crawl's responses are archived byte for byte.
 func (s *Session) SignsIn() bool { return s != nil && s.signsIn }
+
+// CookieNames yields those of the session's cookies.
+func (s *Session) CookieNames() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := 0; s != nil && i < len(s.given.Cookies) && yield(s.given.Cookies[i].Name); i++ {
+		}
+	}
+}
 
 // siteOf returns an empty site if the session has none for the URL.
 func (s *Session) siteOf(url string) *site {

@@ -40,13 +40,21 @@ func (v *visit) addCookies(request *fetch.Request, r *response) signin.Signed {
 	if r.oldSent, r.oldHeld = oldCookies(&v.terms.Spec.Retry, task, fresh); len(r.oldSent) > 0 {
 		request.Cookie = slices.Concat(r.oldSent, fresh).String()
 	}
-	if own := cookies.ParsePairs(request.Script.Header("Cookie")); len(own) > 0 {
+	if own := cookies.ParsePairs(request.Script.Header("Cookie")); len(own) > 0 && needsPagesCookies(request.Script) {
 		request.Cookie = append(cookies.ParsePairs(request.Cookie).Without(own), own...).String()
+	} else if len(own) > 0 {
+		crawls := cookies.ParsePairs(request.Cookie)
+		request.Cookie = append(crawls, own.Without(crawls)...).String()
 	}
 	if r.cookie = request.Cookie; len(r.oldHeld) > 0 {
 		r.cookie = slices.Concat(r.oldHeld, cookies.ParsePairs(r.cookie)).String()
 	}
 	return signin.Signed{}
+}
+
+// needsPagesCookies reports whether the site may check a script's request against them, so that they replace the crawl's namesakes.
+func needsPagesCookies(script crawl.Details) bool {
+	return script.Get(crawl.Method) != "" || signin.ProvesCookie(script.Get(crawl.ScriptHeaders))
 }
 
 // takeCookies notes those that a response sets, and what it shows of the session.
