@@ -10,6 +10,7 @@ Still wrong: An id that is also the value of an HttpOnly cookie is taken for a c
 **Cause.** Any name with `auth` or `member` in it was a credential's, and so was the value of any HttpOnly cookie.
 
 **Fix.** A name that ends in `id`, and does not speak of signing in, is a thing's. A request that still has a credential's stand-in in its URL warns `session_not_sent`. A cookie that is named after a part of a site, such as `workspace` or `lastActiveOrg`, is spared if another plainly signs the user in there. Any other random value of an HttpOnly cookie is still held back from queries. Sparing all ids beside a named credential was tried, and leaked `sso_id` beside `JSESSIONID`.
+Nor can a request settle it. A page is served alike without `ws`, and without an `sso_id` that would sign a thief in. The two sites can send the same bytes to members and to strangers, so whatever puts the one value into an index or another host's URL leaks the other. It is held back.
 
 **Cost.** A credential that is named `member_id` stays in the URLs into which its site writes it, unless it is HttpOnly and in a query.
 

@@ -12,7 +12,7 @@ Still wrong: If a site answers one request twice, pages of that visit can get ea
 **Fix.** A redirect that Squid has signed, and that has passed only one proxy, is a refusal.
 A site that is one answer behind differs from a sound one only after the connection's last request. So every response but a connection's first is in doubt, and its page is held back. When the visit ends, we end the sending, and the pages stand if the site hangs up without another answer. Otherwise each is asked for again, on a connection of its own. A POST always gets a new connection. Held pages are delivered in their order: side by side, an older cookie replaced a newer one, and 22 of 151 pages got a 403. A visit that has renewed shared cookies ends only once they are delivered. The holder does not see them, so crawls passed `max_bytes` by a whole visit. Each visit now ends at its part of what is left. And since each connects anew, crawls of 20 ms sites got 94.2% of their shares in `lab run fairness`, against 97.4%. Up to 30 ms of connecting are now not charged, within the tenth that was free before, and the slot is given back before the check.
 
-Pages cannot wait for ever behind a later request that hangs, so they stand after a second of that. A site that hangs up while it owes an answer has sent the very bytes of a sound one.
+Pages cannot wait for ever behind a later request that hangs, so they stand after a second of that. [Asking for them again](../experiments/510-ask-again-after-a-stall.patch) was tried. A sound site of 200 pages, of which a tenth take 1.2 s, then got 371 requests in place of 202, in each of three runs. That nearly doubles the load on the very sites that are slow. A site that hangs up while it owes an answer has sent the very bytes of a sound one.
 
 Two other ways lost. Doubting only errors, and responses like the one before, missed every other second answer. A connection for each request leaves nothing in doubt, but makes every sound site do a handshake for each picture. These are three runs each of `fairshare crawl` at a local nginx, for 6,001 URLs over TLS without a delay:
 
