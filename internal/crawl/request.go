@@ -54,6 +54,7 @@ const (
 	Witness       Detail = 75 // the URL at which two visitors are being compared for its sake
 	Comparison    Detail = 76 // how far that has got, as a cookies.Comparison
 	Compared      Detail = 77 // what it has found, as a cookies.Verdict
+	MD5s          Detail = 79 // the hashes of those that an earlier answer has shown: see package novelty
 	Previewed     Detail = 78 // a second visitor has asked for it, only to see its links, or is not to
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go

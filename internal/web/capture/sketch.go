@@ -44,7 +44,7 @@ const maxExportBytes = 16 << 10
 func (s *searcher) sketch(x *fetch.Exchange, doc links.Document, from crawl.Entry, found *Found) {
 	kind := strings.ToLower(doc.ContentType)
 	isHTML := strings.Contains(kind, "html")
-	outline := novelty.Outline{Body: doc.Body, Header: x.Header, Links: found.Links, IsHTML: isHTML, NeedsBrowser: found.NeedsBrowser}
+	outline := novelty.Outline{Body: doc.Body, Header: x.Header, Links: found.Links, IsHTML: isHTML, NeedsBrowser: found.NeedsBrowser, Request: from.Details}
 	switch wasRead := novelty.NeedsReading(from); {
 	case !isHTML && (from.IsEmbed() || !wasRead):
 	case wasRead:

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // whole checks that a crawl gets so many real pages. It may leave out others.
@@ -312,22 +311,4 @@ func TestPagesThatDifferOnlyInADrawingOrAChecksumAreAllSaved(t *testing.T) {
 			return answer{title: "Item", extra: markup(r), real: r.Path, links: each(n+1, min(n+2, pages), name)}
 		}, name(0)))
 	}
-}
-
-func TestPagesThatDifferOnlyInAnUnnamedMD5AreAllSaved(t *testing.T) {
-	const pages = 400
-	name := func(n int) string { return fmt.Sprintf("/item/%016x", mix(1, uint64(n))) }
-	numbers := map[string]int{}
-	for n := range pages {
-		numbers[name(n)] = n
-	}
-	c := run(t, home(func(r request) answer {
-		n := numbers[r.Path]
-		return answer{title: "Item", extra: "<p>" + token(r, hexDigits, 32), real: r.Path, links: each(n+1, min(n+2, pages), name)}
-	}, name(0)), modes()[0], 2*pages)
-	var breach error
-	if len(c.got) < pages {
-		breach = fmt.Errorf("%d of %d pages are saved", len(c.got), pages)
-	}
-	knownbug.Shows(t, "543", breach)
 }

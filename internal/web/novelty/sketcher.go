@@ -247,6 +247,7 @@ type Outline struct {
 	Links        crawl.Links // those in scope
 	IsHTML       bool
 	NeedsBrowser bool
+	Request      crawl.Details
 }
 
 // namesHost reports whether the page's host is anywhere in a URL. It is nearly always right behind the scheme.
@@ -263,7 +264,10 @@ func (s *Sketcher) End(page Outline) Sketch {
 	if shown := s.sums.tokens; shown.bytes >= keyBytes {
 		s.addMark(shown.hash, shown.hash)
 	}
-	if s.sums.namesMD5 {
+	if s.sums.md5s != 0 && page.hasSteadyMD5s() {
+		s.flags |= hasMD5s
+	}
+	if s.sums.namesMD5 || s.flags&hasMD5s != 0 {
 		s.sums.drawn += s.sums.md5s
 	}
 	if drawn := s.sums.drawn; drawn != 0 {

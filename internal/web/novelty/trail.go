@@ -37,6 +37,8 @@ type trail struct {
 
 	withheld uint32 // is 1 if the page has set cookies that its links do not get
 
+	hasMD5s uint32 // is 1 if it is new in what have been found to be those: see steady.go
+
 	// See trees.go.
 	names, tree, level uint32 // the sum of the hashes of its numbered folders, and the hash of its root
 	width              uint32 // the folders of the next level, if all had as many as those on the way here. At most endlessWidth
@@ -51,8 +53,8 @@ const (
 	byOtherDates // whose years do not look like years
 )
 
-func (t *trail) fields() [17]*uint32 {
-	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.names, &t.tree, &t.level, &t.width}
+func (t *trail) fields() [18]*uint32 {
+	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.names, &t.tree, &t.level, &t.width, &t.hasMD5s}
 }
 
 // encode leaves out the zeros at the end, which are most of a fresh page's trail.

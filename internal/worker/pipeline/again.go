@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -53,12 +54,18 @@ func askAgain(r *response) *wire.Result {
 		result := again(details)
 		result.WantsCookies = true
 		return result
+	case r.untestedMD5s() != "":
+		return again(details.With(crawl.MD5s, r.untestedMD5s()))
 	case r.Status/100 != 2, len(sizes) == maxUnknownEnds:
 	case len(sizes) > 0 && !slices.ContainsFunc(sizes, r.isShorterThan):
 	case r.EndIsUnknown(), r.task.Robots && r.MayEndEarly(): // Rules that are cut off would allow what they forbid.
 		return again(details.With(crawl.EndedAt, strings.Join(append(sizes, strconv.FormatInt(r.BodySize(), 10)), " ")))
 	}
 	return nil
+}
+
+func (r *response) untestedMD5s() string {
+	return novelty.MD5sToTest(partition.EntryOf(r.task), r.page)
 }
 
 func (r *response) isShorterThan(size string) bool {
