@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"regexp"
 
 	"net/http"
 	"net/http/httptest"
@@ -244,10 +245,32 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	same(t, "another collection at this one's origin", must(http.DefaultClient.Do(request)).StatusCode, 404)
 	same(t, "requests to the live sites", len(web.requests("app.test", ""))+len(web.requests("pictures.test", "")), asked)
 
+	replayALaterCaptureOfOneSecond(u, reader, other)
+
 	u.call(201, "POST", "/v1/blocks", `{"url": "http://app.test/graphql"}`)
 	reader.open(p + "/" + seed)
 	reader.sees("fresh data|")
 	same(t, "a blocked POST is shown", strings.Contains(reader.inPage(`document.body.innerText`), "story(id"), false)
+}
+
+func replayALaterCaptureOfOneSecond(u user, reader reader, home string) {
+	var file string
+	for _, text := range []string{"the earlier", "the later"} {
+		block := "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<title>Twins</title>" + text
+		file += fmt.Sprintf("WARC/1.1\r\nWARC-Type: response\r\nWARC-Target-URI: http://old.test/\r\nWARC-Date: 1999-01-01T00:00:00Z\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(block), block)
+	}
+	u.call(201, "POST", "/v1/imports?collection=other&name=twins.warc", file, "Content-Type", "application/octet-stream")
+	var stamp string
+	eventually(u.T, "the later one is listed", func() bool {
+		stamp = regexp.MustCompile(`\d{23}`).FindString(string(ask(u.Public[0], "", "GET", "/City%20Library/other/timemap/link/http://old.test/", "").body))
+		return stamp != ""
+	})
+	reader.open(home + "/" + stamp + "/http://old.test/")
+	reader.sees("the later")
+	eventually(u.T, "the viewer shows it, under the same address", func() bool {
+		address, _ := chromedp.Run(reader.ctx, chromedp.Evaluate[string](`location.pathname + document.title`))
+		return strings.HasSuffix(address, stamp+"/http://old.test/Twins")
+	})
 }
 
 // A reader is a browser, in which all frames of a page lie in one process, so that it can look into them.
