@@ -137,6 +137,23 @@ func TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted(t *testi
 	})
 }
 
+func TestACrawlLendsOriginalsAfterItsCollectionIsDeleted(t *testing.T) {
+	var breach error
+	bothRetentions(t, func(n *newsroom) {
+		o := n.open(smallOutlet())
+		originals, revisits := n.restoredRun(o)
+		n.call("DELETE /v1/collections/news", "", nil)
+		n.move(revisits, "other")
+		time.Sleep(time.Minute)
+		n.delete(originals)
+		time.Sleep(5 * time.Minute)
+		if answer := n.ask(&n.public, "GET /library/other/2001id_/"+o.url("/story/3"), ""); answer.Code != http.StatusOK {
+			breach = fmt.Errorf("a revisit answers %d", answer.Code)
+		}
+	})
+	knownbug.Shows(t, "220", breach)
+}
+
 func TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite(t *testing.T) {
 	var breach error
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {

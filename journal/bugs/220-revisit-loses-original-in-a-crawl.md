@@ -1,6 +1,7 @@
 # 220. An imported revisit loses an original that lies in a crawl
 
-Status: mended
+Status: partly mended
+Still wrong: An import's revisits lose originals that lie in an ordinary crawl if that is deleted after their collection was, or while either is damaged.
 
 **Found by** an independent check of schedules and collections.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** A crawl that lends an original stays whole until the import goes. Moving or deleting a crawl reads the revisits of its collection's imports. Damage to either does not hold that up, so it can hide a loan. Of a deleted collection, the crawls that are no imports are not read, since there may be millions: move those along with the import.
 
-**Test.** `TestAnImportedRevisitKeepsItsOriginalInACrawl`, `TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas` and `TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted` in `internal/faulttest`.
+**Test.** `TestAnImportedRevisitKeepsItsOriginalInACrawl`, `TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas` and `TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted` in `internal/faulttest`. There `TestACrawlLendsOriginalsAfterItsCollectionIsDeleted` is expected to fail.

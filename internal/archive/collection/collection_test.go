@@ -262,6 +262,16 @@ func TestASearchFindsEveryPageWithItsWordsOnSomePartOfTheAnswer(t *testing.T) {
 	})
 }
 
+func TestASearchIgnoresCaseInAnyScript(t *testing.T) {
+	for _, pair := range [][2]string{{"ΕΚΛΟΓΕΣ", "εκλογες"}, {"εκλογες", "ΕΚΛΟΓΕΣ"}, {"IĞDIR", "Iğdır"}, {"İzmir", "izmir"}} {
+		s := newShelf(t, 1)
+		s.add(1, 10, s.someURL, func(e *index.Entry) { e.Title = pair[0] })
+		if found, _, err := s.reader().Pages(s.ctx, PageQuery{Words: pair[1], Limit: 1}, nil); len(found) == 0 {
+			t.Errorf("%s does not find %s: %v", pair[1], pair[0], err)
+		}
+	}
+}
+
 func TestThePagesOfACrawlThatIsTooLargeToSortComeOnceEachAndNewestFirst(t *testing.T) {
 	s, n := newShelf(t, 1), 0
 	s.clock = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 )
@@ -33,7 +34,7 @@ func (r *Reader) Pages(ctx context.Context, q PageQuery, filter Filter) (found [
 	if err != nil {
 		return nil, "", ErrCursor
 	}
-	words, s := strings.Fields(strings.ToLower(q.Words)), allOf(pages)
+	words, s := strings.Fields(caseless(q.Words)), allOf(pages)
 	for i, word := range words {
 		words[i] = beforeSite.ReplaceAllString(word, "$1")
 	}
@@ -70,9 +71,14 @@ func hasWords(c *Capture, words []string) bool {
 	if len(words) == 0 {
 		return true
 	}
-	title, address := strings.ToLower(c.Title), strings.ToLower(c.URL)
+	title, address := caseless(c.Title), caseless(c.URL)
 	if plain, err := url.PathUnescape(address); err == nil && plain != address {
-		address += " " + strings.ToLower(plain)
+		address += " " + caseless(plain)
 	}
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(title, word) && !strings.Contains(address, word) })
+}
+
+// caseless goes by way of capitals, since two small letters may share one, as ς and σ do, or ı and i.
+func caseless(text string) string {
+	return strings.Map(func(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }, text)
 }
