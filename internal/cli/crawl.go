@@ -371,9 +371,7 @@ func (j *crawlJob) deliver(ctx context.Context, c *client.Client, last api.Crawl
 	fmt.Fprintf(os.Stderr, "%s: %s\n", stateOf(last), counts(last))
 	printWarnings(os.Stderr, last.Warnings)
 	outcome := checkOutcome(last)
-	if diverted := j.spareFromSalvage(ctx, c, last.ID); diverted != nil {
-		outcome = diverted
-	} else if outcome != nil {
+	if outcome != nil {
 		j.spareOutput(last.ID)
 	}
 	saved, err := j.save(ctx, c, last.ID)

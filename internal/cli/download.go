@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -68,9 +69,9 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals
 		}
 		return j.deliver(ctx, c, last)
 	}
-	outcome := j.spareFromSalvage(ctx, c, id)
-	if incomplete := checkOutcome(current); outcome == nil && incomplete != nil && !j.holdsEarlierPart(ctx, c, id) && j.spareOutput(id) {
-		outcome = incomplete
+	outcome := checkOutcome(current)
+	if outcome != nil && (j.holdsEarlierPart(ctx, c, id) || !j.spareOutput(id)) {
+		outcome = nil
 	}
 	saved, err := j.save(ctx, c, id)
 	if err != nil {
@@ -82,19 +83,19 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals
 	return cmp.Or(outcome, saved.announce())
 }
 
-// spareFromSalvage keeps --skip-damaged from replacing an archive, which may be the last whole copy. It returns an error if it has chosen another name.
-func (j *crawlJob) spareFromSalvage(ctx context.Context, c *client.Client, id string) error {
-	if !j.skipDamaged {
+// setAside keeps --skip-damaged from replacing an archive, which may be the last whole copy.
+func (j *crawlJob) setAside(ctx context.Context, c *client.Client, id string) error {
+	if info, err := os.Stat(j.output); err != nil || !info.Mode().IsRegular() || isStdout(j.output) || j.holdsEarlierPart(ctx, c, id) {
 		return nil
 	}
-	if j.output = j.outputFor(id); j.holdsEarlierPart(ctx, c, id) || !j.spareOutput(id+"-sound") {
-		return nil
+	aside, err := os.CreateTemp(filepath.Dir(j.output), strings.TrimSuffix(filepath.Base(j.output), ".warc.gz")+".earlier-*.warc.gz")
+	if err == nil {
+		err = errors.Join(aside.Close(), os.Rename(j.output, aside.Name()))
 	}
-	return &failure{fmt.Errorf("the archive may lack damaged records, so it was written to %s", j.output), exitIncomplete, ""}
-}
-
-func (j *crawlJob) outputFor(id string) string {
-	return cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "The earlier %s is now %s, since it may have records that are damaged now.\n", j.output, aside.Name())
+	}
+	return err
 }
 
 // holdsEarlierPart reports whether the output is the beginning of the crawl's WARC, so that replacing it loses nothing.
@@ -196,12 +197,16 @@ func formatOf(path string) string {
 // save downloads a crawl. The file gets its name only when it is whole; until then
 // it bears the crawl's id, so that a later run resumes the right download.
 func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (savedFile, error) {
-	path := j.outputFor(id)
+	path := cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
 	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, Text: j.text, SkipDamaged: j.skipDamaged}
 	if d.Originals {
 		id += "-originals" // or a later run without them would resume it
 	}
 	if d.SkipDamaged {
+		j.output = path
+		if err := j.setAside(ctx, c, d.Crawl); err != nil {
+			return savedFile{}, err
+		}
 		id += "-sound"
 	}
 	n, err := fetchInto(ctx, c, d, path, id)

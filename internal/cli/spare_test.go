@@ -75,7 +75,7 @@ func TestASalvageReplacesNoArchiveThatHasMore(t *testing.T) {
 	t.Setenv("FAIRSHARE_URL", server.URL)
 	t.Setenv("FAIRSHARE_TOKEN", "any")
 	for _, flags := range []string{"", "-o c.warc.gz", "--wait"} {
-		for before, diverted := range map[string]bool{"sound pages, and lost ones": true, "sound pages": false} {
+		for before, kept := range map[string]bool{"sound pages, and lost ones": true, "sound pages": false} {
 			t.Chdir(t.TempDir())
 			if err := os.WriteFile("c.warc.gz", []byte(before), 0o600); err != nil {
 				t.Fatal(err)
@@ -85,8 +85,9 @@ func TestASalvageReplacesNoArchiveThatHasMore(t *testing.T) {
 			command.SilenceErrors, command.SilenceUsage = true, true
 			err := command.ExecuteContext(t.Context())
 			got, _ := os.ReadFile("c.warc.gz")
-			beside, _ := os.ReadFile("c.c-sound.warc.gz")
-			if string(got) != before || (err != nil) != diverted || (string(beside) == "sound pages") != diverted {
+			names, _ := filepath.Glob("c.earlier-*.warc.gz")
+			beside, _ := os.ReadFile(strings.Join(names, ""))
+			if string(got) != "sound pages" || err != nil || (string(beside) == before) != kept {
 				t.Errorf("with %q, %q has become %q beside %q: %v", flags, before, got, beside, err)
 			}
 		}

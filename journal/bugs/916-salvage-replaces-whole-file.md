@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Only the crawl's state decided whether a file is spared, and a damaged crawl is still `finished`.
 
-**Fix.** A salvage replaces only a file that is its own beginning. Otherwise it is written beside that, with `-sound` in its name, and the exit code is 6.
+**Fix.** A salvage replaces only a file that is its own beginning. Any other is first renamed, and the command says so. Writing the salvage under another name, which was tried first, broke scripts that read the file which they had asked for.
 
 **Cost.** The part that both share is downloaded twice.
 
