@@ -81,11 +81,11 @@ func (n *newsroom) submitSlowList(limits string) (c api.Crawl) {
 	return c
 }
 
-func uncountedSeeds(c api.Crawl) error {
-	if c.Progress.Discovered < distinctSeeds {
-		return fmt.Errorf("it has discovered %d of %d seeds", c.Progress.Discovered, distinctSeeds)
+func wantSeedsCounted(t *testing.T, c api.Crawl) {
+	t.Helper()
+	if n := c.Progress.Discovered; n != distinctSeeds && n != distinctSeeds+1 { // Its robots.txt names one more URL.
+		t.Errorf("it has discovered %d of %d seeds", n, distinctSeeds)
 	}
-	return nil
 }
 
 func TestACrawlThatReachesALimitHasCountedAllItsSeeds(t *testing.T) {
@@ -96,7 +96,7 @@ func TestACrawlThatReachesALimitHasCountedAllItsSeeds(t *testing.T) {
 				if c.Reason == nil || *c.Reason != limit {
 					t.Errorf("it is %s, with %+v", c.State, c.Progress)
 				}
-				knownbug.Shows(t, "113", uncountedSeeds(c))
+				wantSeedsCounted(t, c)
 			})
 		})
 	}
@@ -105,8 +105,19 @@ func TestACrawlThatReachesALimitHasCountedAllItsSeeds(t *testing.T) {
 func TestACrawlThatIsCancelledEarlyHasCountedAllItsSeeds(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		c := n.submitSlowList("")
+		n.await("it has begun", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Discovered > 0 })
 		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
 		time.Sleep(3 * time.Minute)
-		knownbug.Shows(t, "113", uncountedSeeds(n.ended(c)))
+		wantSeedsCounted(t, n.ended(c))
+	})
+}
+
+func TestACrawlThatEndsBeforeItsListIsReadHasCountedItsLinksToo(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		var breach error
+		if c := n.ended(n.submitSlowList(`"max_pages": 3`)); c.Progress.Discovered <= distinctSeeds {
+			breach = fmt.Errorf("it has discovered %d URLs, without the sitemap that its robots.txt names", c.Progress.Discovered)
+		}
+		knownbug.Shows(t, "113", breach)
 	})
 }

@@ -80,7 +80,11 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		p.closed = true
 		p.cfg.Wake()
 	}
-	if p.rereads.Changed() {
+	var known int64 // URLs that the frontier may not have come to
+	if p.closed && (!p.run || c.commit.Ending == wire.Ending_FINISH) {
+		known = p.listedURLs()
+	}
+	if p.rereads.Changed() || known > p.log.position.GetDiscovered() {
 		p.changes.results++
 	}
 	if !p.hasResults() && (p.closed && p.releases() || len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now)) {
@@ -114,15 +118,16 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	c.hosts, c.cookies = p.history.take(c.keep == 0), append(p.cookies.Take(c.keep == 0), p.innerCookies.Take(c.keep == 0)...)
 	c.renders, c.sweep = p.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.takeSweep(c.frontier)
 	c.novelty = p.content.tracker.Take(c.keep == 0)
+	discovered := max(p.discovered(c.frontier.Discovered), known)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
 		Saved:         p.counts.Saved,
 		Failed:        p.counts.Failed,
-		Discovered:    p.discovered(c.frontier.Discovered),
+		Discovered:    discovered,
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
 		Outside:       cloneEach(p.counts.Outside),
-		CountsLate:    c.frontier.Uncounted,
+		CountsLate:    c.frontier.Uncounted || discovered < p.listedURLs(),
 		Needs:         p.counts.Needs,
 		Shallower:     p.shallowerWays(),
 		Mends:         p.counts.Mends,

@@ -89,3 +89,13 @@ func (p *Partition) hurrySieve(ending wire.Ending) (unsieved bool) {
 	}
 	return stats.Unsieved > 0 && !stats.Unread
 }
+
+// listedURLs returns how many different seeds the unread lists have at least. A crawl that stops need not read them to say so.
+func (p *Partition) listedURLs() (n int64) {
+	for _, list := range p.lists {
+		if p.frontier.SeedsRead() < list.First+list.Seeds {
+			n = max(n, list.Distinct-p.spec.Retry.Listed) // Lists may overlap.
+		}
+	}
+	return n
+}

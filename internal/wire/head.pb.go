@@ -1471,6 +1471,7 @@ type SeedListRef struct {
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	First         int64                  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"` // the crawl's number for the list's first seed
 	Seeds         int64                  `protobuf:"varint,3,opt,name=seeds,proto3" json:"seeds,omitempty"`
+	Distinct      int64                  `protobuf:"varint,4,opt,name=distinct,proto3" json:"distinct,omitempty"` // as in SeedListRecord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1523,13 @@ func (x *SeedListRef) GetFirst() int64 {
 func (x *SeedListRef) GetSeeds() int64 {
 	if x != nil {
 		return x.Seeds
+	}
+	return 0
+}
+
+func (x *SeedListRef) GetDistinct() int64 {
+	if x != nil {
+		return x.Distinct
 	}
 	return 0
 }
@@ -3860,11 +3868,12 @@ const file_head_proto_rawDesc = "" +
 	"\vOutsideHost\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x03R\x05pages\x12\x16\n" +
-	"\x06excess\x18\x03 \x01(\x03R\x06excess\"I\n" +
+	"\x06excess\x18\x03 \x01(\x03R\x06excess\"e\n" +
 	"\vSeedListRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x14\n" +
-	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\"g\n" +
+	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\x12\x1a\n" +
+	"\bdistinct\x18\x04 \x01(\x03R\bdistinct\"g\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x18\n" +

@@ -342,6 +342,7 @@ type SeedListRecord struct {
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                         // in the store
 	First         string                 `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`                          // seed
 	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of the token that uploaded it
+	Distinct      int64                  `protobuf:"varint,7,opt,name=distinct,proto3" json:"distinct,omitempty"`                   // it has at least so many different URLs; zero before format 10
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +417,13 @@ func (x *SeedListRecord) GetCreatedBy() string {
 		return x.CreatedBy
 	}
 	return ""
+}
+
+func (x *SeedListRecord) GetDistinct() int64 {
+	if x != nil {
+		return x.Distinct
+	}
+	return 0
 }
 
 // RequestRecord remembers what an idempotency key was used for.
@@ -2602,7 +2610,7 @@ const file_records_proto_rawDesc = "" +
 	"\x05death\x18\x03 \x01(\tR\x05death\x12!\n" +
 	"\fcells_killed\x18\x04 \x01(\x05R\vcellsKilled\"\x1b\n" +
 	"\x05Seeds\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\"\xa3\x01\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\"\xbf\x01\n" +
 	"\x0eSeedListRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x14\n" +
@@ -2610,7 +2618,8 @@ const file_records_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\tR\x05first\x12\x1d\n" +
 	"\n" +
-	"created_by\x18\x06 \x01(\tR\tcreatedBy\"=\n" +
+	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12\x1a\n" +
+	"\bdistinct\x18\a \x01(\x03R\bdistinct\"=\n" +
 	"\rRequestRecord\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x96\x01\n" +

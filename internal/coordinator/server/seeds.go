@@ -159,7 +159,7 @@ func (s *Server) storeSeedsOf(ctx context.Context, tenant, user string, text io.
 	room := &boundedStore{Store: s.cfg.Store, check: func(bytes int64) error { return s.cfg.Ledger.CheckSeedList(id, tenant, bytes) }}
 	stored, err := seedlist.Write(ctx, room, id, text, callTimeout, s.cfg.Poller)
 	record := &wire.SeedListRecord{
-		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First,
+		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
 	}
 	if err = blameText(stored.Seeds, err); err == nil {
 		err = s.cfg.Ledger.CompleteSeedList(ctx, id, record)

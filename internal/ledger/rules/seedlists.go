@@ -184,7 +184,7 @@ func (t *Tx) attach(record *wire.CrawlRecord, id string, first int64) (*wire.See
 	case len(record.Lists) >= maxSeedLists:
 		return nil, fmt.Errorf("%w: the crawl has %d lists of seeds that it has not read yet", ErrRefused, len(record.Lists))
 	}
-	record.Lists = append(record.Lists, &wire.SeedListRef{Id: id, First: first, Seeds: list.Seeds})
+	record.Lists = append(record.Lists, &wire.SeedListRef{Id: id, First: first, Seeds: list.Seeds, Distinct: list.Distinct})
 	return list, nil
 }
 

@@ -42,6 +42,13 @@ func (l *lists) unread() *wire.SeedListRef {
 	return l.refs[n]
 }
 
+// SeedsRead returns the number of the next seed to read from the lists.
+func (f *Frontier) SeedsRead() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.lists.next
+}
+
 // SetLists replaces the lists, and says whether to leave the rest of them unread, and what is put off unfetched.
 func (f *Frontier) SetLists(refs []*wire.SeedListRef, skip bool) {
 	f.locked(func() {

@@ -34,10 +34,11 @@ func partName(id string, first int64) string { return fmt.Sprintf("%s%08d.gz", f
 
 // A Summary describes a list that is stored.
 type Summary struct {
-	Seeds int64
-	Bytes int64 // in the store
-	First string
-	Notes []string // on how its text was read
+	Seeds    int64
+	Distinct int64 // it has at least so many different URLs
+	Bytes    int64 // in the store
+	First    string
+	Notes    []string // on how its text was read
 }
 
 // Archived marks a text of URLs that an archive has already, so that no password in it is a secret.
@@ -51,6 +52,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		list  Summary
 		part  []byte
 		first int64
+		urls  distinct
 	)
 	packer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
 	endPart := func() {
@@ -83,6 +85,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		}
 		poller.Yield() // Millions of seeds keep a core busy for seconds.
 		list.Seeds++
+		urls.add(url)
 		part = append(append(part, url...), '\n')
 		if len(part) >= partBytes {
 			endPart()
@@ -91,7 +94,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 	if len(part) > 0 {
 		endPart()
 	}
-	list.Notes = file.Notes()
+	list.Notes, list.Distinct = file.Notes(), urls.count()
 	return list, uploads.Wait()
 }
 
