@@ -6,7 +6,6 @@ These were seen once, or only read, by independent checks. None has been reprodu
 |---|---|
 | the recorded check | [Breaches](../lab/reports/recorded-check.md) of rows 25 and 78, which are traced, and of 145, which is not |
 | the checks | Row 3 of `lab/promises` allows marked HEADs for ever after one failure, which is more than the manual does |
-| limits | A cluster that knows only one domain spends `max_seconds` while its uplink is away |
 | slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.

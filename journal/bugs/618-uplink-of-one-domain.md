@@ -1,0 +1,14 @@
+# 618. A cluster that knows one domain blames it for a cut uplink
+
+Status: open
+Still wrong: A cluster that has reached only one domain takes a cut of its uplink for an outage of that site, unless the worker's own machine has lost its route. `max_seconds` and `host_patience_s` then run on.
+
+**Found by** an independent check of limits, as a lead.
+
+**Showed as** a crawl with `max_seconds` 25 that finished with 5 of 21 pages, after its site had been unreachable for 45 s. With no route on its own machine, it saved all 21.
+
+**Cause.** A worker believes in a cut only if two domains fail, or its own machine has no route.
+
+**Fix.** None is known. The worker sees the same errors whether the cut lies at its end or at the site's. Only a request to another party could tell them apart, and a worker contacts no host that no crawl has named. To believe in the cut would keep a crawl whose only site has died running for hours past its `max_seconds`.
+
+**Test.** `TestAWorkerThatKnowsOneDomainNoticesACutBeyondItsOwnMachine` in `internal/worker/health` is expected to fail.
