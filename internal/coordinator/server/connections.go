@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/lobby"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
@@ -34,6 +36,9 @@ const (
 	// counted. It gets only readAheadBytes at a time. Larger reads are of a body, and end with that.
 	httpBufferBytes = 4 << 10
 	readAheadBytes  = 1500 // about one packet
+
+	// A client that is still sending has lingerTime to read its answer. No more than lingerBytes are read meanwhile, since nobody pays for them.
+	lingerTime, lingerBytes = 5 * time.Second, 256 << 10
 )
 
 // Serve answers calls until ctx ends or the listener fails. It uses TLS unless secure is nil. It speaks
@@ -67,6 +72,7 @@ func serve(ctx context.Context, listener *apiListener, handshakesPerSecond int, 
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c := connOf(r)
 			c.answering.Store(true)
+			c.hasBody.Store(r.ContentLength != 0)
 			if secured, ok := c.Conn.(*tls.Conn); ok {
 				r.TLS = new(secured.ConnectionState())
 			}
@@ -91,7 +97,10 @@ func serve(ctx context.Context, listener *apiListener, handshakesPerSecond int, 
 			c.unfinished.Store(false)
 			_ = tcp.SetLinger(-1)
 		}),
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnContext: func(base context.Context, c net.Conn) context.Context {
+			c.(*conn).serving = ctx
+			return context.WithValue(base, connKey{}, c)
+		},
 		ConnState:         func(c net.Conn, state http.ConnState) { c.(*conn).follow(state) },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
@@ -130,6 +139,7 @@ type conn struct {
 	net.Conn
 	socket   net.Conn // beneath any TLS, so closing it never blocks
 	listener *apiListener
+	serving  context.Context // ends with the server
 
 	inCall    atomic.Bool
 	answering atomic.Bool // the call has reached the handler, so what is written may be anything, such as an archive
@@ -137,6 +147,7 @@ type conn struct {
 	lines     atomic.Int64
 
 	unfinished atomic.Bool // an answer in HTTP/1.0
+	hasBody    atomic.Bool // of the last call
 }
 
 type connKey struct{}
@@ -190,7 +201,22 @@ func (c *conn) Close() error {
 	if c.unfinished.Load() {
 		return c.socket.Close()
 	}
+	if c.hasBody.Load() && c.serving.Err() == nil {
+		c.linger()
+	}
 	return c.Conn.Close()
+}
+
+// linger closes in stages, as RFC 9112, section 9.6, asks. A close with unread bytes is a reset, which a proxy
+// takes for a failure of this coordinator. net/http lingers too, but not if the client has asked for the close, as nginx does.
+func (c *conn) linger() {
+	until := time.Now().Add(lingerTime)
+	if c.CloseWrite() != nil || c.SetReadDeadline(until) != nil {
+		return
+	}
+	if _, err := io.CopyN(io.Discard, c.socket, lingerBytes); err == nil {
+		wait.Sleep(c.serving, time.Until(until))
+	}
 }
 
 // CloseWrite is how net/http lets a client that is still sending read its refusal.

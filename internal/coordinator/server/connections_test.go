@@ -222,3 +222,24 @@ func TestStrangersConnectionsArePaced(t *testing.T) {
 		}
 	})
 }
+
+// nginx asks for the close, and takes a write that fails for the coordinator's death.
+func TestAClientThatIsStillSendingHasTimeToReadItsRefusal(t *testing.T) {
+	for _, version := range []string{"1.0", "1.1"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, broken := servePipes(t, New(Config{}))(), make(chan time.Time)
+			go func() {
+				fmt.Fprintf(c, "POST /v1/imports HTTP/%s\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", version, 1<<30, make([]byte, 4*lingerBytes))
+				broken <- time.Now()
+			}()
+			reply, err := http.ReadResponse(c.replies, nil)
+			if err != nil || reply.StatusCode != 401 {
+				t.Fatal(reply, err)
+			}
+			answered := time.Now()
+			if waited := (<-broken).Sub(answered); waited != lingerTime {
+				t.Errorf("in HTTP/%s, the sending broke %v after the answer", version, waited)
+			}
+		})
+	}
+}
