@@ -23,15 +23,10 @@ func (x *Index) Leftovers(ctx context.Context, id string, source Source, seed *i
 	if known && len(all) == 0 {
 		return nil, nil
 	}
-	var end *wire.Position
-	v, err := x.Latest(ctx, func(ctx context.Context) (Manifest, error) {
-		m, err := source(ctx)
-		end = m.Head.GetPosition()
-		return m, err
-	})
+	v, m, err := x.latestWithManifest(ctx, source)
 	if err == nil && !known {
 		var bytes int64
-		if all, bytes, err = v.leftovers(ctx, end, pace); err == nil {
+		if all, bytes, err = v.leftovers(ctx, m, pace); err == nil {
 			x.cache.Put(leftoversKey(id), all, bytes)
 		}
 	}
@@ -45,12 +40,11 @@ func (x *Index) Leftovers(ctx context.Context, id string, source Source, seed *i
 	return nil, nil
 }
 
-func (v *View) leftovers(ctx context.Context, end *wire.Position, pace func()) (all []index.Entry, bytes int64, _ error) {
+func (v *View) leftovers(ctx context.Context, m Manifest, pace func()) (all []index.Entry, bytes int64, _ error) {
 	warns := func(code crawl.WarningCode) bool {
-		return slices.ContainsFunc(end.GetWarnings(), func(w *wire.Warning) bool { return w.Code == string(code) })
+		return slices.ContainsFunc(m.Head.GetPosition().GetWarnings(), func(w *wire.Warning) bool { return w.Code == string(code) })
 	}
-	stopped := end.GetSkips()[string(crawl.StopBytes)] + end.GetSkips()[string(crawl.StopSeconds)] // These limits spare embeds.
-	cut := end.GetDiscovered() > end.GetSaved()+end.GetFailed()+stopped || warns(crawl.WarnNeedsBrowser)
+	cut := m.Coverage().CutEmbeds || warns(crawl.WarnNeedsBrowser)
 	spoiled, searched := map[string]bool{}, 0
 	for rows, err := range v.RowsBefore(ctx, index.NumberKey(index.ByOffset, v.Version+1)) {
 		if searched += len(rows); err != nil || searched > maxSearched {

@@ -47,7 +47,7 @@ func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func
 	}
 	if err == nil && (hasListing(later.Files) || !hasListing(earlier.Files)) {
 		var left []index.Entry
-		left, _, err = m.earlier.leftovers(ctx, earlier.Head.GetPosition(), func() {})
+		left, _, err = m.earlier.leftovers(ctx, earlier, func() {})
 		m.undone = map[string]bool{}
 		for _, e := range left {
 			m.undone[e.URL] = e.IsPage()
@@ -182,7 +182,7 @@ func (x *Index) Undone(ctx context.Context, m Manifest) (left, seeds []index.Ent
 	if err != nil {
 		return nil, nil, err
 	}
-	if left, _, err = v.leftovers(ctx, m.Head.GetPosition(), func() {}); len(left) == 0 {
+	if left, _, err = v.leftovers(ctx, m, func() {}); len(left) == 0 {
 		return nil, nil, err
 	}
 	numbers := map[int64]bool{}

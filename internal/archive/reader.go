@@ -38,16 +38,17 @@ type Manifest struct {
 	SignedIn bool
 	// WarnsDamaged is for workers: the ledger knows of damage in the crawl, or in what it relies on.
 	WarnsDamaged bool
+	Reach        *wire.Reach // likewise
 }
 
 // Proto returns the manifest as it is sent between nodes.
 func (m Manifest) Proto() *wire.Manifest {
-	return &wire.Manifest{Crawl: m.Crawl, Created: m.Created.UnixNano(), Info: m.Info, Head: m.Head, Files: m.Files, SignedIn: m.SignedIn, WarnsDamaged: m.WarnsDamaged}
+	return &wire.Manifest{Crawl: m.Crawl, Created: m.Created.UnixNano(), Info: m.Info, Head: m.Head, Files: m.Files, SignedIn: m.SignedIn, WarnsDamaged: m.WarnsDamaged, Reach: m.Reach}
 }
 
 // ManifestOf is the inverse of Manifest.Proto.
 func ManifestOf(p *wire.Manifest) Manifest {
-	return Manifest{Crawl: p.Crawl, Created: time.Unix(0, p.Created), Info: p.Info, Head: p.Head, Files: p.Files, SignedIn: p.SignedIn, WarnsDamaged: p.WarnsDamaged}
+	return Manifest{Crawl: p.Crawl, Created: time.Unix(0, p.Created), Info: p.Info, Head: p.Head, Files: p.Files, SignedIn: p.SignedIn, WarnsDamaged: p.WarnsDamaged, Reach: p.Reach}
 }
 
 // A Source reads a crawl's manifest. Each answer is at least as new as the call.

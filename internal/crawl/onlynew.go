@@ -26,6 +26,9 @@ func (o OnlyNew) Since(made time.Time, embed bool) time.Time {
 // SkipInCollection counts the links that OnlyNew leaves out.
 const SkipInCollection Skip = "in_collection"
 
+// SkipBacklog counts the pages of earlier runs whose pending links a run has left to the next.
+const SkipBacklog Skip = "left_to_next_run"
+
 // DedupCollection is the DedupAgainst of a crawl that finds its originals in its collection.
 const DedupCollection = "collection"
 

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -20,8 +21,17 @@ func (p *Partition) takeFromCollection(result *wire.Result) {
 	p.noteNeeds(result.Needs)
 	for _, left := range result.Leftovers {
 		page := EntryOf(left.Page).InCharset(left.Found.Charset)
-		p.counts.Mends = true
+		p.counts.Mends = p.counts.Mends || left.Found.Scripts != 0 || hasEmbed(page, left.Found.Links)
 		p.addLinks(page, left.Found.Links)
 		p.renders.OfferAgain(page, left.Found, nil, true)
 	}
+}
+
+func hasEmbed(page crawl.Entry, links crawl.Links) bool {
+	for link := range links.Each() {
+		if page.Follow(link).IsEmbed() {
+			return true
+		}
+	}
+	return false
 }

@@ -38,10 +38,10 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 			if result.Status < http.StatusBadRequest {
 				p.noteEmbed(now, t.host, t.item.Entry, true)
 			}
-			p.takeFromCollection(result)
 			p.notePassed(now, t, result)
 			judgeInnerCookies(t, result)
 			p.answered(now, t, result)
+			p.takeFromCollection(result) // What is new today goes before what earlier runs have left.
 		}
 	case wire.Outcome_UNRECORDED:
 		p.retryUnrecorded(now, t)

@@ -82,8 +82,12 @@ func (j *round) dropKnown(ctx context.Context, result *browser.Result) (dropped 
 			if c, err := j.archive.collection.known.Load().Has(ctx, j.from, link.URL, false, nil); err != nil {
 				return 0, err
 			} else if _, maybeList := links.IsList(link.URL, c.MIME); c.Status/100 == 2 && !maybeList && c.Kind != index.KindList {
-				dropped++
-				continue
+				if covers, err := j.archive.collection.known.Load().Covers(ctx, &c, j.from.Depth+1); err != nil {
+					return 0, err
+				} else if covers {
+					dropped++
+					continue
+				}
 			}
 		} else if !j.known[link] {
 			if _, err := j.archive.collection.find(ctx, link.URL); err == nil {

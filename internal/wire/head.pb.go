@@ -3497,6 +3497,7 @@ type Manifest struct {
 	Files         []*SealedFile          `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	SignedIn      bool                   `protobuf:"varint,6,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`
 	WarnsDamaged  bool                   `protobuf:"varint,7,opt,name=warns_damaged,json=warnsDamaged,proto3" json:"warns_damaged,omitempty"`
+	Reach         *Reach                 `protobuf:"bytes,8,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3580,6 +3581,106 @@ func (x *Manifest) GetWarnsDamaged() bool {
 	return false
 }
 
+func (x *Manifest) GetReach() *Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
+}
+
+// Reach is what of a crawl's settings decides where its pages lead. Seeds and patterns are digests.
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Seeds         uint64                 `protobuf:"fixed64,2,opt,name=seeds,proto3" json:"seeds,omitempty"`
+	Include       []uint64               `protobuf:"fixed64,3,rep,packed,name=include,proto3" json:"include,omitempty"`
+	Exclude       []uint64               `protobuf:"fixed64,4,rep,packed,name=exclude,proto3" json:"exclude,omitempty"`
+	MaxDepth      int64                  `protobuf:"varint,5,opt,name=max_depth,json=maxDepth,proto3" json:"max_depth,omitempty"`
+	Embeds        bool                   `protobuf:"varint,6,opt,name=embeds,proto3" json:"embeds,omitempty"`
+	OnlyNew       bool                   `protobuf:"varint,7,opt,name=only_new,json=onlyNew,proto3" json:"only_new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_head_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Reach) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Reach) GetSeeds() uint64 {
+	if x != nil {
+		return x.Seeds
+	}
+	return 0
+}
+
+func (x *Reach) GetInclude() []uint64 {
+	if x != nil {
+		return x.Include
+	}
+	return nil
+}
+
+func (x *Reach) GetExclude() []uint64 {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *Reach) GetMaxDepth() int64 {
+	if x != nil {
+		return x.MaxDepth
+	}
+	return 0
+}
+
+func (x *Reach) GetEmbeds() bool {
+	if x != nil {
+		return x.Embeds
+	}
+	return false
+}
+
+func (x *Reach) GetOnlyNew() bool {
+	if x != nil {
+		return x.OnlyNew
+	}
+	return false
+}
+
 // Owner is the tenant to which a crawl's use of shared things is charged.
 type Owner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3591,7 +3692,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3704,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3717,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Owner) GetTenant() string {
@@ -3648,7 +3749,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3761,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3774,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4065,7 +4166,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x15.fairshare.SealedFileR\x05parts\"7\n" +
 	"\aDigests\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
-	"\x05crc32\x18\x02 \x01(\aR\x05crc32\"\xe2\x01\n" +
+	"\x05crc32\x18\x02 \x01(\aR\x05crc32\"\x8a\x02\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x03R\acreated\x12\x12\n" +
@@ -4073,7 +4174,16 @@ const file_head_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
 	"\x05files\x18\x05 \x03(\v2\x15.fairshare.SealedFileR\x05files\x12\x1b\n" +
 	"\tsigned_in\x18\x06 \x01(\bR\bsignedIn\x12#\n" +
-	"\rwarns_damaged\x18\a \x01(\bR\fwarnsDamaged\"B\n" +
+	"\rwarns_damaged\x18\a \x01(\bR\fwarnsDamaged\x12&\n" +
+	"\x05reach\x18\b \x01(\v2\x10.fairshare.ReachR\x05reach\"\xb5\x01\n" +
+	"\x05Reach\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05seeds\x18\x02 \x01(\x06R\x05seeds\x12\x18\n" +
+	"\ainclude\x18\x03 \x03(\x06R\ainclude\x12\x18\n" +
+	"\aexclude\x18\x04 \x03(\x06R\aexclude\x12\x1b\n" +
+	"\tmax_depth\x18\x05 \x01(\x03R\bmaxDepth\x12\x16\n" +
+	"\x06embeds\x18\x06 \x01(\bR\x06embeds\x12\x19\n" +
+	"\bonly_new\x18\a \x01(\bR\aonlyNew\"B\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x05R\vtotalWeight\"\xab\x01\n" +
@@ -4102,7 +4212,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -4144,15 +4254,16 @@ var file_head_proto_goTypes = []any{
 	(*Volume)(nil),       // 37: fairshare.Volume
 	(*Digests)(nil),      // 38: fairshare.Digests
 	(*Manifest)(nil),     // 39: fairshare.Manifest
-	(*Owner)(nil),        // 40: fairshare.Owner
-	(*Shelf)(nil),        // 41: fairshare.Shelf
-	nil,                  // 42: fairshare.Conclusion.SkipsEntry
-	nil,                  // 43: fairshare.Position.SkipsEntry
-	nil,                  // 44: fairshare.Position.TriesEntry
-	nil,                  // 45: fairshare.Position.ShallowerEntry
-	nil,                  // 46: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 47: fairshare.HostHistory.TroublesEntry
-	nil,                  // 48: fairshare.HostHistory.TriesEntry
+	(*Reach)(nil),        // 40: fairshare.Reach
+	(*Owner)(nil),        // 41: fairshare.Owner
+	(*Shelf)(nil),        // 42: fairshare.Shelf
+	nil,                  // 43: fairshare.Conclusion.SkipsEntry
+	nil,                  // 44: fairshare.Position.SkipsEntry
+	nil,                  // 45: fairshare.Position.TriesEntry
+	nil,                  // 46: fairshare.Position.ShallowerEntry
+	nil,                  // 47: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 48: fairshare.HostHistory.TroublesEntry
+	nil,                  // 49: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	6,  // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -4160,35 +4271,35 @@ var file_head_proto_depIdxs = []int32{
 	4,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	3,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
 	2,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
-	42, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	43, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
 	17, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	43, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	44, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
 	14, // 9: fairshare.Position.added:type_name -> fairshare.Added
-	44, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	45, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	17, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
 	13, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	15, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	12, // 14: fairshare.Position.needs:type_name -> fairshare.Need
-	45, // 15: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	46, // 15: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
 	7,  // 16: fairshare.Position.import:type_name -> fairshare.Import
 	1,  // 17: fairshare.Import.list:type_name -> fairshare.Ref
 	9,  // 18: fairshare.Import.open:type_name -> fairshare.ImportFile
 	1,  // 19: fairshare.ImportList.pages:type_name -> fairshare.Ref
 	9,  // 20: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	46, // 21: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	47, // 21: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
 	1,  // 22: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
 	11, // 23: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
 	10, // 24: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
 	11, // 25: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
 	11, // 26: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
 	19, // 27: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	41, // 28: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	42, // 28: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
 	33, // 29: fairshare.LogEntry.spans:type_name -> fairshare.Span
 	34, // 30: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
 	33, // 31: fairshare.LogEntry.moved:type_name -> fairshare.Span
 	33, // 32: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	41, // 33: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	42, // 33: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
 	29, // 34: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
 	27, // 35: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
 	26, // 36: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
@@ -4200,8 +4311,8 @@ var file_head_proto_depIdxs = []int32{
 	24, // 42: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
 	1,  // 43: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
 	28, // 44: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	47, // 45: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	48, // 46: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	48, // 45: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	49, // 46: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
 	30, // 47: fairshare.HostHistory.controls:type_name -> fairshare.Control
 	0,  // 48: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
 	1,  // 49: fairshare.Span.ref:type_name -> fairshare.Ref
@@ -4214,14 +4325,15 @@ var file_head_proto_depIdxs = []int32{
 	35, // 56: fairshare.Volume.parts:type_name -> fairshare.SealedFile
 	2,  // 57: fairshare.Manifest.head:type_name -> fairshare.Head
 	35, // 58: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 59: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	32, // 60: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	31, // 61: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	40, // 59: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	1,  // 60: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	32, // 61: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	31, // 62: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4235,7 +4347,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

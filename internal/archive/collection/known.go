@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -33,6 +34,7 @@ const (
 type Known struct {
 	reader *Reader
 	spec   *crawl.Spec
+	reach  *wire.Reach
 	made   time.Time
 	id     uint64 // in the cache
 }
@@ -50,7 +52,7 @@ func NewKnown(x *archive.Index, source Source, archives func(crawl string) archi
 	}
 	// Ages count from the time in the crawl's id, so that its workers and renderers agree on them.
 	made, _ := strconv.ParseInt(id[:min(len(id), 9)], 32, 64)
-	return &Known{NewReader(x, orEmpty, archives, knownLife), spec, time.UnixMilli(made), rand.Uint64()}
+	return &Known{NewReader(x, orEmpty, archives, knownLife), spec, archive.ReachOf(spec), time.UnixMilli(made), rand.Uint64()}
 }
 
 // Serves is false once the crawl has been moved to another collection.
@@ -139,6 +141,37 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 	return found, err
 }
 
+// Latest returns the last capture of a request since a time, however bad. Its Crawl is empty if there is none.
+func (k *Known) Latest(ctx context.Context, name string, since time.Time) (found Capture, err error) {
+	err = k.back(ctx, name, since, func(c *Capture) bool { found = *c; return false })
+	return found, err
+}
+
+// Reach returns that of the running crawl. Nobody may change it.
+func (k *Known) Reach() *wire.Reach { return k.reach }
+
+type coverageKey string
+
+// Covers reports whether the crawl that saved a page has followed as much from it as this one would at a depth.
+func (k *Known) Covers(ctx context.Context, c *Capture, depth uint32) (bool, error) {
+	if !c.IsHTML() || c.Status/100 != 2 {
+		return true, nil
+	}
+	cache, key := k.reader.index.Cache(), coverageKey(strings.Clone(c.Crawl))
+	coverage, asked := cache.Get(key).(archive.Coverage)
+	if !asked {
+		m, err := k.reader.archives(c.Crawl)(ctx)
+		if code := status.Code(err); code == codes.NotFound || code == codes.DataLoss {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		coverage = m.Coverage()
+		cache.Put(key, coverage, int64(256+proto.Size(m.Reach)))
+	}
+	return coverage.Covers(uint32(strings.Count(c.Hops, string(crawl.HopLink))), k.reach, depth), nil
+}
+
 type damageKey struct {
 	known uint64
 	crawl string
@@ -203,10 +236,11 @@ func (k *Known) Original(ctx context.Context, name string, status int, size int6
 }
 
 // EarlierRuns returns a seed's captures in the crawls whose leftovers this one should take up.
+// A pruned one counts only if it is the latest, since the few that stay would keep their places for ever.
 func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, err error) {
 	var n uint
 	err = k.back(ctx, seed, time.Time{}, func(c *Capture) bool {
-		if (crawl.Entry{Path: c.Hops}).IsSeed() && c.Status < http.StatusBadRequest && !c.Deleted && c.Secret == k.spec.IsSignedIn() {
+		if (crawl.Entry{Path: c.Hops}).IsSeed() && c.Status < http.StatusBadRequest && (!c.Deleted || n == 0) && c.Secret == k.spec.IsSignedIn() {
 			if n++; n <= eagerRuns || bits.OnesCount(n) == 1 {
 				runs = append(runs, *c)
 			}

@@ -137,7 +137,9 @@ func (s *Server) NeededManifests(caller Caller, id string) archive.Source {
 			return archive.Manifest{}, ledger.ErrNoCrawl
 		}
 		c, err := s.cfg.Catalog.Needed(ctx, caller.listsFor(""), id)
-		return s.readable(c), err
+		m := s.readable(c)
+		m.Reach = archive.ReachOf(&c.Spec)
+		return m, err
 	}
 }
 

@@ -8,6 +8,7 @@ package pipeline
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -56,16 +57,20 @@ type sifter struct {
 func (p *Pipeline) keepOnlyNew(terms *partition.Terms, page crawl.Entry, result *wire.Result) {
 	defer p.memory.Charge(memory.Records, int64(len(result.Links))).Release() // A charge for links would stop the searches below.
 	s := &sifter{p, terms, p.collection(&terms.Spec), result, map[string]bool{}}
-	var dropped int64
-	if result.Links, dropped = s.sift(page.InCharset(result.Charset), result.Links); dropped > 0 {
-		if result.Skips == nil {
-			result.Skips = map[string]int64{}
-		}
-		result.Skips[string(crawl.SkipInCollection)] = dropped
+	all, dropped := result.Links, int64(0)
+	if result.Links, dropped = s.sift(page.InCharset(result.Charset), all); dropped > 0 {
+		s.skip(crawl.SkipInCollection, dropped)
 	}
 	if page.IsSeed() && result.Status < http.StatusBadRequest { // Only at the end of its redirects is the scope what it was.
-		s.takeUpLeftovers(page)
+		s.takeUpLeftovers(page, all)
 	}
+}
+
+func (s *sifter) skip(why crawl.Skip, n int64) {
+	if s.result.Skips == nil {
+		s.result.Skips = map[string]int64{}
+	}
+	s.result.Skips[string(why)] += n
 }
 
 // persist tries until it succeeds, or finds that what it reads is lost.
@@ -74,7 +79,7 @@ func (s *sifter) persist(try func(context.Context) error) {
 		ctx, cancel := context.WithTimeout(s.ctx, time.Duration(n+1)*firstPatience)
 		err := try(ctx)
 		cancel()
-		if err == nil || isGone(err) || partition.Damaged(err) || !wait.Sleep(s.ctx, wait.Backoff(n, 200*time.Millisecond, 5*time.Second)) {
+		if err == nil || isGone(err) || errors.Is(err, archive.ErrThinned) || partition.Damaged(err) || !wait.Sleep(s.ctx, wait.Backoff(n, 200*time.Millisecond, 5*time.Second)) {
 			return
 		}
 		if n == 3 {
@@ -131,7 +136,7 @@ func (s *sifter) lookUp(from crawl.Entry, batch []crawl.Link) []collection.Captu
 // leaveTo reports whether a capture can stand for a URL, and notes what follows from that.
 func (s *sifter) leaveTo(c *collection.Capture, way crawl.Entry) bool {
 	if !way.IsEmbed() {
-		return !s.isList(c, way)
+		return !s.isList(c, way) && s.isDone(c, way)
 	}
 	needs := archive.NeedsOfEmbed(c.Crawl, &c.Entry)
 	if !s.terms.Needs.Admits(needs...) || !archive.Needs(s.result.Needs).Admits(needs...) {
@@ -147,6 +152,34 @@ func (s *sifter) leaveTo(c *collection.Capture, way crawl.Entry) bool {
 	}
 	s.result.Needs = archive.Needs(s.result.Needs).With(needs...)
 	return true
+}
+
+// isDone reports whether a saved page leads to nothing new. If its crawl went less far than this one would, its links are looked up.
+func (s *sifter) isDone(c *collection.Capture, way crawl.Entry) bool {
+	if s.covers(c, way) {
+		return true
+	}
+	found := s.search(c.Crawl, &c.Entry, way)
+	if found == nil || found.NeedsBrowser {
+		return false
+	}
+	then := *s
+	then.has, way = s.has.At(c.Time), way.InCharset(found.Charset)
+	for link := range crawl.Links(found.Links).Each() {
+		next := way.Follow(link)
+		if has := then.lookUp(way, []crawl.Link{link})[0]; has.Crawl == "" || !next.IsEmbed() && !s.covers(&has, next) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *sifter) covers(c *collection.Capture, way crawl.Entry) (covers bool) {
+	s.persist(func(ctx context.Context) (err error) {
+		covers, err = s.has.Covers(ctx, c, way.Depth)
+		return err
+	})
+	return covers
 }
 
 func nameOf(way crawl.Entry) string {
@@ -177,12 +210,14 @@ type searchedKey struct {
 	lease     string
 	version   int64
 	url, path string
+	crawl     string
+	offset    int64
 }
 
 // search returns the result that a crawl's record would have if it were fetched by some way, or nil if it cannot be read. Nobody may change it.
 func (s *sifter) search(id string, e *index.Entry, way crawl.Entry) (found *wire.Result) {
 	cfg := &s.shared.cfg
-	key := searchedKey{s.terms.Lease, s.terms.Version, way.URL, way.Path}
+	key := searchedKey{s.terms.Lease, s.terms.Version, way.URL, way.Path, strings.Clone(id), e.Offset}
 	if found, ok := cfg.Index.Cache().Get(key).(*wire.Result); ok {
 		return found
 	}
@@ -205,48 +240,62 @@ func (s *sifter) addLeftover(page crawl.Entry, found *wire.Result) {
 }
 
 // takeUpLeftovers adds what earlier crawls with this seed have left undone. No link may lead there any more, or only through a page that is dropped.
-func (s *sifter) takeUpLeftovers(seed crawl.Entry) {
+func (s *sifter) takeUpLeftovers(seed crawl.Entry, links crawl.Links) {
 	var runs []collection.Capture
 	s.persist(func(ctx context.Context) (err error) {
 		runs, err = s.has.EarlierRuns(ctx, seed.URL)
 		return err
 	})
 	left := make([][]index.Entry, len(runs))
-	var reads errgroup.Group
-	reads.SetLimit(parallelRereads)
-	for i, run := range runs {
-		reads.Go(func() error {
-			defer crash.Recover(s.opts.Sink.Crashed)
-			s.persist(func(ctx context.Context) (err error) {
-				left[i], err = s.shared.cfg.Index.Leftovers(ctx, run.Crawl, s.shared.cfg.Archives(run.Crawl), &run.Entry, func() { s.cpuSeat().Pay(2 * lookupCost) })
-				return err
-			})
-			return nil
+	s.inParallel(len(runs), func(i int) {
+		s.persist(func(ctx context.Context) (err error) {
+			left[i], err = s.shared.cfg.Index.Leftovers(ctx, runs[i].Crawl, s.shared.cfg.Archives(runs[i].Crawl), &runs[i].Entry, s.pace)
+			return err
 		})
-	}
-	_ = reads.Wait() // None fails.
+	})
 	for i, run := range runs {
-		s.has = s.has.At(run.Time)
-		before, own := len(s.result.Leftovers), s.result.Needs
-		for _, e := range left[i] {
-			way := e.Way()
-			way.Via, way.Seed = e.Via, seed.Seed
-			switch {
-			case e.NeedsRetry(), e.IsError() && i == 0: // A 404 gets one more try.
-				s.tryAgain(way, e.Charset)
-			case e.IsPage():
-				if found := s.search(run.Crawl, &e, way); found != nil {
-					s.addLeftover(way, &wire.Result{
-						Links: embedsAmong(found.Links), Charset: found.Charset,
-						Status: found.Status, Scripts: found.Scripts, NeedsBrowser: found.NeedsBrowser, Names: found.Names,
-					})
+		s.mending(run.Crawl, run.Time, func() {
+			for _, e := range left[i] {
+				switch way := wayUnder(seed, &e); {
+				case e.NeedsRetry(), e.IsError() && i == 0: // A 404 gets one more try.
+					s.tryAgain(way, e.Charset)
+				case e.IsPage():
+					if found := s.search(run.Crawl, &e, way); found != nil {
+						s.addLeftover(way, &wire.Result{
+							Links: embedsAmong(found.Links), Charset: found.Charset,
+							Status: found.Status, Scripts: found.Scripts, NeedsBrowser: found.NeedsBrowser, Names: found.Names,
+						})
+					}
 				}
 			}
-		}
-		s.result.Needs = own // What the earlier run's pages embed must not be shown wherever this one goes.
-		if mends := (&wire.Need{Crawl: strings.Clone(run.Crawl), Mends: true}); len(s.result.Leftovers) > before && s.terms.Needs.Admits(mends) {
-			s.result.Needs = archive.Needs(s.result.Needs).With(mends)
-		}
+		})
+	}
+	s.takeUpLooseEnds(seed, links, runs)
+}
+
+func (s *sifter) pace() { s.cpuSeat().Pay(2 * lookupCost) }
+
+// wayUnder returns the way of an earlier run's entry, under this run's seed.
+func wayUnder(seed crawl.Entry, e *index.Entry) crawl.Entry {
+	way := e.Way()
+	way.Via, way.Seed = e.Via, seed.Seed
+	return way
+}
+
+// mending calls takeUp for the leftovers of one run, for which ages count from a time.
+func (s *sifter) mending(id string, at time.Time, takeUp func()) {
+	s.has = s.has.At(at)
+	before, own := len(s.result.Leftovers), s.result.Needs
+	takeUp()
+	s.result.Needs = own // What the earlier run's pages embed must not be shown wherever this one goes.
+	if len(s.result.Leftovers) > before {
+		s.noteMended(id)
+	}
+}
+
+func (s *sifter) noteMended(id string) {
+	if mends := (&wire.Need{Crawl: strings.Clone(id), Mends: true}); s.terms.Needs.Admits(mends) {
+		s.result.Needs = archive.Needs(s.result.Needs).With(mends)
 	}
 }
 

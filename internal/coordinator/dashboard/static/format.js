@@ -63,6 +63,7 @@ const skips = {
   cookie_check: "Checks of cookies, which led back to their pages",
   in_retried_crawl: "Links to what the retried crawl has",
   in_collection: "Links to what the collection has",
+  left_to_next_run: "Earlier runs’ pages whose links the next run takes up",
   robots: "Failed: forbidden by robots.txt",
   excluded_while_queued: "URLs that you excluded while queued",
   address_refused: "Failed: private address refused",

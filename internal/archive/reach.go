@@ -1,0 +1,97 @@
+package archive
+
+// A saved page spares a later crawl its request only if what it leads to was looked after too.
+
+import (
+	"hash/fnv"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ReachOf returns what of a crawl's settings decides where its pages lead.
+func ReachOf(spec *crawl.Spec) *wire.Reach {
+	rules := &spec.Scope
+	r := &wire.Reach{
+		Kind: rules.Kind, Seeds: digestOf(spec.Seeds...) + digestOf(spec.SeedList), MaxDepth: math.MaxInt32, Embeds: rules.Embeds, OnlyNew: spec.OnlyNew != nil,
+	}
+	if r.Kind == crawl.ScopePrefix && !slices.ContainsFunc(spec.Seeds, func(seed string) bool { return strings.Count(seed, "/") > len("///") }) {
+		r.Kind = crawl.ScopeHost
+	}
+	if rules.MaxDepth != nil {
+		r.MaxDepth = min(r.MaxDepth, int64(*rules.MaxDepth))
+	}
+	for _, pattern := range rules.Include {
+		r.Include = append(r.Include, digestOf(pattern))
+	}
+	for _, pattern := range rules.Exclude {
+		r.Exclude = append(r.Exclude, digestOf(pattern))
+	}
+	return r
+}
+
+// digestOf is the same for any order.
+func digestOf(texts ...string) (sum uint64) {
+	for _, text := range texts {
+		h := fnv.New64a()
+		h.Write([]byte(text))
+		sum += h.Sum64()
+	}
+	return sum
+}
+
+// Coverage is how far an ended crawl was meant to go, and what it has left out.
+type Coverage struct {
+	reach *wire.Reach
+	// Cut says that a limit or a cancel has kept it from URLs, of which its index has no entry. CutEmbeds says that those may be embeds.
+	Cut, CutEmbeds             bool
+	outside, excluded, tooDeep bool
+}
+
+// Coverage needs a manifest that has a Reach.
+func (m Manifest) Coverage() Coverage {
+	end := m.Head.GetPosition()
+	skipped := func(reasons ...crawl.Skip) (n int64) {
+		for _, why := range reasons {
+			n += end.GetSkips()[string(why)]
+		}
+		return n
+	}
+	stopped := skipped(crawl.StopBytes, crawl.StopSeconds)
+	c := Coverage{
+		reach: m.Reach, CutEmbeds: end.GetDiscovered() > end.GetSaved()+end.GetFailed()+stopped,
+		outside: skipped(crawl.SkipScope) > 0, excluded: skipped(crawl.SkipExcluded) > 0, tooDeep: skipped(crawl.SkipDepth) > 0,
+	}
+	c.Cut = c.CutEmbeds || stopped+skipped(crawl.FailHostPages, crawl.FailHostBytes, crawl.FailDomainPages, crawl.FailDomainBytes, crawl.SkipBacklog) > 0
+	return c
+}
+
+// Covers reports whether the crawl has followed as much from a page at one depth as a later crawl would at another.
+// What a cut has left is found from the seeds, so it does not count against a crawl that has the same.
+func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) bool {
+	own := c.reach
+	lacksAny := func(all, some []uint64) bool {
+		return slices.ContainsFunc(some, func(pattern uint64) bool { return !slices.Contains(all, pattern) })
+	}
+	kinds := []string{crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny}
+	otherSeeds, further := own.GetSeeds() != later.Seeds, later.MaxDepth-int64(laterDepth)
+	switch {
+	case later.Embeds && !own.GetEmbeds(), c.excluded && lacksAny(later.Exclude, own.GetExclude()), c.Cut && otherSeeds:
+		return false
+	case further <= 0:
+		return true
+	case c.tooDeep && own.GetMaxDepth()-int64(depth) < further:
+		return false
+	}
+	narrower := slices.Index(kinds, own.GetKind()) < slices.Index(kinds, later.Kind) || own.GetKind() == crawl.ScopePrefix && otherSeeds
+	return !c.outside || !narrower && !lacksAny(own.GetInclude(), later.Include)
+}
+
+// Precedes reports whether the crawl has taken up all that a later one would of the crawls before it.
+func (c Coverage) Precedes(later *wire.Reach) bool {
+	c.Cut, c.outside, c.excluded, c.tooDeep = false, true, true, true // Its skips leave out those crawls' pages.
+	return c.reach.GetOnlyNew() && c.Covers(0, later, 0)
+}
