@@ -137,9 +137,7 @@ func (s *Server) NeededManifests(caller Caller, id string) archive.Source {
 			return archive.Manifest{}, ledger.ErrNoCrawl
 		}
 		c, err := s.cfg.Catalog.Needed(ctx, caller.listsFor(""), id)
-		m := s.readable(c)
-		m.Reach = archive.ReachOf(&c.Spec)
-		return m, err
+		return s.readable(c), err
 	}
 }
 
@@ -149,5 +147,7 @@ func (s *Server) ManifestForWorker(ctx context.Context, id string) (archive.Mani
 	if err == nil && c.Growing && c.Spec.IsImport() {
 		err = errGrowing
 	}
-	return s.readable(c), err
+	m := s.readable(c)
+	m.Reach = archive.ReachOf(&c.Spec)
+	return m, err
 }
