@@ -186,6 +186,16 @@ func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
 	})
 }
 
+// quirks works only if a response's own fields, a written time and jQuery's callback are all replayed.
+const quirks = `<title>Quirks</title>
+<script>onload = async () => {
+	const {headers} = await fetch("/posts");
+	const events = await (await fetch("/events?from=" + new Date(Math.floor(Date.now() / 2) * 2 + 1).toISOString())).text();
+	const name = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now();
+	window[name] = ([data]) => document.body.append([headers.get("X-Pages"), headers.get("Link").includes("next"), events, data].join("|"));
+	document.body.append(Object.assign(document.createElement("script"), {src: "/padded?callback=" + name}));
+}</script>`
+
 func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	web := newInternet(t)
 	web.site("pictures.test", routes{"/moved": redirect("/a.svg"), "/a.svg": respond(200, `<svg xmlns="http://www.w3.org/2000/svg" width="7" height="7"/>`, "Content-Type", "image/svg+xml")})
@@ -193,14 +203,27 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 		"/": html(app), "/style.css": respond(200, "body { color: teal }", "Content-Type", "text/css"), "/next": html("<title>Next</title>the next page"),
 		"/graphql": func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) }, "*": respond(200, "fresh data"),
 	})
+	odd := web.site("quirks.test", routes{
+		"/": respond(200, "wait", "Content-Type", "text/html", "Refresh", "0; url=http://quirks.test/page"), "/page": html(quirks),
+		"/posts": respond(200, "[]", "X-Pages", "3", "Link", `</posts?page=2>; rel="next"`), "/events": respond(200, "today"),
+		"/padded": func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", "text/javascript")
+			io.WriteString(w, r.FormValue("callback")+`(["padded"])`)
+		},
+	})
 	u := deploy(t, binary, t.TempDir(), web, append(flags, "--workers", "1", "--browser", "auto")...).operator(t).tenant("City Library", "")
 	p := u.call(201, "POST", "/v1/collections", `{"name": "apps", "access": "public"}`).text("public_url")
 	other := u.call(201, "POST", "/v1/collections", `{"name": "other", "access": "public"}`).text("public_url")
 	u.submit(seed, hasty, `"collection": "apps"`).until("finished")
 	u.submit(seed+"next", hasty, `"collection": "other"`).until("finished")
+	u.submit(odd, hasty, `"collection": "apps"`).until("finished")
 	asked := len(web.requests("app.test", "")) + len(web.requests("pictures.test", ""))
 
 	reader := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
+	reader.open(p + "/" + odd)
+	reader.sees("3|true|today|padded")
+	reader.inPage(`fetch(location.href.replace("/page", "/50%-off.png")).then((answer) => document.body.append("a stray percent sign gets " + answer.status)), ""`)
+	reader.sees("a stray percent sign gets 404") // and so has reached the collection
 	reader.open(p + "/" + seed)
 	reader.sees(`rgb(0, 128, 128)|7|fresh data|{"query":"query { story(id: 1) }"}|{"query":"query { story(id: 2) }"}`)
 	own := reader.inPage(`origin`)

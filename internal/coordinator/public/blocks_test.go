@@ -92,6 +92,14 @@ func TestOnlyTimesAndRandomNumbersMayDifferInAnEmbed(t *testing.T) {
 	}
 }
 
+func TestAWrittenTimeMayDifferOnlyIfItIsThatOfTheVisit(t *testing.T) {
+	const named = "&day=2027-01-15t00:00:00.000z&old=2020-01-15t08:00:01z "
+	const key = "test,a)/?a=2027-01-15t08:00:01.250z&b=2027-01-15t08%3a00%3a01z&callback=jquery360012_1800000000123" + named
+	if got, want := withoutChance(key, time.Unix(1_800_000_000, 0)), "test,a)/?a=#&b=#&callback=#"+named; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
 func TestACaptureWithAPasswordInItsURLIsWithheld(t *testing.T) {
 	r := &request{Server: New(Config{Ledger: ledger.New(ledger.Config{})}), account: new(account)}
 	for url, want := range map[string]bool{"http://me:secret@a.test/": false, "http://a.test/@me": true} {

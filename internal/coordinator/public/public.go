@@ -83,6 +83,7 @@ type request struct {
 	captures     *collection.Reader
 	originals    *collection.Originals
 	blocks       *blockList
+	released     sync.Map // by withheld crawl: what releasedEmbeds has returned
 	sending      atomic.Pointer[collection.Capture]
 }
 

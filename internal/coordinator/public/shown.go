@@ -5,21 +5,68 @@ package public
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures.
+// exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures,
+// apart from the embeds on which a released one relies.
 func (r *request) exists(c *collection.Capture) (bool, error) {
 	r.account.owed.Add(int64(rowCost))
 	signedIn, err := r.wasSignedIn(c)
-	return err == nil && (!signedIn || r.cfg.Ledger.IsReleased(c.Crawl)), err
+	if err != nil || !signedIn || r.cfg.Ledger.IsReleased(c.Crawl) {
+		return err == nil, err
+	} else if !c.IsEmbed() {
+		return false, nil
+	}
+	embeds, known := r.released.Load(c.Crawl)
+	if !known {
+		id := strings.Clone(c.Crawl)
+		if embeds, err = r.releasedEmbeds(id); err != nil {
+			return false, err
+		}
+		r.released.Store(id, embeds)
+	}
+	return archive.Covers(embeds.([]int64), &c.Entry), nil
+}
+
+// releasedEmbeds returns, as in a wire.Need, what the collection's released crawls need of a withheld one.
+func (r *request) releasedEmbeds(id string) ([]int64, error) {
+	reliers, err := r.cfg.Catalog.Reliers(r.ctx, id)
+	if err != nil && !pack.IsDamage(err) {
+		return nil, err
+	}
+	var needs []*wire.Need
+	loans := r.cfg.Ledger.Lent(id)
+	for _, relier := range slices.AppendSeq(reliers, maps.Keys(loans)) {
+		if r.account.owed.Add(int64(rowCost)); !r.cfg.Ledger.IsReleased(relier) || r.cfg.Ledger.IsUnlisted(relier) {
+			continue
+		}
+		c, err := r.cfg.Catalog.Needed(kv.Synced(r.ctx), r.tenant, relier)
+		if err != nil && !errors.Is(err, ledger.ErrNoCrawl) && !pack.IsDamage(err) {
+			return nil, err
+		} else if err != nil || c.Record.Collection != r.collection.GetId() || !crawl.State(c.Record.State).Ended() {
+			continue
+		}
+		needs = append(needs, loans[relier])
+		for _, need := range c.Head.GetPosition().GetNeeds() {
+			if need.Crawl == id && !archive.MayBeWidened(need) {
+				needs = append(needs, need)
+			}
+		}
+	}
+	return archive.EmbedsOf(needs...), nil
 }
 
 // wasSignedIn reads the record of a crawl that is older than its collection, by their ids. Releases from before

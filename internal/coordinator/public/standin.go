@@ -77,13 +77,17 @@ func (r *request) similar(ctx context.Context, url string, at time.Time) (best *
 	return best, nil
 }
 
-var chance = regexp.MustCompile(`[?&=](0\.\d{8,}|\d{13}|\d{10})\b`)
+var chance = regexp.MustCompile(`[?&=](0\.\d{8,}|jquery\d+_\d{13}|\d{13}|\d{10}|\d{4}-\d\d-\d\dt\d\d(:|%3a)\d\d(:|%3a)\d\d(\.\d+)?z)\b`)
 
-// withoutChance puts a # for each value in a key's query that is a random fraction, or the time within a day.
+// withoutChance puts a # for each value in a key's query that is a random fraction or name, or the time within a day.
 func withoutChance(key string, now time.Time) string {
 	return chance.ReplaceAllStringFunc(key, func(value string) string {
 		if seconds, err := strconv.ParseInt(value[1:11], 10, 64); err == nil && time.Unix(seconds, 0).Sub(now).Abs() > sameVisit {
 			return value // It names something.
+		}
+		at, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(value[1:], "%3a", ":")))
+		if err == nil && (at.Sub(now).Abs() > sameVisit || at.Equal(at.Truncate(time.Minute))) { // So does the start of a day or an hour.
+			return value
 		}
 		return value[:1] + "#"
 	})

@@ -58,7 +58,7 @@ func (r *request) serveViewer(target string) error {
 		viewer.Path, viewer.RawQuery = strings.TrimSuffix(viewer.Path, "index.html"), ""
 		script, _ := json.Marshal(viewer.JoinPath("sw.js").String())
 		r.reply.Header().Set("Content-Type", "text/javascript")
-		_, err := fmt.Fprintf(r.reply, "importScripts(%s);\n", script)
+		_, err := fmt.Fprintf(r.reply, "%simportScripts(%s);\n", static("worker.js"), script)
 		return err
 	}
 	kind, slug, rest := splitPath(target)
