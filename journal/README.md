@@ -175,6 +175,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 118 | [The old bugs and the promises, checked on format 8](118-old-bugs-and-promises-checked.md) |
 | 117 | [The tests on real clocks, repeated](117-repeats-on-real-clocks.md) |
 | 123 | [Bugs are planted by failpoints, and little code was needless](123-failpoints-and-what-could-go.md) |
+| 150 | [When a page is done](150-when-a-page-is-done.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../README.md#known-issues) are those of today.

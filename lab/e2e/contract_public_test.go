@@ -187,8 +187,9 @@ func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
 }
 
 // quirks works only if a response's own fields, a written time and jQuery's callback are all replayed.
-const quirks = `<title>Quirks</title>
-<script>onload = async () => {
+const quirks = `<title>Quirks</title><body>
+<script>onunhandledrejection = ({reason}) => document.body.append(reason);
+onload = async () => {
 	const {headers} = await fetch("/posts");
 	const events = await (await fetch("/events?from=" + new Date(Math.floor(Date.now() / 2) * 2 + 1).toISOString())).text();
 	const name = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now();
