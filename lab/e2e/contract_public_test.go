@@ -188,12 +188,12 @@ func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
 
 // quirks works only if a response's own fields, a written time and jQuery's callback are all replayed.
 const quirks = `<title>Quirks</title><body>
-<script>onunhandledrejection = ({reason}) => document.body.append(reason);
-onload = async () => {
+<script>onload = async () => {
 	const {headers} = await fetch("/posts");
 	const events = await (await fetch("/events?from=" + new Date(Math.floor(Date.now() / 2) * 2 + 1).toISOString())).text();
+	document.body.append([headers.get("X-Pages"), headers.get("Link")?.includes("next"), events].join("|"));
 	const name = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now();
-	window[name] = ([data]) => document.body.append([headers.get("X-Pages"), headers.get("Link").includes("next"), events, data].join("|"));
+	window[name] = ([data]) => document.body.append("|" + data);
 	document.body.append(Object.assign(document.createElement("script"), {src: "/padded?callback=" + name}));
 }</script>`
 
@@ -206,10 +206,10 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	})
 	odd := web.site("quirks.test", routes{
 		"/": respond(200, "wait", "Content-Type", "text/html", "Refresh", "0; url=http://quirks.test/page"), "/page": html(quirks),
-		"/posts": respond(200, "[]", "X-Pages", "3", "Link", `</posts?page=2>; rel="next"`), "/events": respond(200, "today"),
-		"/padded": func(w http.ResponseWriter, r *http.Request) {
+		"/posts": respond(200, "[]", "X-Pages", "3", "Link", `</posts?page=2>; rel="next"`),
+		"*": func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "text/javascript")
-			io.WriteString(w, r.FormValue("callback")+`(["padded"])`)
+			io.WriteString(w, r.FormValue("callback")+`(["`+r.URL.Path+`"])`)
 		},
 	})
 	u := deploy(t, binary, t.TempDir(), web, append(flags, "--workers", "1", "--browser", "auto")...).operator(t).tenant("City Library", "")
@@ -222,7 +222,7 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 
 	reader := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
 	reader.open(p + "/" + odd)
-	reader.sees("3|true|today|padded")
+	reader.sees(`3|true|(["/events"])|/padded`)
 	reader.inPage(`fetch(location.href.replace("/page", "/50%-off.png")).then((answer) => document.body.append("a stray percent sign gets " + answer.status)), ""`)
 	reader.sees("a stray percent sign gets 404") // and so has reached the collection
 	reader.open(p + "/" + seed)
