@@ -186,12 +186,13 @@ func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
 	})
 }
 
-// quirks works only if a response's own fields, a written time and jQuery's callback are all replayed.
+// quirks works only if a response's own fields, a stray percent sign, a written time and jQuery's callback are all replayed.
 const quirks = `<title>Quirks</title><body>
 <script>onload = async () => {
 	const {headers} = await fetch("/posts");
+	const stray = (await fetch("/50%-off")).headers.has("Memento-Datetime");
 	const events = await (await fetch("/events?from=" + new Date(Math.floor(Date.now() / 2) * 2 + 1).toISOString())).text();
-	document.body.append([headers.get("X-Pages"), headers.get("Link")?.includes("next"), events].join("|"));
+	document.body.append([headers.get("X-Pages"), headers.get("Link")?.includes("next"), stray, events].join("|"));
 	const name = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now();
 	window[name] = ([data]) => document.body.append("|" + data);
 	document.body.append(Object.assign(document.createElement("script"), {src: "/padded?callback=" + name}));
@@ -222,9 +223,7 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 
 	reader := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
 	reader.open(p + "/" + odd)
-	reader.sees(`3|true|(["/events"])|/padded`)
-	reader.inPage(`fetch(location.href.replace("/page", "/50%-off.png")).then((answer) => document.body.append("a stray percent sign gets " + answer.status)), ""`)
-	reader.sees("a stray percent sign gets 404") // and so has reached the collection
+	reader.sees(`3|true|true|(["/events"])|/padded`)
 	reader.open(p + "/" + seed)
 	reader.sees(`rgb(0, 128, 128)|7|fresh data|{"query":"query { story(id: 1) }"}|{"query":"query { story(id: 2) }"}`)
 	own := reader.inPage(`origin`)
