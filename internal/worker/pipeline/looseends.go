@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/retried"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -218,7 +219,7 @@ func (q *sequel) pagesOf(run *earlierRun) []string {
 	for _, row := range run.Pages {
 		e := index.Decode(row)
 		depth, limit := strings.Count(e.Hops, string(crawl.HopLink)), q.terms.Spec.Scope.MaxDepth
-		if mayHaveLinks(&e) && (limit == nil || depth < *limit || depth == *limit && (run.CutEmbeds || e.Status/100 == 3)) {
+		if retried.MayHaveLinks(&e) && (limit == nil || depth < *limit || depth == *limit && (run.CutEmbeds || e.Status/100 == 3)) {
 			byDepth = append(byDepth, make([][]string, max(0, depth+1-len(byDepth)))...)
 			byDepth[depth] = append(byDepth[depth], row)
 		}
