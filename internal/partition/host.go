@@ -24,6 +24,7 @@ type host struct {
 	stay
 	membership
 	visitors
+	lead     lead
 	trouble  trouble.Host[*task] // it has the pages that have failed
 	controls *trouble.Controls   // the crawl's
 

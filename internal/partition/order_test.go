@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -93,5 +94,45 @@ func TestTheRoomKeptForEmbedsIsFreeOnceTheyAreSaved(t *testing.T) {
 	}
 	if b.runToEnd(); b.head.Position.Saved != 20 {
 		t.Errorf("it ended at %v", b.head.Position)
+	}
+}
+
+func TestACrawlThatHasSpilledEndsAtMaxPagesWithItsPagesWhole(t *testing.T) {
+	const limit, linksEach = 40_000, 200
+	for _, c := range []struct {
+		imageHost string
+		images    int
+	}{{"h0.test", 10}, {"h0.test", 100}, {"cdn.test", 100}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) {
+				s.Limits.MaxPages, s.Politeness.Connections, s.Politeness.DelayMS = new(int64(limit)), 16, 0
+			})
+			images := map[string][]string{}
+			b.site = func(task *wire.Task) *wire.Result {
+				var links crawl.LinksBuilder
+				for n := 0; n < linksEach && !task.Robots && !strings.HasSuffix(task.Url, ".png"); n++ {
+					if links.Add(fmt.Appendf(nil, "http://h0.test/%d-%d", task.Id, n), crawl.HopLink); n < c.images {
+						images[task.Url] = append(images[task.Url], fmt.Sprintf("http://%s/%d-%d.png", c.imageHost, task.Id, n))
+						links.Add([]byte(images[task.Url][n]), crawl.HopEmbed)
+					}
+				}
+				return &wire.Result{Links: links.Links(), Status: 200}
+			}
+			for step := 0; b.ending == nil && step < 100_000; step++ {
+				time.Sleep(10 * time.Millisecond) // The sieve rests for a hundred visits.
+				b.advance(10 * time.Millisecond)
+				b.visit()
+				b.commit()
+			}
+			saved, lacking := b.archived(), 0
+			for _, urls := range images {
+				if slices.ContainsFunc(urls, func(url string) bool { return saved[url] == 0 }) {
+					lacking++
+				}
+			}
+			if len(saved) != limit || lacking > 5 || !b.p.frontier.Stats().Spilled {
+				t.Errorf("%v: %d URLs were saved, and %d of %d pages lack images", c, len(saved), lacking, len(images))
+			}
+		})
 	}
 }

@@ -144,10 +144,10 @@ func (p *Partition) bringBackStopped() {
 }
 
 // takeRescued keeps a large frontier from putting awaited targets behind all the pages that would be held for them,
-// and one whose window is full from putting embeds behind all its other hosts.
+// and one whose window is full from putting embeds behind all its other hosts. Under max_pages, such embeds would never come.
 func (p *Partition) takeRescued(now time.Time) {
 	room := 0
-	if p.queue.window.full {
+	if p.queue.window.full || p.spec.Limits.MaxPages != nil {
 		room = max(maxTasks/4-p.queue.tasks, 0)
 	} else if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
 		room = maxAwaited

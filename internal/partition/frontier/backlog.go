@@ -30,6 +30,7 @@ type backlog struct {
 	blocks      []*block
 	open        block // the next block, still growing
 	links       int   // in all of them
+	embeds      EmbedCounts
 	memoryBytes int64
 
 	// inherited is room beyond the limit for the links that Open found, or that came while seeds were read. They
@@ -57,6 +58,7 @@ type backlog struct {
 // A block is a series of entries. Each is a seed, a key of the scope, or a page followed by its links.
 type block struct {
 	links  int
+	embeds int     // not stored
 	plain  []byte  // nil once it is stored
 	object *object // nil until then
 	extent extent
@@ -167,6 +169,16 @@ func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
 	return repeats
 }
 
+// EmbedCounts are the embeds that have entered and left the backlog since Open, in that order. Some may not be new.
+type EmbedCounts struct{ Added, Sieved int64 }
+
+// EmbedCounts tells how many embeds wait for the sieve.
+func (f *Frontier) EmbedCounts() EmbedCounts {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.backlog.embeds
+}
+
 // Hurry makes the sieve check the present backlog, and for a while the filed links, with hardly a rest.
 func (f *Frontier) Hurry() {
 	f.mu.Lock()
@@ -201,6 +213,12 @@ func (b *backlog) append(kind linkKind, e *crawl.Entry, links crawl.Links, count
 	before := len(b.open.plain)
 	b.open.plain = appendBytes(appendEntry(b.open.plain, e, &crawl.Entry{}, kind), links)
 	b.open.links += count
+	for l := range links.Each() {
+		if l.Hop == crawl.HopEmbed {
+			b.open.embeds++
+			b.embeds.Added++
+		}
+	}
 	b.links += count
 	b.memoryBytes += int64(len(b.open.plain) - before)
 	if b.open.links >= min(blockLinks, limits.batchLinks()) || len(b.open.plain) >= blockBytes {
@@ -211,7 +229,7 @@ func (b *backlog) append(kind linkKind, e *crawl.Entry, links crawl.Links, count
 // endBlock adds the open block to the others.
 func (b *backlog) endBlock() {
 	if b.open.links > 0 {
-		b.blocks = append(b.blocks, &block{links: b.open.links, plain: append([]byte(nil), b.open.plain...)})
+		b.blocks = append(b.blocks, &block{links: b.open.links, embeds: b.open.embeds, plain: append([]byte(nil), b.open.plain...)})
 		b.open = block{plain: b.open.plain[:0]}
 	}
 }
@@ -222,6 +240,7 @@ func (f *Frontier) dropBlock() {
 	first := b.blocks[0]
 	b.blocks[0], b.blocks = nil, b.blocks[1:]
 	b.links -= first.links
+	b.embeds.Sieved += int64(first.embeds)
 	b.inherited = max(b.inherited-(first.links+1)/2, 0)
 	b.memoryBytes -= int64(len(first.plain))
 	first.plain = nil

@@ -5,7 +5,7 @@ package frontier
 //
 // If it is done while still young, it never reaches the queue tree, and leaves no trace in its host's
 // record. If a flush has begun meanwhile, the record must skip it until the queue has passed it.
-// A flush ends the privilege of the embeds that are still waiting, unless they are rescued: see rescue.go.
+// A flush ends the privilege of the embeds that are still waiting, unless it carries them (carry.go) or rescues them (rescue.go).
 
 import (
 	"cmp"
@@ -49,13 +49,19 @@ func (f *Frontier) takeNext(h *host) Item {
 		return f.take(h)
 	}
 	number := h.embeds[0]
+	h.embeds = h.embeds[1:]
+	return f.takeEarly(h, number)
+}
+
+func (f *Frontier) takeEarly(h *host, number uint64) Item {
 	item := removeNumber(&h.ready, number)
 	if item != nil {
 		f.chargeReady(h, -item.bytes())
 	} else {
 		item = removeNumber(&h.tail, number)
 	}
-	h.embeds, h.early = h.embeds[1:], append(h.early, number)
+	i, _ := slices.BinarySearch(h.early, number)
+	h.early = slices.Insert(h.early, i, number)
 	f.countTaken(h, item)
 	return *item
 }

@@ -38,10 +38,14 @@ func (f *Frontier) flush(j *job) error {
 		pending int64
 	)
 	f.locked(func() {
+		carried := f.withdrawEarly()
 		f.rescueEarly()
+		taken := f.withdrawTaken()
 		urls, records = slices.Clone(f.young.urls), f.editedRecords()
 		epoch, pending = f.epoch, f.items()
 		f.epoch, f.flushBelow = f.epoch+1, f.young.end()
+		f.carry(carried...)
+		f.carryTaken(taken)
 	})
 	b := j.newBuilder(len(urls)*112 + len(records)*16)
 	tables := [kinds][]table{seenTree: b.seen(urls), queueTree: b.queue(urls), hostsTree: b.hosts(records)}
@@ -101,14 +105,13 @@ func (f *Frontier) addRun(k kind, r run) {
 func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 	for k := range kinds {
 		if len(tables[k]) > 0 {
-			f.addRun(k, run{tables: tables[k], below: f.young.end()})
+			f.addRun(k, run{tables: tables[k], below: f.flushBelow})
 		}
 	}
-	f.young = young{first: f.young.end()}
+	f.dropFlushed()
 	f.flushedEpoch, f.editedHosts, f.noteBytes = epoch, 0, 0
 	depthBytes := f.depthBytes()
 	for _, h := range f.hosts {
-		h.tail, h.embeds = nil, nil
 		h.dropFlushedUsage(epoch)
 		if h.edited > epoch {
 			f.editedHosts++
@@ -132,7 +135,7 @@ func inOrder(j *job, n int, keyOf func(i int) key) []probe {
 func (b *builder) seen(urls []youngURL) []table {
 	b.begin(seenTree)
 	for _, p := range inOrder(b.j, len(urls), func(i int) key { return urls[i].key }) {
-		if p.key != (key{}) {
+		if p.key != (key{}) && p.key != b.table.last { // Open gives a carried URL its key again.
 			b.add(p.key, nil)
 		}
 	}

@@ -136,6 +136,8 @@ type spill struct {
 	filed   filed
 	targets []Target
 
+	renumbered map[uint64]uint64 // taken items that have been carried, by the numbers that the caller has
+
 	background
 }
 
@@ -303,7 +305,7 @@ func (f *Frontier) Done(item Item) { f.locked(func() { f.done(item) }) }
 
 func (f *Frontier) done(item Item) {
 	h := f.hosts[item.host]
-	if h == nil || !f.release(h, item.number) {
+	if item.number = f.handIn(item); h == nil || !f.release(h, item.number) {
 		return
 	}
 	h.count--
@@ -318,15 +320,19 @@ func (f *Frontier) done(item Item) {
 	}
 	f.takenBytes -= int64(item.takenBytes)
 	if item.number >= f.young.first {
-		f.young.finish(item.number)
-		if item.number < f.delta.firstURL {
-			f.delta.done = append(f.delta.done, item.number)
-		}
+		f.finishYoung(item.number)
 	} else {
 		f.front.done++
 	}
 	f.markEdited(h)
 	f.forget(h)
+}
+
+func (f *Frontier) finishYoung(number uint64) {
+	f.young.finish(number)
+	if number < f.delta.firstURL {
+		f.delta.done = append(f.delta.done, number)
+	}
 }
 
 // Stats returns the state of the frontier.

@@ -210,7 +210,7 @@ func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) err
 		}
 	}
 	return func(c *cursor) error {
-		if b.table.records == 0 || c.key != b.table.last { // Only filed links repeat.
+		if b.table.records == 0 || c.key != b.table.last { // Only filed links and carried URLs repeat.
 			b.add(c.key, c.value)
 		}
 		return c.next()

@@ -216,6 +216,7 @@ func (m *machine) noteTaken(items []Item) {
 
 // checkNext expects the host's oldest embed, or else its oldest URL. In a spilled
 // frontier, embeds that have been flushed wait their turn, so a later one may pass them.
+// So may a link, if they were carried behind it before they were flushed.
 func (m *machine) checkNext(item Item) {
 	queue := slices.DeleteFunc(slices.Clone(m.now.pending[weburl.Host(item.URL)]), func(e crawl.Entry) bool { return m.isTaken[e.URL] })
 	if m.ways != nil {
@@ -225,7 +226,8 @@ func (m *machine) checkNext(item Item) {
 		return
 	}
 	at, want := slices.Index(queue, item.Entry), max(slices.IndexFunc(queue, goesEarly), 0)
-	if at != want && !(m.Stats().Spilled && (at == 0 || at > 0 && goesEarly(item.Entry))) {
+	firstLink := slices.IndexFunc(queue, func(e crawl.Entry) bool { return !goesEarly(e) })
+	if at != want && !(m.Stats().Spilled && at >= 0 && (at == firstLink || goesEarly(item.Entry))) {
 		m.t.Fatalf("took %+v, at place %d in its queue; want place %d", item.Entry, at, want)
 	}
 }

@@ -128,8 +128,8 @@ func (f *Frontier) giveBack(h *host, items []Item) {
 	young := h.tail
 	for _, item := range items {
 		f.takenBytes -= int64(item.takenBytes)
-		if item.number >= f.young.first {
-			young = append(young, f.young.urls[item.number-f.young.first].item)
+		if number := f.handIn(item); number >= f.young.first {
+			young = append(young, f.young.urls[number-f.young.first].item)
 		}
 	}
 	slices.SortFunc(young, byNumber)

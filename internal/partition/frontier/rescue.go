@@ -66,7 +66,7 @@ func (f *Frontier) rescueEarly() {
 		case len(h.embeds) == 0 || !h.whole:
 		case windowFull:
 			f.rescueInCrowd(h, room)
-		case h.active && h.name != "" && room > 0:
+		case h.active && h.name != "" && room > 0 && h.orderMatters():
 			f.rescueFromWindow(h, min(h.earlyEmbeds(), room))
 		}
 	}

@@ -112,6 +112,16 @@ func (f *Frontier) Queued(host string) int64 {
 	return 0
 }
 
+// InWindow is Queued, but zero for a host that has left the window.
+func (f *Frontier) InWindow(host string) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil && h.active {
+		return h.untaken()
+	}
+	return 0
+}
+
 // Readmit undoes the withdrawal of a host that has URLs taken, for which the caller cannot wait a lap. Changed will name it.
 func (f *Frontier) Readmit(host string) {
 	f.locked(func() {

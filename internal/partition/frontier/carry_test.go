@@ -1,0 +1,62 @@
+package frontier
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+func TestEmbedsStayBeforeTheLinksThroughFlushesAndCrashes(t *testing.T) {
+	const step, hosts = 10_000, 2
+	withGiant(t, 1<<20, step, hosts, func(t *testing.T, g giant) {
+		var want []string
+		for round := 1; round <= 3; round++ {
+			var embeds crawl.LinksBuilder
+			for n := range 20 {
+				want = append(want, fmt.Sprint(pageURL(0, 0), round, "-", n, ".png"))
+				embeds.Add([]byte(want[len(want)-1]), crawl.HopEmbed)
+			}
+			g.Add(crawl.Entry{URL: pageURL(0, 0)}, embeds.Links())
+			g.grow(round*step, (round+1)*step, hosts)
+			g.reopen()
+			rest()
+		}
+		items, _ := g.Take(weburl.Host(want[0]), len(want))
+		if !slices.EqualFunc(items, want, func(item Item, url string) bool { return item.URL == url }) {
+			t.Fatalf("it gives out %s first", items[0].URL)
+		}
+		g.reopen()
+		if all, n := 4*step+len(want), g.drainCount(); n != all || g.discovered != int64(all) {
+			t.Errorf("of %d URLs, %d were discovered and %d came out", all, g.discovered, n)
+		}
+	})
+}
+
+func TestEmbedsThatAreInHandDuringFlushesLeaveNoMarks(t *testing.T) {
+	const step, hosts = 5_000, 2
+	withGiant(t, 1<<20, step, hosts, func(t *testing.T, g giant) {
+		var embeds crawl.LinksBuilder
+		for n := range 10 {
+			embeds.Add(fmt.Append(nil, pageURL(0, 0), n, ".png"), crawl.HopEmbed)
+		}
+		g.Add(crawl.Entry{URL: pageURL(0, 0)}, embeds.Links())
+		rest()
+		items, _ := g.Take(weburl.Host(pageURL(0, 0)), 10)
+		g.grow(step, 3*step, hosts)
+		for _, item := range slices.Concat(items, items) {
+			g.Done(item)
+		}
+		g.locked(func() {
+			if marks := g.Frontier.hosts[items[0].host].skipped; !items[9].IsEmbed() || len(marks)+len(g.renumbered) > 0 || g.takenBytes != 0 {
+				t.Errorf("it has the marks %v, the numbers %v and %d bytes in hand", marks, g.renumbered, g.takenBytes)
+			}
+		})
+		g.commit()
+		if g.reopen(); g.drainCount() != 3*step {
+			t.Error("other URLs than the links came out")
+		}
+	})
+}
