@@ -55,7 +55,7 @@ The frontier gives out each host's URLs in the order of their numbers, and store
 | the partition takes URLs until it reaches the embeds | behind a sitemap that is 50,000 holes in every commit |
 | **young embeds are taken out of turn** | one that is done before the next flush leaves no trace. The record lists only those that a flush overtook |
 
-The price is that embeds which are still waiting at a flush lose their place, and so do all of a host's once it has 4,096 such marks. Both happen only in crawls that have spilled.
+The price is that embeds which are still waiting at a flush lose their place, and so do all of a host's once it has 4,096 such marks. Both happen only in crawls that have spilled. That proved far too high: see [bug 867](bugs/867-flush-puts-embeds-last.md).
 
 Order is not enough when the images are on another host, which is slower than the pages that name them. So links also wait while the embeds that are known, and those expected of the pages on loan, would fill what is left of `max_pages`.
 Embeds at hosts in trouble do not count, because such a host is given up only when all links are done.

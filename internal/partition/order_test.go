@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -98,6 +99,7 @@ func TestTheRoomKeptForEmbedsIsFreeOnceTheyAreSaved(t *testing.T) {
 }
 
 func TestACrawlThatHasSpilledEndsAtMaxPagesWithItsPagesWhole(t *testing.T) {
+	long.Only(t)
 	const limit, linksEach = 40_000, 200
 	for _, c := range []struct {
 		imageHost string

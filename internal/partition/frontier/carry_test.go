@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestEmbedsStayBeforeTheLinksThroughFlushesAndCrashes(t *testing.T) {
@@ -58,5 +59,26 @@ func TestEmbedsThatAreInHandDuringFlushesLeaveNoMarks(t *testing.T) {
 		if g.reopen(); g.drainCount() != 3*step {
 			t.Error("other URLs than the links came out")
 		}
+	})
+}
+
+func TestMoreEmbedsThanAFlushCarriesStayBeforeTheLinks(t *testing.T) {
+	withGiant(t, 1<<20, 10_000, 1, func(t *testing.T, g giant) {
+		var embeds crawl.LinksBuilder
+		left := 2000
+		for n := range left {
+			embeds.Add(fmt.Append(nil, pageURL(0, 0), n, ".png"), crawl.HopEmbed)
+		}
+		g.Add(crawl.Entry{URL: pageURL(0, 0)}, embeds.Links())
+		rest()
+		var breach error
+		g.drain(func(item Item) {
+			if item.IsEmbed() {
+				left--
+			} else if left > 0 {
+				breach = fmt.Errorf("a link came before %d embeds", left)
+			}
+		})
+		knownbug.Shows(t, "867", breach)
 	})
 }
