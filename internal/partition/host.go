@@ -24,7 +24,6 @@ type host struct {
 	stay
 	membership
 	visitors
-	lead     lead
 	trouble  trouble.Host[*task] // it has the pages that have failed
 	controls *trouble.Controls   // the crawl's
 
@@ -46,6 +45,7 @@ type visitors struct {
 
 // A backlog is a host's pages that have not failed.
 type backlog struct {
+	lead       lead
 	ready      int      // URLs that the frontier can give at once
 	loading    bool     // the frontier has URLs for it, but none is ready yet
 	pages      []*task  // in hand; they go before the frontier's
