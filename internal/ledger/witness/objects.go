@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -152,7 +153,7 @@ func (s objects) encode(o object, entries []kv.Entry) ([]byte, error) {
 		}
 	}
 	slices.SortFunc(content.Changes, func(a, b *wire.LedgerChange) int { return strings.Compare(a.Key, b.Key) })
-	data, err := proto.Marshal(content)
+	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(content)+crc32.Size), content)
 	return pack.AppendChecksum(data), err
 }
 
@@ -211,18 +212,6 @@ func (s objects) get(ctx context.Context, o object) (*wire.LedgerChanges, error)
 
 func isLost(err error) bool {
 	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
-}
-
-// verify reads every copy of some objects.
-func (s objects) verify(ctx context.Context, data ...object) error {
-	return each(ctx, data, func(ctx context.Context, _ int, o object) error {
-		for _, name := range o.names() {
-			if _, err := s.getCopy(ctx, o, name); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 func (s objects) getCopy(ctx context.Context, o object, name string) (*wire.LedgerChanges, error) {
