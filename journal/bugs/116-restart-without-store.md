@@ -1,7 +1,7 @@
 # 116. Two followers that restart without the store stop the API
 
 Status: partly mended
-Still wrong: If most coordinators restart at once while the store is away, none answers until it is back. So it is if one is down, and one restarts while the third cannot reach the store. Nor does one answer that is still rejoining on an empty disk.
+Still wrong: If most coordinators restart at once while the store is away, none answers until it is back. Nor does one that is still rejoining on an empty disk.
 
 **Found by** an independent check of the known issues.
 
@@ -11,8 +11,10 @@ Still wrong: If most coordinators restart at once while the store is away, none 
 
 **Fix.** A restarted coordinator asks the others for the heads that it lacks, and for whether they hide a finish or a pause. It takes an answer only for the revisions at which it asked.
 
+With one coordinator down, a restart of another stopped the API if the third was cut from the store, since each asked only its own way there before it convened. Now it asks the others too.
+
 The second part cannot be mended without wrong answers, not even if the leader survives. It sees two others fall silent, and return seconds later with logs that agree with its own. It sees just the same in another history: it was cut from them and from the store, they elected a leader and had the store confirm a token's deletion, then they came back on disks from the moment of the cut, and the store went away. To serve in the first history is to accept a deleted token, and to show counts that have fallen, in the second. Only the store tells the two apart, so the coordinators wait for it.
 
 **Cost.** None.
 
-**Test.** `TestARestartedCoordinatorLearnsToShowWhatTheOthersDo` in `internal/ledger/witness`. Its script in `lab/bugs` is expected to fail. That wanted a 200 for a change without the store, which 101 rules out, and now wants the change's effect.
+**Test.** `TestARestartedCoordinatorLearnsToShowWhatTheOthersDo` in `internal/ledger/witness`. `TestAMemberWithoutTheStoreConvenesWithOneThatHasRestartedAndReachesIt` and `TestAMajorityConvenesIfOnlyTheMemberWithTheOlderLogReachesTheStore` in `internal/ledger/member`. Its script in `lab/bugs` is expected to fail. That wanted a 200 for a change without the store, which 101 rules out, and now wants the change's effect.

@@ -30,6 +30,7 @@ const (
 	beginPath   = "/guard/1/begin"
 	waivePath   = "/guard/1/waive"
 	restorePath = "/guard/1/restore"
+	storePath   = "/guard/1/store"
 	syncPath    = "/guard/1/sync"
 
 	statusTimeout = time.Second
@@ -89,6 +90,7 @@ func (m *Member) guardHandler() http.Handler {
 	handle(mux, beginPath, func(_ exchange, r beginRequest) (any, error) { return nil, m.begin(r) })
 	handle(mux, waivePath, func(x exchange, names []string) (any, error) { return nil, m.waive(x.ctx, names) })
 	handle(mux, restorePath, func(x exchange, _ struct{}) (any, error) { return nil, m.allowRestore(x.ctx) })
+	handle(mux, storePath, func(x exchange, _ struct{}) (any, error) { return nil, m.checkWitnessed(x.ctx) })
 	handle(mux, offerPath, func(x exchange, o offer) (any, error) {
 		// A convener that freezes in mid-stream must not keep the disk locked.
 		if err := x.control.SetReadDeadline(time.Now().Add(offerTimeout(o.History.Size))); err != nil {

@@ -81,7 +81,7 @@ func (m *Member) tryMajority(ctx context.Context, s survey, own history, g *stop
 	if g.asking == nil {
 		answer := make(chan bool, 1)
 		g.asking = answer
-		go func() { answer <- m.storeStandsIn(ctx) }()
+		go func() { answer <- m.storeStandsIn(ctx, around) }()
 	}
 	select {
 	case standsIn := <-g.asking:
@@ -94,11 +94,24 @@ func (m *Member) tryMajority(ctx context.Context, s survey, own history, g *stop
 	return false, nil
 }
 
-// storeStandsIn reports whether the store soon shows a copy of the ledger.
-func (m *Member) storeStandsIn(ctx context.Context) bool {
+// storeStandsIn reports whether the store soon shows a copy of the ledger, to this member or another. One is enough to open the epoch.
+func (m *Member) storeStandsIn(ctx context.Context, s survey) bool {
 	ctx, cancel := context.WithTimeout(ctx, 8*m.patience())
 	defer cancel()
-	return m.checkWitnessed(ctx) == nil
+	answers, asked := make(chan error, len(s)+1), 1
+	go func() { answers <- m.checkWitnessed(ctx) }()
+	for name, other := range s {
+		if name != m.cfg.Name && other.Claimed && other.Cluster == s[m.cfg.Name].Cluster {
+			asked++
+			go func() { answers <- m.caller.call(ctx, m.cfg.Peers[name], storePath, storeTimeout, struct{}{}, nil) }()
+		}
+	}
+	for range asked {
+		if <-answers == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // couldConveneWithout reports whether a leaderless member that gives up its identity would complete a waiting

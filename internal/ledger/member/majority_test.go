@@ -52,6 +52,39 @@ func TestAMajorityConvenesWithoutAFrozenMemberWhichJoinsLater(t *testing.T) {
 	c.check(c.nodes...)
 }
 
+func TestAMajorityConvenesIfOnlyTheMemberWithTheOlderLogReachesTheStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.pretendWitnessed()
+	c.check(c.nodes...)
+	older, fresher := c.nodes[0], c.nodes[1]
+	c.kill(older)
+	c.write(fresher, 5)
+	c.check(c.nodes[1:]...)
+	c.kill(c.nodes[1:]...)
+	fresher.StoreURL = "file://" + t.TempDir()
+	c.start(older, fresher)
+	c.check(older, fresher)
+}
+
+func TestAMemberWithoutTheStoreConvenesWithOneThatHasRestartedAndReachesIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.pretendWitnessed()
+	c.check(c.nodes...)
+	c.kill(c.nodes[0])
+	mount := filepath.Join(c.dir, "mount")
+	c.must(os.Symlink("store", mount))
+	c.nodes[0].StoreURL = "file://" + mount
+	c.start(c.nodes[0])
+	c.check(c.nodes...)
+	c.must(os.Remove(mount))
+	c.kill(c.nodes[1:]...)
+	c.start(c.nodes[1])
+	c.write(c.nodes[0], 1)
+	c.check(c.nodes[:2]...)
+}
+
 // Had the absent ones no seats, two of the three could go on, beside a second majority.
 func TestThreeOfFiveThatHaveConvenedNeedAllThree(t *testing.T) {
 	t.Parallel()

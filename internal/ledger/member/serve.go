@@ -191,7 +191,7 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 		}
 		s := m.survey(ctx)
 		why := s.whyHopeless(node.id.ID, node.seats(), time.Since(began) < stalemate)
-		if why == "" && s.couldConveneWithout(node.seats(), len(m.cfg.Peers)) && m.storeStandsIn(ctx) {
+		if why == "" && s.couldConveneWithout(node.seats(), len(m.cfg.Peers)) && m.storeStandsIn(ctx, s) {
 			why = "those that answer can form a quorum only by convening"
 		}
 		hopeless++
