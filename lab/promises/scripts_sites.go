@@ -26,12 +26,9 @@ func (s *scene) fetchedOnce(site string, pages map[string]*Rec) {
 	for _, hit := range hits {
 		if hit.Head {
 			plain, isPath := markedQuery.ReplaceAllString(hit.URL, ""), markedPath.MatchString(hit.URL)
-			if plain != hit.URL || isPath {
-				lasting := slices.ContainsFunc(hits, func(h *Hit) bool {
-					return h.Crawl == hit.Crawl && h.T0+markedAfter <= hit.T0 && (h.failed() || s.stormBegun.Load())
-				})
-				repeated := slices.ContainsFunc(hits, func(h *Hit) bool { return h != hit && h.URL == hit.URL })
-				s.check(3, lasting && !repeated, "crawl %s sent a marked HEAD, %v, twice or before a minute of trouble", hit.Crawl, hit)
+			if hit.marked() {
+				due := markIsDue(hit, sortedBy(hits, func(h *Hit) float64 { return h.T0 }))
+				s.check(3, due, "crawl %s sent a marked HEAD, %v, twice or without a minute of trouble", hit.Crawl, hit)
 			}
 			served := slices.ContainsFunc(hits, func(h *Hit) bool { return !h.Head && h.URL == plain && h.Status == 200 && h.T0 < hit.T0 })
 			s.check(3, served || isPath, "crawl %s sent a HEAD, %v, for a URL that it had not been served", hit.Crawl, hit)
