@@ -42,6 +42,7 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 		verdict := p.check(now, t, turn, len(tasks))
 		mayBeSpare := verdict == allowed && !alone && t.lost == 0 && t.failures.IsNew() && !(turn.EmbedsOnly && h.spare != nil && h.spare.isPage())
 		if mayBeSpare && (h.spare != nil || h.wantsSpare(now)) {
+			p.content.setAside(t.item.URL)
 			// Each page takes the place of the one before, so that they keep their order.
 			if t, h.spare = h.spare, t; t == nil {
 				continue

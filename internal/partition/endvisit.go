@@ -63,6 +63,7 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 					t.cuts++
 				}
 			}
+			p.content.setAside(t.item.URL)
 			p.queue.putBack(t)
 		}
 	}

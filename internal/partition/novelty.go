@@ -135,10 +135,9 @@ func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
 		p.saveAlias(now, t, original)
 		return givenUp
 	}
-	twin, ok := c.fetching[digest(name)]
-	if !ok {
+	if twin, ok := c.fetching[digest(name)]; !ok || now.Sub(twin.since) >= twinWait {
 		c.noteFetching(now, name, e.URL)
-	} else if mayBeAlias && twin.url != digest(e.URL) && now.Sub(twin.since) < twinWait {
+	} else if mayBeAlias && twin.url != digest(e.URL) {
 		t.host.trouble.Pause(now.Add(twinPoll))
 		return postponed
 	}
@@ -153,6 +152,13 @@ func (c *content) noteFetching(now time.Time, name, url string) {
 	}
 	if len(c.fetching) < maxFetching {
 		c.fetching[digest(name)] = fetching{digest(url), now}
+	}
+}
+
+// setAside is for a URL that has passed checkAlias, and is not fetched yet after all. Its other names would wait for it in vain.
+func (c *content) setAside(url string) {
+	if name := digest(urlwords.Bare(url)); c.fetching[name].url == digest(url) {
+		delete(c.fetching, name)
 	}
 }
 

@@ -2,6 +2,8 @@ package partition
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,6 +119,44 @@ func TestAPageIsFetchedOnceAndEachOfItsNamesHasOneRecord(t *testing.T) {
 			if n != 1 && !crashes {
 				t.Errorf("%s was fetched %d times", story, n)
 			}
+		}
+	}
+}
+
+// Visits that are broken off, and pages that are kept back while another is open, change the order of the queue.
+func TestNoNameWaitsForAnotherThatIsNotBeingFetched(t *testing.T) {
+	for seed := range uint64(40) {
+		b := newBench(t, func(s *crawl.Spec) {
+			ignoringRobots(s)
+			s.Politeness.DelayMS, s.Politeness.Connections = 0, 2
+		})
+		var pages, requests int
+		b.site = func(task *wire.Task) *wire.Result {
+			if strings.Contains(task.Url, "?") {
+				requests++
+				return showing(task, "The story")
+			} else if pages++; pages > 6 {
+				return showing(task, "The end")
+			}
+			return showing(task, fmt.Sprint("Page ", pages), fmt.Sprint("http://h0.test/p", pages), fmt.Sprint("http://h0.test/story?utm_source=", pages))
+		}
+		random, began := rand.New(rand.NewPCG(seed, 0)), b.now
+		var open []*wire.Visit
+		for requests == 0 && b.now.Sub(began) < twinWait/2 {
+			b.advance(twinPoll)
+			if v, _, _ := b.p.Lend(b.now); v != nil {
+				open = append(open, v)
+			} else if len(open) > 0 {
+				i := random.IntN(len(open))
+				if v, open = open[i], slices.Concat(open[:i], open[i+1:]); random.IntN(3) == 0 {
+					b.p.EndVisit(b.now, &wire.VisitEnd{Visit: v.Id})
+				} else {
+					b.run(v)
+				}
+			}
+		}
+		if requests != 1 {
+			t.Errorf("seed %d: the story has been fetched %d times after %v", seed, requests, b.now.Sub(began))
 		}
 	}
 }
