@@ -132,7 +132,7 @@ func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, er
 			return value, err
 		}
 		if !t.proven.Load() {
-			if err := s.prove(t, o); err != nil {
+			if err := s.proveFirst(t, o); err != nil {
 				return none, err
 			}
 		}
@@ -146,6 +146,27 @@ func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, er
 		}
 		return value, err
 	}
+}
+
+// proveFirst is prove for a gateway without a proof. A hurried try makes do with another's, as one that began later would.
+// It has a connection of its own, so none is lost by giving up.
+func (s *s3) proveFirst(t try, o *owner) error {
+	const pollInterval = 5 * time.Millisecond
+	if !isHurried(t.ctx) {
+		return s.prove(t, o)
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	own := make(chan error, 1)
+	go func() { own <- s.prove(try{ctx, t.gateway, t.progress}, o) }()
+	for !t.proven.Load() {
+		select {
+		case err := <-own:
+			return err
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
 }
 
 // prove returns nil if a gateway serves the claim. Its error is never final.

@@ -479,3 +479,26 @@ func TestAGatewayThatOnlyAcceptsConnectionsIsNotSentEverMore(t *testing.T) {
 		time.Sleep(time.Minute) // for the last dials to end
 	})
 }
+
+// Coordinators that convene make several calls at once, and the whole cluster waits for the last of them.
+func TestAHurriedCallGoesOnOnceAnotherHasProvedItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := storetest.New()
+		put(t, bucket, store.OwnerPrefix+"ours", nil)
+		var slow atomic.Bool
+		s := through(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if slow.Swap(false) {
+				time.Sleep(2 * time.Second)
+			}
+			storetest.Gateway(bucket).ServeHTTP(w, r)
+		}))
+		store.Bind(s, "ours", slog.New(slog.DiscardHandler))
+		slow.Store(true)
+		ctx, began := store.Hurried(t.Context()), time.Now()
+		time.AfterFunc(time.Millisecond, func() { _ = store.CheckClaim(ctx, s, "ours") })
+		if err := store.CheckOwner(ctx, s, "ours"); err != nil || time.Since(began) > 100*time.Millisecond {
+			t.Errorf("it ended after %v with %v", time.Since(began), err)
+		}
+		time.Sleep(time.Minute) // for the slow request to end
+	})
+}
