@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,16 +24,43 @@ func TestOnlyRecentAndHeavyLossesMakeAVotersLinkLossy(t *testing.T) {
 		seat  Seat
 		lossy int
 	}{
-		"a quarter":        {packets{1020, 505}, Seat{ID: 7}, 1},
-		"none lately":      {packets{1020, 500}, Seat{ID: 7}, 0},
-		"one in a hundred": {packets{3000, 520}, Seat{ID: 7}, 0},
-		"one of few":       {packets{1002, 501}, Seat{ID: 7}, 0},
+		"a quarter":        {packets{sent: 1020, lost: 505}, Seat{ID: 7}, 1},
+		"none lately":      {packets{sent: 1020, lost: 500}, Seat{ID: 7}, 0},
+		"one in a hundred": {packets{sent: 3000, lost: 520}, Seat{ID: 7}, 0},
+		"one of few":       {packets{sent: 1002, lost: 501}, Seat{ID: 7}, 0},
 		"closed":           {packets{}, Seat{ID: 7}, 0},
-		"a learner's":      {packets{1020, 505}, Seat{ID: 7, Learner: true}, 0},
-		"another's":        {packets{1020, 505}, Seat{ID: 8}, 0},
+		"a learner's":      {packets{sent: 1020, lost: 505}, Seat{ID: 7, Learner: true}, 0},
+		"another's":        {packets{sent: 1020, lost: 505}, Seat{ID: 8}, 0},
 	} {
 		if got := of(c.now).lossySince(of(earlier), []Seat{c.seat}); got != c.lossy {
 			t.Errorf("%s: %d links are lossy", name, got)
+		}
+	}
+}
+
+func TestOneBriefCutMakesNoLinkLossy(t *testing.T) {
+	conn := raftConn{new(net.TCPConn)}
+	// At each poll, all is well (.), a loss is being mended (-), or two more packets have been sent again, which have arrived (o) or not (x).
+	for polls, want := range map[string]bool{
+		"....x---x---o.........":                      false,
+		"....x---x---xx........":                      false,
+		"..o...........x--x-...":                      true,
+		"....o.o.o.............":                      true,
+		"....x-.x--............":                      true,
+		"..o" + strings.Repeat(".", 50) + "x---x---o": false,
+	} {
+		var window []tally
+		var count packets
+		var lossy bool
+		for _, poll := range polls {
+			if count.sent, count.mending = count.sent+2, poll == 'x' || poll == '-'; poll == 'x' || poll == 'o' {
+				count.lost += 2
+			}
+			window = slide(window, tally{conn: {types.ID(7).String(), count}})
+			lossy = lossy || lossyLinks(window, []Seat{{ID: 7}}) > 0
+		}
+		if lossy != want {
+			t.Errorf("%s is lossy: %v", polls, lossy)
 		}
 	}
 }

@@ -5,6 +5,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -16,6 +17,8 @@ const (
 	// A link is lossy if it has lost leastLost packets in the latest lossWindow, and one in lostOneIn.
 	lossWindow           = electionTimeout
 	leastLost, lostOneIn = 3, 10
+	// A brief cut does that too, and is over before an election could help. So it must also have recovered, and lost again, within relapseWindow.
+	relapseWindow = 4 * lossWindow
 	// If all links are lossy, the lead comes back. It then stays for so long.
 	lossyStay = 30 * time.Second
 )
@@ -28,7 +31,10 @@ type streamCount struct {
 	packets
 }
 
-type packets struct{ sent, lost int64 }
+type packets struct {
+	sent, lost int64
+	mending    bool // some that were lost have not arrived yet
+}
 
 func (m *Member) tally(node *raftNode) tally {
 	t := tally{}
@@ -59,6 +65,31 @@ func (t tally) lossySince(earlier tally, seats []Seat) (n int) {
 	return n
 }
 
+// hasRelapsed reports whether a stream has lost packets, made up for all of them, and then lost more. The oldest tally comes first.
+func hasRelapsed(window []tally) bool {
+	for conn, last := range window[len(window)-1] {
+		if slices.ContainsFunc(window, func(t tally) bool {
+			return !t[conn].mending && window[0][conn].lost < t[conn].lost && t[conn].lost < last.lost
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func slide(window []tally, latest tally) []tally {
+	return append(window[max(0, len(window)-int(relapseWindow/pollInterval)):], latest)
+}
+
+// lossyLinks counts the voters whose links are lossy, by a tally for each poll.
+func lossyLinks(window []tally, seats []Seat) int {
+	if !hasRelapsed(window) {
+		return 0
+	}
+	last := len(window) - 1
+	return window[last].lossySince(window[max(0, last-int(lossWindow/pollInterval))], seats)
+}
+
 // shunLossyLinks gives up the lead whenever this member's links are lossy to so many followers that those make a quorum.
 func (m *Member) shunLossyLinks(ctx context.Context, node *raftNode) {
 	var window []tally
@@ -67,9 +98,8 @@ func (m *Member) shunLossyLinks(ctx context.Context, node *raftNode) {
 			window = nil
 			continue
 		}
-		now := m.tally(node)
-		window = append(window[max(0, len(window)-int(lossWindow/pollInterval)):], now)
-		if now.lossySince(window[0], node.seats()) >= majority(len(node.id.Epoch.Roster)) {
+		window = slide(window, m.tally(node))
+		if lossyLinks(window, node.seats()) >= majority(len(node.id.Epoch.Roster)) {
 			m.cfg.Log.Warn("ledger: giving up the lead, as this coordinator's links to the others lose packets")
 			node.abdicate(ctx)
 			window = nil
