@@ -60,6 +60,11 @@ func (s *Slicer) evict() (r *Request, again float64) {
 // none of them needs that. A flow that is slow itself does not displace one that is no slower.
 func (s *Slicer) starving() (leastAge, again float64) {
 	leastAge, again = math.Inf(1), math.Inf(1)
+	if left := s.overfullAt + starvedSeconds - s.now; s.Overfull() && left <= 0 {
+		leastAge = starvedSeconds
+	} else if s.Overfull() {
+		again = left
+	}
 	for _, f := range s.blocked {
 		empty := len(f.running) == 0 && (s.startsFresh(f) || f.shortfall() >= 1)
 		wasting := f.full && float64(len(f.running)+1) <= f.booked()
@@ -98,13 +103,14 @@ func (s *Slicer) squatted() bool {
 }
 
 // evictee chooses among the flows of at least that age. It takes the tenant that has most of their requests,
-// and then the flow with least to lose. Only an urgent need hits one that has not had twice its last request's time.
+// and then the flow with least to lose. Only an urgent need hits one that has not had twice its last request's time,
+// and then the one that has had the longest try. The youngest would be the one that has just come back, time after time.
 func (s *Slicer) evictee(leastAge float64, urgent bool) *Flow {
 	var flows []*Flow
 	held := map[string]int{}
 	spared := func(f *Flow) bool { return f.age(s.now) < 2*f.lastTook }
 	for _, f := range s.flows {
-		if n := len(f.running); f.age(s.now) >= leastAge && float64(n) > f.booked() && (urgent || !spared(f)) && s.otherCrawlWaits(f) {
+		if n := len(f.running); f.age(s.now) >= leastAge && float64(n) > f.booked() && (urgent || !spared(f)) && (s.Overfull() || s.otherCrawlWaits(f)) {
 			flows, held[f.Tenant] = append(flows, f), held[f.Tenant]+n
 		}
 	}
@@ -114,7 +120,7 @@ func (s *Slicer) evictee(leastAge float64, urgent bool) *Flow {
 	}
 	loss := func(f *Flow) float64 {
 		if spared(f) {
-			return math.MaxInt32 + f.age(s.now)
+			return math.MaxInt32 - f.lastTook
 		}
 		return f.age(s.now)
 	}

@@ -74,12 +74,14 @@ func TestSlowPagesFinishWhileOthersAreAbortedForNewCrawls(t *testing.T) {
 }
 
 func TestASlowPageIsSavedBesideRequestsThatHangForEver(t *testing.T) {
-	s := newSim(simConfig{workers: 1, slots: 16, exact: true})
-	s.hang(s.workers[0], 40, maxAborts)
-	s.every(10, 5, func() { s.add(crawlSpec{weight: 1, connections: 1, latency: 0.1, delay: 0.1, pages: 5}) })
-	s.run(100)
-	c := s.add(crawlSpec{weight: 1, connections: 1, latency: 200, pages: 1})
-	if s.run(1800); c.done == 0 {
-		t.Errorf("it is not, after %d aborts", c.aborts)
+	for _, seed := range []uint64{0, 23, 27} {
+		s := newSim(simConfig{workers: 1, slots: 16, exact: true, seed: seed})
+		s.hang(s.workers[0], 40, maxAborts)
+		s.every(10, 5, func() { s.add(crawlSpec{weight: 1, connections: 1, latency: 0.1, delay: 0.1, pages: 5}) })
+		s.run(100)
+		c := s.add(crawlSpec{weight: 1, connections: 1, latency: 200, pages: 1})
+		if s.run(1800); c.done == 0 {
+			t.Errorf("with seed %d it is not, after %d aborts", seed, c.aborts)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -121,4 +122,59 @@ func TestSingleGiantsKeepUpWithATenantOfManyInStorms(t *testing.T) {
 	if t.Logf("the worst giant had %.1f%% as much, on average", 100*mean); mean < 0.97 {
 		t.Error("it falls behind")
 	}
+}
+
+// halt stops all workers for a while. They keep their crawls.
+func (s *sim) halt(at, seconds float64) {
+	for _, w := range s.workers {
+		s.at(at, func() { w.halted = true })
+		s.at(at+seconds, func() {
+			w.halted = false
+			for _, f := range slices.Clone(w.flows) {
+				f.feed()
+			}
+		})
+	}
+}
+
+// After a restore all crawls go on at once, and the giants have seemed to want nothing. The others can never make up for a wait.
+func TestCrawlsWhoseDemandIsMetAreBackAtFullSpeedRightAfterAStallOfAll(t *testing.T) {
+	simulate(t, simConfig{workers: 6, slots: 24}, func(t *testing.T, s *sim) {
+		modest := map[*simCrawl]float64{
+			s.add(crawlSpec{weight: 5, connections: 10, latency: 0.5}):            10,
+			s.add(crawlSpec{weight: 3, connections: 8, latency: 0.4, delay: 0.4}): 4,
+		}
+		all := append(slices.SortedFunc(maps.Keys(modest), func(a, b *simCrawl) int { return a.weight - b.weight }), s.add(giant(2, 1.2)), s.add(giant(4, 0.7)))
+		for range 20 {
+			spec := giant(10, 0.8)
+			spec.owner = &wire.Owner{Tenant: "heavy", TotalWeight: 10}
+			all = append(all, s.add(spec))
+		}
+		const stalls, every, lasts, watched = 20, 30, 3, 5
+		for i := range stalls {
+			at := float64((i + 1) * every)
+			if i%4 < 2 {
+				for _, c := range all {
+					s.stall(c, at, lasts)
+				}
+			} else {
+				s.halt(at, lasts)
+			}
+			if i%2 == 0 {
+				s.at(at, func() { s.killLeader(1.5) })
+			}
+		}
+		s.run((stalls + 1) * every)
+		for _, c := range all[:len(modest)] {
+			demand := modest[c]
+			var part float64
+			for i := range stalls {
+				from := (i+1)*every + lasts
+				part += c.slots(from, from+watched) / demand / stalls
+			}
+			if t.Logf("a crawl of %v slots had %.1f%% of them", demand, 100*part); part < 0.9 {
+				t.Error("that is too little")
+			}
+		}
+	})
 }

@@ -3,8 +3,6 @@ package share
 import (
 	"fmt"
 	"testing"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // crowd has new crawls start requests until no more may.
@@ -20,21 +18,22 @@ func crowd(s *Slicer) (open []*Request) {
 
 func TestCrawlsLeaveAnImportItsPlaceUnderTheCeiling(t *testing.T) {
 	s := NewSlicer(24)
-	if !s.Reserve() {
+	place := s.Reserve(simTime(0), "a", 0, nil)
+	if place == nil {
 		t.Fatal("an idle worker has no place for it")
 	}
 	if open := len(crowd(s)); open != Ceiling(24)-1 {
 		t.Errorf("%d requests are open beside it, under a ceiling of %d", open, Ceiling(24))
 	}
-	if s.Unreserve(); len(crowd(s)) != 1 {
+	if s.Unreserve(simTime(0), place); len(crowd(s)) != 1 {
 		t.Error("its place has not come free")
 	}
 }
 
 func TestImportsThatHangCostCrawlsNoShareAndNoStart(t *testing.T) {
 	simulate(t, simConfig{workers: 2, slots: 24}, func(t *testing.T, s *sim) {
-		for i := range 200 {
-			s.workers[i%2].slicer.Reserve()
+		for _, w := range s.workers {
+			s.importForEver(w, "a", 100)
 		}
 		s.add(giant(1, 0.3))
 		s.add(giant(3, 1))
@@ -49,15 +48,55 @@ func TestImportsThatHangCostCrawlsNoShareAndNoStart(t *testing.T) {
 	})
 }
 
-func TestAWorkerKeepsItsCeilingHoweverManyImportsItFetches(t *testing.T) {
-	const imports = 8
-	s := NewSlicer(24)
+// importForEver has so many imports ask for places again and again, and keep those until they are cut. It returns how many have one.
+func (s *sim) importForEver(w *simWorker, tenant string, imports int) (open *int) {
+	open = new(int)
 	for range imports {
-		s.Reserve()
+		var place *Place
+		cuts := 0
+		cut := func() {
+			w.slicer.Unreserve(w.time(), place)
+			place, cuts, *open = nil, cuts+1, *open-1
+			w.step()
+		}
+		s.every(s.now, 0.5, func() {
+			if place != nil {
+				return
+			}
+			if place = w.slicer.Reserve(w.time(), tenant, cuts, cut); place != nil {
+				*open++
+			}
+		})
 	}
-	var breach error
-	if open := imports + len(crowd(s)); open > Ceiling(24) {
-		breach = fmt.Errorf("%d requests are open, under a ceiling of %d", open, Ceiling(24))
+	return open
+}
+
+func TestAWorkerKeepsItsCeilingHoweverManyImportsItFetches(t *testing.T) {
+	for _, imports := range []int{8, 24, 200} {
+		for _, tenants := range []int{1, 3, 200} {
+			s, open := NewSlicer(24), 0
+			for i := range imports {
+				if s.Reserve(simTime(0), fmt.Sprint(i%tenants), 0, nil) != nil {
+					open++
+				}
+			}
+			if crawls := len(crowd(s)); open < min(imports, 24) || crawls == 0 || open+crawls > Ceiling(24) {
+				t.Errorf("%d of the %d imports of %d tenants are open, and %d requests of crawls", open, imports, tenants, crawls)
+			}
+		}
 	}
-	knownbug.Shows(t, "750", breach)
+}
+
+func TestATenantsHangingImportsLeaveAnothersAPlaceOnABusyWorker(t *testing.T) {
+	simulate(t, simConfig{workers: 1, slots: 24}, func(t *testing.T, s *sim) {
+		s.importForEver(s.workers[0], "a", 100)
+		s.add(giant(1, 0.3))
+		s.run(60)
+		other := s.importForEver(s.workers[0], "b", 1)
+		for at := 62.0; at < 200; at += 0.25 {
+			if s.run(at); *other != 1 {
+				t.Fatalf("it has none at %v s", at)
+			}
+		}
+	})
 }

@@ -70,6 +70,7 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 		caches.fit()
 		now := w.readCounters()
 		usage := w.usage(crawls, last, now)
+		w.resources.Slots.NoteDemands(usage.Demands)
 		r.complete(usage)
 		last = now
 		w.health.Report(usage)

@@ -46,7 +46,7 @@ type Config struct {
 	Archives    func(crawl string) archive.Source
 	Dialer      *fetch.Dialer
 	UserAgent   func(crawl string) string
-	Reserve     func(context.Context) (release func()) // a place among the worker's open requests
+	Reserve     func(_ context.Context, tenant string, cuts int, cut func()) (release func()) // see pipeline.Slots
 	CPU         *bulkhead.Scheduler
 	MemoryBytes int64
 	Log         *slog.Logger

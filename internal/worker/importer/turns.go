@@ -33,7 +33,7 @@ type turns struct {
 	wake    wait.Signal
 	permit  Permit
 	locate  func(ctx context.Context, url string) (address string)
-	reserve func(context.Context) (release func())
+	reserve func(_ context.Context, cuts int, cut func()) (release func()) // nil if the worker has no place
 
 	cuts int // of the present file
 }
@@ -44,12 +44,13 @@ func (t *turns) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	turn, release, err := t.await(r.Context(), url)
+	ctx, cancel := context.WithCancelCause(r.Context())
+	turn, release, err := t.await(ctx, url, func() { cancel(errCut) })
 	if err != nil {
+		cancel(nil)
 		return nil, err
 	}
 	t.table.Prolong(turn, t.cuts)
-	ctx, cancel := context.WithCancelCause(r.Context())
 	body := &turnBody{ctx: ctx, cancel: cancel, ended: make(chan struct{})}
 	body.watchdog = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 	go t.watch(turn, release, body, t.permit.Context())
@@ -66,7 +67,7 @@ func (t *turns) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func (t *turns) await(ctx context.Context, url string) (_ *gate.Turn, release func(), _ error) {
+func (t *turns) await(ctx context.Context, url string, cut func()) (_ *gate.Turn, release func(), _ error) {
 	host := weburl.Host(url)
 	address := t.locate(ctx, url)
 	defer func() { t.table.Want(time.Now(), host, 0, 0) }()
@@ -84,14 +85,17 @@ func (t *turns) await(ctx context.Context, url string) (_ *gate.Turn, release fu
 			t.table.Located(time.Now(), host, address)
 			t.table.End(time.Now(), turn, time.Time{})
 		default:
-			if release = t.reserve(ctx); t.permit.MayBegin() {
+			if release = t.reserve(ctx, t.cuts, cut); release != nil && t.permit.MayBegin() {
 				return turn, release, nil
+			} else if release != nil {
+				release()
 			}
-			release()
+			t.table.Want(time.Now(), host, 0, 0)
 			t.table.End(time.Now(), turn, time.Time{})
+			wait.Sleep(ctx, timing.RenewEvery)
 		}
 	}
-	return nil, nil, ctx.Err()
+	return nil, nil, context.Cause(ctx)
 }
 
 // watch ends the turn with its request, also while nobody reads the body.

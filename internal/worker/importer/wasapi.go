@@ -80,7 +80,10 @@ func (j *job) newSource(spec *crawl.Spec) *source {
 		settings: spec.Import, seat: j.CPU.Seat(&j.tenant.queue), large: j.tenant.large,
 		list: spec.Seeds[0], userAgent: j.UserAgent(j.Crawl), headers: spec.Headers.At(weburl.Host(spec.Seeds[0])), delay: spec.Politeness.Delay(),
 	}
-	s.turns = turns{wake: wait.NewSignal(), permit: j.lease.Permit, locate: j.Dialer.Locate, reserve: j.Reserve, next: strict.Transport(&http.Transport{
+	reserve := func(ctx context.Context, cuts int, cut func()) func() {
+		return j.Reserve(ctx, j.Owner.GetTenant(), cuts, cut)
+	}
+	s.turns = turns{wake: wait.NewSignal(), permit: j.lease.Permit, locate: j.Dialer.Locate, reserve: reserve, next: strict.Transport(&http.Transport{
 		Proxy: j.Dialer.Proxy, DialContext: j.Dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,
 		DisableCompression: true, DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10,
 	})}

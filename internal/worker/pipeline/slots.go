@@ -55,7 +55,12 @@ func (s *Slots) change(alter func(now time.Time)) {
 		f.Owner.(*Pipeline).opts.Wake()
 	}
 	if orders.Abort != nil {
-		orders.Abort.Owner.(*visit).abort()
+		switch owner := orders.Abort.Owner.(type) {
+		case *visit:
+			owner.abort()
+		case func():
+			owner()
+		}
 	}
 	if !orders.Next.IsZero() && wait.Earliest(s.due, orders.Next) != s.due {
 		s.due = orders.Next
@@ -71,28 +76,38 @@ func (s *Slots) Apply(grants *wire.Grants) {
 	})
 }
 
+// NoteDemands tells the slots what the held crawls want.
+func (s *Slots) NoteDemands(demands []*wire.Demand) {
+	s.change(func(now time.Time) { s.slicer.NoteDemands(now, demands) })
+}
+
 // Usage returns what each crawl has used since the last call.
 func (s *Slots) Usage() (usage []*wire.FlowUsage) {
 	s.change(func(now time.Time) { usage = s.slicer.Usage(now) })
 	return usage
 }
 
-// Reserve makes room under the ceiling for an import's request. That has its turn at a host by now, so it does not wait for requests that hang.
-func (s *Slots) Reserve(ctx context.Context) (release func()) {
-	const patience, pollInterval = time.Second, 5 * time.Millisecond
-	var reserved bool
-	if s.change(func(time.Time) { reserved = s.slicer.Reserve() }); !reserved {
-		return func() {}
+// Reserve finds a place under the ceiling for the request of an import, whose file has been cut short so many times. That has its
+// turn at a host by now, so it does not wait for long, but returns nil. If a crawl needs the slot, cut is called, and must not block.
+func (s *Slots) Reserve(ctx context.Context, tenant string, cuts int, cut func()) (release func()) {
+	const patience, pollInterval = 2 * time.Second, 5 * time.Millisecond
+	var place *share.Place
+	if s.change(func(now time.Time) { place = s.slicer.Reserve(now, tenant, cuts, cut) }); place == nil {
+		return nil
 	}
-	for began := time.Now(); s.overfull() && time.Since(began) < patience && wait.Sleep(ctx, pollInterval); {
+	release = func() { s.change(func(now time.Time) { s.slicer.Unreserve(now, place) }) }
+	for began := time.Now(); s.overfull(); {
+		if time.Since(began) >= patience || !wait.Sleep(ctx, pollInterval) {
+			release()
+			return nil
+		}
 	}
-	return func() { s.change(func(time.Time) { s.slicer.Unreserve() }) }
+	return release
 }
 
-func (s *Slots) overfull() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.slicer.Overfull()
+func (s *Slots) overfull() (overfull bool) {
+	s.change(func(time.Time) { overfull = s.slicer.Overfull() })
+	return overfull
 }
 
 func (p *Pipeline) openFlow() {
