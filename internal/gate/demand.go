@@ -41,7 +41,11 @@ func (e *entry) hung(at instant) time.Duration {
 	var sum time.Duration
 	for _, turn := range e.turns {
 		usual := time.Duration(turn.urls-1) * (e.estimate() + turn.rest)
-		sum += max(at-turn.begin-usual-slotGrace, 0)
+		began := turn.begin + usual
+		if !turn.answered.IsZero() { // The estimate may be that of a quick robots.txt.
+			began = max(began, e.table.agent.clock.instant(turn.answered)+turn.rest)
+		}
+		sum += max(at-began-slotGrace, 0)
 	}
 	return sum / time.Duration(len(e.turns))
 }

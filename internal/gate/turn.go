@@ -45,6 +45,7 @@ type Turn struct {
 	ticket        ticket        // made up, on an exclusive grant
 	took          time.Duration // see Turn.Took
 	hadPage       bool
+	answered      time.Time     // see Turn.Answered
 	rest          time.Duration // that it was expected to take between its requests
 	urls          int           // Requests, which the caller may change
 	begin         instant       // when Next returned it
@@ -56,6 +57,10 @@ type Turn struct {
 // Took says, before the turn is ended, how long the server took for its last request, and whether it had a page.
 // Without that it is followed by the full rest.
 func (t *Turn) Took(server time.Duration, hadPage bool) { t.took, t.hadPage = max(server, 0), hadPage }
+
+// Answered says that one of the turn's requests has just ended, so the next has not hung for longer than since.
+// It must not be called during [Table.Demand].
+func (t *Turn) Answered(now time.Time) { t.answered = now }
 
 // ticketing is what an entry needs only at a host that is given out by tickets.
 type ticketing struct {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/trouble"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Slowing down does not stop these refusals, so it must not go on until the crawl all but stands still.
@@ -253,5 +255,39 @@ func TestHostsThatShareARateLimitLoseNoPage(t *testing.T) {
 			t.Log(status, w.crawl(time.Hour))
 			w.want(1+len(urls), 0)
 		}
+	}
+}
+
+// A slow crawl waits twice as long for its next holder.
+func TestALongVisitThatGetsItsAnswersMakesNoCrawlSlow(t *testing.T) {
+	const latency = 400 * time.Millisecond
+	b := newBench(t, func(s *crawl.Spec) {
+		ignoringRobots(s)
+		s.Politeness.DelayMS, s.Politeness.Connections = 0, 1
+	})
+	var urls []string
+	for i := range 100 {
+		urls = append(urls, fmt.Sprint("http://h0.test/page", i))
+	}
+	b.site = func(task *wire.Task) *wire.Result { return showing(task, task.Url, urls...) }
+	v, _, _ := b.p.Lend(b.now)
+	for tries := 0; len(v.GetTasks()) < 8; v, _, _ = b.p.Lend(b.now) {
+		if tries++; tries > 100 {
+			t.Fatal("no visit is long")
+		} else if v != nil {
+			b.run(v)
+		}
+		b.advance(10 * time.Millisecond)
+	}
+	for _, task := range v.Tasks[:len(v.Tasks)-1] {
+		b.advance(latency)
+		if d := b.p.Demand(b.now); b.p.IsSlow() {
+			t.Fatalf("its requests seem to take %.1f s", d.LatencyS)
+		}
+		result, record := b.fetch(task)
+		b.p.Deliver(b.now, result, pack.Run{Records: record}, nil)
+	}
+	if b.advance(2 * time.Second); b.p.Demand(b.now) == nil || !b.p.IsSlow() {
+		t.Error("a request that hangs is not noticed")
 	}
 }

@@ -28,6 +28,7 @@ func (p *Partition) Deliver(now time.Time, result *wire.Result, records pack.Run
 // applyResult applies a result whose records have just been added to the changes.
 func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 	p.changes.results++
+	t.noteAnswer(now)
 	p.keepCookies(now, t, result)
 	switch result.Outcome {
 	case wire.Outcome_CAPTURED:

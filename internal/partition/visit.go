@@ -31,6 +31,13 @@ func (v *visit) recall() {
 	}
 }
 
+// noteAnswer tells the turn that the task was lent in, unless that has ended.
+func (t *task) noteAnswer(now time.Time) {
+	if i := slices.IndexFunc(t.host.visits, func(v *visit) bool { return slices.Contains(v.tasks, t) }); i >= 0 {
+		t.host.visits[i].turn.Answered(now)
+	}
+}
+
 func (p *Partition) recallAll() {
 	for _, v := range p.queue.turns {
 		v.recall()
