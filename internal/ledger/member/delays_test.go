@@ -41,8 +41,10 @@ func TestOnlyRecentAndHeavyLossesMakeAVotersLinkLossy(t *testing.T) {
 func TestOneBriefCutMakesNoLinkLossy(t *testing.T) {
 	conn := raftConn{new(net.TCPConn)}
 	// At each poll, all is well (.), a loss is being mended (-), or two more packets have been sent again, which have arrived (o) or not (x).
+	// TCP's first probe (p), and the silence after it (_), do not count as mending.
 	for polls, want := range map[string]bool{
 		"....x---x---o.........":                      false,
+		"....p___x---o.........":                      false,
 		"....x---x---xx........":                      false,
 		"..o...........x--x-...":                      true,
 		"....o.o.o.............":                      true,
@@ -53,8 +55,11 @@ func TestOneBriefCutMakesNoLinkLossy(t *testing.T) {
 		var count packets
 		var lossy bool
 		for _, poll := range polls {
-			if count.sent, count.mending = count.sent+2, poll == 'x' || poll == '-'; poll == 'x' || poll == 'o' {
+			if count.sent, count.mending = count.sent+2, poll == 'x' || poll == '-'; poll == 'x' || poll == 'o' || poll == 'p' {
 				count.lost += 2
+			}
+			if poll == '.' || poll == 'o' {
+				count.acked++
 			}
 			window = slide(window, tally{conn: {types.ID(7).String(), count}})
 			lossy = lossy || lossyLinks(window, []Seat{{ID: 7}}) > 0

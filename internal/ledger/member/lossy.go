@@ -5,7 +5,6 @@ package member
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -33,7 +32,8 @@ type streamCount struct {
 
 type packets struct {
 	sent, lost int64
-	mending    bool // some that were lost have not arrived yet
+	acked      int64 // bytes
+	mending    bool  // some that were lost have not arrived yet
 }
 
 func (m *Member) tally(node *raftNode) tally {
@@ -68,10 +68,11 @@ func (t tally) lossySince(earlier tally, seats []Seat) (n int) {
 // hasRelapsed reports whether a stream has lost packets, made up for all of them, and then lost more. The oldest tally comes first.
 func hasRelapsed(window []tally) bool {
 	for conn, last := range window[len(window)-1] {
-		if slices.ContainsFunc(window, func(t tally) bool {
-			return !t[conn].mending && window[0][conn].lost < t[conn].lost && t[conn].lost < last.lost
-		}) {
-			return true
+		for i := 1; i < len(window); i++ {
+			before, t := window[i-1][conn], window[i][conn]
+			if window[0][conn].lost < before.lost && before.acked < t.acked && !t.mending && t.lost < last.lost {
+				return true
+			}
 		}
 	}
 	return false

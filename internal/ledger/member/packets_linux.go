@@ -11,7 +11,7 @@ func (c raftConn) packets() (p packets) {
 	if socket, err := c.Conn.(*net.TCPConn).SyscallConn(); err == nil {
 		_ = socket.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				p = packets{sent: int64(info.Data_segs_out), lost: int64(info.Total_retrans) - int64(info.Dsack_dups), mending: info.Lost+info.Retrans > 0}
+				p = packets{sent: int64(info.Data_segs_out), lost: int64(info.Total_retrans) - int64(info.Dsack_dups), acked: int64(info.Bytes_acked), mending: info.Lost+info.Retrans > 0}
 			}
 		})
 	}
