@@ -205,6 +205,35 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 	})
 }
 
+// A worker sends a slow store a pack only every few seconds, and a crawl that has wound down must not wait for that.
+func TestAHandOverWaitsOnlyForItsOwnUploadsToASlowStore(t *testing.T) {
+	long.AndWithRace(t)
+	const upload = second
+	forSeeds(t, 1, oneLargeCrawl, func(r *run, d *dice) {
+		r.upkeep.Grace = time.Minute // Otherwise the collector overtakes a pack that is held back.
+		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
+		r.awaitSpill(r.users[0])
+		r.during("uploads are slow, and one holder after another drains", func() {
+			defer r.impose(condition{store: func(node string, op storetest.Op, f *storetest.Fault) {
+				if op == storetest.Put && isWorker(node) {
+					f.Delay = upload
+				}
+			}})()
+			from := r.now()
+			for range 4 {
+				r.sleep(d.between(15*second, 20*second))
+				p := r.process(r.holderOf(r.users[0]))
+				p.drain()
+				<-p.done
+				r.start(p.node)
+			}
+			r.sleep(2 * second)
+			r.judgeStandstill(from, 3*upload+500*ms)
+		})
+		r.awaitCrawls()
+	})
+}
+
 func TestACrawlFetchesOnWhileItsHolderDrainsAndUploadsHang(t *testing.T) {
 	long.AndWithRace(t)
 	forSeeds(t, max(2, seeds(t)/4), oneLargeCrawl, func(r *run, d *dice) {

@@ -87,6 +87,7 @@ func (l *leaving) advance(h *holder, p *partition.Partition, successor string) (
 		return next
 	}
 	l.begun = true
+	h.cfg.Shipper.Rush()
 	p.HandOver(now, successor)
 	return time.Time{}
 }

@@ -14,6 +14,8 @@ const (
 	maxInterval       = 5 * time.Second
 	// While uploads take longer than this, no crawl's hurry earns it a pack between two others.
 	slowUpload = 300 * time.Millisecond
+	// A hand-over does, for about as long as a drain may take.
+	rushTime = 3 * maxInterval
 )
 
 // A schedule says when a worker's crawls commit. Doing so together is what lets them share a pack.
@@ -29,6 +31,7 @@ type schedule struct {
 	commits, uploads latency
 	uploading        []time.Time // when each open upload began
 	lastUpload       time.Time
+	rushedAt         time.Time
 }
 
 // newSchedule picks a random origin, so that workers which start together do not commit together.
@@ -59,7 +62,7 @@ func (s *schedule) holdBack(now time.Time) time.Duration {
 	for _, sent := range s.uploading {
 		waited = max(waited, now.Sub(sent))
 	}
-	if max(took, waited) <= slowUpload {
+	if max(took, waited) <= slowUpload || now.Sub(s.rushedAt) < rushTime {
 		return 0
 	}
 	apart := min(max(s.interval, intervalPerUpload*took), maxInterval)

@@ -76,6 +76,7 @@ type shipment struct {
 	extents []chan struct{} // for each: nil, or closed once the extent that it names is stored
 	crawls  map[string]bool // those that have written to it
 	waiters int
+	rushed  wait.Signal
 
 	done    chan struct{} // closed when results and err are set
 	results []*wire.CommitResult
@@ -99,6 +100,16 @@ func (s *Shipper) NextCommit() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.schedule.next(time.Now(), s.ledger.AdvisedInterval())
+}
+
+// Rush holds no pack back for a while. It is for a hand-over, whose crawl stands still until its last pack is stored.
+func (s *Shipper) Rush() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.schedule.rushedAt = time.Now()
+	if s.open != nil {
+		s.open.rushed.Raise()
+	}
 }
 
 // Ship has write add to a pack records too few for an extent, and about size other bytes. It returns when that pack is stored and
@@ -160,7 +171,7 @@ func (s *Shipper) add(crawl string, size int64, extent chan struct{}, write Writ
 }
 
 func (s *Shipper) newShipment() *shipment {
-	sh := &shipment{pack: pack.NewWriter(s.Names.Name()), crawls: map[string]bool{}, done: make(chan struct{})}
+	sh := &shipment{pack: pack.NewWriter(s.Names.Name()), crawls: map[string]bool{}, rushed: wait.NewSignal(), done: make(chan struct{})}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	return sh
 }
@@ -200,7 +211,7 @@ func (s *Shipper) closeLocked(sh *shipment) {
 }
 
 func (s *Shipper) sendShared(sh *shipment, after time.Duration) {
-	wait.Sleep(sh.ctx, after)
+	sh.rushed.Await(sh.ctx, time.Now().Add(after))
 	s.mu.Lock()
 	lingers := s.open == sh && len(sh.crawls) >= crowd
 	s.mu.Unlock()
