@@ -61,8 +61,11 @@ func (m *Marks) make(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(markTimeout, 2*m.took))
 	defer cancel()
 	defer func(began time.Time) { m.took = time.Since(began) }(time.Now())
-	name := markName(time.Now()) + rand.Text()
-	if err := Write(ctx, m.Store, name, nil); err != nil {
+	name, writing := markName(time.Now())+rand.Text(), ctx
+	if m.latest.Load() == nil { // Coordinators that convene wait for it.
+		writing = Hurried(ctx)
+	}
+	if err := Write(writing, m.Store, name, nil); err != nil {
 		return "", err
 	}
 	m.latest.Store(&mark{name, time.Now()})
