@@ -305,6 +305,9 @@ func (s *State) NextQueued() (ids []string) {
 	keys := s.firstQueued(min(room-hidden[""], AdmissionBatch), math.MaxInt32, hidden)
 	if room <= 0 {
 		keys = s.firstQueued(AdmissionBatch, SafeRunning, hidden)
+		if len(keys) > 0 && len(s.placesToTake()) == 0 {
+			keys = s.firstBehindRuns(hidden)
+		}
 	}
 	for _, key := range keys {
 		ids = append(ids, s.crawlInQueue(key).id)
@@ -318,7 +321,9 @@ func (a *Admission) StartThese(ids []string) {
 	var places []string
 	full := a.room <= 0 && len(next) > 0
 	if full {
-		places = a.placesToTake()
+		if places = a.placesToTake(); len(places) == 0 {
+			places, _ = a.runsOfBusiest()
+		}
 		next = next[:min(len(next), len(places))]
 	}
 	for i := 0; i < len(next) && !a.Full(); i++ {

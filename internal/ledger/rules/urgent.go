@@ -3,6 +3,7 @@ package rules
 // A tenant's scheduled runs give way to the crawls that its people submit or resume. Such a crawl takes the place of a
 // run that is running, or else that of the first run in the queue, and the run goes to the queue's end.
 // So a tenant's queue has its runs last, and no tenant gains a place on another.
+// If many tenants' runs fill the cluster, those of the busiest give way to other tenants' people too.
 
 import (
 	"slices"
@@ -43,6 +44,32 @@ func (a *Admission) displaceRun(tenant string) bool {
 	}
 	a.sendBack(running[len(running)-1])
 	return true
+}
+
+// runsOfBusiest returns the running runs of the tenant that runs most crawls, among those that have any, and how many it runs.
+func (s *State) runsOfBusiest() (runs []string, most int) {
+	for tenant := range s.tenants {
+		if ids := s.lists[listKey{tenant, crawl.Running}]; len(ids) > most {
+			if ids, n := s.runsLast(ids); n > 0 {
+				runs, most = ids[len(ids)-n:], len(ids)
+			}
+		}
+	}
+	return runs, most
+}
+
+// firstBehindRuns returns the queue key of the first person's crawl that may take the place of one of those, if there is any.
+// Its tenant must not then run more than the other.
+func (s *State) firstBehindRuns(hidden map[string]int) (keys []string) {
+	_, most := s.runsOfBusiest()
+	for tenant, queue := range s.queues {
+		if tenant != "" && len(queue) > 0 && !s.crawlInQueue(queue[0]).isRun() &&
+			min(s.tenantRoom(tenant), most-1-s.count(tenant, crawl.Running)) > hidden[tenant] {
+			keys = append(keys, queue[0])
+		}
+	}
+	slices.Sort(keys)
+	return keys[:min(len(keys), 1)]
 }
 
 // overtakeRun sends a tenant's first queued run to the end of the queue. It returns that as it was, or nil.

@@ -130,3 +130,22 @@ func TestACrawlThatGivesWayToAnotherTenantWaitsBeforeItsOwnTenantsRuns(t *testin
 		}
 	}
 }
+
+func TestManyTenantsRunsKeepNoOtherTenantOutOfAFullCluster(t *testing.T) {
+	b := newBookOfTenants(t, 12, map[string]*wire.TenantLimits{"a": {}, "b": {}, "c": {}, "museum": {}})
+	var runs, own []string
+	for i := range 60 {
+		runs = append(runs, b.wantRun(b.schedule(string(rune('a'+i%3))), time.Second, "made", ""))
+	}
+	for range 10 {
+		own = append(own, b.submit("museum"))
+	}
+	for i := 0; len(b.NextQueued()) > 0; i++ {
+		if b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) }); i == 20 {
+			t.Fatal("the queue does not come to rest")
+		}
+	}
+	if n, others := b.countIn(crawl.Running, own), b.countIn(crawl.Running, runs); n != 3 || others != 9 {
+		t.Errorf("%d of its crawls run, and %d runs of three other tenants", n, others)
+	}
+}
