@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -84,4 +85,19 @@ func TestASlowPageIsSavedBesideRequestsThatHangForEver(t *testing.T) {
 			t.Errorf("with seed %d it is not, after %d aborts", seed, c.aborts)
 		}
 	}
+}
+
+func TestRequestsThatHaveJustBegunToHangHoldUpNoOtherCrawl(t *testing.T) {
+	s := NewSlicer(16)
+	crowd(s)
+	f := s.Open(simTime(0), FlowOptions{Crawl: "quick", Tenant: "other"})
+	var waited float64
+	for waited < windowSeconds && s.Room(simTime(waited), f) == 0 && s.Step(simTime(waited)).Abort == nil {
+		waited += pourSeconds
+	}
+	var breach error
+	if waited > 0.5 {
+		breach = fmt.Errorf("it waited for %.2f s", waited)
+	}
+	knownbug.Shows(t, "167", breach)
 }
