@@ -1,12 +1,6 @@
 # 135. Leads on format 9
 
-These were seen once, or only read, by independent checks. None has been reproduced or refuted, so none has a number in [bugs](bugs).
-
-| where | the lead |
-|---|---|
-| the recorded check | [Breaches](../lab/reports/recorded-check.md) of rows 25 and 78, which are traced, and of 145, which is not |
-| the checks | Row 3 of `lab/promises` allows marked HEADs for ever after one failure, which is more than the manual does |
-| slots | The page of `TestASlowPageIsSavedBesideRequestsThatHangForEver` was not saved in half an hour on two of twelve other seeds, before the fix of 713 |
+These were seen once, or only read, by independent checks. All have been followed up.
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
 
@@ -63,3 +57,13 @@ These have been followed up too.
 | One of our links under an unrelated host, whose page lacks its `http://`, is taken for a site's URL | Bug [218](bugs/218-block-of-a-shortened-link.md) |
 | An import misses a file that is thinned between the list and its download | True, as for any file that its source removes. The import names it as missing, and the next one of that list fetches the thinned file: see `TestAFileThatIsThinnedAfterItWasListedIsMissedAloudAndComesWithTheNextImport` |
 | A released run lacks the embeds that it borrows from a withheld one | True, by reading, and as the manual says: each run needs its own release. Those embeds may have been fetched with another person's session. The lender can be released even after its deletion |
+
+## Shares and the recorded check
+These have been followed up as well.
+
+| the lead | what came of it |
+|---|---|
+| A slow page is not saved beside requests that hang | Bug [726](bugs/726-slow-page-evicted-again.md) |
+| A breach of row 145 | Bug [723](bugs/723-name-waits-for-unsent-twin.md) |
+| Breaches of rows 25 and 78 | They stay, under [713](bugs/713-shares-among-faults.md) |
+| Row 3 allows marked HEADs for ever after one failure | So it did. A page must now have been seen to fail for a minute, and no fault excuses a mark |

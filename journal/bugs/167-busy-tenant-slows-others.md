@@ -1,14 +1,21 @@
 # 167. A busy tenant slows others a little
 
-Status: open
-Still wrong: A tenant that keeps most cores busy can leave others 88% of their shares at a host that they ask without any rest, and many hanging requests can hold up another crawl for a second. A tenant can take a few hundred MiB of each coordinator, and its schedules most of a core for one minute in fifteen. Many tenants' long scheduled runs can fill the cluster.
+Status: partly mended
+Still wrong: A tenant that keeps most cores busy can leave others 88% of their shares at a host that they ask without any rest, and many hanging requests can hold up another crawl for a second. A tenant can take a few hundred MiB of each coordinator, and its schedules most of a core for one minute in fifteen. Many tenants' long scheduled runs can fill the cluster, and keep other runs queued.
 
-**Found by** the project's own measurements, before format 9. It was not measured again.
+**Found by** the project's own measurements, before format 9. The figures for CPU and memory were not measured again.
 
 **Showed as** those figures, in `lab run attacks` and by reading ([entry 33](../33-no-tenant-can-hurt-another.md)).
 
 **Cause.** A crawl without a rest cannot make up for any wait for the CPU. The unsealed index entries that open downloads hold have no bound for each tenant. Schedules may save up 20,000 runs.
 
-**Fix.** None was attempted.
+**Fix.** In a cluster that runs have filled, a person's crawl now takes the place of a run of the busiest tenant, for as long as its own tenant runs fewer. Before, it stayed queued unless some tenant ran over 100.
 
-**Test.** None. It needs a real clock and many busy cores, so a test of it could fail by chance.
+**What stays.**
+- A request that has hung for under a second cannot be told from an ordinary one. Evicting after 0.3 s ended that wait, but the simulations of `internal/share` then aborted 1,633 requests, and not 1,412. It was not kept.
+- Runs take no place from runs, and a cluster that people's crawls have filled makes room only above 100 for a tenant.
+- Nothing was tried for the waits for the CPU, a coordinator's memory, or the burst of runs, which the manual promises.
+
+**Cost.** A run can go back to the queue although its tenant runs fewer than 100 crawls. It loses nothing.
+
+**Test.** `TestManyTenantsRunsKeepNoOtherTenantOutOfAFullCluster` in `internal/ledger/rules`. `TestRequestsThatHaveJustBegunToHangHoldUpNoOtherCrawl` in `internal/share` is expected to fail.

@@ -29,10 +29,14 @@ A form that also measured a crawl's surplus by its use gave `giant2` 91.8% to 95
 [Ten new seeds on busy cores](../../lab/reports/recorded-check.md) all failed, and `giant2` fell short in five. Only 91% to 94% of the slots were busy there, which no division can repay.
 Three more, with three cores each, all kept their shares: `giant2` had 92.7% to 94.8%, and the worst 91.0%. One of them missed its starts.
 
-**What stays.** Nothing was changed for these.
+**A second tracing** listed every stall of the two crawls that cannot be repaid. It found [724](724-long-visit-seems-to-hang.md), [725](725-hand-over-waits-for-held-pack.md), and that giants [crowded them out](../140-crawls-that-cannot-be-repaid.md) for seconds after each fault.
+Row 145 was [723](723-name-waits-for-unsent-twin.md). Coordinators that convene now also share one proof of each gateway, and hurry their first marks. What those two gain was not measured.
+
+**What stays.**
 - A crawl whose demand is met can never be repaid. Restarts of the coordinators cost it 2 to 4 points, and lost holders up to as much again. In 71304 it lost 4 more, since its next holder found no copy of its log while the store was away.
-- A holder that drains while the store is slow can stop a crawl for 9 s.
-- Coordinators that convene at a slow store take 5 s to have a leader, since an epoch opens by several calls in a row. Any restore also waits a second, as notice to coordinators that it may have replaced.
+- A crawl that moves to a worker which is cut from the store stands still until another is known to reach that.
+- A crawl may begin before the store has it, and is gone if all coordinators then lose their disks, which breaks row 25. It was never confirmed, and row 78 demands such starts.
+- Coordinators that convene at a slow store take 4 to 8 s to have a leader, since they compare their stores and then open an epoch, by about ten requests in a row. Each guards against a loss. Any restore also waits a second, as notice to coordinators that it may have replaced.
 - After a restore, no host is granted until every lease has been heard or has ended.
 - On busy cores the coordinators take 3 to 4 s to return, and not 1. Each run has five such restarts or more.
 

@@ -15,7 +15,19 @@ Still wrong: Shares fall short on 1,000 workers, on busy cores, at shared hosts,
 **Fix.** A crawl's place in that order now counts its tenant's smaller crawls on the same holder too. The crawl of 16 connections then kept 96%.
 
 The second cause stays. With two threads for each worker the polite crawls kept 98%, in one run. That was not kept, since it only gives the workers more cores.
-The miss on 1,000 workers was not reproduced.
+The miss on 1,000 workers was not reproduced, since those need 25 cores. Nothing was tried for shared hosts.
+
+**Busy cores** were reproduced with four workers of 32 slots, four giants and 30 small crawls a minute, on one core beside programs that only spin. Each cell is one run of two to four minutes, and other tests shared the core at times.
+It has the median giant's worst share in 30 s, and the starts' p99.
+
+| design | beside 6 | beside 14 |
+|---|---|---|
+| as it is | 13.5%; 0.7 s | 0.3%; 0.9 s |
+| [bear a mild wait once it has lasted](../experiments/714-bear-a-lasting-wait.patch) | 18.5%; 0.7 s | 7.1%; 1.4 s |
+| [bear it if other programs take the cores](../experiments/714-bear-others-waits.patch) | 19.4%; 2.6 s | 7.6%; 3.7 s |
+| withhold nothing | | 59.4%; 6.6 s |
+
+None was kept. The first patch makes the test below pass, whose waits are constant. Real ones swing, and do grow with the slots: beside 14, from 0.1 s to 0.35 s. The others buy shares with late starts.
 
 **Cost.** A second sort in each plan, of the crawls that may be lent.
 

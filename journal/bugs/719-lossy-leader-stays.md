@@ -20,6 +20,10 @@ Each design had one run of `--only cut-coordinator-from-peers`, with nine cuts t
 
 The first guess was that [the shorter timeout](../experiments/719-resend-soon-and-hand-over.patch) alone would do. In a milder run it gave 3.74 s, against 0.97 s without it. Lost acknowledgements swell TCP's estimate of the round trip, so its timeout was soon a second again. A hand-over needs a follower that has caught up, over the very link that fails.
 
-**Cost.** A cut of 0.3 to 0.4 s now moves the lead too. In an independent check, three such cuts stalled calls for up to 1.4 s, against 0.7 s before, and none failed. If the whole network loses that much, each coordinator causes an election every 30 s. Only Linux counts the packets.
+At first one cut of 0.3 to 0.4 s made the leader fall silent too, in three of six tries. Now a stream must also have recovered, and then lost again, within 2 s.
+None of eight such cuts did, though raft itself held an election after one of 0.4 s. All of six lossy leaders still fell silent, 0.4 to 0.8 s after the first loss.
+To take a stream for recovered whenever TCP was resending nothing did not work: it made no difference. It must have had an acknowledgement since the loss.
+
+**Cost.** If the whole network loses that much, each coordinator causes an election every 30 s. Only Linux counts the packets.
 
 **Test.** `TestALeaderWhoseLinksLosePacketsGivesUpTheLeadAndServesOn` and `TestOnlyRecentAndHeavyLossesMakeAVotersLinkLossy` in `internal/ledger/member`.

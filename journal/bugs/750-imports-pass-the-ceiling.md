@@ -1,7 +1,6 @@
 # 750. Imports take a worker beyond its ceiling of open requests
 
-Status: partly mended
-Still wrong: A worker of N slots that fetches √N or more imports at once can have more than N + 2√N requests open.
+Status: mended
 
 **Found by** the recorded check, in two of eight storms. It had been listed with [711](711-imports-take-worker.md), whose fix left it out.
 
@@ -9,10 +8,12 @@ Still wrong: A worker of N slots that fetches √N or more imports at once can h
 
 **Cause.** The slicer knew nothing of imports' requests.
 
-**Fix.** Each reserves a place in the burst, and waits until a crawl's request has left it, or for a second if all of those hang. Imports get under half of the burst, so that crawls keep their shares and starts.
-Further ones are not counted. If they waited, a few slow downloads would hold up every tenant's imports. Counting them all needs imports to have shares, and to be resumed after an abort, which was not tried.
+**Fix.** Every such request has a place under the ceiling. The first few take under half of the burst, and are never aborted. If all of a worker's requests hang, one is evicted for them after a second.
+Further ones belong to one flow for each tenant, and those divide the slots that the leader has not booked. A tenant without a place in the burst gets one slot in any case, up to half of the worker for all such tenants.
+An import that finds no place gives up its turn at the host, and asks again after half a second.
 
-**Cost.** An import's request can wait for up to a second.
+The first fix left the further ones uncounted. To give every tenant's flow a slot, also beside its places in the burst, left a giant 93.7% of its share in the simulation, against 99.7%.
 
-**Test.** `TestCrawlsLeaveAnImportItsPlaceUnderTheCeiling` and `TestImportsThatHangCostCrawlsNoShareAndNoStart` in `internal/share`, and `TestAnImportWaitsForAPlaceUnderTheCeilingUnlessAllRequestsHang` in `internal/worker/pipeline`.
-`TestAWorkerKeepsItsCeilingHoweverManyImportsItFetches` in `internal/share` is expected to fail.
+**Cost.** On a fully booked worker of N slots, a tenant's imports beyond about √N wait for a file to end. One that has begun on idle slots is cut when crawls come to need those, and its file begins again.
+
+**Test.** Those of `internal/share/reserve_test.go`, and `TestAnImportWaitsForAPlaceUnderTheCeilingAndDisplacesARequestThatHangs` in `internal/worker/pipeline`.
