@@ -9,6 +9,8 @@ Still wrong: Starts can take 3 s after a burst of 30,000 crawls, or with half th
 
 **Cause.** Crawls are admitted by slots and memory, so none is queued for lack of CPU. A slow worker gets a longer lease, or it would lose that again and again.
 
-**Fix.** None was attempted.
+**Fix.** Two were tried, and neither was kept. The burst of 30,000 was not looked into.
+- [Queueing new crawls while every worker is starved](../experiments/168-queue-while-starved.patch) leaves them behind giants that never end. On the busy core of [714](714-shares-at-scale.md), the median start took 81 s, and not 0.3 s. The giants would have to give up their places.
+- With the ordinary lease, a starved worker's crawls move in time. But a quarter of its requests are then aborted while its calls are late, in `TestALateLoanAbortsNothingWhileWorkersAreStarved`, which costs more CPU still.
 
-**Test.** None. It needs a real clock and starved cores, so a test of it could fail by chance.
+**Test.** The two of `internal/faulttest/shortage_test.go` are expected to fail. They run in simulated time. In one a crawl stands still for 8.8 s, and in the other a crawl is admitted and gets nothing for 20 s.
