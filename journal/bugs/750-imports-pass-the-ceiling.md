@@ -13,6 +13,7 @@ Further ones belong to one flow for each tenant, and those divide the slots that
 An import that finds no place gives up its turn at the host, and asks again after half a second.
 
 The first fix left the further ones uncounted. To give every tenant's flow a slot, also beside its places in the burst, left a giant 93.7% of its share in the simulation, against 99.7%.
+On a real worker of 8 slots beside a giant, sixteen imports had made 25 requests open, and now make 12, under a ceiling of 14. They take 14 s, and not 7. On an idle worker they take no longer.
 
 **Cost.** On a fully booked worker of N slots, a tenant's imports beyond about √N wait for a file to end. One that has begun on idle slots is cut when crawls come to need those, and its file begins again.
 
