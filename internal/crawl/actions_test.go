@@ -1,11 +1,13 @@
 package crawl
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // todaysScope has the defaults, but for what change does to them.
@@ -133,4 +135,17 @@ func TestACategoryWithoutATextIsNoTrap(t *testing.T) {
 	wantLinks(t, scope, page, "/index.php?title=Category:Mills&action=edit&redlink=1 /index.php?title=Cat%C3%A9gorie%3AMoulins&action=edit&redlink=1", "")
 	wantLinks(t, scope, page, `/index.php?title=Category:Mills&action=edit /index.php?title=Category_talk:Mills&action=edit&redlink=1
 		/index.php?title=Cats&action=edit&redlink=1`, SkipKnownTrap)
+}
+
+func TestAPageThatIsNamedLikeACommandIsFetched(t *testing.T) {
+	page := Entry{URL: "http://a.test/", Path: "L"}
+	stranger := todaysScope(t, page.URL, nil)
+	wantLinks(t, stranger, page, "/341/Trash /215/Vote/", "")
+	wantLinks(t, stranger, page, "/341/trash /Posts/215/Vote", SkipAction)
+	wantLinks(t, stranger.SignedIn(), page, "/341/Trash", SkipAction)
+	var breach error
+	if (urlwords.ActionRule{}).Matches([]byte("http://a.test/sport/eishockey/del/12345")) {
+		breach = errors.New("a league's article is left out")
+	}
+	knownbug.Shows(t, "419", breach)
 }

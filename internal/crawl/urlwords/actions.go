@@ -91,7 +91,7 @@ func (r ActionRule) changes(name sense) bool {
 func (r ActionRule) Matches(url []byte) bool {
 	path, query := cut(url[min(len(url), len("https://")):], '?') // This runs for every link, and is faster than weburl.Split.
 	path = path[max(0, bytes.IndexByte(path, '/')):]
-	if len(query) == 0 && !r.SignedIn && isManualsPage(path) {
+	if len(query) == 0 && !r.SignedIn && (isManualsPage(path) || isNumberedTitle(path)) {
 		return false
 	}
 	hasID := false
@@ -181,6 +181,13 @@ func isManualsPage(path []byte) bool {
 	folders, last := cutLast(bytes.TrimSuffix(path, []byte("index.html")))
 	_, parent := cutLast(folders)
 	return senseOf(last).has(documented) && !isID(parent) && !hasFolder(folders, basket)
+}
+
+// isNumberedTitle is true of /341/Trash. A command is in small letters, and follows the kind of record that it acts on.
+func isNumberedTitle(path []byte) bool {
+	folders, title := cutLast(path)
+	root, number := cutLast(folders)
+	return len(root) == len("/") && isID(number) && len(title) > 0 && 'A' <= title[0] && title[0] <= 'Z' && senseOf(title).has(changes)
 }
 
 // hasArticles reports whether what lies in these folders is named by its subject.
