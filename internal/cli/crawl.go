@@ -13,6 +13,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
@@ -204,11 +206,14 @@ func (j *crawlJob) readHeaders() error {
 			if err != nil {
 				return err
 			}
-			text = strings.TrimSpace(string(content))
+			content, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), content) // Windows' tools write UTF-16.
+			text = string(content)
 		}
 		for line := range strings.Lines(text) {
-			name, value, ok := strings.Cut(line, ":")
-			if !ok {
+			name, value, ok := strings.Cut(strings.TrimSpace(line), ":")
+			if name == "" && !ok {
+				continue
+			} else if !ok {
 				return errors.New("write it as 'Name: value'")
 			}
 			for earlier := range j.request.Headers {

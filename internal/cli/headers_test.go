@@ -22,3 +22,13 @@ func TestAHeaderThatIsGivenTwiceIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileOfHeadersMayHaveAByteOrderMarkAndEmptyLines(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	sh.write("headers.txt", []byte("\ufeffA: 1\r\n\r\nB: 2\r\n"))
+	if got := sh.crawl("crawl", "--detach", "http://a.test/", "-H", "@headers.txt").Headers; len(got) != 2 {
+		t.Errorf("the crawl has the headers %v", got)
+	}
+}

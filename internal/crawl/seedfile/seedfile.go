@@ -170,6 +170,9 @@ var formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#
 
 func isComment(cell string) bool { return strings.HasPrefix(trim(cell), "#") }
 
+// endMark follows a table. Empty lines are passed over, unless a quote is still open.
+const endMark = "\n\n\n\n\n\n\n\n"
+
 // rowsOf yields the rows of a table, or without a separator each line as one cell.
 func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 	if separator == 0 {
@@ -177,7 +180,7 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 	}
 	return func(yield func(row, error) bool) {
 		bounded := &boundedReader{text: text, excess: errors.New("the row is too long; is a double quote not closed?")}
-		table := csv.NewReader(bounded)
+		table := csv.NewReader(io.MultiReader(bounded, strings.NewReader(endMark)))
 		table.Comma, table.FieldsPerRecord = separator, -1
 		table.LazyQuotes, table.ReuseRecord = true, true
 		for line := 0; ; {
@@ -206,10 +209,12 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 }
 
 // swallowsRows reports whether a cell of several lines has one that looks like a row with a seed.
+// A note may have a URL on a line of its own, so that counts only after a stray quote, or one that is never closed.
 func swallowsRows(cell string, separator rune) bool {
-	_, later, _ := strings.Cut(cell, "\n")
+	first, later, _ := strings.Cut(cell, "\n")
+	isOpen := strings.Count(first, `"`)%2 == 1 || strings.HasSuffix(cell, endMark)
 	for line := range strings.Lines(later) {
-		if cells := strings.Split(line, string(separator)); len(cells) > 1 && slices.ContainsFunc(cells, isSeed) {
+		if cells := strings.Split(line, string(separator)); (len(cells) > 1 || isOpen) && slices.ContainsFunc(cells, isSeed) {
 			return true
 		}
 	}
