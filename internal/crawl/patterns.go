@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -161,8 +162,16 @@ func (m Matcher) Match(p Patterns, url []byte) bool {
 	if len(p.texts) == 0 {
 		return false
 	}
+	compiled := m.compile(p)
+	if m.run(compiled.programs, url) {
+		return true
+	}
+	return len(compiled.spelling) > 0 && slices.ContainsFunc(otherSpellings(url), func(other []byte) bool { return m.run(compiled.spelling, other) })
+}
+
+func (m Matcher) run(programs []program, url []byte) bool {
 	steps := 0
-	for _, program := range m.compile(p).programs {
+	for _, program := range programs {
 		cost := program.instructions * len(url)
 		steps += cost
 		if steps > pacedSteps {
@@ -190,7 +199,7 @@ func (m Matcher) MatchWithin(steps *int, p Patterns, url []byte) (matches, known
 		}
 		return enough
 	}
-	if m.cached(p) == nil && !spend(p.textBytes*compileSteps) || !spend(m.compile(p).instructions*len(url)) {
+	if m.cached(p) == nil && !spend(p.textBytes*compileSteps) || !spend(m.compile(p).steps(url)) {
 		return false, false
 	}
 	return m.Match(p, url), true
@@ -217,7 +226,17 @@ type program struct {
 
 type compiledPatterns struct {
 	programs     []program
+	spelling     []program // those of them that depend on how escapes are written
 	instructions int
+}
+
+// steps returns the most that matching a URL can take.
+func (c *compiledPatterns) steps(url []byte) int {
+	spellings := 1
+	if len(c.spelling) > 0 {
+		spellings += len(otherSpellings(url))
+	}
+	return spellings * c.instructions * len(url)
 }
 
 func (c *compiledPatterns) bytes() int64 {
@@ -242,6 +261,9 @@ func (m Matcher) compile(p Patterns) *compiledPatterns {
 		parsed, _ := syntax.Parse(text, syntax.Perl)
 		n := countInstructions(parsed)
 		compiled.programs, compiled.instructions = append(compiled.programs, program{re, n}), compiled.instructions+n
+		if strings.ContainsAny(text, "%~") {
+			compiled.spelling = append(compiled.spelling, program{re, n})
+		}
 	}
 	if m.Cache != nil {
 		m.Cache.Put(p.digest, compiled, compiled.bytes())

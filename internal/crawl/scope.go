@@ -134,7 +134,7 @@ func (s *Scope) SeedKey(url string) string {
 	case ScopePage:
 		return url
 	case ScopePrefix:
-		return string(s.bare(hostAndPath[:bytes.LastIndexByte(hostAndPath, '/')+1]))
+		return string(respell(s.bare(hostAndPath[:bytes.LastIndexByte(hostAndPath, '/')+1]), upperHex))
 	case ScopeDomain:
 		return s.domainOf(host)
 	case ScopeAny:
@@ -253,14 +253,19 @@ func (s *Scope) CoveredBy(url []byte, hasSeed func(key []byte) bool) bool {
 	case ScopePrefix:
 		_, hostAndPath, _ := weburl.Split(url)
 		hostAndPath = s.bare(hostAndPath)
-		for i, c := range hostAndPath {
-			if c == '/' && hasSeed(hostAndPath[:i+1]) {
-				return true
-			}
-		}
-		return false
+		plain := respell(hostAndPath, upperHex) // A frontier of format 9 has its keys as they were written.
+		return hasFolderOf(plain, hasSeed) || !bytes.Equal(plain, hostAndPath) && hasFolderOf(hostAndPath, hasSeed)
 	}
 	return true
+}
+
+func hasFolderOf(hostAndPath []byte, hasSeed func(key []byte) bool) bool {
+	for i, c := range hostAndPath {
+		if c == '/' && hasSeed(hostAndPath[:i+1]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Scope) hasSeed(key []byte) bool {
