@@ -22,6 +22,8 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // TestContractOfPublicLinks follows docs/collections.md, with three coordinators.
@@ -205,6 +207,10 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 		"/": html(app), "/style.css": respond(200, "body { color: teal }", "Content-Type", "text/css"), "/next": html("<title>Next</title>the next page"),
 		"/graphql": func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) }, "*": respond(200, "fresh data"),
 	})
+	latin := web.site("latin.test", routes{
+		"/": respond(200, "<img src='/Gr\xfc\xdfe.svg'><script>onload = () => document.body.append('width ' + document.images[0].naturalWidth)</script>", "Content-Type", "text/html; charset=iso-8859-1"),
+		"*": respond(200, `<svg xmlns="http://www.w3.org/2000/svg" width="7" height="7"/>`, "Content-Type", "image/svg+xml"),
+	})
 	odd := web.site("quirks.test", routes{
 		"/": respond(200, "wait", "Content-Type", "text/html", "Refresh", "0; url=http://quirks.test/page"), "/page": html(quirks),
 		"/posts": respond(200, "[]", "X-Pages", "3", "Link", `</posts?page=2>; rel="next"`),
@@ -218,10 +224,18 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	other := u.call(201, "POST", "/v1/collections", `{"name": "other", "access": "public"}`).text("public_url")
 	u.submit(seed, hasty, `"collection": "apps"`).until("finished")
 	u.submit(seed+"next", hasty, `"collection": "other"`).until("finished")
+	u.submit(latin, hasty, `"collection": "apps"`).until("finished")
 	u.submit(odd, hasty, `"collection": "apps"`).until("finished")
 	asked := len(web.requests("app.test", "")) + len(web.requests("pictures.test", ""))
 
 	reader := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
+	reader.open(p + "/" + latin)
+	reader.sees("width")
+	var broken error
+	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "width 7") {
+		broken = fmt.Errorf("a page in Latin-1 shows its picture with the %s", shown)
+	}
+	knownbug.Shows(t, "969", broken)
 	reader.open(p + "/" + odd)
 	reader.sees(`3|true|true|(["/events"])|/padded`)
 	reader.open(p + "/" + seed)

@@ -160,3 +160,23 @@ func TestASiteWithOnlyHTTPIsViewedThereAndItsUnsentSessionIsWarnedOf(t *testing.
 	b.js(`void import("/static/captures.js").then(async ({ frontPage }) => { window.viewed = await frontPage(%s) })`, must(json.Marshal(must(cluster.Operator.Crawl(t.Context(), id)))))
 	localtest.Eventually(t, "the page is viewed by http", func() bool { return b.js(`window.viewed`) == "http://town.test/" })
 }
+
+func TestShareCitesTheSeedAndNoVariantOfIt(t *testing.T) {
+	needChromium(t)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "<html>%s <a href=http://town.test/>Home</a>", r.Host)
+	}))
+	defer site.Close()
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	must(cluster.Operator.CreateCollection(t.Context(), api.CollectionRequest{Name: "town", CollectionPatch: api.CollectionPatch{Access: new("public")}}))
+	request := localtest.Hasty("http://www.town.test/")
+	request.Collection = "town"
+	id := cluster.Finished(t, request).ID
+	b := browse(t, cluster.URL)
+	b.signIn(cluster.Token)
+	b.js(`location.hash = "/crawls/%s"`, id)
+	b.press("Share")
+	if link := b.value("Link to cite"); !strings.HasSuffix(link, "/http://www.town.test/") {
+		t.Errorf("it cites %s", link)
+	}
+}

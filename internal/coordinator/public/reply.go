@@ -19,6 +19,7 @@ const clientTimeout, pieceBytes = time.Minute, 64 << 10
 type reply struct {
 	http.ResponseWriter
 	control *http.ResponseController // Its errors are ignored, since only writers in tests have no deadlines.
+	proxied bool
 
 	mu             sync.Mutex
 	begun, aborted bool
@@ -28,7 +29,7 @@ type reply struct {
 
 func newReply(w http.ResponseWriter, in *http.Request) *reply {
 	w.Header().Set("Cache-Control", "private, no-cache")
-	r := &reply{ResponseWriter: w, control: http.NewResponseController(w)}
+	r := &reply{ResponseWriter: w, control: http.NewResponseController(w), proxied: in.Header.Get("X-Forwarded-For") != ""}
 	if in.ContentLength != 0 {
 		_ = r.control.SetReadDeadline(time.Now().Add(clientTimeout))
 		w.Header().Set("Connection", "close") // or net/http would wait for the rest of the body before it answers
@@ -65,6 +66,9 @@ func (r *reply) await(writes bool, client func() error) error {
 	if r.aborted {
 		r.mu.Unlock()
 		return context.Canceled
+	}
+	if r.proxied && writes && !r.begun {
+		fitHead(r.Header())
 	}
 	r.begun, r.waitingSince = r.begun || writes, time.Now()
 	_ = r.control.SetWriteDeadline(time.Now().Add(clientTimeout))

@@ -104,11 +104,18 @@ export function findCard({ index, tenant, actionsOf, lacks }) {
   }];
 }
 
+// captureOfSeed prefers the seed's own URL to the variants that share its place in the index. A bare name may have only http.
+async function captureOfSeed(id, seed) {
+  const captures = await lookUp(indexOfCrawl(id), undefined, { url: withScheme(seed), matchType: "exact", sort: "reverse", limit: 1000 });
+  const at = (url) => captures.find((capture) => capture.url === URL.parse(url)?.href.split("#")[0]);
+  return at(withScheme(seed)) ?? at(withScheme(seed).replace(/^https/, "http")) ?? captures[0];
+}
+
 // frontPage is where a replay begins, if a crawl has only one such place.
 export async function frontPage({ id, retry, seeds, seed_count, seed_saved, files }) {
   const seed = retry ? retry.seeds?.length === 1 && retry.seeds[0] : !files && seed_saved && seed_count === 1 && seeds[0];
   if (!seed || seed === withScheme(seed)) return seed;
-  return (await lookUp(indexOfCrawl(id), undefined, { url: withScheme(seed), matchType: "exact", sort: "reverse" }))[0]?.url; // It may have only http.
+  return (await captureOfSeed(id, seed))?.url;
 }
 
 function whyNoCitation(crawl, collection) {
@@ -121,7 +128,7 @@ function whyNoCitation(crawl, collection) {
 
 export async function share(me, crawl, collection) {
   const why = whyNoCitation(crawl, collection);
-  const [seed] = why || crawl.import ? [] : await lookUp(indexOfCrawl(crawl.id), undefined, { url: withScheme((crawl.retry?.seeds ?? crawl.seeds)[0]), matchType: "exact", sort: "reverse" });
+  const seed = !why && !crawl.import && await captureOfSeed(crawl.id, (crawl.retry?.seeds ?? crawl.seeds)[0]);
   const replay = me.replay_url && await replayLink(me, crawl.id, { url: await frontPage(crawl) }).catch(() => null);
   const passing = replay || await call("POST", path`/v1/crawls/${crawl.id}/download-link?format=wacz&originals=true`);
   dialog({ title: "Share this crawl", verb: "Done" },
