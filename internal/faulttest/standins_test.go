@@ -3,6 +3,7 @@ package faulttest
 // These tests are of captures on which others have come to rely, although no head says so.
 
 import (
+	"crypto/sha1"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
@@ -109,6 +111,54 @@ func TestAnImportedRevisitKeepsItsOriginalInACrawl(t *testing.T) {
 			n.await("the originals are gone", func() bool { return n.storedBytes("warc/"+originals.ID) == 0 })
 		})
 	}
+}
+
+func TestAnImportThatHasNotEndedKeepsItsOriginals(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		originals := n.imported("a.warc", foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage"))
+		revisits := n.importList(n.offer(map[string]string{
+			"b": foreignRecord("revisit", "http://old.test/", someDigest, htmlOK+"\r\n"), "c": foreignRecord("response", "http://old.test/more", "", htmlOK+"\r\n"),
+		}), `, "delay_ms": 60000`)
+		n.await("it has the revisit", func() bool { n.call("GET /v1/imports/"+revisits.ID, "", &revisits); return revisits.Progress.Saved > 0 })
+		n.call("POST /v1/crawls/"+revisits.ID+"/suspend", "", nil)
+		n.delete(originals)
+		time.Sleep(5 * time.Minute)
+		n.call("POST /v1/crawls/"+revisits.ID+"/resume", "", nil)
+		n.awaitImport(&revisits, crawl.Finished)
+		if body := n.ask(&n.public, "GET /library/news/1999id_/http://old.test/", "").Body.String(); body != "page" {
+			n.Errorf("it replays as %.100q", body)
+		}
+	})
+}
+
+func TestDeletingACrawlReadsOnlyTheRevisitsThatItMayLendTo(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		record := func(kind string, i int) string {
+			return foreignRecord(kind, fmt.Sprint("http://old.test/", i), fmt.Sprintf("WARC-Payload-Digest: sha1:%x\r\n", sha1.Sum(fmt.Append(nil, i))), htmlOK+"\r\n")
+		}
+		var file strings.Builder
+		for i := range 3000 {
+			file.WriteString(record("revisit", i))
+		}
+		n.imported("revisits.warc", file.String())
+		lender := n.imported("one.warc", record("response", 2048))
+		first, next := n.crawl(n.open(smallOutlet()), `"name": "first"`), n.crawl(n.open(smallOutlet()), `"name": "next"`)
+		time.Sleep(5 * time.Minute)
+		readFor := func(c api.Crawl) int64 {
+			before := n.store.Stats().GetBytes
+			n.delete(c)
+			return n.store.Stats().GetBytes - before
+		}
+		cold, warm := readFor(first), readFor(next)
+		if n.Logf("the first deletion reads %d bytes, and the next %d", cold, warm); warm > cold/2 {
+			n.Fail()
+		}
+		n.delete(lender)
+		time.Sleep(5 * time.Minute)
+		if answer := n.ask(&n.public, "GET /library/news/1999id_/http://old.test/2048", ""); answer.Code != http.StatusOK {
+			n.Errorf("a revisit answers %d", answer.Code)
+		}
+	})
 }
 
 func TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas(t *testing.T) {

@@ -5,14 +5,12 @@ package catalog
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
-	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -164,7 +162,7 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 	leaving, err := m.leaving(ctx)
 	err = m.unlessFutile(err)
 	own := m.capturesOf(m.crawl)
-	originals := own.Originals(nil)
+	originals, mayLend := own.Originals(nil), m.ownClues(ctx)
 	for _, peer := range append(peers, leaving...) {
 		if err != nil || peer.ID == m.crawl.ID || m.Ledger.IsUnlisted(peer.ID) || peer.Record != nil && !peer.Spec.IsImport() {
 			continue
@@ -173,7 +171,7 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
 			continue
 		}
 		home := m.originalsAtHome(peer)
-		for revisit, unread := range m.revisits(ctx, peer.ID) {
+		for revisit, unread := range m.revisitsWith(ctx, peer.ID, mayLend) {
 			var needed bool
 			if err = unread; err == nil {
 				_, needed, err = originals.Of(ctx, revisit)
@@ -294,7 +292,7 @@ func lacksOriginal(ctx context.Context, home *collection.Originals, revisit *col
 	return !found && err == nil, err
 }
 
-// peers returns the imports that have ended in the collections that the crawl has left. Of one whose record is damaged it gives only the id.
+// peers returns the imports that have captures in the collections that the crawl has left. Of one whose record is damaged it gives only the id.
 func (m *match) peers(ctx context.Context) (imports []ledger.Crawl, _ error) {
 	for _, id := range m.left {
 		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), id != ""; more; more = query.Before != "" {
@@ -305,7 +303,7 @@ func (m *match) peers(ctx context.Context) (imports []ledger.Crawl, _ error) {
 			imports, query.Before = append(imports, page.Crawls...), page.Next
 		}
 	}
-	return slices.DeleteFunc(imports, func(c ledger.Crawl) bool { return c.Record != nil && !crawl.State(c.Record.State).Ended() }), nil
+	return slices.DeleteFunc(imports, func(c ledger.Crawl) bool { return c.Record != nil && c.Head.GetPosition().GetSaved() == 0 }), nil
 }
 
 // leaving returns the other ended crawls that have left those collections, and have not been matched yet.
@@ -338,31 +336,4 @@ func (m *match) capturesOf(crawls ...ledger.Crawl) *collection.Reader {
 		manifest.Memberships = append(manifest.Memberships, &wire.Membership{Now: &wire.Member{Crawl: c.ID}})
 	}
 	return collection.NewReader(m.indexes, func(context.Context, string) (*wire.CollectionManifest, error) { return manifest, nil }, m.ArchiveOf, time.Minute)
-}
-
-type noRevisits string
-
-// revisits yields those of an import. One that has none is read only once.
-func (m *match) revisits(ctx context.Context, id string) iter.Seq2[*collection.Capture, error] {
-	return func(yield func(*collection.Capture, error) bool) {
-		if m.indexes.Cache().Get(noRevisits(id)) != nil {
-			return
-		}
-		view, err := m.indexes.Latest(ctx, m.ArchiveOf(id))
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		none := true
-		for row, err := range archiveindex.Each(view.Rows(ctx, archiveindex.ByOffset)) {
-			if e := archiveindex.Decode(row.Value); err != nil || e.Kind == archiveindex.KindRevisit {
-				if none = false; !yield(&collection.Capture{Entry: e, Crawl: id}, err) {
-					return
-				}
-			}
-		}
-		if none {
-			m.indexes.Cache().Put(noRevisits(id), true, 128)
-		}
-	}
 }
