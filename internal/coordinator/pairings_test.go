@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
@@ -30,10 +32,11 @@ func copyOf(t *testing.T, original *storetest.Store) *storetest.Store {
 
 // A restart is that of coordinator a, while b cannot store a mark and c is down.
 type restart struct {
-	fault       storetest.Fault // of b's store
-	own, theirs string          // another --store than before
-	copied      string          // when the copy was made that a then reaches
-	relies      bool
+	fault  storetest.Fault // of b's store
+	own    string          // another --store than before
+	theirs string          // when b has restarted: "early" is while a still ran
+	copied string          // when the copy was made that a then reaches
+	relies bool
 }
 
 func TestTheOnlyCoordinatorThatReachesTheStoreReliesOnItAfterARestartUnlessThatMayHaveMoved(t *testing.T) {
@@ -42,14 +45,27 @@ func TestTheOnlyCoordinatorThatReachesTheStoreReliesOnItAfterARestartUnlessThatM
 		"refused":                  {fault: refuses, relies: true},
 		"hanging":                  {fault: storetest.Fault{Delay: time.Minute, Err: storetest.ErrInjected}, relies: true},
 		"it has moved":             {fault: refuses, own: "new", copied: "late"},
-		"the other has moved":      {fault: refuses, theirs: "new", copied: "late"},
+		"all were stopped":         {fault: refuses, theirs: "late", copied: "late"},
+		"restarted in turn":        {fault: refuses, theirs: "early", relies: true},
 		"its name leads to a copy": {fault: refuses, copied: "early"},
 	} {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, r.play) })
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if err := r.play(t); err != nil {
+					t.Error(err)
+				}
+			})
+		})
 	}
 }
 
-func (r restart) play(t *testing.T) {
+func TestACoordinatorWhoseStoreIsSwappedForAFreshCopyDuringItsRestartDoesNotRelyOnThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Shows(t, "175", restart{fault: storetest.Fault{Err: storetest.ErrInjected}, copied: "late"}.play(t))
+	})
+}
+
+func (r restart) play(t *testing.T) error {
 	net, data, shared, dir := rpctest.New(), ledgertest.NewCluster(), storetest.New(), t.TempDir()
 	defer time.Sleep(time.Hour) // for marks that are on their way
 	defer net.Close()
@@ -68,7 +84,12 @@ func (r restart) play(t *testing.T) {
 	b.Register(net.Listen("b"))
 	a, stop := start("a", shared, newPairings(dir, "old"))
 	verdict := a.compareStoresFor(t.Context(), time.Minute)
-	time.Sleep(time.Minute)
+	if r.theirs == "early" {
+		b.pairings = newPairings("", "old")
+	}
+	aMinute, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	a.keepPairing(aMinute)
 	stores, spec := map[string]*storetest.Store{"": shared, "early": copyOf(t, shared)}, crawl.DefaultSpec()
 	spec.Seeds = []string{"http://news.test/"}
 	if _, err := a.server.CreateCrawl(t.Context(), server.Caller{Tenant: "library"}, spec, ""); errors.Join(verdict, err) != nil {
@@ -79,11 +100,14 @@ func (r restart) play(t *testing.T) {
 
 	theirs.SetHook(func(storetest.Call) storetest.Fault { return r.fault })
 	synctest.Wait()
-	stores["late"], b.pairings = copyOf(t, shared), newPairings("", cmp.Or(r.theirs, "old"))
+	if stores["late"] = copyOf(t, shared); r.theirs == "late" {
+		b.pairings = newPairings("", "old")
+	}
 	a, stop = start("a", stores[r.copied], newPairings(dir, cmp.Or(r.own, "old")))
 	defer stop()
 	_ = a.compareStoresFor(t.Context(), 20*time.Second) // It can have no verdict.
 	if err := store.Write(t.Context(), uploads{a.parts.Store, a}, "seeds/list", nil); (err == nil) != r.relies {
-		t.Errorf("an upload gave %v", err)
+		return fmt.Errorf("an upload gave %v", err)
 	}
+	return nil
 }

@@ -264,7 +264,7 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 			err = c.compareStores(ctx)
 		}
 		if err == nil {
-			c.compareWithAll(ctx, func(vote) {}) // for a pairing with each
+			c.keepPairing(ctx)
 		}
 		return err
 	})

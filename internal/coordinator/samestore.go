@@ -5,7 +5,7 @@ package coordinator
 // One that cannot tell yet serves all the same, since the store may be away, but nothing that it stores counts, and no worker gets its mark.
 //
 // Others that cannot store a mark must not stop one that has only restarted. So until they can, it goes by its last
-// comparison with each (pairings.go), if neither has another --store since, and its store has all that the ledger has confirmed.
+// comparison with each (pairings.go), if that has run ever since, its own --store is the same, and its store has all that the ledger has confirmed.
 
 import (
 	"context"
@@ -18,8 +18,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
-	"github.com/harborlight/fairshare/internal/wire"
-	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -55,7 +53,9 @@ func (c *Coordinator) compareStores(ctx context.Context) error {
 	defer calls.Wait()
 	defer cancel()
 	votes := make(chan vote, 3*len(c.addresses))
-	calls.Go(func() { c.compareWithAll(ctx, func(v vote) { votes <- v }) })
+	calls.Go(func() {
+		c.withEachOther(func(address string) { c.compareWith(ctx, address, func(v vote) { votes <- v }) })
+	})
 	began, needed := time.Now(), len(c.addresses)/2
 	for count := map[finding]int{}; count[same] < needed; {
 		var outvoted <-chan time.Time
@@ -80,39 +80,28 @@ func (c *Coordinator) compareStores(ctx context.Context) error {
 	return nil
 }
 
-func (c *Coordinator) compareWithAll(ctx context.Context, cast func(vote)) {
-	var calls sync.WaitGroup
-	for _, address := range c.addresses {
-		if address != c.parts.Address {
-			calls.Go(func() { c.compareWith(ctx, address, cast) })
-		}
-	}
-	calls.Wait()
-}
-
 // compareWith goes on until it knows whether one coordinator shares this one's store, or ctx ends. It casts up to three votes.
 func (c *Coordinator) compareWith(ctx context.Context, address string, cast func(vote)) {
 	found, lacked := unknown, false
 	for try := 0; found < same && (try == 0 || wait.Sleep(ctx, time.Duration(min(try, 8))*comparePause)); try++ {
-		asking, cancel := context.WithTimeout(ctx, uploadPatience)
-		reply, err := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(asking, &wire.IdentifyRequest{WantsMark: true, Compares: true})
-		if cancel(); err != nil {
+		reply, err := c.identify(ctx, address, true)
+		if err != nil {
 			continue
 		}
 		was := found
 		if reply.Mark == "" {
-			if was == unknown && !lacked && c.pairings.has(address, reply.Store) && c.storeIsCurrent(ctx) {
+			if was == unknown && !lacked && c.pairings.has(address, reply.Process) && c.storeIsCurrent(ctx) {
 				found = presumedSame
 			}
 		} else if err := store.CheckMark(ctx, c.parts.Store, reply.Mark); err == nil {
 			found = same
-			c.pairings.note(address, reply.Store, true)
+			c.pairings.note(address, reply.Process, true)
 		} else if errors.Is(err, store.ErrCopy) {
 			if found = unknown; lacked { // The first time, it may have been only one gateway.
 				found = different
 			}
 			lacked = true
-			c.pairings.note(address, reply.Store, false)
+			c.pairings.note(address, reply.Process, false)
 		}
 		if found != was {
 			cast(vote{was, found})

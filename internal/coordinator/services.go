@@ -116,8 +116,9 @@ func (s ledgerService) Identify(ctx context.Context, request *wire.IdentifyReque
 	if err == nil && request.Compares {
 		ctx, cancel := context.WithTimeout(ctx, markPatience)
 		defer cancel()
-		reply.Store = s.pairings.own
-		reply.Mark, _ = s.marks.Fresh(ctx) // It asks again.
+		if reply.Process = s.pairings.process; request.WantsMark {
+			reply.Mark, _ = s.marks.Fresh(ctx) // It asks again.
+		}
 	} else if err == nil && request.WantsMark {
 		if reply.Mark, err = s.marks.Fresh(ctx); errors.Is(err, store.ErrFull) { // Workers must start, to help make room.
 			err = nil

@@ -1,6 +1,7 @@
 # 315. A full replica loses records that it had
 
-Status: mended
+Status: partly mended
+Still wrong: If the store loses a record of which a lagging replica has only an earlier version, its metadata goes back to that. A deleted crawl that has been thinned since does not come back, and pages that need it answer 503 without a warning.
 
 **Found by** an independent check of the operator's tools.
 
@@ -14,4 +15,4 @@ Two things that never reached the replica cannot come back from it. One is a cha
 
 **Cost.** A deleted crawl's record stays in a replica for as long as that is behind. The leader lists both sides' segments once more, about each minute.
 
-**Test.** `TestAFullReplicaRestoresARecordThatHasChangedSinceItsCopy` and `TestADeletedCrawlGetsAnEarlierRecordUnlessItHasBeenThinnedSince` in `internal/coordinator/upkeep`.
+**Test.** `TestAFullReplicaRestoresARecordThatHasChangedSinceItsCopy` and `TestADeletedCrawlGetsAnEarlierRecordUnlessItHasBeenThinnedSince` in `internal/coordinator/upkeep`. The second case of the latter is expected to fail.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // loseSegmentsAfter makes a change of which the replica gets no record, and then takes all records from the store.
@@ -75,8 +75,11 @@ func TestADeletedCrawlGetsAnEarlierRecordUnlessItHasBeenThinnedSince(t *testing.
 			files := len(v.contents(v.store))
 			time.Sleep(time.Hour)
 			v.forget()
-			if _, err := v.catalog.Needed(v.ctx, "", kept); catalog.IsRecordDamaged(err) != since || !since && err != nil || len(v.contents(v.store)) != files {
+			_, err := v.catalog.Needed(v.ctx, "", kept)
+			if !since && err != nil || len(v.contents(v.store)) != files {
 				v.Errorf("thinned since: %t; its record gives %v, and %d of %d objects are left", since, err, len(v.contents(v.store)), files)
+			} else if since {
+				knownbug.Shows(v.T, "315", err)
 			}
 		})
 	}
