@@ -34,6 +34,11 @@ func TestOnlyTheOperatorMakesAClusterForgetItsRenderersAndOnlyUntilOneComes(t *t
 			conn := network.From("workers").Conn("only")
 			if life.announced {
 				must(rpc.NewLeaderClient(conn).Announce(ctx, &wire.RendererReport{Name: "r"}))
+				early := &wire.Lease{Id: string(rune('A' + i)), Name: "early", Slots: 8}
+				must(rpc.NewLedgerClient(conn).Renew(ctx, &wire.RenewRequest{Lease: early, First: true}))
+				if grants := must(rpc.NewLeaderClient(conn).Report(ctx, &wire.Usage{Lease: early.Id})); !grants.HasRenderers {
+					t.Errorf("in life %d, workers are not told at once", i)
+				}
 			}
 			time.Sleep(5 * time.Minute)
 			lease := &wire.Lease{Id: string(rune('a' + i)), Name: "w", Slots: 8}

@@ -142,17 +142,18 @@ func New(ctx context.Context, cfg Config, parts Parts) (*Renderer, error) {
 
 // Announce keeps the renderer known to the leader, which tells the workers, until ctx ends.
 func (r *Renderer) Announce(ctx context.Context) error {
-	for joined := false; ; {
+	for heard := 0; ; {
 		busy, waiting := r.turns.load()
 		err := r.coordinators.Announce(ctx, &wire.RendererReport{
 			Name: r.cfg.Name, Address: r.cfg.Advertise, Browsers: int32(r.cfg.Browsers),
 			Busy: int32(busy), Waiting: int32(waiting), Renders: r.renders.Load(), CpuNs: r.cpu.Load(),
 		})
-		if err == nil && !joined {
-			joined = true
-			r.cfg.Log.Info("joined the cluster", "browsers", r.cfg.Browsers)
-			if r.cfg.Joined != nil {
+		if err == nil {
+			switch heard++; {
+			case heard == 1 && r.cfg.Joined != nil:
 				r.cfg.Joined()
+			case heard == 2: // Workers have had a report's time to learn of it.
+				r.cfg.Log.Info("joined the cluster", "browsers", r.cfg.Browsers)
 			}
 		}
 		if !wait.Sleep(ctx, timing.RenewEvery) {

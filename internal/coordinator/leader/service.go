@@ -98,10 +98,10 @@ func (s *Service) Report(ctx context.Context, usage *wire.Usage) (*wire.Grants, 
 	grants.Epoch, grants.YieldMs = l.term.Epoch, s.background.Left().Milliseconds()
 	grants.Answered, grants.FailedHost = site, failedHost
 	grants.CutFromStore = l.health.CutFromStore(time.Now(), usage.Lease)
-	grants.HasRenderers = l.term.HasRenderers()
 	for _, r := range l.renderers.live(0) {
 		grants.Renderers = append(grants.Renderers, r.Address)
 	}
+	grants.HasRenderers = len(grants.Renderers) > 0 || l.term.HasRenderers()
 	return grants, nil
 }
 
