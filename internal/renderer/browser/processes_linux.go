@@ -210,6 +210,7 @@ func (j *jail) usage() (u usage) {
 	j.recount()
 	for _, p := range j.known {
 		if stat := bytes.Fields(afterName(j.reread(p.stat))); len(stat) > statThreads {
+			u.stopped = u.stopped || string(stat[0]) == "T"
 			for _, field := range stat[statUserTime:][:4] {
 				ticks, _ := strconv.Atoi(string(field))
 				u.cpu += time.Duration(ticks) * time.Second / 100

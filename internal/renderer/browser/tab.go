@@ -136,12 +136,15 @@ func (t *tab) watch() {
 type usage struct {
 	cpu         time.Duration
 	memoryBytes int64
+	stopped     bool // one of them is, which no page can bring about
 }
 
 func (t *tab) measure() {
 	used := t.jail.usage()
 	cpu := max(used.cpu-t.cpuBefore, time.Duration(t.cpu.Load())) // A jail that has died shows nothing.
 	switch t.cpu.Store(int64(cpu)); {
+	case used.stopped: // The others may keep busy until the time is up, which would be held against the page.
+		t.die("one of its processes is stopped")
 	case float64(cpu) > overrun*float64(t.config.CPU):
 		t.fail(fmt.Sprintf("it used more than %v of CPU", t.config.CPU))
 	case used.memoryBytes > t.config.MemoryBytes:

@@ -80,3 +80,20 @@ func TestABrowserThatHasLostItsZygotesIsNotThePagesFault(t *testing.T) {
 		t.Errorf("after %d were killed: %v", killed, err)
 	}
 }
+
+func TestABrowserThatIsStoppedInPartIsNotThePagesFault(t *testing.T) {
+	t.Parallel()
+	b, stopped := start(t, Config{}), 0
+	for _, process := range b.jail.processes() {
+		if folder, err := os.Open(process); err == nil {
+			if strings.Contains(read(process, "cmdline"), "type=zygote") && unix.PidfdSendSignal(int(folder.Fd()), unix.SIGSTOP, nil, 0) == nil {
+				stopped++
+			}
+			folder.Close()
+		}
+	}
+	_, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted("for (;;);"))
+	if stopped == 0 || !errors.Is(err, ErrDied) || !strings.Contains(err.Error(), "processes is stopped") {
+		t.Errorf("after %d were stopped: %v", stopped, err)
+	}
+}
