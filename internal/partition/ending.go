@@ -35,7 +35,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
 	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && !p.awaitsRereads(stats):
 		return wire.Ending_FINISH, p.finishReason()
-	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
+	case limits.MaxFrontier != nil && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
 	case p.leaving:
 		return wire.Ending_RELEASE, ""

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -134,4 +135,47 @@ func TestALimitEndsACrawlThatKeepsALinkedCheckForLast(t *testing.T) {
 	}
 	end := b.head.Position
 	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnCrawlLimit: end.Discovered - end.Saved})
+}
+
+// withRedirectsElsewhere is a site of 30 articles that each redirect to a host of their own, where a page has so many links.
+func (b *bench) withRedirectsElsewhere(links int) {
+	b.site = func(task *wire.Task) *wire.Result {
+		if n, ok := strings.CutPrefix(task.Url, "http://h0.test/article"); ok {
+			return b.redirecting(task, "http://to"+n+".h0.test/", "seen=1")
+		} else if task.Url == homePage {
+			return linking(crawl.HopLink, articles(30)...)
+		}
+		return withStatus(200, linking(crawl.HopLink, numbered(task.Url+"%d/", links)...))
+	}
+}
+
+func TestACrawlIsPausedOnlyIfItShowsMorePendingThanMaxFrontier(t *testing.T) {
+	const limit = 30
+	b := newBench(t, func(s *crawl.Spec) {
+		ignoringRobots(s)
+		s.Scope.Kind, s.Limits.MaxFrontier = crawl.ScopeAny, new(int64(limit))
+	})
+	b.withRedirectsElsewhere(3)
+	b.runToEnd()
+	if at := b.head.Position; at.Discovered-at.Saved-at.Failed <= limit {
+		t.Errorf("it has stopped with %d URLs discovered, and %d saved", at.Discovered, at.Saved)
+	}
+}
+
+func TestARedirectThatALimitDropsLeadsToNothingInTheCounts(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) {
+		ignoringRobots(s)
+		s.Scope.Kind, s.Limits.MaxPagesPerDomain = crawl.ScopeAny, new(int64(2))
+	})
+	b.withRedirectsElsewhere(0)
+	b.runToEnd()
+	var breach error
+	named := int64(1 + 30)
+	for _, url := range articles(30) {
+		named += int64(b.archived()[url] + b.archived()[url+" redirects"])
+	}
+	if b.head.Position.Discovered > named {
+		breach = fmt.Errorf("it has discovered %d URLs, and its saved pages name %d", b.head.Position.Discovered, named)
+	}
+	knownbug.MayShow(t, "620", breach)
 }
