@@ -9,7 +9,7 @@ Names only say which links are suspect. What becomes of one is observed. Two vis
 | crawl | first visitor | second | if they are shown the same | otherwise |
 |---|---|---|---|---|
 | plain | the seed's | one with new ids | the second asks for the link, at once | the first does, last |
-| signed in | a stranger who has followed the link | one who has not | the user asks for it, last | it is saved signed out, with a warning |
+| signed in, for a doubtful name such as `/docs/language/de` | a stranger who has followed the link | one who has not | the user asks for it, last | it is saved signed out, with a warning |
 
 A witness chooses nothing, so the seed's visitor can ask for it. That also puts the search of `/search?q=x&lang=en` into the seed's session, where its further pages need it.
 
@@ -36,9 +36,10 @@ Small made-up sites with a session, one run each. They count right pages, and al
 | a shop of 12 pages, each with two languages and a currency | 48, in 92 | 48, in 149 |
 | the same with random offers | 48, in 92 | 48, in 215, with a needless warning in one run of three |
 | the same with a "recently viewed" box | 48, in 92 | 48, in 287, with a needless warning |
-| three members' pages, each with a `?lang=fr` that the site does not remember | 3 of 6, in 9 | 6, in 21 |
 
 ## Wrong guesses
+- A witness was first any link without its known choice. `/?country=DE&lang=de` then switched the seed's session. If the rest of a link has a code or a choice's name, the witness is now the link's page.
+- Signed in, a page's own `?lang=fr` was first tried so too. A site that stores it only for members passes that test, and switches the account.
 - A choice was first noted when its answer came. A visit has many links, so 34 of the shop's 48 pages were wrong. It is now noted when the link is lent.
 - Previews first went one link deep. That put 12 plain pages behind two such links into Welsh, at a site that refuses unknown parameters.
 - A witness's answer first did not show its host to be well. Behind a rate limit the rests then grew, and no link was saved in 100 s.

@@ -94,7 +94,9 @@ type likeness struct {
 	witness uint64
 }
 
-func likenessOf(t *task) likeness { return likeness{t.item.Seed, digest(cookies.Witness(t.item.URL))} }
+func likenessOf(t *task) likeness {
+	return likeness{t.item.Seed, digest(cookies.Witness(t.item.URL, ""))}
+}
 
 // chooseWitness takes a task that is being lent, and reports whether its visitors are yet to be compared.
 func (p *Partition) chooseWitness(t *task) bool {
@@ -137,7 +139,7 @@ func (p *Partition) judgeVisitor(t *task, result *wire.Result) {
 	if p.terms.Session.SignsIn() || p.spec.SharesCookies() || t.item.IsEmbed() {
 		return
 	}
-	if verdictOf(t) == cookies.Alike && cookies.Witness(t.item.URL) != "" {
+	if verdictOf(t) == cookies.Alike && cookies.Witness(t.item.URL, "") != "" {
 		t.host.alike = likenessOf(t)
 	}
 	inDoubt := verdictOf(t).IsOpen()

@@ -1,15 +1,14 @@
 # 418. A translation that only `hreflang` names is not fetched
 
-Status: mended
+Status: open
+Still wrong: A translation that only `<link rel=alternate hreflang>` names is not fetched, and nothing warns.
 
 **Found by** an independent check of ordinary sites.
 
 **Showed as** `/fr/` missing without a warning, at a site that links to it in no other way.
 
-**Cause.** Of the links with `rel=alternate`, only feeds were followed.
+**Cause.** Of the links with `rel=alternate`, only feeds are followed.
 
-**Fix.** Those with `hreflang` are links too, in a page and in a header, as they were in a sitemap.
+**Fix.** [Following them](../experiments/418-follow-hreflang.patch) was undone. Where `/de/PAGE` puts German into the session, 18 of 20 plain pages were then saved in German (bug [502](502-language-in-session.md)). Each translation, and all that lies behind it, would need a visitor of its own.
 
-**Cost.** Such a site's crawl now has all its languages that are in scope.
-
-**Test.** The table of elements in `internal/web/links/links_test.go`.
+**Test.** `TestATranslationIsALink` in `internal/web/links` is expected to fail.

@@ -25,8 +25,9 @@ func TestAChainOfUnnamedMD5sIsSavedAndOneOfRequestsIDsEnds(t *testing.T) {
 		serve := func(w http.ResponseWriter, r *http.Request) {
 			shown := digest(r.URL.Path)
 			if isTrap {
-				shown = digest(requests.Add(1))
+				shown = digest("the build")
 			}
+			shown += "<p>" + digest(requests.Add(1))
 			fmt.Fprintf(w, "<!doctype html><title>Item</title><p>%s</p><a href=%q>Next</a>", shown, next[r.URL.Path])
 		}
 		seed := s.web.site(host, routes{"/robots.txt": respond(404, ""), "/": serve, "*": serve})

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,16 +16,42 @@ import (
 // witnessMark keeps a witness from being any page of the crawl, and tells a site's owner what the request is.
 const witnessMark = "fairshare-check=1"
 
-// Witness returns a URL that chooses nothing, and shows the page of the first address that has no choice in its path, or "".
-func Witness(addresses ...string) string {
-	for _, address := range addresses {
-		if !pathMaySwitch(address) {
-			page, _, _ := strings.Cut(address, "?")
-			_, others := splitQuery(address)
-			return page + "?" + strings.Join(append(others, witnessMark), "&")
-		}
+// Witness returns a URL for which the seed's visitor can safely ask, or "". That is the link without its choice, unless the rest
+// may choose too, or else the link's page if that visitor has been there. The page may be empty.
+func Witness(link, page string) string {
+	if page != "" && MaySwitch(page) {
+		page = ""
+	}
+	switch {
+	case isSwitchsPath(pathOf(link)):
+	case !pathMaySwitch(link) && !restMayChoose(link, page):
+		return withoutChoice(link)
+	case page != "":
+		return withoutChoice(page)
 	}
 	return ""
+}
+
+func withoutChoice(link string) string {
+	page, _, _ := strings.Cut(link, "?")
+	_, others := splitQuery(link)
+	return page + "?" + strings.Join(append(others, witnessMark), "&")
+}
+
+var isCode = regexp.MustCompile(`^([A-Za-z]{2}([_-][A-Za-z]{2})?|[A-Z]{3})$`).MatchString
+
+// restMayChoose is true of /cy/a?lang=cy and /?country=DE&lang=de. Beside a choice, more is suspect than would be alone.
+func restMayChoose(link, page string) bool {
+	_, others := splitQuery(link)
+	known := strings.FieldsFunc(page, func(r rune) bool { return r == '/' || r == '?' || r == '&' })
+	return slices.ContainsFunc(append(others, strings.SplitN(pathOf(link), "/", maxParameters)...), func(part string) bool {
+		name, value, isParameter := strings.Cut(part[:min(len(part), maxQueryBytes)], "=")
+		if !isParameter {
+			name, value = "", name
+		}
+		namesIt := len(value) > len("2027") && isLanguagesID(value)
+		return (namesChoice(name) || isCode(value) || namesIt) && !slices.Contains(known, part)
+	})
 }
 
 // Choices returns what a link may choose, in the form of cookies, so that a Jar can keep it.

@@ -53,7 +53,6 @@ var (
 	namesLanguage  = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + languageWords + `)(_?(id|code))?$`).MatchString
 	namesItPlainly = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + plainWords + `)(_?(id|code))?$`).MatchString
 	namesChoice    = regexp.MustCompile(`(?i)(^|[_.-]|` + verbs + `)(` + choiceWords + `)(_?(id|code))?$`).MatchString
-	abridgesChoice = regexp.MustCompile(`(?i)^(l|la|lan|lc|lg|ln|c|ccy)$`).MatchString
 	// isSwitchsPath is true of /lang/cy, /setlang.php and /switch/mobile.
 	isSwitchsPath = regexp.MustCompile(`(?i)/((` + verbs + `)[/_-]?(` + choiceWords + `)(\.\w+|/[\w-]+)?|(` + languageWords + `)[/_-]?(` + verbs + `)(\.\w+|/[\w-]+)?|` +
 		`(lang|language|locale)/[a-z]{2}([_-][a-z]{2})?|lang(\.\w+)?)/?$`).MatchString
@@ -78,7 +77,7 @@ func pathMaySwitch(link string) bool {
 }
 
 func mayChoose(name, value string) bool {
-	return namesChoice(name) && (!namesView(name) || isStyle(value)) || abridgesChoice(name) && isLanguageOrCurrency(value)
+	return namesChoice(name) && (!namesView(name) || isStyle(value))
 }
 
 func lacks(page, name, value string) bool {
@@ -117,11 +116,6 @@ func LeadsBack(page, target string) bool { return target == page || pathOf(targe
 func NotesChoice(c *wire.Cookie) bool {
 	isFlag := slices.Contains([]string{"1", "true", "yes"}, c.Value)
 	return namesChoice(c.Name) || !isFlag && !Pair{c.Name, c.Value}.IsID()
-}
-
-// ChoosesCurrency reports whether a link makes a choice that most pages do not show.
-func ChoosesCurrency(link string) bool {
-	return slices.ContainsFunc(Choices(link), func(c *wire.Cookie) bool { return isCurrency(c.Value) })
 }
 
 // MayTurnAway reports whether a redirect that SwitchesBack may as well be that of a page for members, which sends strangers away.

@@ -22,13 +22,8 @@ func (l List) PassedOn(from, to string) List {
 
 func isPreference(c *wire.Cookie) bool { return isLanguageOrCurrency(c.Value) }
 
-func isCurrency(value string) bool {
-	_, err := currency.ParseISO(value)
-	return err == nil
-}
-
 func isLanguageOrCurrency(value string) bool {
-	if isCurrency(value) {
+	if _, err := currency.ParseISO(value); err == nil {
 		return true
 	}
 	// Nearly any three letters are some language's code.

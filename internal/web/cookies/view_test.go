@@ -66,7 +66,7 @@ func FuzzView(f *testing.F) {
 		if got, views := compare(same, same); got != Alike || views != 2 {
 			t.Errorf("the verdict on a page and itself is %s after %d views", got, views)
 		}
-		if witness := Witness("http://a.test/doc?" + query); strings.Count(query, "&") < maxParameters-1 && len(Choices(witness)) > 0 {
+		if witness := Witness("http://a.test/doc?"+query, ""); strings.Count(query, "&") < maxParameters-1 && len(Choices(witness)) > 0 {
 			t.Errorf("%s still chooses", witness)
 		}
 	})
@@ -77,9 +77,14 @@ func TestAWitnessIsItsLinkWithoutTheChoice(t *testing.T) {
 	for link, want := range map[string][]string{
 		"/doc?id=7&lang=cy&q=a%26b": {"/doc?id=7&q=a%26b&fairshare-check=1", "lang=cy"},
 		"/?currency=EUR&lang=cy":    {"/?fairshare-check=1", "currency=EUR", "lang=cy"},
-		"/lang/cy":                  {"/list?page=2&fairshare-check=1", "/lang/=cy"},
+		"/lang/cy":                  {"", "/lang/=cy"},
+		"/doc/en":                   {"/list?page=2&fairshare-check=1", "/doc/=en"},
+		"/cy/hafan?lang=cy":         {"/list?page=2&fairshare-check=1", "lang=cy"},
+		"/welsh/?lang=cy":           {"/list?page=2&fairshare-check=1", "lang=cy"},
+		"/?country=276&lang=de":     {"/list?page=2&fairshare-check=1", "lang=de"},
+		"/?cc=DE&lang=de":           {"/list?page=2&fairshare-check=1", "lang=de"},
 	} {
-		got := []string{strings.TrimPrefix(Witness(site+link, site+"/list?lang=en&page=2"), site)}
+		got := []string{strings.TrimPrefix(Witness(site+link, site+"/list?page=2"), site)}
 		for _, c := range Choices(site + link) {
 			got = append(got, c.Name+"="+c.Value)
 		}

@@ -16,7 +16,7 @@ type tag struct {
 	rel, kind, name, property, httpEquiv, content, charset, url   span
 	value, flashVars, sizes, onChange, srcdoc                     span
 	archive, code, codebase, classID                              span
-	xmlBase, resource, isPermaLink, hreflang                      span
+	xmlBase, resource, isPermaLink                                span
 
 	all span // its attributes
 
@@ -84,8 +84,6 @@ func (t *tag) set(name []byte, value span) {
 		field = &t.rel
 	case "type":
 		field = &t.kind
-	case "hreflang":
-		field = &t.hreflang
 	case "http-equiv":
 		field = &t.httpEquiv
 	case "content":
@@ -162,7 +160,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 	case "body", "table", "thead", "tbody", "tfoot", "tr", "td", "th":
 		s.add(t.background, embedURL)
 	case "link":
-		switch relationHop(t.rel.in(s.text), t.kind.in(s.text), t.href.in(s.text), t.hreflang.in(s.text)) {
+		switch relationHop(t.rel.in(s.text), t.kind.in(s.text), t.href.in(s.text)) {
 		case crawl.HopEmbed:
 			s.hasSheet = s.hasSheet || hasWord(t.rel.in(s.text), "stylesheet")
 			s.add(t.href, embedURL)
@@ -382,7 +380,7 @@ func namesFullText(name []byte) bool {
 
 // relationHop says how a link element or header is followed: as an embed if a browser loads
 // it with the page, as a link if it leads to further pages, and otherwise (zero) not at all.
-func relationHop(rel, mediaType, url, language []byte) crawl.Hop {
+func relationHop(rel, mediaType, url []byte) crawl.Hop {
 	switch {
 	case hasWord(rel, "stylesheet", "preload", "modulepreload", "manifest", "icon", "mask-icon", "apple-touch-icon", "apple-touch-icon-precomposed", "apple-touch-startup-image", "image_src"),
 		hasWord(rel, "search") && equalFold(mediaType, "application/opensearchdescription+xml"):
@@ -390,7 +388,6 @@ func relationHop(rel, mediaType, url, language []byte) crawl.Hop {
 	case hasWord(rel, "prefetch"):
 		return PrefetchHop(url)
 	case hasWord(rel, "next", "prev", "sitemap"),
-		hasWord(rel, "alternate") && len(language) > 0,
 		hasWord(rel, "alternate") && hasWord(mediaType, "application/rss+xml", "application/atom+xml", "application/feed+json"),
 		hasWord(rel, "alternate") && hasWord(mediaType, "application/json") && mentions(url, "feed index.json"):
 		return crawl.HopLink

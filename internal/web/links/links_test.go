@@ -60,7 +60,7 @@ func htmlExamples() [][2]string {
 		{`<base href="javascript:"><a href=a>`, "L:a"},
 		{`<link rel=preload href=a imagesrcset="b 2x"><link rel=modulepreload href=c><link rel=manifest href=d><link rel=prefetch href=e.js?1>`, "E:a E:b E:c E:d E:e.js?1"},
 		{`<link rel=prefetch href=a><link rel=prefetch href=b.html?c.js><link rel=prefetch href=v1.js/d>`, "L:a L:b.html?c.js L:v1.js/d"},
-		{`<link rel=next href=a><link rel=alternate type=application/rss+xml href=b><link rel=alternate hreflang=de href=c><link rel=alternate media=print href=no>`, "L:a L:b L:c"},
+		{`<link rel=next href=a><link rel=alternate type=application/rss+xml href=b><link rel=alternate hreflang=de href=no>`, "L:a L:b"},
 		{`<img src=data:, data-src=a.png data-lazy=true data-srcset="b.png 2x"><iframe data-lazy-src=c/d></iframe>`, "E:a.png E:b.png E:c/d"},
 		{`<p data-bg=a.png><p data-background-image="url(b)"><p data-bg=dark data-src=no.png><img data-src="{{a.b}}" data-original=1.5>`, "E:a.png E:b"},
 		{`<div data-src=a/b.JPG?w=1><img data-full-size=./c.webp><p data-name=no.png data-page=/no.html data-style="x: /no.png">`, "E:a/b.JPG?w=1 E:c.webp"},

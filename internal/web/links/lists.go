@@ -51,7 +51,7 @@ func (f *Finder) findInHeaders(doc Document) {
 	for _, header := range doc.Link {
 		for link := range strings.SplitSeq(header, "<") {
 			url, parameters, _ := strings.Cut(link, ">")
-			switch relationHop(linkParameter(parameters, "rel"), linkParameter(parameters, "type"), []byte(url), linkParameter(parameters, "hreflang")) {
+			switch relationHop(linkParameter(parameters, "rel"), linkParameter(parameters, "type"), []byte(url)) {
 			case crawl.HopEmbed:
 				f.reportEmbed([]byte(url))
 			case crawl.HopLink:

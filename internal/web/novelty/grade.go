@@ -53,7 +53,7 @@ func (t *Tracker) grade(p *page) {
 		p.own.length = p.parent.length + 1
 	}
 	if !p.isErrorPage() && (isNumbered && knownShape && p.own.length <= maxNumberedRun || !dry && t.isNewTable(p)) {
-		p.own.grade, p.own.hasMD5s = numbered, min(p.flags&hasMD5s, 1)
+		p.own.grade, p.own.md5s = numbered, p.flags>>md5sShift
 	}
 }
 

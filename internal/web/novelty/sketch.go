@@ -16,7 +16,6 @@ const (
 	isShell                 // scripts build all that it shows
 	isChallenge             // it is a bot filter's
 	isUnread                // see lanes.go
-	hasMD5s                 // see steady.go
 )
 
 // A sketch is a Sketch taken apart.

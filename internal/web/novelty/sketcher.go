@@ -264,10 +264,11 @@ func (s *Sketcher) End(page Outline) Sketch {
 	if shown := s.sums.tokens; shown.bytes >= keyBytes {
 		s.addMark(shown.hash, shown.hash)
 	}
-	if s.sums.md5s != 0 && page.hasSteadyMD5s() {
-		s.flags |= hasMD5s
+	if places, hash := page.steadyMD5s(); places != 0 {
+		s.flags |= places << md5sShift
+		s.sums.drawn += hash
 	}
-	if s.sums.namesMD5 || s.flags&hasMD5s != 0 {
+	if s.sums.namesMD5 {
 		s.sums.drawn += s.sums.md5s
 	}
 	if drawn := s.sums.drawn; drawn != 0 {

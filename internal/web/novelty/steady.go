@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	md5sShift      = 16 // The places of a page's steady ones are the upper half of its sketch's flags.
 	testedRun      = 16 // barren pages come before each one that is tested
 	maxTestedBytes = 256 << 10
 	maxTested      = 16
@@ -34,11 +35,18 @@ func MD5sToTest(e crawl.Entry, page func() []byte) string {
 	return strings.Join(md5sOf(page()), " ")
 }
 
-func (o Outline) hasSteadyMD5s() bool {
-	if earlier := o.Request.Get(crawl.MD5s); earlier != "" {
-		return slices.ContainsFunc(md5sOf(o.Body), func(hash string) bool { return strings.Contains(earlier, hash) })
+// steadyMD5s returns a bit for the place of each that stays the same, and their hash.
+func (o Outline) steadyMD5s() (places uint32, hash uint64) {
+	earlier, inherited := strings.Fields(o.Request.Get(crawl.MD5s)), decodeTrail(o.Request.Get(crawl.Trail)).md5s
+	if len(earlier) == 0 && inherited == 0 {
+		return 0, 0
 	}
-	return decodeTrail(o.Request.Get(crawl.Trail)).hasMD5s != 0
+	for i, shown := range md5sOf(o.Body) {
+		if inherited&(1<<i) != 0 || slices.Contains(earlier, shown) {
+			places, hash = places|1<<i, hash+xxh3.HashString(shown)
+		}
+	}
+	return places, hash
 }
 
 // md5sOf returns the hashes of those that a page may show. They may as well be secrets.

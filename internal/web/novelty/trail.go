@@ -37,7 +37,7 @@ type trail struct {
 
 	withheld uint32 // is 1 if the page has set cookies that its links do not get
 
-	hasMD5s uint32 // is 1 if it is new in what have been found to be those: see steady.go
+	md5s uint32 // the places of those in which it is new: see steady.go
 
 	// See trees.go.
 	names, tree, level uint32 // the sum of the hashes of its numbered folders, and the hash of its root
@@ -54,7 +54,7 @@ const (
 )
 
 func (t *trail) fields() [18]*uint32 {
-	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.names, &t.tree, &t.level, &t.width, &t.hasMD5s}
+	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld, &t.names, &t.tree, &t.level, &t.width, &t.md5s}
 }
 
 // encode leaves out the zeros at the end, which are most of a fresh page's trail.

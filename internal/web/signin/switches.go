@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Switches reports whether a request gets nothing of the session, since it may change its user's language or the like, or is to find that out.
@@ -22,28 +23,25 @@ func Switches(e crawl.Entry) bool {
 
 // IsNoSwitch takes the stranger's answer to such a link, and the target of its redirect, or "". It reports whether that is a page's, which is then
 // asked for with the session. If that depends on whether the site has noted anything of the stranger, it returns the witness that will show it.
-func IsNoSwitch(e crawl.Entry, status int, target string, set cookies.List) (isPage bool, witness string) {
+func (s *Session) IsNoSwitch(e crawl.Entry, status int, target string, set cookies.List) (isPage bool, witness string) {
 	if !Switches(e) || e.Details.Get(crawl.Witness)+e.Details.Get(crawl.Compared) != "" {
 		return false, ""
 	}
 	sendsBack := target != "" && cookies.SwitchesBack(e.URL, e.Via, target)
-	if cookies.MayBePage(e.URL, e.Via) && !sendsBack {
-		return true, ""
-	}
-	isOwn := pathOf(e.URL) == pathOf(e.Via) && (!sendsBack || pathOf(target) != pathOf(e.URL))
+	isID := func(c *wire.Cookie) bool { return s.siteOf(e.URL).credentials[c.Name] || cookies.IsSitesOwnID(c) }
+	notes, knows := slices.ContainsFunc(set, cookies.NotesChoice), slices.ContainsFunc(set, isID)
 	switch {
-	case !isOwn && !(sendsBack && cookies.MayTurnAway(e.URL, e.Via, target) && pathOf(target) == "/"), slices.ContainsFunc(set, cookies.NotesChoice):
-		return false, ""
-	case !slices.ContainsFunc(set, cookies.IsSitesOwnID):
+	case !cookies.MayBePage(e.URL, e.Via):
+		turnsAway := target != "" && !sendsBack || status/100 == 4
+		return pathOf(e.URL) == pathOf(e.Via) && turnsAway && !notes && !knows, ""
+	case !sendsBack:
 		return true, ""
-	case cookies.ChoosesCurrency(e.URL), target != "" && weburl.Origin(target) != weburl.Origin(e.URL):
+	case notes, !cookies.MayTurnAway(e.URL, e.Via, target), pathOf(target) != "/":
 		return false, ""
-	case target != "":
-		return false, cookies.Witness(target)
-	case status/100 == 2:
-		return false, cookies.Witness(e.URL)
+	case !knows, weburl.Origin(target) != weburl.Origin(e.URL):
+		return true, ""
 	}
-	return false, cookies.Witness(weburl.Origin(e.URL) + "/")
+	return false, cookies.Witness(target, "")
 }
 
 func pathOf(url string) string {

@@ -73,7 +73,7 @@ func (v *visit) takeCookies(r *response, request fetch.Request, signed signin.Si
 			return
 		}
 		if !r.task.Robots && !crawl.IsTrouble(r.Status) {
-			if r.isNoSwitch, r.witness = signin.IsNoSwitch(partition.EntryOf(r.task), r.Status, target, r.cookies); r.isNoSwitch || r.witness != "" {
+			if r.isNoSwitch, r.witness = s.IsNoSwitch(partition.EntryOf(r.task), r.Status, target, r.cookies); r.isNoSwitch || r.witness != "" {
 				return
 			}
 		}

@@ -47,40 +47,10 @@ func TestAMembersPageInAnotherLanguageIsSavedIfItNotesNothingOfAStranger(t *test
 	})
 }
 
-func TestALinkGetsTheUsersSessionUnlessItChangesWhatAStrangerIsShown(t *testing.T) {
-	for _, c := range []struct{ link, awayTo string }{{"/a?lang=fr", ""}, {"/a?lang=fr", "/login"}, {"/a?lang=fr", "/"}, {"/docs/language/fr", "/"}} {
-		for _, remembers := range []bool{false, true} {
-			hasChosen := false
-			withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
-				switch sent := r.Header.Get("Cookie"); {
-				case strings.Contains(sent, "HIDDEN"):
-					fmt.Fprint(w, "For members")
-					if remembers || r.URL.RequestURI() != c.link {
-						t.Errorf("%v: %s got the session", c, r.URL)
-					}
-				case r.URL.RequestURI() == c.link:
-					hasChosen = remembers
-					if w.Header().Set("Set-Cookie", "sid=0ther4711; Path=/"); c.awayTo != "" {
-						http.Redirect(w, r, c.awayTo, http.StatusFound)
-					}
-				default:
-					fmt.Fprint(w, "In French: ", hasChosen && sent == "sid=0ther4711")
-				}
-			}, func(t *testing.T, r *rig) {
-				page := r.crawl("c", signedIn).ask(&wire.Task{Url: "http://a.test" + c.link, Via: "http://a.test/a", Path: "LL"})
-				warns := slices.Contains(page.Result.Warnings, string(crawl.WarnSessionNotSent))
-				if isSaved := len(page.Records) > 0 && strings.Contains(unzip(t, page.Records), "For members"); isSaved == remembers || warns != remembers {
-					t.Errorf("%v, remembered: %t. After %v it warns %v", c, remembers, r.requests, page.Result.Warnings)
-				}
-			})
-		}
-	}
-}
-
 func TestASwitchThatTurnsAStrangerAwayIsWarnedOf(t *testing.T) {
 	withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
-		if !strings.Contains(r.Header.Get("Cookie"), "HIDDEN") {
-			w.Header().Set("Set-Cookie", "lang=fr")
+		if r.Header.Get("Cookie") == "" {
+			w.Header().Set("Set-Cookie", "sid=0ther4711")
 			http.Redirect(w, r, "/login", http.StatusFound)
 		}
 	}, func(t *testing.T, r *rig) {
@@ -109,12 +79,8 @@ func TestOnlyASwitchOfTheLanguageGoesWithoutTheUsersSession(t *testing.T) {
 		sent := 0
 		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
 			switch {
-			case r.Header.Get("Cookie") == "sid=0ther4711":
-				fmt.Fprint(w, "It has switched")
 			case r.Header.Get("Cookie") != "":
 				sent++
-			case r.URL.Path == "/":
-				w.Header().Set("Set-Cookie", "sid=0ther4711")
 			case r.URL.Path == "/switch/mobile":
 				http.Redirect(w, r, "/", http.StatusFound)
 			case r.URL.Path == "/members/locale/fr":
@@ -148,7 +114,7 @@ func TestAPageThatSendsStrangersToTheFrontIsNoSwitch(t *testing.T) {
 }
 
 func TestACookieHeaderThatASwitchGoesWithoutIsWarnedOf(t *testing.T) {
-	withRig(t, ample(t), func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Set-Cookie", "lang=en") }, func(t *testing.T, r *rig) {
+	withRig(t, ample(t), func(http.ResponseWriter, *http.Request) {}, func(t *testing.T, r *rig) {
 		c := r.crawl("c", func(s *crawl.Spec, _ *Options) { s.Headers = crawl.Headers{"Cookie": "sid=HIDDEN-1"} })
 		for link, warns := range map[string]bool{"/a?language=English": true, "/a?format=Book": false} {
 			got := c.ask(&wire.Task{Url: "http://a.test" + link, Via: "http://a.test/a", Path: "LL"}).Result.Warnings
@@ -157,4 +123,34 @@ func TestACookieHeaderThatASwitchGoesWithoutIsWarnedOf(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALinkGetsTheUsersSessionUnlessItChangesWhatAStrangerIsShown(t *testing.T) {
+	for _, c := range []struct{ link, awayTo string }{{"/members/locale/fr", "/"}, {"/docs/language/fr", "/"}} {
+		for _, remembers := range []bool{false, true} {
+			hasChosen := false
+			withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+				switch sent := r.Header.Get("Cookie"); {
+				case strings.Contains(sent, "HIDDEN"):
+					fmt.Fprint(w, "For members")
+					if remembers || r.URL.RequestURI() != c.link {
+						t.Errorf("%v: %s got the session", c, r.URL)
+					}
+				case r.URL.RequestURI() == c.link:
+					hasChosen = remembers
+					if w.Header().Set("Set-Cookie", "sid=0ther4711; Path=/"); c.awayTo != "" {
+						http.Redirect(w, r, c.awayTo, http.StatusFound)
+					}
+				default:
+					fmt.Fprint(w, "In French: ", hasChosen && sent == "sid=0ther4711")
+				}
+			}, func(t *testing.T, r *rig) {
+				page := r.crawl("c", signedIn).ask(&wire.Task{Url: "http://a.test" + c.link, Via: "http://a.test/a", Path: "LL"})
+				warns := slices.Contains(page.Result.Warnings, string(crawl.WarnSessionNotSent))
+				if isSaved := len(page.Records) > 0 && strings.Contains(unzip(t, page.Records), "For members"); isSaved == remembers || warns != remembers {
+					t.Errorf("%v, remembered: %t. After %v it warns %v", c, remembers, r.requests, page.Result.Warnings)
+				}
+			})
+		}
+	}
 }
