@@ -16,7 +16,7 @@ Only the chosen ones were built.
 | read them in the next run, which hands on what it does not finish | **Chosen for cut runs.** A run's needs already name the runs from which it took something, so nothing new is stored |
 
 A link counts as pending only if nobody has asked for it since, or dead links would use up every run. If it then fails, the run that first asked for it counts its tries.
-Reading takes at most half of `max_seconds`, and the seed's own links are queued first.
+Reading takes at most half of `max_seconds`. The links wait until the run has nothing new left, and the latest run's go first.
 
 Reading every feed that was ever found would cost a request in each run for each article of a WordPress site. So a feed is dropped if it lists only its own page, or if the seed linked to that page and has ceased to.
 
@@ -32,5 +32,7 @@ Reading every feed that was ever found would cost a request in each run for each
 
 We have not measured the reading on a large backlog.
 
-## A wrong guess
+## Wrong guesses
+We queued the backlog right behind the seed's own links, and so before those of its feeds. Under `max_pages` a watch then saved none of each day's news.
+
 We first meant to fetch again any page that is met nearer to a seed than it was saved. But an article that a feed lists before the front page does is just that, and would have been saved twice. So its links are looked up first.

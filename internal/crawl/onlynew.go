@@ -29,6 +29,9 @@ const SkipInCollection Skip = "in_collection"
 // SkipBacklog counts the pages of earlier runs whose pending links a run has left to the next.
 const SkipBacklog Skip = "left_to_next_run"
 
+// Backlog marks a link that an earlier run has left undone. It waits until what is new has been fetched.
+const Backlog Detail = 110
+
 // DedupCollection is the DedupAgainst of a crawl that finds its originals in its collection.
 const DedupCollection = "collection"
 

@@ -105,7 +105,7 @@ func TestTheFeedOfASkippedPageIsReadWhileThatIsLinked(t *testing.T) {
 		o := n.openWithSection(0)
 		lists := func(feed, path string) {
 			n.edit(func() {
-				o.special[feed] = [2]string{"application/rss+xml", "<rss><channel><item><link>" + o.url(path) + "</link></item></channel></rss>"}
+				o.special[feed] = [2]string{"application/rss+xml", "<rss><channel><image><url>" + o.url("/icon.png") + "</url><link>" + o.url("") + "</link></image><item><link>" + o.url(path) + "</link></item></channel></rss>"}
 			})
 		}
 		n.links(o, "/section", "/sport", "/comments")
@@ -171,4 +171,20 @@ func TestAWatchCarriesOnFromRunsThatHaveBeenPruned(t *testing.T) {
 		}
 		n.wantWhole(o, 1, 40)
 	})
+}
+
+func TestTheNewsInAFeedGoesBeforeWhatEarlierRunsHaveLeft(t *testing.T) {
+	for _, limit := range []string{`"max_pages": 16`, `"max_seconds": 12`, `"max_pages_per_host": 10`} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.openWithSection(80)
+			n.edit(func() { o.articles = 100 })
+			for range 4 {
+				n.edit(func() { o.articles++ })
+				if c := n.crawl(o, onlyNew+`, "limits": {`+limit+`}`); c.Progress.Saved < 10 || c.Progress.Saved == c.Progress.Discovered {
+					n.Fatalf("with %s, the backlog has not filled the run: %+v", limit, c.Progress)
+				}
+			}
+			n.wantWhole(o, 102, 104) // The first run has found the section before the feed.
+		})
+	}
 }

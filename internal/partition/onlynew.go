@@ -35,3 +35,17 @@ func hasEmbed(page crawl.Entry, links crawl.Links) bool {
 	}
 	return false
 }
+
+// putOffBacklog reports whether a task has left for the next round of lastLinks. Otherwise a limit
+// would be spent on what earlier runs have left, before the feeds' and sitemaps' links had their turn.
+func (p *Partition) putOffBacklog(t *task) bool {
+	details := t.item.Details
+	if details.Get(crawl.Backlog) == "" || details.Get(crawl.PutOff) != "" || t.checkKey != 0 || t.awaited || t.goesFirst() {
+		return false
+	}
+	p.lastLinks.backlog++
+	p.frontier.Stop(t.item)
+	p.drop(t)
+	p.redirects.forget(digest(t.item.URL))
+	return true
+}

@@ -115,7 +115,7 @@ func (q *sequel) retry(run *earlierRun, isLatest bool) {
 	for _, row := range slices.Concat(run.Detours, strays) {
 		e := index.Decode(row)
 		if worth := e.Worth(); (worth != index.Missing || isLatest) && (worth != index.Diverted || !q.leadsToAFile(run, &e)) {
-			q.tryAgain(wayUnder(q.seed, &e), e.Charset)
+			q.tryAgain(wayUnder(q.seed, &e), e.Charset, asBacklog)
 		}
 	}
 }
@@ -155,16 +155,30 @@ func (q *sequel) readListsAgain(run *earlierRun, ofSeed crawl.Links) {
 		}
 		way := wayUnder(q.seed, &e)
 		listed := crawl.Links(q.search(run.Crawl, &e, way).GetLinks())
+		hasIcon := false
 		others := listed.Without(func(link crawl.Link) bool {
-			return link.Hop != crawl.HopLink || string(link.URL) == e.Via || string(link.URL) == e.URL
+			if link.Hop != crawl.HopLink || isAround(&e, string(link.URL)) {
+				return true
+			}
+			isIcon := !hasIcon && crawl.IsNamedLikeAFile(string(link.URL)) // One file is no news.
+			hasIcon = hasIcon || isIcon
+			return isIcon
 		})
 		if len(listed) == 0 || len(others) > 0 {
-			q.tryAgain(way, "")
+			q.tryAgain(way, "", asNews)
 		}
 	}
 }
 
-// cutRuns returns the runs that may still have pending links, the oldest first.
+// isAround reports whether a feed's link leads only to itself, to the page that names it, to that page's comments, or up towards the home page.
+func isAround(feed *index.Entry, url string) bool {
+	rest, isBelow := strings.CutPrefix(url, feed.Via)
+	return url == feed.URL || url == feed.Via || strings.HasPrefix(feed.Via, strings.TrimSuffix(url, "/")+"/") ||
+		isBelow && strings.Contains(strings.ToLower(rest), "comment")
+}
+
+// cutRuns returns the runs that may still have pending links, the latest first. That finishes one run before
+// the next, while the oldest first would add a cut run to the backlog with every run.
 func (q *sequel) cutRuns(latestFirst []*earlierRun) (cut []*earlierRun) {
 	var ids []string
 	for _, run := range latestFirst {
@@ -186,7 +200,8 @@ func (q *sequel) cutRuns(latestFirst []*earlierRun) (cut []*earlierRun) {
 			cut = append(cut, run)
 		}
 	}
-	return cut[max(0, len(cut)-maxCutRuns):]
+	slices.Reverse(cut)
+	return cut[:min(len(cut), maxCutRuns)]
 }
 
 // carryOn adds the pending links of some runs. It leaves half of the crawl's time for fetching them.
@@ -245,7 +260,7 @@ func (q *sequel) follow(run *earlierRun, pages []string, render bool) (bytes int
 		if page == nil || ways[i].IsSeed() && page.Status/100 == 3 { // Where a seed led then must not widen the scope now.
 			continue
 		}
-		left := &wire.Result{Links: q.pending(run, ways[i].InCharset(page.Charset), page.Links), Charset: page.Charset}
+		left := &wire.Result{Links: asBacklog(q.pending(run, ways[i].InCharset(page.Charset), page.Links)), Charset: page.Charset}
 		if render && !ways[i].IsSeed() && (page.NeedsBrowser || q.terms.Spec.Render == crawl.RenderAll) {
 			left.Status, left.Scripts, left.NeedsBrowser, left.Names = page.Status, page.Scripts, page.NeedsBrowser, page.Names
 		}

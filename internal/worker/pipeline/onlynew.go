@@ -258,7 +258,7 @@ func (s *sifter) takeUpLeftovers(seed crawl.Entry, links crawl.Links) {
 			for _, e := range left[i] {
 				switch way := wayUnder(seed, &e); {
 				case e.NeedsRetry(), e.IsError() && i == 0: // A 404 gets one more try.
-					s.tryAgain(way, e.Charset)
+					s.tryAgain(way, e.Charset, asBacklog)
 				case e.IsPage():
 					if found := s.search(run.Crawl, &e, way); found != nil {
 						s.addLeftover(way, &wire.Result{
@@ -299,8 +299,22 @@ func (s *sifter) noteMended(id string) {
 	}
 }
 
+func asNews(links crawl.Links) crawl.Links { return links }
+
+// asBacklog has the links among them wait for what is new. Embeds do not.
+func asBacklog(links crawl.Links) crawl.Links {
+	var marked crawl.LinksBuilder
+	for link := range links.Each() {
+		if link.Hop == crawl.HopLink {
+			link.Details = link.Details.With(crawl.Backlog, "1")
+		}
+		marked.AddLink(link)
+	}
+	return marked.Links()
+}
+
 // tryAgain adds a URL by the way that it had, without that way's last redirects, if it is in this crawl's scope.
-func (s *sifter) tryAgain(way crawl.Entry, charset string) {
+func (s *sifter) tryAgain(way crawl.Entry, charset string, queued func(crawl.Links) crawl.Links) {
 	path := strings.TrimRight(way.Path, string(crawl.HopRedirect))
 	link := crawl.Link{URL: []byte(way.URL), Hop: crawl.Hop(path[len(path)-1])}
 	page := crawl.Entry{URL: way.Via, Path: path[:len(path)-1], Seed: way.Seed}
@@ -312,7 +326,7 @@ func (s *sifter) tryAgain(way crawl.Entry, charset string) {
 	if skip == "" {
 		var one crawl.LinksBuilder
 		one.AddLink(link)
-		s.addLeftover(page, &wire.Result{Links: one.Links(), Charset: charset})
+		s.addLeftover(page, &wire.Result{Links: queued(one.Links()), Charset: charset})
 	}
 }
 
