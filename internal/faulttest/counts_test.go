@@ -114,8 +114,12 @@ func TestACrawlThatIsCancelledEarlyHasCountedAllItsSeeds(t *testing.T) {
 
 func TestACrawlThatEndsBeforeItsListIsReadHasCountedItsLinksToo(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		c := n.submitSlowList("")
+		n.await("it has saved a page", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Saved > 0 })
+		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
+		time.Sleep(3 * time.Minute)
 		var breach error
-		if c := n.ended(n.submitSlowList(`"max_pages": 3`)); c.Progress.Discovered <= distinctSeeds {
+		if c = n.ended(c); c.Progress.Discovered <= distinctSeeds {
 			breach = fmt.Errorf("it has discovered %d URLs, without the sitemap that its robots.txt names", c.Progress.Discovered)
 		}
 		knownbug.Shows(t, "113", breach)
