@@ -38,8 +38,12 @@ func isUnreserved(c byte) bool {
 // otherSpellings returns those in which a user may have written a URL's escapes.
 func otherSpellings(url []byte) (others [][]byte) {
 	for _, digits := range []string{upperHex, lowerHex} {
-		if other := respell(url, digits); !bytes.Equal(other, url) {
+		other := respell(url, digits)
+		if !bytes.Equal(other, url) {
 			others = append(others, other)
+		}
+		if bytes.IndexByte(other, '~') >= 0 {
+			others = append(others, bytes.ReplaceAll(other, []byte("~"), []byte{'%', '7', digits[0xe]}))
 		}
 	}
 	return others

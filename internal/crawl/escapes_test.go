@@ -17,6 +17,8 @@ func TestPrefixesAndPatternsDoNotGoByTheSpellingOfEscapes(t *testing.T) {
 		{"/", "%C3%A9", "/%c3%a9", SkipExcluded},
 		{"/", "%c3%a9", "/%C3%A9", SkipExcluded},
 		{"/", "/~ann/", "/%7Eann/", SkipExcluded},
+		{"/", "/%7Eann/", "/~ann/", SkipExcluded},
+		{"/", "/%7Eann/", "/%7eann/", SkipExcluded},
 		{"/", "%C3%A9a", "/%c3%a9A", ""},
 		{"/", "[A-Z]", "/%c3%a9", ""},
 	} {

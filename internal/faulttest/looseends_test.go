@@ -188,3 +188,16 @@ func TestTheNewsInAFeedGoesBeforeWhatEarlierRunsHaveLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoWatchesDoNotSaveAPageWithADeadLinkInTurn(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(3)
+		n.edit(func() { o.broken["/story/3"] = 404 })
+		for run := range 6 {
+			n.crawl(o, fmt.Sprintf(`%s, "scope": {"exclude": ["story/%d"]}`, onlyNew, 1+run%2))
+		}
+		if captures := n.captures(o.url("/section")); len(captures) != 2 {
+			n.Errorf("the page has the captures %v", captures)
+		}
+	})
+}

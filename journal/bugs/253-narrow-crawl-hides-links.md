@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Any good capture counted, whatever its crawl had followed from it.
 
-**Fix.** A manifest tells workers its crawl's reach. If that falls short at a page, the page is read from the archive, and fetched again if the collection lacks something that it leads to.
+**Fix.** A manifest tells workers its crawl's reach. If that falls short for every capture of a page, the page is read from the archive, and fetched again if the collection lacks something that it leads to.
 
 **Cost.** Such a page is saved once more.
 

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A site's fields are renamed, also for the viewer. `net/http` refuses a stray percent sign before any handler runs. Only Unix times and fractions counted as made by chance.
 
-**Fix.** A few lines in the service worker give the fields their names back, point `Refresh` into the archive, and escape such a URL. We do not send the fields under their names, since those such as `X-Accel-Redirect` would act on a proxy. A written time counts as the visit's if it is within a day and no whole minute.
+**Fix.** A few lines in the service worker give the fields their names back, point `Refresh` into the archive, and escape such a URL. We do not send the fields under their names, since those such as `X-Accel-Redirect` would act on a proxy. A written time counts as the visit's if it is within a day and no whole minute. The viewer renames a callback only if its argument is an object or an array, as in View.
 
 **Cost.** None.
 

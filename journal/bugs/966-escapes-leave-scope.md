@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** Prefixes are compared in one spelling. A pattern with `%` or `~` is also tried on a URL with its escapes in capitals and in small letters, and without needless ones. URLs are still fetched as they are written.
 
-**Cost.** Such a pattern can run three times on a URL with escapes.
+**Cost.** Such a pattern can run up to five times on a URL with escapes.
 
 **Test.** `TestPrefixesAndPatternsDoNotGoByTheSpellingOfEscapes` in `internal/crawl`.

@@ -152,11 +152,26 @@ func (k *Known) Reach() *wire.Reach { return k.reach }
 
 type coverageKey string
 
-// Covers reports whether the crawl that saved a page has followed as much from it as this one would at a depth.
+// Covers reports whether a crawl that saved a page has followed as much from it as this one would at a depth.
+// Earlier captures count too, or two watches would each save the page again after the other.
 func (k *Known) Covers(ctx context.Context, c *Capture, depth uint32) (bool, error) {
 	if !c.IsHTML() || c.Status/100 != 2 {
 		return true, nil
 	}
+	covers, failure := k.covers(ctx, c, depth)
+	if covers || failure != nil {
+		return covers, failure
+	}
+	err := k.back(ctx, c.Name(), k.spec.OnlyNew.Since(k.made, false), func(earlier *Capture) bool {
+		if earlier.Finished && earlier.Worth() == index.Whole && !earlier.IsEmbed() && earlier.Secret == c.Secret {
+			covers, failure = k.covers(ctx, earlier, depth)
+		}
+		return !covers && failure == nil
+	})
+	return covers, cmp.Or(err, failure)
+}
+
+func (k *Known) covers(ctx context.Context, c *Capture, depth uint32) (bool, error) {
 	cache, key := k.reader.index.Cache(), coverageKey(strings.Clone(c.Crawl))
 	coverage, asked := cache.Get(key).(archive.Coverage)
 	if !asked {

@@ -209,10 +209,10 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 }
 
 // swallowsRows reports whether a cell of several lines has one that looks like a row with a seed.
-// A note may have a URL on a line of its own, so that counts only after a stray quote, or one that is never closed.
+// A note may have a URL on a line of its own, so that counts only after a quote that is never closed.
 func swallowsRows(cell string, separator rune) bool {
-	first, later, _ := strings.Cut(cell, "\n")
-	isOpen := strings.Count(first, `"`)%2 == 1 || strings.HasSuffix(cell, endMark)
+	_, later, _ := strings.Cut(cell, "\n")
+	isOpen := strings.HasSuffix(cell, endMark)
 	for line := range strings.Lines(later) {
 		if cells := strings.Split(line, string(separator)); (len(cells) > 1 || isOpen) && slices.ContainsFunc(cells, isSeed) {
 			return true

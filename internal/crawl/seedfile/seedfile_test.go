@@ -339,3 +339,15 @@ func TestRegularFilesAreNotTakenForJoinedOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestANoteMayHaveAQuoteAndAURLOnItsNextLine(t *testing.T) {
+	count := 0
+	for _, err := range NewReader(strings.NewReader("URL,Note\na.org,\"7\"\" singles, was\nhttps://old.org/\"\nb.org,x\n")).Seeds() {
+		if count++; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count != 2 {
+		t.Errorf("it has %d seeds", count)
+	}
+}
