@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** Both files are refused with their line and the remedy. A file of headers is decoded like one of seeds.
 
-**Cost.** A URL whose path has `,http://` must be in quotes.
+**Cost.** A URL whose path has `,http://` must be in quotes. Behind a `?` that is still read as part of the URL, since parameters do list URLs.
 
 **Test.** The refusals in `internal/crawl/seedfile`, and `TestAFileOfHeadersMayHaveAByteOrderMarkAndEmptyLines` in `internal/cli`.
