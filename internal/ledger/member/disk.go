@@ -59,19 +59,21 @@ type record struct {
 	Claimed  bool      `json:"claimed"`
 	// Format is the wire.Format that last saved it. No member runs raft before it has saved,
 	// so whatever a newer release has written, here or to the store, is behind its number.
-	Format int    `json:"format"`
-	Sum    uint32 `json:"sum,omitempty"` // of all but Format; formats before 9 have none
+	Format int `json:"format"`
+	// SameFormat repeats it from format 10 on, so that a wrong bit does not pass for a newer release.
+	SameFormat int    `json:"same_format,omitempty"`
+	Sum        uint32 `json:"sum,omitempty"` // of all but those; formats before 9 have none
 }
 
 func (r record) checksum() uint32 {
-	r.Format, r.Sum = 0, 0
+	r.Format, r.SameFormat, r.Sum = 0, 0, 0
 	data, _ := json.Marshal(r) // it has only texts and numbers
 	return crc32.ChecksumIEEE(data)
 }
 
 // isDamaged cannot judge the record of a newer release, which may have further fields.
 func (r record) isDamaged() bool {
-	return r.Sum != 0 && r.Format <= wire.Format && r.Sum != r.checksum()
+	return r.SameFormat != 0 && r.SameFormat != r.Format || r.Sum != 0 && r.Format <= wire.Format && r.Sum != r.checksum()
 }
 
 // lastVoter returns the identity whose log counts at a convening.
@@ -138,7 +140,7 @@ func (d *disk) checkRoom() error {
 // save replaces the record, atomically and durably. After an error either may be
 // on the disk, so the data of both must be kept.
 func (d *disk) save(r record) error {
-	r.Format, r.Sum = wire.Format, r.checksum()
+	r.Format, r.SameFormat, r.Sum = wire.Format, wire.Format, r.checksum()
 	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err

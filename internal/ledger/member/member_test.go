@@ -151,13 +151,13 @@ func TestADirectoryOfAnOlderFormatIsOpenedAndOneOfANewerIsLeftAlone(t *testing.T
 	m.Close()
 	relabel := func(from, to int) {
 		t.Helper()
-		path, label := filepath.Join(cfg.Dir, "ledger", "guard.json"), `"format": %d`
+		path, label := filepath.Join(cfg.Dir, "ledger", "guard.json"), `format": %d`
 		data, err := os.ReadFile(path)
-		before, after, found := strings.Cut(string(data), fmt.Sprintf(label, from))
-		if err != nil || !found {
+		before, after := fmt.Sprintf(label, from), fmt.Sprintf(label, to)
+		if err != nil || strings.Count(string(data), before) != 2 {
 			t.Fatalf("the record is not of format %d: %s, %v", from, data, err)
 		}
-		if err := os.WriteFile(path, []byte(before+fmt.Sprintf(label, to)+after), 0o600); err != nil {
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(data), before, after)), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
