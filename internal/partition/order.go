@@ -77,7 +77,7 @@ func (p *Partition) leadRoom(h *host) int64 {
 	switch {
 	case p.spec.Limits.MaxPages == nil || r.taken == 0:
 		return plenty
-	case h.lead.ends[0] > p.frontier.EmbedCounts().Sieved:
+	case h.lead.ends[0] > p.frontier.EmbedCounts().Sieved && !p.frontier.Stats().Unread: // A list may take many minutes.
 		return 0
 	}
 	return max(leadOnLoan*r.pages/r.taken, leastOnLoan) - int64(h.lent)

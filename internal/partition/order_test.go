@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -137,4 +138,37 @@ func TestACrawlThatHasSpilledEndsAtMaxPagesWithItsPagesWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnderMaxPagesAHostIsAskedWhileAnAddedListIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxPages, s.Politeness.DelayMS = new(int64(1e6)), 0 })
+		b.site = func(task *wire.Task) *wire.Result {
+			var links crawl.LinksBuilder
+			for n := 0; n < 100 && !task.Robots && !strings.HasSuffix(task.Url, ".png"); n++ {
+				links.Add(fmt.Appendf(nil, "http://h0.test/%d-%d", task.Id, n), crawl.HopLink)
+				links.Add(fmt.Appendf(nil, "http://h0.test/%d-%d.png", task.Id, n), crawl.HopEmbed)
+			}
+			return &wire.Result{Links: links.Links(), Status: 200}
+		}
+		saves := func(pages int64) bool {
+			for step := 0; b.p.queue.reserve.pages < pages && step < 1000; step++ {
+				time.Sleep(10 * time.Millisecond)
+				b.advance(10 * time.Millisecond)
+				b.visit()
+			}
+			return b.p.queue.reserve.pages >= pages
+		}
+		saves(1)
+		b.addSeeds("http://h1.test/")
+		b.store.SetHook(func(c storetest.Call) (fault storetest.Fault) {
+			if c.Op == storetest.Get {
+				fault.Delay = time.Hour
+			}
+			return fault
+		})
+		if b.change(func(*crawl.Spec) {}); !saves(100) || !b.p.frontier.Stats().Unread {
+			t.Errorf("it has saved %d pages: %+v", b.p.queue.reserve.pages, b.p.frontier.Stats())
+		}
+	})
 }

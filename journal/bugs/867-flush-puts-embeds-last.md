@@ -1,7 +1,7 @@
 # 867. A flush puts embeds behind all links
 
 Status: open
-Still wrong: In a large crawl, embeds can fall behind their host's links if over about 5,000 wait at once, or just after the store has failed. A cancel then leaves their pages without them, and so does `max_pages` if dozens of hosts are asked without a delay. Nothing warns of that.
+Still wrong: In a large crawl, embeds can fall behind their host's links if over about 5,000 wait at once, or just after the store has failed. A cancel then leaves their pages without them. So does `max_pages` if dozens of hosts are asked without a delay, or for pages that were saved while a list of about a million seeds was read. Nothing warns of that.
 
 **Found by** an independent check of the core.
 
@@ -20,6 +20,6 @@ Still wrong: In a large crawl, embeds can fall behind their host's links if over
 
 Each figure is one run on busy cores. A bound on the lead of a whole crawl would mend the last row, but would stop it while a new holder downloads its seen-set, or a long list is read. A second stored queue for each host would mend all, and was not built: the window, the sweep, postponement and the front all assume one.
 
-**Cost.** Up to three quarters of the young URLs may be carried, so such a crawl flushes up to four times as often. Under `max_pages`, a host that is asked without a delay waits for the sieve. The format is unchanged.
+**Cost.** Up to three quarters of the young URLs may be carried, so such a crawl flushes up to four times as often. Under `max_pages`, a host that is asked without a delay waits for the sieve, except while a list is read, which stopped a crawl for 18 s. A small `max_pages` is reached only once the whole list is read, since the embeds wait for that ([172](172-links-wait-for-the-list.md)): 15 s for 1.5 million seeds. With that list and default politeness, 533 of 4,115 pages still lacked pictures. The format is unchanged.
 
 **Test.** `TestACrawlThatHasSpilledEndsAtMaxPagesWithItsPagesWhole` in `internal/partition`, and `carry_test.go` in its `frontier`, whose last test is expected to fail. The frontier's model now lets a link pass embeds that were carried behind it and then flushed.
