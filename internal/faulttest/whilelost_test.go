@@ -226,3 +226,14 @@ func TestWhatAMendedStyleSheetLeadsToIsKeptWhileThatIsLost(t *testing.T) {
 		n.wantCaptures(o.url("/pic.jpg"), 1)
 	})
 }
+
+func TestAWatchFetchesAgainWhatACrawlWithALostRecordHasSaved(t *testing.T) {
+	whenRetired(t, func(n *newsroom) {
+		o := n.open(smallOutlet())
+		lost := n.crawl(o, `"name": "lost"`)
+		n.loseUnseen("ended/segments/")
+		if next := n.crawl(o, onlyNew); next.Progress.Saved != lost.Progress.Saved {
+			n.Errorf("it has saved %d of %d", next.Progress.Saved, lost.Progress.Saved)
+		}
+	})
+}

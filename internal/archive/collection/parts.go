@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -148,6 +151,8 @@ func (o *opener) open(ctx context.Context, m *wire.Member) (crawlPart, error) {
 	view, err := o.index.Latest(ctx, func(ctx context.Context) (archive.Manifest, error) {
 		manifest, err := o.archives(m.Crawl)(ctx)
 		switch p := manifest.Head.GetPosition(); {
+		case status.Code(err) == codes.DataLoss: // as a worker hears of it
+			err = fmt.Errorf("%w: %w", ErrRecordLost, pack.ErrDamaged)
 		case pack.IsDamage(err):
 			err = fmt.Errorf("%w: %w", ErrRecordLost, err)
 		case err != nil:
