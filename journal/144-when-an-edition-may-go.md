@@ -6,13 +6,13 @@ Each measured how much had changed, and allowed a little. But a river's level is
 
 ## What we chose
 Every difference must be explained, or the edition stays. Both editions are cut into tags, attributes and texts. The links that both have must come in the same order.
-Between two of those, one stretch may differ. What the earlier edition drops there must have a link to a saved page, and each piece must be found whole in the page of the link before or after it.
+Between two of those, one stretch may differ. What either edition alone has there must have a link to a saved page, and each piece must be found whole in the page of the link before or after it.
 A lone word or figure does not count as found, since an article may have it by chance. Tags, classes and links' labels may be in the next edition instead.
 
-Since [219](bugs/219-keep-days-relies-on-strangers.md), the later edition must be of the same schedule.
+Since [219](bugs/219-keep-days-relies-on-strangers.md), the later edition and those pages must be of the same schedule.
 
 Only nonces, forms' tokens, a feed's dates and ids, a linked thumbnail's address, and a line that gives the page's own time need not be found.
-Two allowances and two comparisons with the first edition went, since nothing is left for them to catch.
+We first looked only at what is dropped, and guessed that the edition before no longer mattered. An independent check then lost the only edition without a warning. So a page's edition must differ from the one before only in teasers too, and lack no link that both its neighbours have.
 
 ## What we turned down
 | option | why not |

@@ -66,6 +66,23 @@ func TestALinkToAPrunedCaptureShowsTheSameVersion(t *testing.T) {
 	}
 }
 
+func TestKeepDaysLeavesTheEditionThatLacksSomethingOrFirstHasIt(t *testing.T) {
+	const notice, member = "<p>Do not drink the water. <a href=/advice>Our advice</a>", "<a href=/advice>Our advice</a>"
+	for _, editions := range [][3]string{{notice, "", notice}, {"", "", notice}, {member, "", member}, {"120 dead", "12 dead", "12 dead"}} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.open(outlet{})
+			next := func() {
+				page := fmt.Sprintf("<title>Town</title><input name=csrf value=%d>%s<hr>%s", o.edition, editions[o.edition], strings.Repeat("Welcome. ", 50))
+				o.special = map[string][2]string{"/": {"text/html", page}, "/advice": {"text/html", "<a href=/>Our advice</a>"}}
+				o.edition++
+			}
+			if n.pruneRuns(o, `"name": "weekly"`, next, next, next); len(n.captures(o.url("/"))) != 3 {
+				n.Errorf("one of %q is gone", editions)
+			}
+		})
+	}
+}
+
 // restoredRun returns a crawl, and an import whose revisits have their originals in that.
 func (n *newsroom) restoredRun(o *outlet) (originals, revisits api.Crawl) {
 	originals = n.crawl(o, `"name": "first"`)

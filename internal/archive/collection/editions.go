@@ -62,6 +62,21 @@ func (p *Pruning) givesWayTo(ctx context.Context, own, next *Capture) (bool, err
 	return differOnlyInTeasers(both[0], both[1], func(url string) (string, error) { return p.linkedText(ctx, records, url, own) })
 }
 
+// lacksLink reports whether the editions before and after one share a link that it lacks. A teaser does not come back.
+func (p *Pruning) lacksLink(ctx context.Context, before, own, after *Capture) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	records, editions := p.reader.index.Records(ctx, p.reader.archives), map[string]int{}
+	for i, c := range []*Capture{before, own, after} {
+		for _, url := range p.linksOf(records, c) {
+			if editions[url] |= 1 << i; editions[url] == 0b101 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (p *Pruning) linksOf(records *archive.Records, c *Capture) []string {
 	urls, _ := records.Texts(c.Crawl, &c.Entry, p.decoders.LinksAt(c.URL)) // Without them, the edition stays.
 	return urls
@@ -75,7 +90,10 @@ func (p *Pruning) linkedText(ctx context.Context, records *archive.Records, url 
 			if c.Name() != index.Named(url).Name() || c.IsError() || c.IsRobots() || c.Secret != p.member.Secret || hasEditions(&c.Entry) {
 				return false, nil
 			}
-			return p.reliable.keeps(c)
+			if reliable, err := p.reliable.keeps(c); !reliable || err != nil {
+				return false, err
+			}
+			return p.succeeds.keeps(c)
 		})
 		if !found {
 			return "", err

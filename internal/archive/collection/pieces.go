@@ -116,7 +116,7 @@ const ofDate = `([\d\s,./:+TZ-]|at|on|[ap]m|utc|gmt|(mon|tues?|wed|wednes|thu|th
 
 var (
 	layoutAttribute = regexp.MustCompile(`^(class|style|id|role|rel|target|type|width|height|sizes|loading|decoding|itemprop|tabindex|aria-hidden|ispermalink)$`)
-	formToken       = regexp.MustCompile(`(?i)[cx]srf|nonce|^(_|authenticity_|__RequestVerification)token$`)
+	formToken       = regexp.MustCompile(`(?i)[cx]srf|(^|[_-]|wp)nonce$|^(_|authenticity_|__RequestVerification)token$`)
 	ownTime         = regexp.MustCompile(`(?i)^(<!--)?\s*(page )?(last )?(updated|generated|rendered|as of)` + ofDate + `\d:\d\d?(:\d\d(\.\d+)?)? ?([ap]m)? ?(Z|UTC|GMT|[+-]\d\d:?\d\d)?\.?\s*(-->)?$`)
 )
 

@@ -47,36 +47,51 @@ func (r *Reader) Pruning(m *wire.Member, decoders Decoders, reliable, succeeds F
 
 // CanSpare reports whether other captures stand for an entry. If it has not read the one that does, it returns that too, and the caller must.
 func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, err error) {
-	if spare, unread, err = p.findStandIn(ctx, e); unread == nil || e.IsEmbed() || e.IsError() {
+	if spare, unread, err = p.findStandIn(ctx, e); !spare || err != nil || !mayBeCited(e) {
 		return spare, unread, err
 	}
-	all := spanOf(e.ReplayURL())
-	for _, side := range []span{{from: all.from, until: e.URLKey(), backward: true}, {from: e.URLKey() + "\x00", until: all.until}} {
-		if differs, err := p.differsFromFirst(ctx, e, side); differs || err != nil {
-			return false, nil, err
-		}
+	if marks, err := p.marksChange(ctx, e); marks || err != nil {
+		return false, nil, err
 	}
 	return true, unread, nil
 }
 
-// differsFromFirst reports whether the capture next to an entry on one side says something else. Without the entry, a link to it could show that one, and nothing would tell when the page changed.
-func (p *Pruning) differsFromFirst(ctx context.Context, e *index.Entry, side span) (bool, error) {
-	seen := 0
-	for c, err := range p.reader.Scan(ctx, side.from, side.until, side.backward) {
-		switch seen++; {
-		case err != nil, seen > maxLookedAt:
+func mayBeCited(e *index.Entry) bool {
+	return e.Status/100 == 2 && e.Failure == "" && !e.IsEmbed() && !e.IsRobots() && e.Kind != index.KindList
+}
+
+// marksChange reports whether the capture before or after an entry says something else. Without the entry, a link to it could show that one, and nothing would tell when the page changed.
+func (p *Pruning) marksChange(ctx context.Context, e *index.Entry) (bool, error) {
+	all, own := spanOf(e.ReplayURL()), &Capture{Entry: *e, Crawl: p.member.Crawl}
+	var editions []*Capture
+	for _, side := range []span{{from: all.from, until: e.URLKey(), backward: true}, {from: e.URLKey() + "\x00", until: all.until}} {
+		switch c, err := p.neighbour(ctx, e, side); {
+		case err != nil:
 			return false, err
-		case c.Name() != e.Name(), c.Secret != p.member.Secret, c.IsError() && c.Worth() == index.Refused:
-		case hasSameBody(&c.Entry, e):
-			return false, nil
-		case hasEditions(e) && c.Status == e.Status && p.compared < maxEditions:
-			alike, err := p.givesWayTo(ctx, &Capture{Entry: *e, Crawl: p.member.Crawl}, &c)
-			return !alike, err
-		default:
+		case c == nil, hasSameBody(&c.Entry, e):
+		case !hasEditions(e), c.Status != e.Status, p.compared >= maxEditions:
 			return true, nil
+		default:
+			if alike, err := p.givesWayTo(ctx, own, c); !alike {
+				return true, err
+			}
+			editions = append(editions, c)
 		}
 	}
-	return false, nil
+	return len(editions) == 2 && p.lacksLink(ctx, editions[0], own, editions[1]), ctx.Err()
+}
+
+// neighbour returns the first capture of an entry's page in a span, apart from errors that pass. It is nil if there is none.
+func (p *Pruning) neighbour(ctx context.Context, e *index.Entry, side span) (*Capture, error) {
+	seen := 0
+	for c, err := range p.reader.Scan(ctx, side.from, side.until, side.backward) {
+		if seen++; err != nil || seen > maxLookedAt {
+			return nil, err
+		} else if c.Name() == e.Name() && c.Secret == p.member.Secret && (!c.IsError() || c.Worth() != index.Refused) {
+			return &c, nil
+		}
+	}
+	return nil, nil
 }
 
 func (p *Pruning) findStandIn(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, err error) {

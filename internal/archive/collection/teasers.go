@@ -1,7 +1,7 @@
 package collection
 
 // No rule can tell a teaser from a short article, or a counter from a river's level. So an edition goes only if the next
-// is the same, piece for piece, apart from teasers, and all that a dropped teaser says is found in its own article.
+// is the same, piece for piece, apart from teasers, and all that a dropped or added teaser says is found in its own article.
 
 import (
 	"index/suffixarray"
@@ -52,27 +52,35 @@ func (e *edition) cut(other edition) (stretch pieces, link piece) {
 	return stretch, piece{}
 }
 
-// A comparison is of an edition with the next.
+// A comparison is of an edition with another.
 type comparison struct {
 	own     edition
-	inNext  map[piece]bool
+	inOther map[piece]bool
 	article func(url string) (string, error) // It is empty unless the page is saved, and will stay.
+}
+
+func compare(own, other edition, article func(url string) (string, error)) comparison {
+	c := comparison{own, map[piece]bool{}, article}
+	for _, p := range other.pieces {
+		c.inOther[p] = true
+	}
+	return c
 }
 
 // differOnlyInTeasers wants the links that last in the same order. Between two of those, one stretch of teasers may have given way to another.
 func differOnlyInTeasers(own, next edition, article func(url string) (string, error)) (bool, error) {
-	c := comparison{own, map[piece]bool{}, article}
-	for _, p := range next.pieces {
-		c.inNext[p] = true
-	}
+	forward, backward := compare(own, next, article), compare(next, own, article)
 	for len(own.pieces)+len(next.pieces) > 0 {
 		dropped, ownLink := own.cut(next)
 		added, nextLink := next.cut(own)
 		dropped, added = trimShared(dropped, added)
-		if ownLink != nextLink || len(added) > 0 && !slices.ContainsFunc(added, func(p piece) bool { return next.linkIn(p) != "" }) {
+		if ownLink != nextLink {
 			return false, nil
 		}
-		if spare, err := c.areTeasers(dropped); !spare {
+		if spare, err := forward.areTeasers(dropped); !spare {
+			return false, err
+		}
+		if spare, err := backward.areTeasers(added); !spare { // That a notice was not there yet is worth keeping too.
 			return false, err
 		}
 	}
@@ -114,13 +122,13 @@ func (c comparison) areTeasers(dropped pieces) (bool, error) {
 	return len(unfound) == 0, nil
 }
 
-// isFound does not count on what an article may have by chance: a lone word or figure, or a picture or value that the next edition has too.
+// isFound does not count on what an article may have by chance: a lone word or figure, or a picture or value that the other edition has too.
 func (c comparison) isFound(p piece, article *suffixarray.Index) bool {
 	words := wordsOf(p.value)
 	switch {
-	case p.role == layout && (c.inNext[p] || strings.TrimSpace(p.value) == ""):
+	case p.role == layout && (c.inOther[p] || strings.TrimSpace(p.value) == ""):
 		return true
-	case p.role != layout && p.key != "" && c.inNext[p], p.role == content && strings.Count(words, " ") < 2, words == "":
+	case p.role != layout && p.key != "" && c.inOther[p], p.role == content && strings.Count(words, " ") < 2, words == "":
 		return false
 	}
 	return p.role == pointer || len(article.Lookup([]byte(words+" "), 1)) > 0

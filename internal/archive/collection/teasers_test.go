@@ -42,7 +42,7 @@ func TestOneChangedValueKeepsAnEditionWhereverItStands(t *testing.T) {
 		`{"body": "%s"}`, `{"%s": 1}`, `{"body": ["<p>%s</p>", 1e999]}`, `<script>show('%s')</script>`, `<script>{"text": "%s"}</script>`, `<div data-page='{"a": "%s"}'>`,
 		"<item><description><![CDATA[<p>%s</p>]]></description></item>", "<entry><content>&lt;p&gt;%s</content></entry>", "<title>%s</title>", "<p>See http://a.test/ %s",
 		"<table><tr><td>Euro<td>%s</table>", `<i class="%s"></i>`, `<td class="%s">Monday</td>`, `<div style="width: %s"></div>`, `<style>p:after{content:"%s"}</style>`,
-		`<svg><path d="%s"/></svg>`, `<img src="/%s.png">`, `<img srcset="/%s.png">`, `<input name=rate value="%s">`, "<winner><id>%s</id></winner>", "<updated>%s</updated>",
+		`<svg><path d="%s"/></svg>`, `<img src="/%s.png">`, `<img srcset="/%s.png">`, `<input name=annonce_prix value="%s">`, "<winner><id>%s</id></winner>", "<updated>%s</updated>",
 	} {
 		for _, texts := range [][2]string{
 			{"He has resigned", "It has rained"}, {"the dog bit the man", "the man bit the dog"}, {"市长辞职了", "昨天下雨了"}, {`\u043e\u043d`, `\u043e\u0442`}, {"\xef", "\xeb"},
