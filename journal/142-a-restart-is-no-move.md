@@ -22,3 +22,6 @@ The first version took any object at or after that revision for proof. Its test 
 
 ## Result
 With two of three coordinators cut from the store and the third restarted, `saved` rose from 156 to 379 in 45 s, and a block got 201. Before, it stood still, and the block got 503.
+
+## Why it is undone
+It traded a stall for a way to lose a confirmed upload, however narrow. The code is in [a patch](experiments/175-pairings.patch).

@@ -99,7 +99,6 @@ type Coordinator struct {
 	witness   atomic.Pointer[witness.Witness] // set by Run
 
 	mayBeOnCopy atomic.Bool // see samestore.go
-	pairings    pairings
 }
 
 // New returns a Coordinator that is yet to Run.

@@ -133,7 +133,6 @@ func Run(ctx context.Context, cfg Config) error {
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	c.mayBeOnCopy.Store(true)
-	c.pairings = newPairings(cfg.Dir, cfg.StoreURL)
 	nodeServer := security.NewServer()
 	c.Register(nodeServer)
 
@@ -259,15 +258,9 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 	cfg.Log.Info("serving", "api", cfg.Advertise)
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() (err error) {
-		if c.mayBeOnCopy.Load() {
-			err = c.compareStores(ctx)
-		}
-		if err == nil {
-			c.keepPairing(ctx)
-		}
-		return err
-	})
+	if c.mayBeOnCopy.Load() {
+		tasks.Go(func() error { return c.compareStores(ctx) })
+	}
 	tasks.Go(func() error { return c.Run(ctx, &kv.Etcd{Client: m.Client()}, m.IsLeader) })
 	tasks.Go(func() error {
 		select {

@@ -3,9 +3,6 @@ package coordinator
 // After a move of the store, a coordinator that still names the old one would confirm uploads that the cluster lacks. So each
 // looks for the others' marks in its own store (see store.Marks), and stays out unless most of those that it has heard share that.
 // One that cannot tell yet serves all the same, since the store may be away, but nothing that it stores counts, and no worker gets its mark.
-//
-// Others that cannot store a mark must not stop one that has only restarted. So until they can, it goes by its last
-// comparison with each (pairings.go), if that has run ever since, its own --store is the same, and its store has all that the ledger has confirmed.
 
 import (
 	"context"
@@ -18,32 +15,19 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
 	// comparePatience is how long a coordinator waits for the others' marks before it serves, and for further ones before it is outvoted.
 	comparePatience = 1500 * time.Millisecond
 	comparePause    = 25 * time.Millisecond
-	// markPatience is how long another coordinator is kept waiting for a mark.
-	markPatience = 5 * time.Second
 	// uploadPatience is how long an upload waits for the comparison to end.
 	uploadPatience = 30 * time.Second
 )
 
 var errOutvoted = fmt.Errorf("%w: the other coordinators use another copy of it; check --store", store.ErrForeign)
-
-// A finding is what is known of another coordinator's store.
-type finding int
-
-const (
-	unknown finding = iota
-	presumedSame
-	same
-	different
-)
-
-// A vote replaces one finding by the next.
-type vote struct{ was, is finding }
 
 // compareStores returns nil once most coordinators are known to share this one's store, however long that takes.
 // It fails with errOutvoted, or with ctx.
@@ -52,25 +36,29 @@ func (c *Coordinator) compareStores(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	votes := make(chan vote, 3*len(c.addresses))
-	calls.Go(func() {
-		c.withEachOther(func(address string) { c.compareWith(ctx, address, func(v vote) { votes <- v }) })
-	})
-	began, needed := time.Now(), len(c.addresses)/2
-	for count := map[finding]int{}; count[same] < needed; {
+	votes := make(chan bool, len(c.addresses))
+	for _, address := range c.addresses {
+		if address != c.parts.Address {
+			calls.Go(func() { c.compareWith(ctx, address, votes) })
+		}
+	}
+	began := time.Now()
+	for same, different := 0, 0; same < len(c.addresses)/2; {
 		var outvoted <-chan time.Time
-		if count[different] > count[same] { // On a slow store the other votes take longer too.
+		if different > same { // On a slow store the other votes take longer too.
 			outvoted = time.After(min(comparePatience+time.Since(began), 4*comparePatience))
 		}
 		select {
-		case v := <-votes:
-			count[v.was]--
-			count[v.is]++
-			c.mayBeOnCopy.Store(count[different] > 0 || count[same]+count[presumedSame] < needed)
+		case shared := <-votes:
+			if shared {
+				same++
+			} else {
+				different++
+			}
 		case <-outvoted:
 			return errOutvoted
 		case <-ctx.Done():
-			if count[different] > count[same] {
+			if different > same {
 				return errOutvoted
 			}
 			return ctx.Err()
@@ -80,38 +68,23 @@ func (c *Coordinator) compareStores(ctx context.Context) error {
 	return nil
 }
 
-// compareWith goes on until it knows whether one coordinator shares this one's store, or ctx ends. It casts up to three votes.
-func (c *Coordinator) compareWith(ctx context.Context, address string, cast func(vote)) {
-	found, lacked := unknown, false
-	for try := 0; found < same && (try == 0 || wait.Sleep(ctx, time.Duration(min(try, 8))*comparePause)); try++ {
-		reply, err := c.identify(ctx, address, true)
-		if err != nil {
+// compareWith sends whether one coordinator shares this one's store, unless ctx ends first.
+func (c *Coordinator) compareWith(ctx context.Context, address string, votes chan<- bool) {
+	lacked := false
+	for try := 0; try == 0 || wait.Sleep(ctx, time.Duration(min(try, 8))*comparePause); try++ {
+		asking, cancel := context.WithTimeout(ctx, uploadPatience)
+		reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Identify(asking, &wire.IdentifyRequest{WantsMark: true, Compares: true})
+		if cancel(); reply.GetMark() == "" {
 			continue
 		}
-		was := found
-		if reply.Mark == "" {
-			if was == unknown && !lacked && c.pairings.has(address, reply.Process) && c.storeIsCurrent(ctx) {
-				found = presumedSame
-			}
-		} else if err := store.CheckMark(ctx, c.parts.Store, reply.Mark); err == nil {
-			found = same
-			c.pairings.note(address, reply.Process, true)
-		} else if errors.Is(err, store.ErrCopy) {
-			if found = unknown; lacked { // The first time, it may have been only one gateway.
-				found = different
-			}
-			lacked = true
-			c.pairings.note(address, reply.Process, false)
+		err := store.CheckMark(ctx, c.parts.Store, reply.Mark)
+		lacks := errors.Is(err, store.ErrCopy)
+		if err == nil || lacks && lacked { // The first time, it may have been only one gateway.
+			votes <- err == nil
+			return
 		}
-		if found != was {
-			cast(vote{was, found})
-		}
+		lacked = lacked || lacks
 	}
-}
-
-func (c *Coordinator) storeIsCurrent(ctx context.Context) bool {
-	w := c.witness.Load()
-	return w != nil && w.StoreIsCurrent(ctx)
 }
 
 // awaitSameStore returns once this coordinator is no longer outvoted, and false if ctx ends first.

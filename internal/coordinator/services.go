@@ -113,16 +113,10 @@ func (s ledgerService) Settle(ctx context.Context, request *wire.SettleRequest) 
 func (s ledgerService) Identify(ctx context.Context, request *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
 	cluster, err := s.identity()
 	reply := &wire.IdentifyReply{Cluster: cluster, Address: s.parts.Address}
-	if err == nil && request.Compares {
-		ctx, cancel := context.WithTimeout(ctx, markPatience)
-		defer cancel()
-		if reply.Process = s.pairings.process; request.WantsMark {
-			reply.Mark, _ = s.marks.Fresh(ctx) // It asks again.
-		}
-	} else if err == nil && request.WantsMark {
+	if err == nil && request.WantsMark {
 		if reply.Mark, err = s.marks.Fresh(ctx); errors.Is(err, store.ErrFull) { // Workers must start, to help make room.
 			err = nil
-		} else if err == nil {
+		} else if err == nil && !request.Compares {
 			err = s.awaitShared(ctx)
 		}
 	}

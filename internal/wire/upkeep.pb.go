@@ -536,8 +536,7 @@ type IdentifyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // the identity that the cluster's store bears
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // at which this coordinator tells other nodes to reach it
-	Mark          string                 `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`       // an object that it has just stored; empty if the store is full, or fails one that compares
-	Process       []byte                 `protobuf:"bytes,4,opt,name=process,proto3" json:"process,omitempty"` // for one that compares: it is new after each start
+	Mark          string                 `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`       // an object that it has just stored; empty if the store is full
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,13 +590,6 @@ func (x *IdentifyReply) GetMark() string {
 		return x.Mark
 	}
 	return ""
-}
-
-func (x *IdentifyReply) GetProcess() []byte {
-	if x != nil {
-		return x.Process
-	}
-	return nil
 }
 
 // Watched is the time, by the leaders' clocks, that the cluster has seen pass.
@@ -748,12 +740,11 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x0fIdentifyRequest\x12\x1d\n" +
 	"\n" +
 	"wants_mark\x18\x01 \x01(\bR\twantsMark\x12\x1a\n" +
-	"\bcompares\x18\x02 \x01(\bR\bcompares\"q\n" +
+	"\bcompares\x18\x02 \x01(\bR\bcompares\"W\n" +
 	"\rIdentifyReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04mark\x18\x03 \x01(\tR\x04mark\x12\x18\n" +
-	"\aprocess\x18\x04 \x01(\fR\aprocess\"\x90\x01\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\"\x90\x01\n" +
 	"\aWatched\x12\x1d\n" +
 	"\n" +
 	"until_unix\x18\x01 \x01(\x03R\tuntilUnix\x12*\n" +

@@ -12,6 +12,6 @@ Status: mended
 
 The first fix held back only users' uploads. An independent check then lost saved pages, through a worker on the same copy.
 
-**Cost.** A coordinator that has just started, and reaches too few of the others' port for nodes, answers uploads with 503 after 30 s, and does no upkeep if it leads. The same holds while the others cannot store a mark, unless it has only restarted ([175](175-restart-of-the-only-way-to-the-store.md)). In an epoch that `ledger override` has begun there may be no majority to ask, so its coordinators rely on their stores until they are outvoted.
+**Cost.** A coordinator that has just started, and reaches too few of the others' port for nodes, answers uploads with 503 after 30 s, and does no upkeep if it leads. The same holds while the others cannot store a mark, so if it alone reaches the store, no count rises and no change is confirmed until one of them does. An older mark would not do, since a copy has that too. In an epoch that `ledger override` has begun there may be no majority to ask, so its coordinators rely on their stores until they are outvoted.
 
 **Test.** `TestACoordinatorOnACopyConfirmsNoUploadAndIsOutvotedHoweverSlowTheStore` in `internal/coordinator`.

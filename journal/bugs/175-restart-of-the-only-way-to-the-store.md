@@ -1,7 +1,7 @@
 # 175. A restart of the only coordinator that reaches the store stops confirmations
 
-Status: partly mended
-Still wrong: If a coordinator's unchanged `--store` comes to lead to an up-to-date copy while it restarts, and the others run on but are cut from the store, it confirms to that copy until one of them is back. If they have restarted too, it confirms nothing until then.
+Status: open
+Still wrong: If only one coordinator reaches the store, and it restarts, counts stand still and changes get 503 until another reaches it.
 
 **Found by** an independent check that recorded clients' calls.
 
@@ -9,8 +9,6 @@ Still wrong: If a coordinator's unchanged `--store` comes to lead to an up-to-da
 
 **Cause.** Since the fix for [150](150-copy-on-slow-store.md), a coordinator that has started must see another's mark in the store, or it may be on a copy. The others can store none.
 
-**Fix.** While the others can store no mark, a coordinator goes by its last comparison with each, which its directory has. That other must have run ever since, its own `--store` must be the same, and its store must have the ledger's last confirmed revision. It goes on comparing, and stops at the first mark that it lacks. [142](../142-a-restart-is-no-move.md) has the options.
+**Fix.** Two were built and undone, since each could confirm an upload to a copy ([142](../142-a-restart-is-no-move.md)). Nothing but a fresh mark tells the store from an up-to-date copy of it.
 
-**Cost.** A small file for each other coordinator, and a call to it every 3 s. One that restarts with an empty directory or another `--store` still waits, since it looks just like one on a copy.
-
-**Test.** `TestTheOnlyCoordinatorThatReachesTheStoreReliesOnItAfterARestartUnlessThatMayHaveMoved` in `internal/coordinator`. `TestACoordinatorWhoseStoreIsSwappedForAFreshCopyDuringItsRestartDoesNotRelyOnThat` there is expected to fail.
+**Test.** `TestTheOnlyCoordinatorThatReachesTheStoreReliesOnItAfterARestart` in `internal/coordinator` is expected to fail.

@@ -80,8 +80,7 @@ type Witness struct {
 
 	group      atomic.Uint64
 	attachedAt time.Time
-	record     record                 // as of the last Snapshot
-	first      atomic.Pointer[record] // as of the first
+	record     record // as of the last Snapshot
 	reminder   wait.Reminder
 
 	storeHeard, workersHeard contact
@@ -105,16 +104,6 @@ func (w *Witness) StoreIsFull() bool { return w.full.Load() }
 
 // StoreHasFailed reports whether any of this coordinator's tries to store changes has failed since the coordinators convened.
 func (w *Witness) StoreHasFailed() bool { return w.failed.Load() }
-
-// StoreIsCurrent reports whether the store is known to have all that was witnessed when this coordinator began. An earlier copy has not.
-func (w *Witness) StoreIsCurrent(ctx context.Context) bool {
-	first := w.first.Load()
-	if first == nil {
-		return false
-	}
-	all, _ := objects{store: w.cfg.Store}.list(ctx)
-	return slices.ContainsFunc(all, func(o object) bool { return o.epoch == first.epoch() && o.to == first.GetWitnessed() }) // Later ones may be its own.
-}
 
 // New returns a Witness over cfg.KV.
 func New(cfg Config) *Witness {
@@ -175,7 +164,6 @@ func (w *Witness) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
 		entries, revision, err := w.KV.Snapshot(ctx)
 		if err == nil {
 			w.record, err = findRecord(entries)
-			w.first.CompareAndSwap(nil, new(w.record))
 		}
 		if err != nil || w.isOwn(w.record) && w.record.GetOpen() {
 			return entries, revision, err
