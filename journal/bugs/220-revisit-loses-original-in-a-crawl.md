@@ -11,6 +11,6 @@ Still wrong: An import's revisits lose originals that lie in an ordinary crawl i
 
 **Fix.** Any crawl that leaves is matched with the collection's imports, and an import that leaves with its crawls. An import that has not ended counts with the revisits that it has so far. A guest can now have both listed embeds and unlisted originals. In place of a deleted collection, its imports are read. `keep_days` leaves an edition of which an import has a revisit.
 
-**Cost.** A crawl that lends an original stays whole until the import goes. Moving or deleting a crawl reads its index, and the revisits of its collection's imports. Looking each of those up made a deletion take 1.5 s beside 300,000. So a coordinator caches hashes of what each 1,024 rows of an import want, and reads only the rows that fit. Damage to either does not hold that up, so it can hide a loan. Of a deleted collection, the crawls that are no imports are not read, since there may be millions: move those along with the import.
+**Cost.** A crawl that lends an original stays whole until the import goes. Moving or deleting a crawl reads its index, and the revisits of its collection's imports. Looking each of those up made a deletion take 1.5 s beside 300,000. So a coordinator caches hashes of what each 1,024 rows of an import want, and reads only the rows that fit. A crawl that shares a logo with all of them still has them all read, so its deletion takes a second. Damage to either does not hold that up, so it can hide a loan. Of a deleted collection, the crawls that are no imports are not read, since there may be millions: move those along with the import.
 
 **Test.** `TestAnImportedRevisitKeepsItsOriginalInACrawl`, `TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas` and `TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted` in `internal/faulttest`. There `TestACrawlLendsOriginalsAfterItsCollectionIsDeleted` is expected to fail.

@@ -38,6 +38,15 @@ func cluesTo(url string, traits ...string) (clues []clue) {
 	return clues
 }
 
+// cluesOf returns none unless the entry is a revisit.
+func cluesOf(e archiveindex.Entry) []clue {
+	if e.Kind != archiveindex.KindRevisit {
+		return nil
+	}
+	url, at, _ := e.Referent()
+	return cluesTo(url, archiveindex.UsualDigest(e.Digest), at.UTC().Format(archiveindex.TimeLayout))
+}
+
 // ownClues returns a test for those of the crawl's captures. All pass if it cannot tell.
 func (m *match) ownClues(ctx context.Context) func(clue) bool {
 	if m.crawl.Head.GetPosition().GetSaved() > maxCluedURLs {
@@ -89,7 +98,7 @@ func (m *match) revisitsWith(ctx context.Context, id string, fits func(clue) boo
 			if room -= s.bytes(); err == nil && !known && room > 0 {
 				m.Cache.nodes.Put(key, s, s.bytes())
 			}
-			if err == nil && slices.ContainsFunc(s.clues, fits) && !s.eachRevisit(ctx, view, id, yield) {
+			if err == nil && slices.ContainsFunc(s.clues, fits) && !s.eachRevisit(ctx, view, id, fits, yield) {
 				return
 			}
 			from = s.until
@@ -123,10 +132,7 @@ func readStretch(ctx context.Context, view *archive.View, from string) (stretch,
 			s.until = strings.Clone(row.Key)
 			break
 		}
-		if e := archiveindex.Decode(row.Value); e.Kind == archiveindex.KindRevisit {
-			url, at, _ := e.Referent()
-			s.clues = append(s.clues, cluesTo(url, archiveindex.UsualDigest(e.Digest), at.UTC().Format(archiveindex.TimeLayout))...)
-		}
+		s.clues = append(s.clues, cluesOf(archiveindex.Decode(row.Value))...)
 	}
 	slices.Sort(s.clues)
 	s.clues = slices.Clone(slices.Compact(s.clues))
@@ -134,12 +140,12 @@ func readStretch(ctx context.Context, view *archive.View, from string) (stretch,
 }
 
 // eachRevisit reports whether yield wants more.
-func (s stretch) eachRevisit(ctx context.Context, view *archive.View, id string, yield func(*collection.Capture, error) bool) bool {
+func (s stretch) eachRevisit(ctx context.Context, view *archive.View, id string, fits func(clue) bool, yield func(*collection.Capture, error) bool) bool {
 	for row, err := range archiveindex.Each(view.Rows(ctx, s.from)) {
 		if err == nil && s.until != "" && row.Key >= s.until {
 			break
 		}
-		if e := archiveindex.Decode(row.Value); (err != nil || e.Kind == archiveindex.KindRevisit) && !yield(&collection.Capture{Entry: e, Crawl: id}, err) {
+		if e := archiveindex.Decode(row.Value); (err != nil || slices.ContainsFunc(cluesOf(e), fits)) && !yield(&collection.Capture{Entry: e, Crawl: id}, err) {
 			return false
 		}
 	}

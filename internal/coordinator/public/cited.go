@@ -14,7 +14,7 @@ import (
 var wholeURL = regexp.MustCompile(`(?i)^([^/?]*/|timemap/link/)?https?(:/|%3A)`)
 
 // bareURL fits those that a reader has shortened by the page's scheme, and not a site's own /2020/story.html.
-var bareURL = regexp.MustCompile(`(?i)^((\d{14}([a-z]{2}_)?|\*|timemap/link)/[^/?]+\.|\d+([a-z]{2}_)?/[\w.-]+\.[a-z][\w-]+(:\d+)?/)`)
+var bareURL = regexp.MustCompile(`(?i)^((\d{14,}([a-z]{2}_)?|\*|timemap/link)/[^/?]+\.|\d+([a-z]{2}_)?/[\w.-]+\.[a-z][\w-]+(:\d+)?/)`)
 
 // A Citation is what one of the archive's links leads to.
 type Citation struct {

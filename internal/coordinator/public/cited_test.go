@@ -30,6 +30,7 @@ func TestABlockTakesEveryLinkOfTheArchiveForItsPageAndNoSitesURL(t *testing.T) {
 		{"https://second.test/City%20Library/news/20200101000000/a.test/story?id=1", page},
 		{"https://second.test/City%20Library/news/2020/a.test/story?id=1", page},
 		{"https://second.test/City%20Library/news/*/a.test", "http://a.test/"},
+		{"https://second.test/City%20Library/news/20200101000000123456789/a.test", "http://a.test/"},
 		{viewer("loader"), refused},
 		{"http://localhost:1/City%20Library/news/", refused},
 		{"https://second.test/other/open/2020/" + page, refused},
