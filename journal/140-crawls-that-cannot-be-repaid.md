@@ -24,9 +24,13 @@ Giants that had waited for their hosts seemed to have overstated their demands. 
 | guess, crowd, top | 96.9; 92.0 | 97.4; 92.5 | |
 | guess, crowd, doubt | | 99.2; 96.0 | 96.9; 93.9 |
 | those, and last | | | 99.3; 95.5 |
-| **all five** | | | 99.4; 96.1 |
+| all five | | | 99.4; 96.1 |
+| **guess, doubt, and crowd unless its own requests are overdue** | | | 97.1; 93.6 |
 
-Giants lose nothing by it. In 30 simulated storms, the worst single giant had 97.3% as much as a tenant of many before, 96.7% without *top*, and 97.0% with all five.
+We chose all five at first. An independent check then had the sites of 30 polite crawls stall together. Those took the last slots, and another tenant's healthy crawls got 70% of their pages.
+So [*top* and *last*](experiments/140-top-and-last.patch) were undone. Without the last row's condition, one run of three still gave 87% over 25 s. With it, four runs of four gave 99% or more.
+
+Giants lose nothing by it. In 60 simulated storms, the worst single giant had 96.9% as much as a tenant of many before, and 97.0% with *guess*, *crowd* and *doubt*.
 
 ## Wrong guesses
 - That doubted giants took the others' credit. Pouring for them only what is booked gained under half a point beside *doubt*.

@@ -101,3 +101,26 @@ func TestRequestsThatHaveJustBegunToHangHoldUpNoOtherCrawl(t *testing.T) {
 	}
 	knownbug.Shows(t, "167", breach)
 }
+
+func TestPoliteCrawlsWhoseSitesStallLeaveAHealthyOneASlot(t *testing.T) {
+	s, grants := NewSlicer(64), &wire.Grants{Level: 5}
+	var flows []*Flow
+	var demands []*wire.Demand
+	for i := range 31 {
+		name := fmt.Sprint(i)
+		f := s.Open(simTime(0), FlowOptions{Crawl: name})
+		s.spendFresh(f, freshRequests)
+		flows, demands = append(flows, f), append(demands, &wire.Demand{Crawl: name, Slots: 4})
+		grants.Grants = append(grants.Grants, &wire.Grant{Crawl: name, Slots: 2, Rate: 5})
+	}
+	s.Apply(simTime(0), grants)
+	s.NoteDemands(simTime(0), demands)
+	for range 4 {
+		for _, f := range flows[1:] {
+			s.Start(simTime(0), f, 0, nil)
+		}
+	}
+	if s.Start(simTime(0), flows[0], 0, nil) == nil {
+		t.Errorf("they have taken %d of %d", s.open, Ceiling(64))
+	}
+}
