@@ -38,15 +38,16 @@ func listOf(frame, teaser string, stories ...int) string {
 
 func TestOneChangedValueKeepsAnEditionWhereverItStands(t *testing.T) {
 	for _, frame := range []string{
-		"%s", "<p>%s", "<nav><a href=/x>%s</a></nav>", "<noscript><p>%s</p></noscript>", `<img alt="%s">`, `<meta content="%s"/>`, "<!-- %s -->", "a <b %s > c", "</p %s>",
+		"%s", "<p>%s", "<nav><a href=/x>%s</a></nav>", "<noscript><p>%s</p></noscript>", `<img alt="%s">`, `<meta content="%s"/>`, "<!-- %s -->", "if a <b %s", "a <b %s > c", "</p %s>",
 		`{"body": "%s"}`, `{"%s": 1}`, `{"body": ["<p>%s</p>", 1e999]}`, `<script>show('%s')</script>`, `<script>{"text": "%s"}</script>`, `<div data-page='{"a": "%s"}'>`,
+		`<script>state = {text: "%s"};</script>`,
 		"<item><description><![CDATA[<p>%s</p>]]></description></item>", "<entry><content>&lt;p&gt;%s</content></entry>", "<title>%s</title>", "<p>See http://a.test/ %s",
 		"<table><tr><td>Euro<td>%s</table>", `<i class="%s"></i>`, `<td class="%s">Monday</td>`, `<div style="width: %s"></div>`, `<style>p:after{content:"%s"}</style>`,
 		`<svg><path d="%s"/></svg>`, `<img src="/%s.png">`, `<img srcset="/%s.png">`, `<input name=annonce_prix value="%s">`, "<winner><id>%s</id></winner>", "<updated>%s</updated>",
 	} {
 		for _, texts := range [][2]string{
 			{"He has resigned", "It has rained"}, {"the dog bit the man", "the man bit the dog"}, {"市长辞职了", "昨天下雨了"}, {`\u043e\u043d`, `\u043e\u0442`}, {"\xef", "\xeb"},
-			{"1.08", "1.11"}, {"7", "8"}, {"-7", "7"}, {"+", "-"}, {"★", "★★"}, {"shut", "not shut"}, {"", "shut"},
+			{"He%20left", "He%20came"}, {"1.08", "1.11"}, {"7", "8"}, {"-7", "7"}, {"+", "-"}, {"★", "★★"}, {"shut", "not shut"}, {"", "shut"},
 		} {
 			own, next := fmt.Sprintf(frame, texts[0]), fmt.Sprintf(frame, texts[1])
 			if !saysMore(own, next, story) || saysMore(own, own, story) {
@@ -125,6 +126,58 @@ func TestValuesInRowsWithLinksSaySomethingAlthoughTheLinkedPagesHaveTheirWords(t
 		if !saysMore(tables[0], tables[1], story) {
 			t.Errorf("%v do not", values)
 		}
+	}
+}
+
+func TestATableWhoseValuesChangeSaysSomethingInAnyFormatAndBesideTeasers(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	var teasers [2]string
+	for i := range 60 {
+		teasers[i%2] += listOf("%s", "<a href=/story/#>Row over plan #</a>", i)
+	}
+	for _, format := range [][2]string{
+		{"%s", "row%d,%s\n"}, {"%s", "http://a.test/%d/%s\n"}, {"<table>%s", "<tr><td>Road %d<td>%s"}, {`[%s 0]`, `{"id": %d, "is": "%s"},`},
+		{`<script>show([%s])</script>`, `{id: %d, is: '%s'},`}, {"<rates>%s</rates>", `<rate id="%d" is="%s"/>`},
+	} {
+		for _, values := range [][]string{{"open", "closed", "flooded"}, {"4.1", "1.4", "4.4"}, {"✓", "✗", "★★☆"}} {
+			var rows [2]string
+			for i := range 800 {
+				rows[i%2] += fmt.Sprintf(format[1], i/2, values[r.IntN(3)])
+			}
+			own, next := fmt.Sprintf(format[0], rows[0]), fmt.Sprintf(format[0], rows[1])
+			if !saysMore(own, next, story) || !saysMore(teasers[0]+own, teasers[1]+next, story) || !saysMore(own+teasers[0], next+teasers[1], story) {
+				t.Errorf("%q with %v does not", format, values)
+			}
+		}
+	}
+}
+
+func TestAPictureAndAPaywallDoNotGiveWayToEachOther(t *testing.T) {
+	const wall, picture = "<p>Pay to see it.", "<img src=a.jpg>"
+	if !saysMore(picture, wall, story) || !saysMore(wall, picture, story) || saysMore(wall, wall, story) {
+		t.Fail()
+	}
+}
+
+func TestEditionsThatGiveWayInTurnLoseNoWords(t *testing.T) {
+	r, chains := rand.New(rand.NewPCG(1, 2)), 0
+	const scoop = "He has resigned" // No article says so.
+	parts := []string{"<p>" + scoop + "</p>", "<a href=/story/#>" + scoop + "</a>", "<a href=/story/#>Row over plan #</a>"}
+	text := func() (all string) {
+		for range 1 + r.IntN(3) {
+			all += listOf("%s", parts[r.IntN(len(parts))], r.IntN(9))
+		}
+		return all
+	}
+	for range 5000 {
+		if first, second, third := text(), text(), text(); strings.Contains(first, scoop) && !saysMore(first, second, story) && !saysMore(second, third, story) {
+			if chains++; !strings.Contains(third, scoop) {
+				t.Fatal(strings.Join([]string{first, second, third}, "\n"))
+			}
+		}
+	}
+	if chains < 100 {
+		t.Errorf("only %d chains were tried", chains)
 	}
 }
 
