@@ -1,7 +1,7 @@
 # 713. Shares and starts fall short among faults
 
 Status: partly mended
-Still wrong: Among faults, shares can fall to 87%, or 75% on busy cores. Starts can take 5 s, or longer on busy cores.
+Still wrong: Among faults, shares can fall to 86%, or 75% on busy cores. Starts can take 7 s, or longer on busy cores.
 
 **Found by** an independent check.
 
@@ -31,6 +31,7 @@ Three more, with three cores each, all kept their shares: `giant2` had 92.7% to 
 
 **A second tracing** listed every stall of the two crawls that cannot be repaid. It found [724](724-long-visit-seems-to-hang.md), [725](725-hand-over-waits-for-held-pack.md), and that giants [crowded them out](../140-crawls-that-cannot-be-repaid.md) for seconds after each fault.
 Row 145 was [723](723-name-waits-for-unsent-twin.md). Coordinators that convene now also share one proof of each gateway, and hurry their first marks. What those two gain was not measured.
+With all that, [six of eleven new seeds](../../lab/reports/recorded-check.md) passed.
 
 **What stays.**
 - A crawl whose demand is met can never be repaid. Restarts of the coordinators cost it 2 to 4 points, and lost holders up to as much again. In 71304 it lost 4 more, since its next holder found no copy of its log while the store was away.

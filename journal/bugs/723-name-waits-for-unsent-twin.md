@@ -10,7 +10,7 @@ Status: mended
 That one held the whole host up for it, until its patience ran out and both went into one visit.
 
 **Fix.** A name that is kept back or returned no longer counts. One that has run out of patience takes the other's place, so that one waits in turn.
-The check also wants the first name to be the one that is fetched. The manual does not promise that, and a fault can still make it another.
+The check also wants the first name to be the one that is fetched. The manual does not promise that, and it was another in one of eleven later runs.
 
 **Cost.** None.
 

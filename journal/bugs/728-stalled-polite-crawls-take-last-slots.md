@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Any crawl whose demand was met could take the slots that are kept for those with few requests open.
 
-**Fix.** That was undone, and a crawl whose requests are overdue no longer goes first. See [entry 140](../140-crawls-that-cannot-be-repaid.md).
+**Fix.** That was undone, and a crawl whose requests are overdue no longer goes first. The healthy crawls then got 96% and 100% in two runs. See [entry 140](../140-crawls-that-cannot-be-repaid.md).
 
 **Cost.** Such crawls get two points less in the five seconds after a fault.
 
