@@ -1,6 +1,18 @@
 # 135. Leads on format 9
 
-These were seen once, or only read, by independent checks. All have been followed up.
+These were seen once, or only read, by independent checks. Those in this table are still open.
+
+| the lead | the evidence |
+|---|---|
+| If only a worker's `frontier` folder cannot be written, its crawls stand still beside well workers | One run, for 200 s. `probeDisk` tries another folder |
+| Just after a restore, a holder asks hosts at which its borrower has a request open | Twice in one run, on overloaded cores |
+| A crawl near `max_frontier` is slow | One run: 483 pages in 126 s on 120 workers, while its neighbours saved thousands |
+| A crawl with `max_frontier` had not finished 228 s after faults, and a finished one's `/cdxj` had a line without a URL | One run, and perhaps the check's own fault |
+| A new holder may drop the warning `not_rendered` | By reading: `skipped` in `rendering/classes.go` is not committed |
+| `texts` in `renderer/session.go` takes a failed read for a secret | By reading |
+| A `keep_days` below a schedule's interval ends the retrying of failures | By reading. `EarlierRuns` has since learnt to count the latest pruned run, but no older one |
+| On pages in UTF-8 that do not say so, scripts' links are asked for only in windows-1252 | One run. A browser does the same |
+| A disk or a folder store that hangs for ever, a trial restore with the real `--replica`, a `--ledger-store` that is lost while in use, and summer time | Not run |
 
 That a retry waits while the store denies it a read is no fault. `archive.Earlier.Has` waits as in any outage of the store, and goes on when the read is allowed. Without the answer it would fetch its whole crawl again. Damage and deletion do end the wait.
 

@@ -1,6 +1,7 @@
 # 969. The viewer garbles addresses on pages that are not in UTF-8
 
 Status: open
+Still wrong: On pages that are not in UTF-8, ReplayWeb.page does not find pictures and links with other letters than ASCII's in their addresses, although they are saved.
 
 **Found by** an independent check of clients and connectors.
 
