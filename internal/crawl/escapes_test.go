@@ -1,6 +1,24 @@
 package crawl
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func TestAPatternForAnyEscapeSparesATilde(t *testing.T) {
+	const seed = "http://a.test/"
+	scope, err := NewScope(ScopeRules{Kind: ScopePrefix, Exclude: []string{"%"}}, []string{seed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var breach error
+	if _, skip := scope.Admit(Entry{URL: seed}, Link{URL: []byte(seed + "~a/x"), Hop: HopLink}); skip != "" {
+		breach = fmt.Errorf("the link is skipped as %s", skip)
+	}
+	knownbug.Shows(t, "258", breach)
+}
 
 func TestPrefixesAndPatternsDoNotGoByTheSpellingOfEscapes(t *testing.T) {
 	for _, c := range []struct {

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -350,4 +352,14 @@ func TestANoteMayHaveAQuoteAndAURLOnItsNextLine(t *testing.T) {
 	if count != 2 {
 		t.Errorf("it has %d seeds", count)
 	}
+}
+
+func TestURLsThatAreJoinedBehindAQueryAreNotOneSeed(t *testing.T) {
+	var breach error
+	for seed, err := range NewReader(strings.NewReader("https://a.org/?p=1,https://b.org/,https://c.org/\n")).Seeds() {
+		if text := fmt.Sprint(seed); err == nil && strings.Contains(text, ",https:") {
+			breach = fmt.Errorf("%s is one seed", text)
+		}
+	}
+	knownbug.Shows(t, "257", breach)
 }

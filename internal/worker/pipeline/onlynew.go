@@ -258,7 +258,7 @@ func (s *sifter) takeUpLeftovers(seed crawl.Entry, links crawl.Links) {
 			for _, e := range left[i] {
 				switch way := wayUnder(seed, &e); {
 				case e.NeedsRetry(), e.IsError() && i == 0: // A 404 gets one more try.
-					s.tryAgain(way, e.Charset, asBacklog)
+					s.tryAgain(way, e.Charset, asNews)
 				case e.IsPage():
 					if found := s.search(run.Crawl, &e, way); found != nil {
 						s.addLeftover(way, &wire.Result{
