@@ -196,8 +196,10 @@ const quirks = `<title>Quirks</title><body>
 	const events = await (await fetch("/events?from=" + new Date(Math.floor(Date.now() / 2) * 2 + 1).toISOString())).text();
 	document.body.append([headers.get("X-Pages"), headers.get("Link")?.includes("next"), stray, events].join("|"));
 	const name = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now();
+	window[name] = () => document.body.prepend("got a text|");
+	await new Promise((done) => document.body.append(Object.assign(document.createElement("script"), {src: "/text?callback=" + name, onload: done, onerror: done})));
 	window[name] = ([data]) => document.body.append("|" + data);
-	document.body.append(Object.assign(document.createElement("script"), {src: "/padded?callback=" + name}));
+	document.body.append(Object.assign(document.createElement("script"), {src: "/padded?callback=" + name + "&_=" + Date.now()}));
 }</script>`
 
 func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
@@ -216,6 +218,10 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 		"/posts": respond(200, "[]", "X-Pages", "3", "Link", `</posts?page=2>; rel="next"`),
 		"*": func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "text/javascript")
+			if r.URL.Path == "/text" {
+				io.WriteString(w, r.FormValue("callback")+`("data")`)
+				return
+			}
 			io.WriteString(w, r.FormValue("callback")+`(["`+r.URL.Path+`"])`)
 		},
 	})
@@ -238,6 +244,11 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	knownbug.Shows(t, "969", broken)
 	reader.open(p + "/" + odd)
 	reader.sees(`3|true|true|(["/events"])|/padded`)
+	var uncalled error
+	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "got a text") {
+		uncalled = fmt.Errorf("jQuery's callback has not got its text: %s", shown)
+	}
+	knownbug.Shows(t, "259", uncalled)
 	reader.open(p + "/" + seed)
 	reader.sees(`rgb(0, 128, 128)|7|fresh data|{"query":"query { story(id: 1) }"}|{"query":"query { story(id: 2) }"}`)
 	own := reader.inPage(`origin`)
