@@ -7,25 +7,29 @@ import (
 	"testing"
 )
 
-// Every crawl has a page that does not fit in memory, so none can finish on the sick worker.
+// The crawl's last page does not fit in memory, and is asked for long after its holder's disk has failed.
 func TestCrawlsLeaveAWorkerWhoseDiskTakesNothing(t *testing.T) {
-	largePages := func(r *run) {
-		for _, s := range r.web.sites {
-			for s.large = s.pages - 1; s.kind(s.large) != ordinary; { // a leaf, since it has no links
-				s.large--
-			}
-		}
+	oneSlowCrawl := func(r *run) {
+		r.users = r.users[:1]
+		u, s := r.users[0], r.web.sites[0]
+		u.site, u.plan, u.arrival = s, nil, 0
+		s.pages, s.hosts, s.latency, s.crawlDelay, s.retryAfter, s.large = 40, 1, 200*ms, 0, 0, 39
+		u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages = []string{s.url(0)}, new(s.pages), nil
+		u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 500
 	}
-	forSeeds(t, seeds(t)/4, largePages, func(r *run, d *dice) {
-		r.sleep(second)
-		spool := filepath.Join(r.dir, r.process(pick(d, r.workers...)).id, "spool")
+	forSeeds(t, seeds(t)/4, oneSlowCrawl, func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		dir := filepath.Join(r.dir, r.process(r.holderOf(r.users[0])).id)
 		r.during("a worker's disk takes nothing", func() {
-			if os.RemoveAll(spool) != nil || os.WriteFile(spool, nil, 0o600) != nil {
-				r.breach("cannot put a file in the place of %s", spool)
+			if os.Rename(dir, dir+".away") != nil || os.WriteFile(dir, nil, 0o600) != nil {
+				r.breach("cannot put a file in the place of %s", dir)
 			}
 			r.awaitCrawls()
 		})
-		os.Remove(spool)
+		if r.bars() == 0 {
+			r.breach("the crawl has ended without leaving the worker")
+		}
+		os.Remove(dir)
 		r.sleep(5 * second)
 		if log := r.trace.String(); strings.Count(log, "taking the partitions") != strings.Count(log, "may hold partitions again") {
 			r.breach("a worker is still barred, although its disk has room again")
