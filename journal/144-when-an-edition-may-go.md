@@ -28,3 +28,6 @@ Feeds, sitemaps and plain lists of articles are still thinned. A front page with
 We expect that of most large outlets, but have not measured it. Each such run keeps its front page, its embeds and a key in the ledger. So 200 such outlets, watched every 15 minutes, would reach the two million runs of [173](bugs/173-millions-of-crawls.md) in about 100 days.
 
     go test ./internal/archive/collection -run 'Edition|Teaser|Say'
+
+## Checked independently
+Three kinds of edition went that format 9 had kept, and now stay: one with a table inside a link, the only edition of a feed that lacks an item, and the only one with a link between two that have the same links. A sitemap that differs only in `lastmod` still goes.

@@ -66,9 +66,24 @@ func TestALinkToAPrunedCaptureShowsTheSameVersion(t *testing.T) {
 	}
 }
 
+func TestKeepDaysLeavesTheOnlyEditionOfAFeedThatLacksAnItem(t *testing.T) {
+	const item = "<item><link>/advice</link></item>"
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{})
+		next := func() {
+			feed := "<rss><channel><item><link>/about</link></item>" + []string{item, "", item}[o.edition] + "</channel></rss>"
+			o.special = map[string][2]string{"/": {"application/rss+xml", feed}, "/about": {"text/html", "<p>About us"}, "/advice": {"text/html", "<p>Our advice"}}
+			o.edition++
+		}
+		if n.pruneRuns(o, `"name": "weekly"`, next, next, next); len(n.captures(o.url("/"))) != 3 {
+			n.Errorf("an edition is gone")
+		}
+	})
+}
+
 func TestKeepDaysLeavesTheEditionThatLacksSomethingOrFirstHasIt(t *testing.T) {
 	const notice, member = "<p>Do not drink the water. <a href=/advice>Our advice</a>", "<a href=/advice>Our advice</a>"
-	for _, editions := range [][3]string{{notice, "", notice}, {"", "", notice}, {member, "", member}, {"120 dead", "12 dead", "12 dead"}} {
+	for _, editions := range [][3]string{{notice, "", notice}, {"", "", notice}, {member, "", member}, {"", member, ""}, {"120 dead", "12 dead", "12 dead"}} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.open(outlet{})
 			next := func() {

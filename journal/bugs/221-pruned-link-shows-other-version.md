@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** A page also stays if the capture before or after it says something else. So the captures on both sides of a pruned one have its text.
 
-**Cost.** Up to two captures of each version stay, and not one. Embeds, feeds and sitemaps are left out.
+**Cost.** Up to two captures of each version stay, and not one. Embeds are left out.
 
 **Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` in `internal/faulttest`.

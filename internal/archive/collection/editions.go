@@ -62,19 +62,22 @@ func (p *Pruning) givesWayTo(ctx context.Context, own, next *Capture) (bool, err
 	return differOnlyInTeasers(both[0], both[1], func(url string) (string, error) { return p.linkedText(ctx, records, url, own) })
 }
 
-// lacksLink reports whether the editions before and after one share a link that it lacks. A teaser does not come back.
-func (p *Pruning) lacksLink(ctx context.Context, before, own, after *Capture) bool {
+// standsOut reports whether the editions before and after one share a link that it lacks, or have the same links and it has more.
+// A teaser does not come back, and goes only for another.
+func (p *Pruning) standsOut(ctx context.Context, before, own, after *Capture) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	records, editions := p.reader.index.Records(ctx, p.reader.archives), map[string]int{}
 	for i, c := range []*Capture{before, own, after} {
 		for _, url := range p.linksOf(records, c) {
-			if editions[url] |= 1 << i; editions[url] == 0b101 {
-				return true
-			}
+			editions[url] |= 1 << i
 		}
 	}
-	return false
+	var some [0b1000]bool
+	for _, with := range editions {
+		some[with] = true
+	}
+	return some[0b101] || some[0b010] && !(some[0b001] || some[0b011] || some[0b100] || some[0b110])
 }
 
 func (p *Pruning) linksOf(records *archive.Records, c *Capture) []string {

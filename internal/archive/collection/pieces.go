@@ -167,6 +167,7 @@ func (r *markupReader) end(name, raw string) {
 func (r *markupReader) text(text string, depth int) {
 	if strings.TrimSpace(text) != "" {
 		r.fill()
+		defer func() { r.inLink = false }() // Only its first text is a link's label, since it may hold a table, or never end.
 	}
 	isDate := r.inFeed && slices.Contains([]string{"pubdate", "lastbuilddate", "published", "updated", "lastmod"}, r.open)
 	switch {

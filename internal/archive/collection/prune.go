@@ -57,7 +57,7 @@ func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (spare bool, unr
 }
 
 func mayBeCited(e *index.Entry) bool {
-	return e.Status/100 == 2 && e.Failure == "" && !e.IsEmbed() && !e.IsRobots() && e.Kind != index.KindList
+	return e.Status/100 == 2 && e.Failure == "" && !e.IsEmbed() && !e.IsRobots()
 }
 
 // marksChange reports whether the capture before or after an entry says something else. Without the entry, a link to it could show that one, and nothing would tell when the page changed.
@@ -78,7 +78,7 @@ func (p *Pruning) marksChange(ctx context.Context, e *index.Entry) (bool, error)
 			editions = append(editions, c)
 		}
 	}
-	return len(editions) == 2 && p.lacksLink(ctx, editions[0], own, editions[1]), ctx.Err()
+	return len(editions) == 2 && p.standsOut(ctx, editions[0], own, editions[1]), ctx.Err()
 }
 
 // neighbour returns the first capture of an entry's page in a span, apart from errors that pass. It is nil if there is none.

@@ -99,6 +99,15 @@ func TestAPagesOwnClockSaysNothingButAnyOtherTimeDoes(t *testing.T) {
 	}
 }
 
+func TestATableInsideALinkSaysSomething(t *testing.T) {
+	for _, end := range []string{"", "</a>"} {
+		const card = "<a href=/story/%d>Plan %[1]d<table><tr><td>A1<td>%s<tr><td>A2<td>%s</table>%s"
+		if !saysMore(fmt.Sprintf(card, 1, "dry", "wet", end), fmt.Sprintf(card, 2, "wet", "dry", end), story) {
+			t.Errorf("it does not before %q", end)
+		}
+	}
+}
+
 func TestARankingSaysSomething(t *testing.T) {
 	const row = "<li><a href=/story/#>Plan #</a>"
 	if !saysMore(listOf("<ol>%s", row, 1, 2, 3), listOf("<ol>%s", row, 2, 1, 3), story) {
