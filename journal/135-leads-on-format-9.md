@@ -4,6 +4,7 @@ These were seen once, or only read, by independent checks. Those in this table a
 
 | the lead | the evidence |
 |---|---|
+| watches | In one run, the feed of a skipped page was not read again, since it listed only one PDF |
 | If only a worker's `frontier` folder cannot be written, its crawls stand still beside well workers | One run, for 200 s. `probeDisk` tries another folder |
 | Just after a restore, a holder asks hosts at which its borrower has a request open | Twice in one run, on overloaded cores |
 | A crawl near `max_frontier` is slow | One run: 483 pages in 126 s on 120 workers, while its neighbours saved thousands |

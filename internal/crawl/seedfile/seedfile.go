@@ -216,6 +216,8 @@ func swallowsRows(cell string, separator rune) bool {
 	for line := range strings.Lines(later) {
 		if cells := strings.Split(line, string(separator)); (len(cells) > 1 || isOpen) && slices.ContainsFunc(cells, isSeed) {
 			return true
+		} else if quoted, ok := strings.CutPrefix(line, `"`); ok && isSeed(quoted) { // A space has followed the last row's closing quote.
+			return true
 		}
 	}
 	return false

@@ -86,6 +86,7 @@ var refused = map[string]string{
 	"http://a.org/news,http://b.org/news":                            "more than one URL",
 	"http://a.org/news;http://b.org/news":                            "more than one URL",
 	"URL,Note\na.org,x\nb.org,\"Best\" news\nhttp://c.org/news":      "not closed",
+	"\"URL\",\"N\"\n\"a.org\",\"x\" \n\"b.org\",\"y\" ":              "not closed",
 	"URL,Note\na.org,x\nb.org,\"Best news\nc.org\n":                  "not closed",
 	"a.org b.org":                                                    "more than one URL",
 	"http://a.org/,http://b.org/":                                    "columns 1 and 2",

@@ -8,6 +8,7 @@ package pipeline
 import (
 	"context"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -174,8 +175,10 @@ func (q *sequel) readListsAgain(run *earlierRun, ofSeed crawl.Links) {
 func isAround(feed *index.Entry, url string) bool {
 	rest, isBelow := strings.CutPrefix(url, feed.Via)
 	return url == feed.URL || url == feed.Via || strings.HasPrefix(feed.Via, strings.TrimSuffix(url, "/")+"/") ||
-		isBelow && strings.Contains(strings.ToLower(rest), "comment")
+		isBelow && namesComments.MatchString(rest)
 }
+
+var namesComments = regexp.MustCompile(`(?i)comments?([^a-z]|$)`)
 
 // cutRuns returns the runs that may still have pending links, the latest first. That finishes one run before
 // the next, while the oldest first would add a cut run to the backlog with every run.
