@@ -4,6 +4,7 @@ These were seen once, or only read, by independent checks. Those in this table a
 
 | the lead | the evidence |
 |---|---|
+| planted bugs | At c80f78e, 30 of the 40 that were tried were caught, with eight seeds and seven minutes each on starved cores. Eight ran out of time. The runs of "a file's first extents are taken for orphans" and "a deleted crawl keeps no original" ended early without a breach, for no known cause |
 | watches | In one run, the feed of a skipped page was not read again, since it listed only one PDF |
 | If only a worker's `frontier` folder cannot be written, its crawls stand still beside well workers | One run, for 200 s. `probeDisk` tries another folder |
 | Just after a restore, a holder asks hosts at which its borrower has a request open | Twice in one run, on overloaded cores |

@@ -249,3 +249,20 @@ func TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite(t *testing.T) {
 	})
 	knownbug.Shows(t, "222", breach)
 }
+
+func TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const link = "<a href=/advice>Our advice</a>"
+		o := n.open(outlet{})
+		next := func() {
+			page := "<title>Town</title>" + []string{link, "", link, link}[o.edition] + "<hr>" + strings.Repeat("Welcome. ", 50)
+			o.special = map[string][2]string{"/": {"text/html", page}, "/advice": {"text/html", "<a href=/>Our advice</a>"}}
+			o.edition++
+		}
+		var breach error
+		if n.pruneRuns(o, `"name": "weekly"`, next, next, next, next); len(n.captures(o.url("/"))) != 4 {
+			breach = fmt.Errorf("%d of four captures are left", len(n.captures(o.url("/"))))
+		}
+		knownbug.Shows(n.T, "221", breach)
+	})
+}

@@ -1,6 +1,7 @@
 # 221. After `keep_days`, a link to a corrected article shows the uncorrected one
 
-Status: mended
+Status: partly mended
+Still wrong: After `keep_days`, a link to a pruned edition of a seed or a feed can show a neighbour that has one link more or less, such as that of a notice.
 
 **Found by** an independent check of schedules and collections.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** Up to two captures of each version stay, and not one. Embeds are left out.
 
-**Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` in `internal/faulttest`.
+**Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` in `internal/faulttest`. `TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink` there is expected to fail.
