@@ -11,3 +11,6 @@ Whole runs repeat a quick test too seldom. So each test outside `internal/faultt
 
 ## A finish that nobody hears of
 `TestEveryReceiverGetsEveryChangeOfStateAndOnlyItsOwnFailureDelaysIt` failed once, wanting events for a finish that a user's change had [taken back](bugs/151-finish-keeps-conclusion.md) before it was shown. It follows the ledger from within, and the system was right to send none. The test now demands that.
+
+## A chain that ends one step early
+`TestAnyCrawlOfAChainCanBeDeletedAndItsPagesLastExactlyAsLongAsTheyAreNeeded` found segments left in two of about 800 simulations, once at c80f78e. They otherwise go within 65 s of the four minutes that it allows. If its 119th step deleted the last crawl, its loop ended without that wait, and without the checks that follow it. Its last step now always has both.

@@ -22,8 +22,6 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // TestContractOfPublicLinks follows docs/collections.md, with three coordinators.
@@ -241,14 +239,14 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "width 7") {
 		broken = fmt.Errorf("a page in Latin-1 shows its picture with the %s", shown)
 	}
-	knownbug.Shows(t, "969", broken)
+	showsKnownBug(t, "969", broken)
 	reader.open(p + "/" + odd)
 	reader.sees(`3|true|true|(["/events"])|/padded`)
 	var uncalled error
 	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "got a text") {
 		uncalled = fmt.Errorf("jQuery's callback has not got its text: %s", shown)
 	}
-	knownbug.Shows(t, "259", uncalled)
+	showsKnownBug(t, "259", uncalled)
 	reader.open(p + "/" + seed)
 	reader.sees(`rgb(0, 128, 128)|7|fresh data|{"query":"query { story(id: 1) }"}|{"query":"query { story(id: 2) }"}`)
 	own := reader.inPage(`origin`)

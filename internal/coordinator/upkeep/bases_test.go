@@ -201,7 +201,7 @@ func TestAnyCrawlOfAChainCanBeDeletedAndItsPagesLastExactlyAsLongAsTheyAreNeeded
 				if c.check(false); w.intN(30) == 0 {
 					w.elect()
 				}
-				if step%40 > 0 && (step < 120 || len(c.visible) > 0) {
+				if step%40 > 0 && (step+1 < 120 || len(c.visible) > 0) { // The last step settles too.
 					continue
 				}
 				for _, h := range c.running {
