@@ -14,3 +14,6 @@ Whole runs repeat a quick test too seldom. So each test outside `internal/faultt
 
 ## A chain that ends one step early
 `TestAnyCrawlOfAChainCanBeDeletedAndItsPagesLastExactlyAsLongAsTheyAreNeeded` found segments left in two of about 800 simulations, once at c80f78e. They otherwise go within 65 s of the four minutes that it allows. If its 119th step deleted the last crawl, its loop ended without that wait, and without the checks that follow it. Its last step now always has both.
+
+## A form that takes most of the CPU for clicks
+The wiki of `lab/sites` failed once on busy cores, with `click_not_followed` for `Special:Contributions`, and no URL missing. That page alone gave no warning in six crawls, and gave it in three of three once clicks had 2.5 s of CPU and not 5 s. So the test rested on the machine's speed. It now allows that warning for special pages if nothing is missing, which is less strict.

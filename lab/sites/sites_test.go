@@ -71,6 +71,8 @@ func TestArchivesOfRealProgramsAreCompleteAndReplay(t *testing.T) {
 			warnings -= strings.Count(said, "warning: click_not_followed: http://reference.test/")                    // Swagger UI has buttons that call its API. The reader here clicks nothing.
 			if len(verdict.Missing) == 0 {                                                                            // A wiki's pages for editing are left out, and nothing else may be.
 				warnings -= strings.Count(said, "warning: trap_suspected: http://wiki.test/")
+				// Its forms take over half the CPU that clicks may have, so on a slow machine the crawl rightly warns.
+				warnings -= strings.Count(said, "warning: click_not_followed: http://wiki.test/index.php/Special:")
 			}
 			if 100*len(verdict.Missing) > verdict.Asked || warnings > 0 {
 				t.Errorf("it lacks %q, and says:\n%s", verdict.Missing, said)
