@@ -10,7 +10,6 @@ These were seen once, or only read, by independent checks. Those in this table a
 | Just after a restore, a holder asks hosts at which its borrower has a request open | Twice in one run, on overloaded cores |
 | A crawl near `max_frontier` is slow | One run: 483 pages in 126 s on 120 workers, while its neighbours saved thousands |
 | A crawl with `max_frontier` had not finished 228 s after faults, and a finished one's `/cdxj` had a line without a URL | One run, and perhaps the check's own fault |
-| A space after a closing quote in a CSV file of seeds loses the next row, without a note | Reproduced, and not yet mended |
 | Under a small `max_pages`, a crawl stands still until its seed list is read | Reproduced: 12 s for 1.5 million seeds, since the fix of [867](bugs/867-flush-puts-embeds-last.md) |
 | A new holder may drop the warning `not_rendered` | By reading: `skipped` in `rendering/classes.go` is not committed |
 | `texts` in `renderer/session.go` takes a failed read for a secret | By reading |

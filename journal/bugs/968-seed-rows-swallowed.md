@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A separator in a path always passed for the URL's own. A quote counted as open only if it had swallowed a row with several cells.
 
-**Fix.** Both files are refused with their line and the remedy. A file of headers is decoded like one of seeds. A file is refused too if a space after a closing quote would swallow the next row.
+**Fix.** Both files are refused with their line and the remedy. A file of headers is decoded like one of seeds. Bug [421](421-space-after-a-quote.md) has further stray quotes.
 
 **Cost.** A URL whose path has `,http://` must be in quotes. Behind a `?` that is still read as part of the URL, since parameters do list URLs.
 

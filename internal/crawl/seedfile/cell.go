@@ -18,8 +18,8 @@ var closers = map[rune]string{'"': `"`, '\'': "'", '<': ">", '(': ")", 'â€œ': "â
 var (
 	// strayColumns matches a seed and further cells, in a list whose other lines have none.
 	strayColumns = regexp.MustCompile(`^((?i:https?://)?[^/?#,;|@\s]+)[,;|]|^([^?#,;|\s]+/)[,;|]+(?:\p{Lu}|$)`)
-	// joinedURLs matches a further URL behind a separator, unless that may be a parameter's value.
-	joinedURLs = regexp.MustCompile(`^[^?#]*[,;|](?i:https?)://`)
+	// joinedURLs matches a further URL behind a separator, unless that is in a parameter which lists URLs.
+	joinedURLs = regexp.MustCompile(`(^[^?#]*|[?#&]([^:&]|:[^/&])*)[,;|](?i:https?)://`)
 	// markedNote is how a note begins that cannot be more of the URL.
 	markedNote = regexp.MustCompile(`^[\s\pZ]([\s\pZ]|#|//)`)
 	// likelyNote is how one begins unless it ends as a file's name does.
@@ -107,7 +107,7 @@ func withoutNote(cell string, delimited bool) (string, error) {
 		return "", err
 	case !delimited && joinedURLs.MatchString(seed),
 		slices.ContainsFunc(strings.FieldsFunc(rest, partsWords), func(word string) bool { return hasScheme(word) || !hasScheme(seed) && isSeed(word) }):
-		return "", errors.New("it has more than one URL; give each seed a line of its own, and put # before a note")
+		return "", errors.New("it has more than one URL; give each seed a line of its own, put # before a note, and double quotes round a URL that contains another")
 	case strings.ContainsRune(seed, utf8.RuneError):
 		return "", fmt.Errorf("%.100q is not in UTF-8; save the file with that encoding, which Excel calls CSV UTF-8", seed)
 	}

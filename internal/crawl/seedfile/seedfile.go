@@ -7,6 +7,7 @@ package seedfile
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
+	"golang.org/x/text/transform"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -180,11 +182,14 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 	}
 	return func(yield func(row, error) bool) {
 		bounded := &boundedReader{text: text, excess: errors.New("the row is too long; is a double quote not closed?")}
-		table := csv.NewReader(io.MultiReader(bounded, strings.NewReader(endMark)))
+		var ahead bytes.Buffer // what the table has read beyond its last row
+		tight := transform.NewReader(bounded, tightQuotes{separator: byte(separator)})
+		table := csv.NewReader(io.TeeReader(io.MultiReader(tight, strings.NewReader(endMark)), &ahead))
 		table.Comma, table.FieldsPerRecord = separator, -1
 		table.LazyQuotes, table.ReuseRecord = true, true
 		for line := 0; ; {
 			bounded.left = maxRowBytes
+			start := table.InputOffset()
 			cells, err := table.Read()
 			if err == io.EOF {
 				return
@@ -193,8 +198,9 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 				return
 			}
 			line, _ = table.FieldPos(0)
-			if slices.ContainsFunc(cells, func(cell string) bool { return swallowsRows(cell, separator) }) {
-				err = errors.New("a double quote is not closed")
+			written := ahead.Next(int(table.InputOffset() - start))
+			if joinsRows(written, separator) || slices.ContainsFunc(cells, func(cell string) bool { return swallowsRows(cell, separator) }) {
+				err = errors.New("a double quote is not closed at the end of its cell")
 			}
 			next := row{line: line, cells: cells}
 			if len(cells) > 1 {
@@ -206,21 +212,6 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 			}
 		}
 	}
-}
-
-// swallowsRows reports whether a cell of several lines has one that looks like a row with a seed.
-// A note may have a URL on a line of its own, so that counts only after a quote that is never closed.
-func swallowsRows(cell string, separator rune) bool {
-	_, later, _ := strings.Cut(cell, "\n")
-	isOpen := strings.HasSuffix(cell, endMark)
-	for line := range strings.Lines(later) {
-		if cells := strings.Split(line, string(separator)); (len(cells) > 1 || isOpen) && slices.ContainsFunc(cells, isSeed) {
-			return true
-		} else if quoted, ok := strings.CutPrefix(line, `"`); ok && isSeed(quoted) { // A space has followed the last row's closing quote.
-			return true
-		}
-	}
-	return false
 }
 
 func linesOf(text io.Reader) iter.Seq2[row, error] {

@@ -14,8 +14,6 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
-
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -86,7 +84,6 @@ var refused = map[string]string{
 	"http://a.org/news,http://b.org/news":                            "more than one URL",
 	"http://a.org/news;http://b.org/news":                            "more than one URL",
 	"URL,Note\na.org,x\nb.org,\"Best\" news\nhttp://c.org/news":      "not closed",
-	"\"URL\",\"N\"\n\"a.org\",\"x\" \n\"b.org\",\"y\" ":              "not closed",
 	"URL,Note\na.org,x\nb.org,\"Best news\nc.org\n":                  "not closed",
 	"a.org b.org":                                                    "more than one URL",
 	"http://a.org/,http://b.org/":                                    "columns 1 and 2",
@@ -356,11 +353,45 @@ func TestANoteMayHaveAQuoteAndAURLOnItsNextLine(t *testing.T) {
 }
 
 func TestURLsThatAreJoinedBehindAQueryAreNotOneSeed(t *testing.T) {
-	var breach error
-	for seed, err := range NewReader(strings.NewReader("https://a.org/?p=1,https://b.org/,https://c.org/\n")).Seeds() {
-		if text := fmt.Sprint(seed); err == nil && strings.Contains(text, ",https:") {
-			breach = fmt.Errorf("%s is one seed", text)
+	for line, isJoined := range map[string]bool{
+		"https://a.org/?p=1,https://b.org/,https://c.org/":   true,
+		"https://a.org/?at=12:30;HTTP://b.org/":              true,
+		"https://a.org/#/top,https://b.org/":                 true,
+		"https://a.org/?u=https://x.org/&p=1,https://b.org/": true,
+		"https://a.org/?urls=https://b.org/,https://c.org/":  false,
+		"https://a.org/web/https://b.org/?tags=mill,river":   false,
+	} {
+		seeds, _, err := read(strings.NewReader(line + "\nhttp://d.org/\nhttp://e.org/"))
+		if isJoined && !strings.Contains(fmt.Sprint(err), "more than one URL") || !isJoined && cellAt(seeds, 0) != line {
+			t.Errorf("%s gives %q, %v", line, seeds, err)
+		}
+		if seeds, _, err := read(strings.NewReader(`"` + line + `"`)); cellAt(seeds, 0) != line {
+			t.Errorf("in quotes, %s gives %q, %v", line, seeds, err)
 		}
 	}
-	knownbug.Shows(t, "257", breach)
+}
+
+func TestSpacesAfterAClosingQuoteChangeNothing(t *testing.T) {
+	for _, table := range []string{
+		"\"URL\",\"N\"\n\"http://a.org/\",\"x\" \n\"http://b.org/news\",\"y\" ",
+		"\"Title\",\"URL\"\n\"A\",\"http://a.org/\" \n\"B\",\"http://b.org/news\"\n",
+		"Title;URL;Note\r\n\"A\";http://a.org/;\"x\"  \r\n\"B\";http://b.org/news;\"y\"\r\n",
+		"URL,Note\n\"http://a.org/\" ,\"x\"\n\"http://b.org/news\" ,\"y\"\n",
+		"Id\tURL\n1\thttp://a.org/\n2\t\"http://b.org/news\" ",
+	} {
+		if seeds, _, err := read(iotest.OneByteReader(strings.NewReader(table))); strings.Join(seeds, " ") != both {
+			t.Errorf("%q gives %q, %v", table, seeds, err)
+		}
+	}
+	long := "Title,URL\n" + lines(10_000, func(i int) string { return fmt.Sprintf(`"A","http://a.org/%d"%*s`, i, i%7, "") })
+	if seeds, _, err := read(strings.NewReader(long)); len(seeds) != 10_000 {
+		t.Errorf("it gives %d seeds, %v", len(seeds), err)
+	}
+}
+
+func TestAStrayQuoteCannotJoinTwoRows(t *testing.T) {
+	const table = "Title,URL\nC,http://c.org/\n\"Best\" news,http://a.org/\n\"B\",http://b.org/news\n"
+	if seeds, _, err := read(strings.NewReader(table)); !strings.Contains(fmt.Sprint(err), "line 3: a double quote") {
+		t.Errorf("it gives %q, %v", seeds, err)
+	}
 }

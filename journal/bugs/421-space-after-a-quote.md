@@ -1,0 +1,15 @@
+# 421. A space after a closing quote loses a row of seeds
+
+Status: mended
+
+**Found by** an independent check of fixes.
+
+**Showed as** one seed for the two rows `"A";http://a.org/;"x" ` and `"B";http://b.org/;"y"`, and as the seed `http://a.org/%22` for `"http://a.org/" ,"x"`. The title `"Best" news` lost its own row if the next began with a quote. None gave a note.
+
+**Cause.** A quote with anything after it does not close its cell. The fix of [968](968-seed-rows-swallowed.md) noticed that only if the swallowed part of the next row had the seed.
+
+**Fix.** Spaces between a quote and the end of its cell are dropped before the table is read. A row that has both a stray quote and several lines is refused, whatever its cells are.
+
+**Cost.** A note of several lines must double its quotes, as spreadsheets do.
+
+**Test.** `TestSpacesAfterAClosingQuoteChangeNothing` and `TestAStrayQuoteCannotJoinTwoRows` in `internal/crawl/seedfile`.
