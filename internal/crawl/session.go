@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -90,6 +89,13 @@ type savedCookie struct {
 	Key                    string  // tough-cookie's Name
 	HostOnly               *bool   // browsers' extensions
 	ExpirationDate, Expiry float64 // those, and Selenium
+
+	place string // in its file, for messages
+}
+
+// isNeverSent is true of what a whole browser's cookies have besides: empty ones, and those of local files, which have a folder for a path.
+func (c savedCookie) isNeverSent() bool {
+	return c.Path != "" && (c.Name+c.Key+c.Value == "" || c.Domain+c.URL == "" && c.Path != "/")
 }
 
 type savedSession struct {
@@ -106,9 +112,12 @@ func ParseSession(file []byte) (*Session, error) {
 	}
 	s := &Session{}
 	for i, c := range saved.Cookies {
+		if c.isNeverSent() {
+			continue
+		}
 		cookie, err := c.normalize()
 		if err != nil {
-			return nil, fmt.Errorf("cookie %d %w", i+1, err)
+			return nil, fmt.Errorf("%s %w; correct it, or take it out", cmp.Or(c.place, fmt.Sprint("cookie ", i+1)), err)
 		}
 		s.Cookies = append(s.Cookies, cookie)
 	}
@@ -140,6 +149,7 @@ func (s *Session) isTooLarge() bool {
 
 func decodeSession(file []byte) (saved savedSession, err error) {
 	file, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), file) // Windows' tools write UTF-16.
+	text := string(file)
 	switch file = bytes.TrimSpace(file); {
 	case string(file) == Redacted:
 		return saved, fmt.Errorf("%s only stands for a secret in our answers; give the session itself", Redacted)
@@ -148,7 +158,7 @@ func decodeSession(file []byte) (saved savedSession, err error) {
 	case bytes.HasPrefix(file, []byte("[")):
 		err = json.Unmarshal(file, &saved.Cookies)
 	default:
-		saved.Cookies, err = parseCookiesTxt(string(file))
+		saved.Cookies, err = parseCookiesTxt(text)
 	}
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		err = fmt.Errorf("the value that ends at byte %d has the wrong type for a storage state", wrong.Offset)
@@ -161,22 +171,32 @@ func decodeSession(file []byte) (saved savedSession, err error) {
 // parseCookiesTxt reads Netscape's format, which curl and wget write.
 func parseCookiesTxt(text string) (cookies []savedCookie, _ error) {
 	number := 0
-	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)) {
+	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(text)) {
 		number++
-		line, httpOnly := strings.CutPrefix(strings.TrimSpace(line), "#HttpOnly_")
-		if line == "" || line[0] == '#' {
+		f := strings.Split(strings.Trim(line, " \n"), "\t")
+		if !areCookiesFields(f) { // An editor has added tabs, or taken that of an empty value.
+			f = strings.SplitN(strings.TrimSpace(line), "\t", 7)
+			f = append(f, "")[:min(7, len(f)+1)]
+		}
+		domain, httpOnly := strings.CutPrefix(strings.TrimSpace(f[0]), "#HttpOnly_")
+		if strings.TrimSpace(line) == "" || strings.HasPrefix(domain, "#") {
 			continue
 		}
-		f := append(strings.SplitN(line, "\t", 7), "")                                        // An empty value may have lost its tab.
-		if len(f) < 7 || !slices.Contains([]string{"true", "false"}, strings.ToLower(f[1])) { // A table from a browser's tools has other columns.
-			return nil, fmt.Errorf("it is neither JSON nor a cookies.txt: line %d lacks the seven fields of one", number)
+		if !areCookiesFields(f) {
+			return nil, fmt.Errorf("it is neither JSON nor a cookies.txt: line %d lacks the seven fields of one, with tabs between them", number)
 		}
-		expires, _ := strconv.ParseInt(strings.Split(f[4], ".")[0], 10, 64) // Some tools leave it empty for never.
-		cookies = append(cookies, savedCookie{HostOnly: new(!strings.EqualFold(f[1], "true")), SessionCookie: SessionCookie{
-			Domain: f[0], Path: f[2], Secure: strings.EqualFold(f[3], "true"), Expires: float64(expires), Name: f[5], Value: f[6], HTTPOnly: httpOnly,
+		var expires float64
+		_ = json.Unmarshal([]byte(f[4]), &expires) // Some tools leave it empty for never.
+		cookies = append(cookies, savedCookie{place: fmt.Sprint("the cookie in line ", number), HostOnly: new(!strings.EqualFold(f[1], "true")), SessionCookie: SessionCookie{
+			Domain: domain, Path: f[2], Secure: strings.EqualFold(f[3], "true"), Expires: expires, Name: f[5], Value: f[6], HTTPOnly: httpOnly,
 		}})
 	}
 	return cookies, nil
+}
+
+// areCookiesFields is false of a table from a browser's tools, which has other columns.
+func areCookiesFields(f []string) bool {
+	return len(f) == 7 && (strings.EqualFold(f[1], "true") || strings.EqualFold(f[1], "false"))
 }
 
 func (saved savedCookie) normalize() (SessionCookie, error) {

@@ -63,6 +63,7 @@ func TestUntidyCookiesAreReadRightOrRefused(t *testing.T) {
 	want := SessionCookie{Name: "sid", Value: "b", Domain: "a.test", Path: "/", Expires: 9}
 	for file, readable := range map[string]bool{
 		"# a\r \ra.test\tFALSE\t/\tFALSE\t9.0\tsid\tb\t\r":                 true,
+		"a.test\tFALSE\t/\tFALSE\t0.9E+01\tsid\tb":                         true,
 		`[{"key": "sid", "value": "b", "domain": "a.test", "expires": 9}]`: true,
 		"sid\tb\ta.test\t/\tSession\t4\t✓":                                 false,
 		`[{"name": "sid", "value": "b", "domain": "https://a.test"}]`:      false,
@@ -70,5 +71,34 @@ func TestUntidyCookiesAreReadRightOrRefused(t *testing.T) {
 		if s, err := ParseSession([]byte(file)); (err == nil) != readable || readable && s.Cookies[0] != want {
 			t.Errorf("%q: got %+v, %v", file, s, err)
 		}
+	}
+}
+
+func TestCookiesThatNoSiteCouldGetDoNotSpoilABrowsersFile(t *testing.T) {
+	const clean = "# Netscape HTTP Cookie File\na.test\tFALSE\t/\tFALSE\t0\tsid\tsecret\n"
+	want, _ := ParseSession([]byte(clean))
+	for what, line := range map[string]string{
+		"a local file's":          "\tFALSE\t/home/ann\tFALSE\t0\ttheme\tdark",
+		"its HttpOnly one":        "#HttpOnly_\tFALSE\t/home/ann\tFALSE\t0\ttheme\tdark",
+		"a second file's start":   "\ufeff# Netscape HTTP Cookie File",
+		"without a name or value": "b.test\tFALSE\t/\tFALSE\t0\t\t",
+	} {
+		for _, file := range []string{line + "\n" + clean, clean + line + "\n"} {
+			if got, err := ParseSession([]byte(file)); fmt.Sprint(got) != fmt.Sprint(want) {
+				t.Errorf("%s: got %+v, %v", what, got, err)
+			}
+		}
+	}
+	for _, line := range []string{"b.test\tFALSE\t/\tFALSE\t0\ta\tsecret;b", "https://b.test\tFALSE\t/\tFALSE\t0\ta\tsecret", "b.test\tFALSE\t/\tFALSE\t0"} {
+		if _, err := ParseSession([]byte("\n" + clean + line)); !strings.Contains(fmt.Sprint(err), "line 4") || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%q: %v", line, err)
+		}
+	}
+}
+
+func TestALocalFilesCookieDoesNotSpoilAStorageState(t *testing.T) {
+	s, err := ParseSession([]byte(`[{"name": "a", "value": "b", "domain": "", "path": "/home/ann"}, {"name": "sid", "value": "b", "domain": "a.test"}]`))
+	if err != nil || len(s.Cookies) != 1 || s.Cookies[0].Name != "sid" {
+		t.Errorf("got %+v, %v", s, err)
 	}
 }
