@@ -6,6 +6,8 @@ package crawl
 import (
 	"bytes"
 	"encoding/hex"
+	"regexp"
+	"strings"
 )
 
 const upperHex, lowerHex = "0123456789ABCDEF", "0123456789abcdef"
@@ -35,16 +37,31 @@ func isUnreserved(c byte) bool {
 	return 'a' <= c|0x20 && c|0x20 <= 'z' || '0' <= c && c <= '9' || c == '-' || c == '.' || c == '_' || c == '~'
 }
 
-// otherSpellings returns those in which a user may have written a URL's escapes.
-func otherSpellings(url []byte) (others [][]byte) {
-	for _, digits := range []string{upperHex, lowerHex} {
-		other := respell(url, digits)
-		if !bytes.Equal(other, url) {
-			others = append(others, other)
-		}
-		if bytes.IndexByte(other, '~') >= 0 {
-			others = append(others, bytes.ReplaceAll(other, []byte("~"), []byte{'%', '7', digits[0xe]}))
-		}
+// A spelling is a way in which a user may have written a URL's escapes.
+type spelling struct{ digits, tilde string }
+
+// escapesTilde matches the patterns that name %7E. One for any escape, such as %, does not mean a tilde.
+var escapesTilde = regexp.MustCompile(`(?i)%.*7[\[(?:]*e`).MatchString
+
+// spellingsOf returns those in which a pattern is to see a URL, besides the URL's own.
+func spellingsOf(pattern string) (spellings []spelling) {
+	if strings.ContainsAny(pattern, "%~") {
+		spellings = append(spellings, spelling{upperHex, "~"}, spelling{lowerHex, "~"})
 	}
-	return others
+	if escapesTilde(pattern) {
+		spellings = append(spellings, spelling{upperHex, "%7E"}, spelling{lowerHex, "%7e"})
+	}
+	return spellings
+}
+
+// of returns nil for a URL that is spelt so already.
+func (s spelling) of(url []byte) []byte {
+	other := respell(url, s.digits)
+	if bytes.IndexByte(other, '~') >= 0 {
+		other = bytes.ReplaceAll(other, []byte("~"), []byte(s.tilde))
+	}
+	if bytes.Equal(other, url) {
+		return nil
+	}
+	return other
 }

@@ -1,24 +1,6 @@
 package crawl
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
-)
-
-func TestAPatternForAnyEscapeSparesATilde(t *testing.T) {
-	const seed = "http://a.test/"
-	scope, err := NewScope(ScopeRules{Kind: ScopePrefix, Exclude: []string{"%"}}, []string{seed})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var breach error
-	if _, skip := scope.Admit(Entry{URL: seed}, Link{URL: []byte(seed + "~a/x"), Hop: HopLink}); skip != "" {
-		breach = fmt.Errorf("the link is skipped as %s", skip)
-	}
-	knownbug.Shows(t, "258", breach)
-}
+import "testing"
 
 func TestPrefixesAndPatternsDoNotGoByTheSpellingOfEscapes(t *testing.T) {
 	for _, c := range []struct {
@@ -38,6 +20,11 @@ func TestPrefixesAndPatternsDoNotGoByTheSpellingOfEscapes(t *testing.T) {
 		{"/", "/%7Eann/", "/~ann/", SkipExcluded},
 		{"/", "/%7Eann/", "/%7eann/", SkipExcluded},
 		{"/", "%C3%A9a", "/%c3%a9A", ""},
+		{"/", "/%7[Ee]ann/", "/~ann/", SkipExcluded},
+		{"/", "%(20|7e)", "/~ann/", SkipExcluded},
+		{"/", "%", "/~ann/", ""},
+		{"/", "%[0-9A-F]{2}", "/~ann/", ""},
+		{"/", "%[0-7].", "/~ann/", ""},
 		{"/", "[A-Z]", "/%c3%a9", ""},
 	} {
 		const site = "http://a.test"

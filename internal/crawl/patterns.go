@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -166,7 +165,12 @@ func (m Matcher) Match(p Patterns, url []byte) bool {
 	if m.run(compiled.programs, url) {
 		return true
 	}
-	return len(compiled.spelling) > 0 && slices.ContainsFunc(otherSpellings(url), func(other []byte) bool { return m.run(compiled.spelling, other) })
+	for spelling, programs := range compiled.bySpelling {
+		if other := spelling.of(url); other != nil && m.run(programs, other) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m Matcher) run(programs []program, url []byte) bool {
@@ -226,15 +230,17 @@ type program struct {
 
 type compiledPatterns struct {
 	programs     []program
-	spelling     []program // those of them that depend on how escapes are written
+	bySpelling   map[spelling][]program // those of them that depend on how escapes are written
 	instructions int
 }
 
 // steps returns the most that matching a URL can take.
 func (c *compiledPatterns) steps(url []byte) int {
 	spellings := 1
-	if len(c.spelling) > 0 {
-		spellings += len(otherSpellings(url))
+	for spelling := range c.bySpelling {
+		if spelling.of(url) != nil {
+			spellings++
+		}
 	}
 	return spellings * c.instructions * len(url)
 }
@@ -254,15 +260,15 @@ func (m Matcher) compile(p Patterns) *compiledPatterns {
 	if cached := m.cached(p); cached != nil {
 		return cached
 	}
-	compiled := &compiledPatterns{}
+	compiled := &compiledPatterns{bySpelling: map[spelling][]program{}}
 	for _, text := range p.texts {
 		m.yield()
 		re := regexp.MustCompile(emptyGroup + withoutCaptures(text))
 		parsed, _ := syntax.Parse(text, syntax.Perl)
 		n := countInstructions(parsed)
 		compiled.programs, compiled.instructions = append(compiled.programs, program{re, n}), compiled.instructions+n
-		if strings.ContainsAny(text, "%~") {
-			compiled.spelling = append(compiled.spelling, program{re, n})
+		for _, spelling := range spellingsOf(text) {
+			compiled.bySpelling[spelling] = append(compiled.bySpelling[spelling], program{re, n})
 		}
 	}
 	if m.Cache != nil {

@@ -1,16 +1,15 @@
 # 258. A pattern for any escape matches a tilde
 
-Status: open
-Still wrong: A pattern for any escape, such as the exclusion `%`, also matches URLs with a `~`.
+Status: mended
 
 **Found by** an independent check of fixes.
 
 **Showed as** `/~a/x` left out by the exclusion `%` or `%[0-9A-F]{2}`. Format 9 fetched it.
 
-**Cause.** `otherSpellings` offers `%7E` for a tilde to every pattern about escapes, and not only to those that name it.
+**Cause.** A tilde was offered as `%7E` to every pattern about escapes, and not only to those that name it.
 
-**Fix.** None yet. To undo the cause would let the exclusion `/%7Ea/` fetch what it names again.
+**Fix.** Each pattern gets only the spellings that it may mean (`spellingsOf`).
 
 **Cost.** None.
 
-**Test.** `TestAPatternForAnyEscapeSparesATilde` in `internal/crawl`, as a known bug.
+**Test.** `TestPrefixesAndPatternsDoNotGoByTheSpellingOfEscapes` in `internal/crawl`.
