@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -184,6 +185,40 @@ func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
 	t.Run("behind a proxy", func(t *testing.T) {
 		replayInABrowser(t, binary, "archive.localhost", "--replay-url", viewer.URL, "--public-url", "http://archive.localhost")
 	})
+	t.Run("View, for comparison", func(t *testing.T) { viewPaddedText(t, binary, viewer.URL) })
+}
+
+func viewPaddedText(t *testing.T, binary, viewer string) {
+	web := newInternet(t)
+	seed := web.site("padded.test", routes{
+		"/": html(`<body><script>
+			const called = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now(), done = () => document.body.append("done");
+			window[called] = (text) => document.body.append(text);
+			document.body.append(Object.assign(document.createElement("script"), {src: "/text?callback=" + called, onload: done, onerror: done}));
+		</script>`),
+		"/text": func(w http.ResponseWriter, r *http.Request) {
+			respond(200, r.FormValue("callback")+`("data")`, "Content-Type", "text/javascript")(w, r)
+		},
+	})
+	u := deploy(t, binary, t.TempDir(), web, "--workers", "1", "--browser", "auto").operator(t).tenant("City Library", "")
+	j := u.submit(seed, hasty)
+	j.until("finished")
+	wacz := j.get("/wacz").body
+	archive := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for _, name := range []string{"Allow-Origin", "Allow-Headers", "Expose-Headers"} {
+			w.Header().Set("Access-Control-"+name, "*")
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(wacz))
+	}))
+	defer archive.Close()
+	reader := newReader(t, "127.0.0.1")
+	reader.open(viewer + "/?source=" + archive.URL + "/padded.wacz#url=" + seed)
+	reader.sees("done")
+	var uncalled error
+	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "data") {
+		uncalled = fmt.Errorf("jQuery's callback has not got its text: %s", shown)
+	}
+	showsKnownBug(t, "259", uncalled)
 }
 
 // quirks works only if a response's own fields, a stray percent sign, a written time and jQuery's callback are all replayed.
@@ -242,11 +277,7 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	showsKnownBug(t, "969", broken)
 	reader.open(p + "/" + odd)
 	reader.sees(`3|true|true|(["/events"])|/padded`)
-	var uncalled error
-	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "got a text") {
-		uncalled = fmt.Errorf("jQuery's callback has not got its text: %s", shown)
-	}
-	showsKnownBug(t, "259", uncalled)
+	reader.sees("got a text")
 	reader.open(p + "/" + seed)
 	reader.sees(`rgb(0, 128, 128)|7|fresh data|{"query":"query { story(id: 1) }"}|{"query":"query { story(id: 2) }"}`)
 	own := reader.inPage(`origin`)

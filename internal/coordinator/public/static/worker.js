@@ -5,6 +5,16 @@
   const ours = /^(content-|transfer-encoding$|cache-control$|set-cookie$|memento-|x-(redirect|orig|proxy|wabac)-)/;
   const fetchAsIs = self.fetch.bind(self);
 
+  // jQuery names its callback anew at each visit. The viewer puts that name into an answer only before a list or an object.
+  const withCallback = async (response, url) => {
+    const [, name] = url.match(/=(jQuery\d+_\d{13})(&|$)/) ?? [];
+    if (!name || response.status !== 200) return response;
+    const body = await response.clone().blob();
+    const start = new TextDecoder("latin1").decode(await body.slice(0, 100).arrayBuffer());
+    const [saved] = start.match(/^(\/\*\*\/)? ?jQuery\d+_\d{13}(?=\(\s*[^\s[{])/) ?? [];
+    return saved ? new Response(new Blob([name, body.slice(saved.length)]), response) : response;
+  };
+
   self.fetch = async (resource, options) => {
     const [, start, slugAndStamp, url] = String(resource).match(/^([^/]*\/\/[^/]+\/\.captures\/([^/]+\/\d*)id_\/)(.*)/) ?? [];
     if (!start) return fetchAsIs(resource, options);
@@ -23,6 +33,6 @@
     const [, delay, target] = headers.get("refresh")?.match(/^([\d.]+)[\s;,]*(?:url\s*=\s*)?["']?(.*?)["']?$/i) ?? [];
     headers.delete("refresh"); // The viewer does not rewrite it, so it could lead to the live web.
     if (delay && URL.canParse(target, url)) headers.set("refresh", `${delay};url=/.w/${slugAndStamp}mp_/${new URL(target, url)}`);
-    return Object.defineProperty(response, "headers", { value: headers });
+    return Object.defineProperty(await withCallback(response, url), "headers", { value: headers });
   };
 }
