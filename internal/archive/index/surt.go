@@ -40,6 +40,21 @@ func surt(url string) string {
 	return key
 }
 
+var endsLikeSession = regexp.MustCompile(`[a-z]sid=[0-9a-z]{32}$`).MatchString
+
+// LostIDs returns a normalised URL's parameters that its key may lack only because their names end in "sid", as newsid does.
+// They are spelt and sorted as in a key.
+func LostIDs(url string) (ids []string) {
+	_, query, _ := strings.Cut(url, "?")
+	for parameter := range strings.SplitSeq(escapeLower(unescapeFully(query)), "&") {
+		if strings.Contains(parameter, "sid=") && endsLikeSession(parameter) && !strings.Contains(parameter, "sessid=") && !strings.HasPrefix(parameter, "oscsid=") {
+			ids = append(ids, parameter)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // ViewerKey returns the key by which ReplayWeb.page looks for a normalised URL. Unlike
 // pywb's, it keeps escapes, empty segments and session ids.
 func ViewerKey(url string) string {

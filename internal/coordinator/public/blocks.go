@@ -5,6 +5,7 @@ package public
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -46,6 +47,20 @@ func (s spelling) String() string { return s.path + "?" + s.query + " " }
 type rule struct {
 	index.Period
 	parameters []string // of a prefix: the URL must have them in any order, and the last may go on
+	id         string   // the parameter that names its page, if a spelling lacks that
+}
+
+// namesThing is false where the name may be a session's, since a block must hold under every one of those.
+var namesThing = regexp.MustCompile(`^[^=]*(news|press|class|process|business|address|goods|series|thesis|(article|doc|document|event|file|item|job|post|product)s)id=`).MatchString
+
+// spares reports whether a URL has another id in the place of the rule's.
+func (r rule) spares(url string) bool {
+	if r.id == "" {
+		return false
+	}
+	name, _, _ := strings.Cut(r.id, "=")
+	ids := index.LostIDs(url)
+	return !slices.Contains(ids, r.id) && slices.ContainsFunc(ids, func(id string) bool { return strings.HasPrefix(id, name+"=") })
 }
 
 func (r rule) fits(s spelling) bool {
@@ -83,6 +98,11 @@ func newBlockList(blocks []*wire.Block) *blockList {
 func reach(b *wire.Block) (starts []string, r rule) {
 	url := urlwords.Barest(b.Url)
 	s := spell(url)
+	for _, id := range index.LostIDs(url) {
+		if namesThing(id) && b.Match != "domain" && b.Match != "host" {
+			r.id = id
+		}
+	}
 	page, query, hasQuery := strings.Cut(url, "?")
 	switch {
 	case b.Match == "domain":
@@ -126,7 +146,7 @@ func (l *blockList) hasRule(url string, applies func(rule) bool) bool {
 			if n > len(whole) {
 				break
 			}
-			if slices.ContainsFunc(l.byStart[whole[:n]], func(r rule) bool { return r.fits(s) && applies(r) }) {
+			if slices.ContainsFunc(l.byStart[whole[:n]], func(r rule) bool { return r.fits(s) && !r.spares(url) && applies(r) }) {
 				return true
 			}
 		}

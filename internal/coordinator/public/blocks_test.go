@@ -1,6 +1,7 @@
 package public
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -107,4 +109,21 @@ func TestACaptureWithAPasswordInItsURLIsWithheld(t *testing.T) {
 			t.Errorf("%s is served: %v", url, exists)
 		}
 	}
+}
+
+func TestABlockOfOneIDSparesAnotherUnlessThatMayBeASessions(t *testing.T) {
+	coversAnother := func(match, name string) bool {
+		page := "http://a.test/show?" + name + "="
+		return newBlockList([]*wire.Block{{Url: page + strings.Repeat("a", 32), Match: match}}).names(page + strings.Repeat("b", 32))
+	}
+	for name, isSessions := range map[string]bool{"newsid": false, "classId": false, "sid": true, "osCsid": true, "force_sid": true, "XTCsid": true} {
+		if coversAnother("exact", name) != isSessions || coversAnother("prefix", name) != isSessions || !coversAnother("host", name) {
+			t.Errorf("%s is taken for a session's: %t", name, !isSessions)
+		}
+	}
+	var breach error
+	if coversAnother("exact", "campusid") {
+		breach = errors.New("the block of one campus covers another")
+	}
+	knownbug.Shows(t, "423", breach)
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,7 +81,7 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 		relation string
 		at       time.Time
 	}{{"last ", time.Now().Add(sameVisit)}, {"first ", time.Unix(0, 0)}} {
-		switch other, found, err := r.captures.Nearest(ctx, l.url, end.at, r.isListed); {
+		switch other, found, err := r.captures.Nearest(ctx, l.url, end.at, withIDsOf(l.url, r.isListed)); {
 		case err != nil:
 			return err
 		case !found || r.mementoURL(&other) == r.mementoURL(c):
@@ -98,6 +99,7 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 // upper case, but one may redirect to another or be another page. So they only stand in where the URL itself is missing.
 func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time, filter collection.Filter) (*collection.Capture, error) {
 	url, name := wanted.ReplayURL(), wanted.Name()
+	filter = withIDsOf(wanted.URL, filter)
 	// Each search that finds nothing has seen all the variants, and so knows how good the best of them is.
 	for worst := 0; worst <= unlike; {
 		next := unlike + 1
@@ -121,6 +123,17 @@ func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time,
 		return &c, nil
 	}
 	return nil, cmp.Or[error](r.checkRecords(ctx, anyCrawl), errNotArchived)
+}
+
+// withIDsOf keeps other pages out of a filter that share a URL's key, since that takes their ids for sessions.
+func withIDsOf(url string, filter collection.Filter) collection.Filter {
+	ids := index.LostIDs(url)
+	return func(c *collection.Capture) (bool, error) {
+		if !slices.Equal(index.LostIDs(c.URL), ids) {
+			return false, nil
+		}
+		return filter(c)
+	}
 }
 
 // unlike is the greatest difference.
@@ -156,7 +169,7 @@ func (r *request) eachCapture(ctx context.Context, url, period string, see func(
 	}
 	var outcome error = errNotArchived
 	var inSecond []collection.Capture
-	from := index.URLPrefix(url) + period
+	from, isOwn := index.URLPrefix(url)+period, withIDsOf(url, r.exists)
 	for c, err := range r.captures.Scan(ctx, from, from+"~", false) {
 		if err == nil {
 			err = r.account.pay(ctx, 0)
@@ -170,7 +183,7 @@ func (r *request) eachCapture(ctx context.Context, url, period string, see func(
 			}
 			inSecond = inSecond[:0]
 		}
-		exists, unknown := r.exists(&c)
+		exists, unknown := isOwn(&c)
 		switch blocked, err := r.isBlocked(r.blocks, &c); {
 		case unknown != nil, err != nil:
 			return cmp.Or(unknown, err)

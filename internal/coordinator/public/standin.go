@@ -59,14 +59,14 @@ func (r *request) similar(ctx context.Context, url string, at time.Time) (best *
 	if wanted == key {
 		return nil, errNotArchived
 	}
-	from, seen := key[:strings.IndexByte(wanted, '#')], 0
+	from, seen, isOwn := key[:strings.IndexByte(wanted, '#')], 0, withIDsOf(url, r.exists)
 	for c, err := range r.captures.Scan(ctx, from, from+"~", true) {
 		if err != nil {
 			return nil, err
 		} else if seen++; seen > maxSimilar {
 			break
 		}
-		exists, _ := r.exists(&c)
+		exists, _ := isOwn(&c)
 		if exists && (best == nil || secondsApart(c.Time, at) < secondsApart(best.Time, at)) && withoutChance(c.Key[:len(c.Key)-len(index.TimeLayout)], c.Time) == wanted {
 			best = &c
 		}
