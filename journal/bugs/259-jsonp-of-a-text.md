@@ -1,13 +1,13 @@
 # 259. jQuery's JSONP does not replay a bare text
 
 Status: partly mended
-Still wrong: jQuery's JSONP does not replay in View, although it is saved. It does by a link to cite.
+Still wrong: In View, jQuery's JSONP does not replay if its data is a bare text, although it is saved. It does by a link to cite.
 
 **Found by** an independent check of clients and connectors.
 
 **Showed as** a page without its data, in View and by its link to cite, where the answer was `jQuery123_456("data")`. A list does replay by that link.
 
-**Cause.** The callback has a new name at each visit. By a link to cite, the viewer puts that into the answer only before a list or an object. In View it loads the saved answer, but the callback is not called, even with a list.
+**Cause.** The callback has a new name at each visit. The viewer puts that into the answer only before a list or an object.
 
 **Fix.** For links to cite, our part of the service worker puts the name into an answer that begins with the saved one. View reads the WACZ without us, so only ReplayWeb.page can mend that.
 

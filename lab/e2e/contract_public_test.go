@@ -191,13 +191,16 @@ func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
 func viewPaddedText(t *testing.T, binary, viewer string) {
 	web := newInternet(t)
 	seed := web.site("padded.test", routes{
-		"/": html(`<body><script>
-			const called = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now(), done = () => document.body.append("done");
-			window[called] = (text) => document.body.append(text);
-			document.body.append(Object.assign(document.createElement("script"), {src: "/text?callback=" + called, onload: done, onerror: done}));
-		</script>`),
-		"/text": func(w http.ResponseWriter, r *http.Request) {
-			respond(200, r.FormValue("callback")+`("data")`, "Content-Type", "text/javascript")(w, r)
+		"/": html(`<body><script>onload = async () => {
+			const name = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now();
+			window[name] = (data) => document.body.append(data);
+			for (const path of ["/text", "/list"]) {
+				await new Promise((done) => document.body.append(Object.assign(document.createElement("script"), {src: path + "?callback=" + name, onload: done, onerror: done})));
+			}
+		}</script>`),
+		"*": func(w http.ResponseWriter, r *http.Request) {
+			data := map[string]string{"/text": `("a text")`, "/list": `(["a list"])`}[r.URL.Path]
+			respond(200, r.FormValue("callback")+data, "Content-Type", "text/javascript")(w, r)
 		},
 	})
 	u := deploy(t, binary, t.TempDir(), web, "--workers", "1", "--browser", "auto").operator(t).tenant("City Library", "")
@@ -213,9 +216,9 @@ func viewPaddedText(t *testing.T, binary, viewer string) {
 	defer archive.Close()
 	reader := newReader(t, "127.0.0.1")
 	reader.open(viewer + "/?source=" + archive.URL + "/padded.wacz#url=" + seed)
-	reader.sees("done")
+	reader.sees("a list")
 	var uncalled error
-	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "data") {
+	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "a text") {
 		uncalled = fmt.Errorf("jQuery's callback has not got its text: %s", shown)
 	}
 	showsKnownBug(t, "259", uncalled)
