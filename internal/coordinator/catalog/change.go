@@ -24,9 +24,10 @@ type change struct {
 
 	before, after map[string]*wire.CatalogEntry // nil for a crawl that has none
 	records       map[string][]byte             // that go into new segments
-	mended        []*tree.Row                   // of entries that stay as they are
-	mending       bool                          // the index may have the new rows already
-	garbage       []string                      // objects apart from nodes
+	amendments    map[string][]byte
+	mended        []*tree.Row // of entries that stay as they are
+	mending       bool        // the index may have the new rows already
+	garbage       []string    // objects apart from nodes
 
 	applied rules.Applied
 }
@@ -36,7 +37,7 @@ func (c Catalog) newChange(root *wire.Catalog, shape tree.Shape) *change {
 	return &change{
 		Catalog: c, next: next, writer: tree.NewWriter(c.indexOf(root).Forest, shape, indexPrefix, next.Version),
 		before: map[string]*wire.CatalogEntry{}, after: map[string]*wire.CatalogEntry{}, records: map[string][]byte{},
-		applied: rules.Applied{Filed: map[string]bool{}},
+		amendments: map[string][]byte{}, applied: rules.Applied{Filed: map[string]bool{}},
 	}
 }
 
@@ -126,6 +127,9 @@ func (c *change) putRecord(found ledger.Crawl) error {
 	}
 	data, err := proto.Marshal(&wire.RetiredCrawl{Record: record, Seeds: spec.Seeds, Head: found.Head, Files: found.Files})
 	c.records[found.ID], e.RecordBytes, e.Secret = data, int64(len(data)), spec.Encrypted != ""
+	if c.before[found.ID] != nil || c.mending {
+		err = errors.Join(err, c.putAmendment(found.ID, spec, found.Files))
+	}
 	return err
 }
 
@@ -270,6 +274,7 @@ func keysOf(rows []*tree.Row) (keys []string) {
 }
 
 func (c *change) changedRows() (remove []string, add []*tree.Row, _ error) {
+	remove, add = c.changedAmendments()
 	for id, before := range c.before {
 		old, _ := rowsOf(id, before) // It has been encoded before.
 		rows, err := rowsOf(id, c.after[id])

@@ -1,7 +1,7 @@
 package catalog
 
 // A replica that is behind has the segments that others have replaced (mirror.go). If the store loses one
-// of those others, the leader makes its records again from their earlier versions, and from what their entries say.
+// of those others, the leader makes its records again from their earlier versions, and from what their entries and amendments say.
 
 import (
 	"context"
@@ -28,7 +28,7 @@ type EarlierRecord struct {
 // EarlierRecords looks now and then for some of those. Unlike the other methods it may run beside them.
 func (e *Editor) EarlierRecords(ctx context.Context) (map[string]EarlierRecord, error) {
 	began, due := time.Now(), e.mending.fallBackAt
-	if len(e.notedLost()) == 0 { // No loss is noted for a crawl that is only kept for others.
+	if len(e.notedLost()) == 0 { // No loss is noted for a deleted crawl on which none relies yet.
 		due = due.Add(time.Minute)
 	}
 	if e.Replica == nil || began.Before(due) {
@@ -78,15 +78,23 @@ func (e *Editor) FallBack(ctx context.Context, earlier map[string]EarlierRecord)
 	var ids []string
 	none := errors.New("no record fits")
 	err := e.edit(ctx, func(c *change) error {
-		err := c.load(ctx, slices.Collect(maps.Keys(earlier))...)
+		if err := c.load(ctx, slices.Collect(maps.Keys(earlier))...); err != nil {
+			return err
+		}
+		crawls := map[string]ledger.Crawl{}
 		for id, record := range earlier {
-			found, damage := decode(id, record.data)
-			fits := err == nil && damage == nil && c.after[id].GetSegment() == record.lost
-			if fits && c.after[id].Hidden {
+			if found, damage := decode(id, record.data); damage == nil && c.after[id].GetSegment() == record.lost {
+				crawls[id] = found
+			}
+		}
+		amended, err := c.index().amend(ctx, crawls)
+		for id, found := range crawls {
+			fits := err == nil
+			if fits && c.after[id].Hidden && !amended[id] {
 				fits, err = e.isAsThin(ctx, found, c.after[id])
 			}
 			if fits {
-				ids, err = append(ids, id), c.putRecord(e.labelledAs(found, c.after[id]))
+				ids, err = append(ids, id), c.putAgain(ctx, found)
 			}
 		}
 		if err == nil && len(ids) == 0 {
@@ -100,16 +108,24 @@ func (e *Editor) FallBack(ctx context.Context, earlier map[string]EarlierRecord)
 	return ids, err
 }
 
-// labelledAs leaves the metadata, which no entry has.
-func (e *Editor) labelledAs(c ledger.Crawl, entry *wire.CatalogEntry) ledger.Crawl {
-	home, _ := e.Ledger.Index(entry.Collection) // There may be none.
-	c.Spec.Name, c.Spec.Collection = entry.Name, home.Collection.GetName()
-	c.Record = rules.WithSpec(c.Record, c.Spec)
-	c.Record.Collection = entry.Collection
-	return c
+// putAgain adds what a crawl's entry says to an amended version of it.
+func (c *change) putAgain(ctx context.Context, found ledger.Crawl) error {
+	entry := c.after[found.ID]
+	home, _ := c.Ledger.Index(entry.Collection) // There may be none.
+	found.Spec.Name, found.Spec.Collection = entry.Name, home.Collection.GetName()
+	found.Record = rules.WithSpec(found.Record, found.Spec)
+	found.Record.Collection = entry.Collection
+	if position := found.Head.GetPosition(); position != nil {
+		position.Needs = entry.Needs
+	}
+	if entry.Hidden {
+		c.hide(found.ID)
+	}
+	return c.refile(ctx, found)
 }
 
-// isAsThin is false if a deleted crawl may have been thinned since a record was made. Its present files would then pass for strays.
+// isAsThin is false if a format before 11, which left no amendments, may have thinned a deleted crawl since a record was made.
+// Its present files would then pass for strays.
 func (e *Editor) isAsThin(ctx context.Context, c ledger.Crawl, entry *wire.CatalogEntry) (bool, error) {
 	mayHaveItsFiles := func(r *wire.Replaced) bool {
 		return !e.cleaned[r.Lists[0]] && tree.Version(indexPrefix, r.Lists[0]) <= tree.Version(segmentsPrefix, entry.Segment)

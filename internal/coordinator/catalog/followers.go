@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
@@ -14,28 +15,44 @@ import (
 )
 
 // Followers returns all crawls that may rely on records of one, also by way of others.
-func (c Catalog) Followers(ctx context.Context, id string) ([]string, error) {
-	all, seen := []string{id}, map[string]bool{id: true}
-	for i := 0; i < len(all); i++ {
-		next := append(c.Ledger.Followers(all[i]), c.Ledger.Retries(all[i])...) // first, since crawls move from there
-		next = slices.AppendSeq(next, maps.Keys(c.Ledger.Lent(all[i])))
-		err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
-			children, err := x.idsUnder(ctx, childrenPrefix(all[i]))
-			needers, unread := x.idsUnder(ctx, needersPrefix(all[i]))
-			next = slices.Concat(next, children, needers)
-			return errors.Join(err, unread)
-		})
+func (c Catalog) Followers(ctx context.Context, id string) (all []string, _ error) {
+	seen := map[string]bool{id: true}
+	for follower, err := range c.notedFollowers(ctx, id) {
 		if err != nil {
 			return nil, err
 		}
-		for _, follower := range next {
-			if !seen[follower] {
-				all, seen[follower] = append(all, follower), true
+		all, seen[follower] = append(all, follower), true
+	}
+	imports, err := c.importsBeside(ctx, id)
+	return append(all, slices.DeleteFunc(imports, func(id string) bool { return seen[id] })...), err
+}
+
+// notedFollowers yields those that are known without the crawl's record, the nearest first.
+func (c Catalog) notedFollowers(ctx context.Context, id string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for ids, seen := []string{id}, map[string]bool{id: true}; len(ids) > 0; ids = ids[1:] {
+			next := append(c.Ledger.Followers(ids[0]), c.Ledger.Retries(ids[0])...) // first, since crawls move from there
+			next = slices.AppendSeq(next, maps.Keys(c.Ledger.Lent(ids[0])))
+			err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+				children, err := x.idsUnder(ctx, childrenPrefix(ids[0]))
+				needers, unread := x.idsUnder(ctx, needersPrefix(ids[0]))
+				next = slices.Concat(next, children, needers)
+				return errors.Join(err, unread, ctx.Err())
+			})
+			if err != nil {
+				yield("", err)
+				return
+			}
+			for _, follower := range next {
+				if seen[follower] {
+					continue
+				} else if !yield(follower, nil) {
+					return
+				}
+				ids, seen[follower] = append(ids, follower), true
 			}
 		}
 	}
-	imports, err := c.importsBeside(ctx, id)
-	return append(all[1:], slices.DeleteFunc(imports, func(id string) bool { return seen[id] })...), err
 }
 
 // importsBeside returns those in the collection of a crawl, if that is an import, since their revisits may have their originals in it.

@@ -21,16 +21,33 @@ const noteTimeout = 2 * time.Second
 func IsSegment(place *wire.Ref) bool { return strings.HasPrefix(place.Object, segmentsPrefix) }
 
 func (c Catalog) noteLost(entries map[string]*wire.CatalogEntry, records map[string][]byte) {
-	places := map[string]*wire.Ref{}
-	for id, e := range entries {
-		if records[id] == nil && !c.Ledger.IsDiscarded(id) && !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) {
-			places[id] = &wire.Ref{Object: e.Segment}
-		}
-	}
 	// Not the reader's context, which would make this a change of its caller's.
 	ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
 	defer cancel()
+	asking, cancel := context.WithTimeout(ctx, noteTimeout/2)
+	defer cancel()
+	places := map[string]*wire.Ref{}
+	for id, e := range entries {
+		if records[id] != nil || slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) {
+			continue
+		} else if missed, _ := c.isMissed(asking, id); missed {
+			places[id] = &wire.Ref{Object: e.Segment}
+		}
+	}
 	_ = c.Ledger.NoteDamages(ctx, places) // or else the next reader will
+}
+
+// isMissed reports whether users still have a crawl, or one that may rely on it.
+func (c Catalog) isMissed(ctx context.Context, id string) (bool, error) {
+	if discarded := c.Ledger.IsDiscarded(id); !discarded || !c.Ledger.IsKept(id) {
+		return !discarded, nil
+	}
+	for follower, err := range c.notedFollowers(ctx, id) {
+		if err != nil || !c.Ledger.IsDiscarded(follower) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 func (c Catalog) notedLost() []string {
@@ -42,8 +59,12 @@ func (c Catalog) ForgetRestored(ctx context.Context, term *ledger.Term) error {
 	for ids := range slices.Chunk(c.notedLost(), oldAtOnce) {
 		entries, records, err := c.stored(ctx, ids, nil)
 		for _, id := range ids {
+			missed := false
+			if err == nil && records[id] == nil && entries[id] != nil {
+				missed, err = c.isMissed(ctx, id)
+			}
 			for _, place := range c.Ledger.Damage(id) {
-				if err == nil && IsSegment(place) && (records[id] != nil || entries[id] == nil || c.Ledger.IsDiscarded(id)) {
+				if err == nil && IsSegment(place) && !missed {
 					err = term.ForgetDamage(ctx, id, place)
 				}
 			}

@@ -10,6 +10,8 @@ package catalog
 //	u/GROUP/ID           in place of those, if its files could not be listed
 //	v/ID                 if its segment is not known: see vanished.go
 //
+// Beside those, r/ID may have an amendment of its record: see amendments.go.
+//
 // A group is a digest of a tenant, or of none, and of what else a list selects by. Another filter is one more group.
 
 import (

@@ -1,6 +1,8 @@
 package upkeep_test
 
 import (
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // loseSegmentsAfter makes a change of which the replica gets no record, and then takes all records from the store.
@@ -58,13 +59,14 @@ func TestAFullReplicaRestoresARecordThatHasChangedSinceItsCopy(t *testing.T) {
 	})
 }
 
-func TestADeletedCrawlGetsAnEarlierRecordUnlessItHasBeenThinnedSince(t *testing.T) {
+func TestADeletedCrawlGetsItsRecordAgainEvenIfItHasBeenThinnedSince(t *testing.T) {
 	for _, since := range []bool{false, true} {
 		simulateVault(t, func(v *vault) {
 			v.replica = storetest.New()
 			v.lead()
 			base := v.ofEveryKind("library")
-			next := v.retired(v.finishRevisit(base.id, v.recordsOf(base.id)[3]))
+			original := v.recordsOf(base.id)[3]
+			next := v.retired(v.finishRevisit(base.id, original))
 			thin := func() { check(v.delete(v.catalog, base.id)) }
 			change, kept := thin, base.id
 			if !since { // A retry needs all of its crawl.
@@ -76,11 +78,82 @@ func TestADeletedCrawlGetsAnEarlierRecordUnlessItHasBeenThinnedSince(t *testing.
 			time.Sleep(time.Hour)
 			v.forget()
 			_, err := v.catalog.Needed(v.ctx, "", kept)
-			if !since && err != nil || len(v.contents(v.store)) != files {
-				v.Errorf("thinned since: %t; its record gives %v, and %d of %d objects are left", since, err, len(v.contents(v.store)), files)
-			} else if since {
-				knownbug.Shows(v.T, "315", err)
+			if err != nil || len(v.contents(v.store)) != files {
+				v.Fatalf("thinned since: %t; its record gives %v, and %d of %d objects are left", since, err, len(v.contents(v.store)), files)
+			}
+			v.read(original)
+		})
+	}
+}
+
+func TestARecordThatIsMadeAgainNamesTheCopiesOfTheLatestThinning(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		base := v.ofEveryKind("library")
+		records := v.recordsOf(base.id)
+		first, second := v.retired(v.finishRevisit(base.id, records[3])), v.retired(v.finishRevisit(base.id, records[1]))
+		check(v.delete(v.catalog, base.id))
+		v.loseSegmentsAfter(func() { check(v.delete(v.catalog, first.id)) })
+		files := v.contents(v.store)
+		time.Sleep(10 * time.Minute)
+		v.forget()
+		v.read(records[1])
+		v.replica.SetHook(nil)
+		v.until("both sides have just those copies", func() bool { return v.bothHave(files) })
+		if found := v.verify(second.id, "library"); found.Damaged > 0 || v.ledger.Stats().Fixity.Damaged > 0 {
+			v.Errorf("a check finds %v, and the crawls %v are damaged", found, v.ledger.DamagedCrawls())
+		}
+	})
+}
+
+func TestARecordThatIsMadeAgainHasTheLatestMetadata(t *testing.T) {
+	for _, latest := range []crawl.Metadata{{"rights": "closed until 2040", "subject": []any{"floods", "roads"}}, nil} {
+		simulateVault(t, func(v *vault) {
+			v.replica = storetest.New()
+			v.lead()
+			id := v.ofEveryKind("library").id
+			describe := func(m crawl.Metadata) {
+				check(v.catalog.Relabel(v.ctx, must(v.catalog.Crawl(v.ctx, id)), "", func(spec *crawl.Spec) error { spec.Metadata = m; return nil }))
+			}
+			describe(crawl.Metadata{"rights": "open"})
+			v.loseSegmentsAfter(func() { describe(latest) })
+			v.until("it is back", func() bool {
+				v.forget()
+				_, err := v.catalog.Crawl(v.ctx, id)
+				return err == nil
+			})
+			if got := must(v.catalog.Crawl(v.ctx, id)).Spec.Metadata; !reflect.DeepEqual(got, latest) {
+				v.Errorf("its metadata is %v, and was %v", got, latest)
 			}
 		})
 	}
+}
+
+func TestACrawlWarnsWhileADeletedOneThatItNeedsHasNoRecord(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.lead()
+		base := v.ofEveryKind("library")
+		next := v.retired(v.finishRevisit(base.id, v.recordsOf(base.id)[3]))
+		before, _ := v.objects("ended/segments/")
+		check(v.delete(v.catalog, base.id))
+		time.Sleep(10 * time.Minute)
+		after, _ := v.objects("ended/segments/")
+		for _, name := range after {
+			if !slices.Contains(before, name) {
+				check(v.store.Delete(v.ctx, name))
+			}
+		}
+		v.lead()
+		v.forget()
+		if _, err := v.manifests(base.id)(v.ctx); err == nil {
+			v.Fatal("its record is not lost")
+		}
+		time.Sleep(time.Minute)
+		if len(v.ledger.Damage(next.id)) == 0 {
+			v.Error("a page has no original, and its crawl has no warning")
+		}
+		check(v.delete(v.catalog, next.id))
+		v.until("the alert has ended", func() bool { return len(v.ledger.DamagedCrawls()) == 0 })
+	})
 }

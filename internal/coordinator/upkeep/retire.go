@@ -96,7 +96,7 @@ func (r *retirer) fallBack(ctx context.Context) error {
 		if len(ids) == 0 || err != nil {
 			return err
 		}
-		r.cfg.Log.Warn("records were lost before the replica had them, and have been restored from earlier ones; their metadata may be out of date", "crawls", ids)
+		r.cfg.Log.Warn("records were lost before the replica had them, and have been restored from earlier ones; metadata that was last changed before format 11 may be out of date", "crawls", ids)
 		return r.cfg.Term.CountRepairs(ctx, &wire.Findings{Restored: 1})
 	})
 }
