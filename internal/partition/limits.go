@@ -163,7 +163,7 @@ func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
 	if p.limits.reached != "" {
 		return 0, p.limits.reached
 	}
-	room = min(p.linkRoom(), p.leadRoom(h))
+	room = p.linkRoom()
 	if b := (budget{limits.MaxPagesPerHost, limits.MaxBytesPerHost, crawl.FailHostPages, crawl.FailHostBytes}); b.pages != nil || b.bytes != nil {
 		own, reached := b.room(p.frontier.Used(h.name), p.redirects.pagesAt[h.name], h.lent, limits.MaxBodyBytes)
 		if room = min(room, own); reached != "" {

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/partition/frontier"
 )
 
 // An embedReserve is what a partition knows of the embeds that max_pages must leave room for.
@@ -29,8 +27,7 @@ func (p *Partition) linkRoom() int64 {
 	if limit == nil {
 		return plenty
 	}
-	backlog := p.frontier.EmbedCounts()
-	waiting := r.waiting + p.renders.ExpectedURLs() + backlog.Added - backlog.Sieved
+	waiting := r.waiting + p.renders.ExpectedURLs() + p.frontier.UnreportedEmbeds()
 	embeds := r.taken + waiting
 	if r.pages == 0 && p.counts.Saved > 0 { // A new holder does not know what the last one saw.
 		embeds = max(embeds, 1)
@@ -42,45 +39,6 @@ func (p *Partition) linkRoom() int64 {
 	room := left * pages / (pages + 2*embeds)
 	// One page is always worth beginning, or the crawl would end short of max_pages.
 	return max(room, min(left, 1)) - p.reserved
-}
-
-// A lead is how far a host's pages have run ahead of a spilled frontier's sieve, in steps of so many embeds.
-// Under max_pages it may be two steps, since a flush keeps only a few thousand embeds before the links.
-type lead struct {
-	embeds int64    // of the present step
-	ends   [2]int64 // of the last two, as frontier.EmbedCounts.Added
-}
-
-const (
-	leadStep    = 512
-	leadOnLoan  = 3000 // embeds that are to be expected of its pages on loan, whose results may come all at once
-	leastOnLoan = 64   // pages
-)
-
-// extendLead follows the adding of a page's links, and takes the counts from before that.
-func (p *Partition) extendLead(page crawl.Entry, before frontier.EmbedCounts) {
-	added := p.frontier.EmbedCounts().Added
-	if added == before.Added || p.spec.Limits.MaxPages == nil {
-		return
-	}
-	if h := p.queue.hosts[weburl.Host(page.URL)]; h != nil {
-		if h.lead.embeds += added - before.Added; h.lead.embeds >= leadStep {
-			h.lead = lead{ends: [2]int64{h.lead.ends[1], added}}
-			p.frontier.Hurry()
-		}
-	}
-}
-
-// leadRoom is how many more links may be lent at a host before its lead might grow too long.
-func (p *Partition) leadRoom(h *host) int64 {
-	r := &p.queue.reserve
-	switch {
-	case p.spec.Limits.MaxPages == nil || r.taken == 0:
-		return plenty
-	case h.lead.ends[0] > p.frontier.EmbedCounts().Sieved && !p.frontier.Stats().Unread: // A list may take many minutes.
-		return 0
-	}
-	return max(leadOnLoan*r.pages/r.taken, leastOnLoan) - int64(h.lent)
 }
 
 // embedsAt returns how many embeds could be a host's next pages, as far as limits need to know. Those of a
@@ -106,7 +64,8 @@ func (p *Partition) checkRoom(h *host) {
 	r, embeds := &p.queue.reserve, p.embedsAt(h)
 	r.waiting, h.embeds = r.waiting+embeds-h.embeds, embeds
 	room, limit := p.roomAt(h)
-	h.held, h.limit = room <= 0 && limit == "" && embeds == 0, limit
+	onlyLinks := embeds == 0 || h.ready == 0 && len(h.pages) > 0 && !slices.ContainsFunc(h.pages, (*task).goesFirst) // Its embeds are being loaded.
+	h.held, h.limit = room <= 0 && limit == "" && onlyLinks, limit
 	if forDomain := p.waitForDomain(h); h.held && !forDomain {
 		r.held[h] = true
 	} else {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -103,19 +105,23 @@ func TestACrawlThatHasSpilledEndsAtMaxPagesWithItsPagesWhole(t *testing.T) {
 	long.Only(t)
 	const limit, linksEach = 40_000, 200
 	for _, c := range []struct {
-		imageHost string
+		imageHost string // if it is not the page's
 		images    int
-	}{{"h0.test", 10}, {"h0.test", 100}, {"cdn.test", 100}} {
+		hosts     int
+	}{{"", 10, 1}, {"", 100, 1}, {"cdn.test", 100, 1}, {"", 30, 40}, {"", 30, 1000}} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t, func(s *crawl.Spec) {
 				s.Limits.MaxPages, s.Politeness.Connections, s.Politeness.DelayMS = new(int64(limit)), 16, 0
+				for n := 1; n < c.hosts; n++ {
+					s.Seeds = append(s.Seeds, fmt.Sprintf("http://h%d.test/0", n))
+				}
 			})
 			images := map[string][]string{}
 			b.site = func(task *wire.Task) *wire.Result {
 				var links crawl.LinksBuilder
 				for n := 0; n < linksEach && !task.Robots && !strings.HasSuffix(task.Url, ".png"); n++ {
-					if links.Add(fmt.Appendf(nil, "http://h0.test/%d-%d", task.Id, n), crawl.HopLink); n < c.images {
-						images[task.Url] = append(images[task.Url], fmt.Sprintf("http://%s/%d-%d.png", c.imageHost, task.Id, n))
+					if links.Add(fmt.Appendf(nil, "http://h%d.test/%d-%d", (int(task.Id)*linksEach+n)%c.hosts, task.Id, n), crawl.HopLink); n < c.images {
+						images[task.Url] = append(images[task.Url], fmt.Sprintf("http://%s/%d-%d.png", cmp.Or(c.imageHost, weburl.Host(task.Url)), task.Id, n))
 						links.Add([]byte(images[task.Url][n]), crawl.HopEmbed)
 					}
 				}

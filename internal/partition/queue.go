@@ -168,7 +168,7 @@ func (p *Partition) reviewBacklog(h *host) {
 	retries, givenUp := len(h.trouble.Retries), h.trouble.GivenUp() != ""
 	h.cramped = retries > fewRetries && p.frontier.Stats().HandFull || h.trouble.NeverAnswered() && !p.mayTakeAhead() && !p.needsOtherProbe(h)
 	hasFailed := h.trouble.InTrouble() || retries > 0 || givenUp
-	h.loading = h.ready == 0 && hasFailed && p.frontier.Queued(h.name) > 0
+	h.loading = h.ready == 0 && (hasFailed && p.frontier.Queued(h.name) > 0 || p.frontier.Embeds(h.name) > 0)
 	if h.loading && h.trouble.InTrouble() {
 		p.frontier.Readmit(h.name)
 	}

@@ -143,16 +143,9 @@ func (p *Partition) bringBackStopped() {
 	}
 }
 
-// takeRescued keeps a large frontier from putting awaited targets behind all the pages that would be held for them,
-// and one whose window is full from putting embeds behind all its other hosts. Under max_pages, such embeds would never come.
+// takeRescued keeps a frontier whose window is full from putting embeds and awaited targets behind all its other hosts.
 func (p *Partition) takeRescued(now time.Time) {
-	room := 0
-	if p.queue.window.full || p.spec.Limits.MaxPages != nil {
-		room = max(maxTasks/4-p.queue.tasks, 0)
-	} else if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
-		room = maxAwaited
-	}
-	p.takeAllIn(now, p.frontier.Rescued(room))
+	p.takeAllIn(now, p.frontier.Rescued(max(maxTasks/4-p.queue.tasks, 0)))
 }
 
 func (p *Partition) takeAllIn(now time.Time, items []frontier.Item) {

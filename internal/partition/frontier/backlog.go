@@ -30,7 +30,7 @@ type backlog struct {
 	blocks      []*block
 	open        block // the next block, still growing
 	links       int   // in all of them
-	embeds      EmbedCounts
+	embeds      int   // likewise
 	memoryBytes int64
 
 	// inherited is room beyond the limit for the links that Open found, or that came while seeds were read. They
@@ -58,7 +58,7 @@ type backlog struct {
 // A block is a series of entries. Each is a seed, a key of the scope, or a page followed by its links.
 type block struct {
 	links  int
-	embeds int     // not stored
+	embeds int     // that are yet to be admitted; not stored
 	plain  []byte  // nil once it is stored
 	object *object // nil until then
 	extent extent
@@ -169,14 +169,22 @@ func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
 	return repeats
 }
 
-// EmbedCounts are the embeds that have entered and left the backlog since Open, in that order. Some may not be new.
-type EmbedCounts struct{ Added, Sieved int64 }
+// isEmbed reports whether a link leads to an embed, whatever seeds are still to be read.
+func (l link) isEmbed() bool {
+	return !l.own && !l.Unchecked && (l.kind == toFollow || l.kind == foundAgain) &&
+		(l.Hop == crawl.HopEmbed || l.Hop == crawl.HopRedirect && l.from.IsEmbed())
+}
 
-// EmbedCounts tells how many embeds wait for the sieve.
-func (f *Frontier) EmbedCounts() EmbedCounts {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.backlog.embeds
+// guessEmbeds is for a block that Open has found. Any link of one that lies in the store may be an embed.
+func (b *block) guessEmbeds() {
+	err := eachLink(b.plain, b.links, func(l link) {
+		if l.isEmbed() {
+			b.embeds++
+		}
+	})
+	if err != nil {
+		b.embeds = b.links
+	}
 }
 
 // Hurry makes the sieve check the present backlog, and for a while the filed links, with hardly a rest.
@@ -214,9 +222,9 @@ func (b *backlog) append(kind linkKind, e *crawl.Entry, links crawl.Links, count
 	b.open.plain = appendBytes(appendEntry(b.open.plain, e, &crawl.Entry{}, kind), links)
 	b.open.links += count
 	for l := range links.Each() {
-		if l.Hop == crawl.HopEmbed {
+		if (link{Link: l, kind: kind, from: e}).isEmbed() {
 			b.open.embeds++
-			b.embeds.Added++
+			b.embeds++
 		}
 	}
 	b.links += count
@@ -240,7 +248,7 @@ func (f *Frontier) dropBlock() {
 	first := b.blocks[0]
 	b.blocks[0], b.blocks = nil, b.blocks[1:]
 	b.links -= first.links
-	b.embeds.Sieved += int64(first.embeds)
+	b.embeds -= first.embeds
 	b.inherited = max(b.inherited-(first.links+1)/2, 0)
 	b.memoryBytes -= int64(len(first.plain))
 	first.plain = nil

@@ -85,6 +85,7 @@ type Stored struct {
 type snapshot struct {
 	number        uint64
 	pending       int64
+	embeds        int64
 	ranks         ranks
 	postponed     tally
 	spilled       bool
@@ -110,7 +111,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	c := &PendingCommit{
 		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope,
 		DeadEnds: f.delta.deadEnds, LeftOutside: f.delta.leftOutside, Widened: f.delta.widened, Uncounted: f.unsieved() > 0 && f.lists.unread() == nil,
-		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, postponed: f.window.postponed, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position},
+		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, postponed: f.window.postponed, pending: f.pending, embeds: f.embeds, spilled: f.spilled, sweepPosition: f.sweep.position},
 	}
 	if !errors.Is(f.err, ErrDamaged) {
 		c.err = f.err // What is in memory cannot be trusted.
@@ -321,7 +322,7 @@ func (c *PendingCommit) encode(pace func()) []byte {
 		}
 	}
 	b = appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
-	return appendInt(b, c.ranks.putOff)
+	return appendInt(appendInt(b, c.ranks.putOff), c.embeds)
 }
 
 func (c *PendingCommit) flags() int {

@@ -1,7 +1,7 @@
 // Package frontier is one crawl's queue of URLs and its exact seen-set.
 //
 // URLs are numbered as they are admitted, and each host gives them out in that
-// order, except that new embeds go first (see early.go).
+// order, except that embeds and the targets of redirects go first (see lanes.go).
 // One goroutine at a time calls a Frontier's methods, and none of them
 // waits for I/O. State becomes durable through commits: first a checkpoint, and
 // then changes. The caller stores their bytes, and later hands them to Open.
@@ -21,9 +21,9 @@
 // When the young URLs outgrow their budget they are flushed to the store, as
 // one more sorted run in each of three trees:
 //
-//	seen    fingerprint, rank      every URL ever admitted, and each better way to it
-//	queue   host, number -> entry  URLs that were pending when flushed
-//	hosts   host -> record         which of the host's numbers are pending, and its usage
+//	seen    fingerprint, rank            every URL ever admitted, and each better way to it
+//	queue   host, lane, number -> entry  URLs that were pending when flushed
+//	hosts   host -> record               which of the host's numbers are pending, and its usage
 //
 // Runs are immutable and the local disk only caches them. Finishing a URL
 // changes its host's record and nothing else, so the queue needs no tombstones.

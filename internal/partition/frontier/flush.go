@@ -38,14 +38,10 @@ func (f *Frontier) flush(j *job) error {
 		pending int64
 	)
 	f.locked(func() {
-		carried := f.withdrawEarly()
 		f.rescueEarly()
-		taken := f.withdrawTaken()
 		urls, records = slices.Clone(f.young.urls), f.editedRecords()
 		epoch, pending = f.epoch, f.items()
-		f.epoch, f.flushBelow = f.epoch+1, f.young.end()
-		f.carry(carried...)
-		f.carryTaken(taken)
+		f.epoch++
 	})
 	b := j.newBuilder(len(urls)*112 + len(records)*16)
 	tables := [kinds][]table{seenTree: b.seen(urls), queueTree: b.queue(urls), hostsTree: b.hosts(records)}
@@ -105,13 +101,16 @@ func (f *Frontier) addRun(k kind, r run) {
 func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 	for k := range kinds {
 		if len(tables[k]) > 0 {
-			f.addRun(k, run{tables: tables[k], below: f.flushBelow})
+			f.addRun(k, run{tables: tables[k], below: f.young.end()})
 		}
 	}
-	f.dropFlushed()
+	f.young = young{first: f.young.end()}
 	f.flushedEpoch, f.editedHosts, f.noteBytes = epoch, 0, 0
 	depthBytes := f.depthBytes()
 	for _, h := range f.hosts {
+		for id := range laneCount {
+			h.lanes[id].tail = nil
+		}
 		h.dropFlushedUsage(epoch)
 		if h.edited > epoch {
 			f.editedHosts++
@@ -135,7 +134,7 @@ func inOrder(j *job, n int, keyOf func(i int) key) []probe {
 func (b *builder) seen(urls []youngURL) []table {
 	b.begin(seenTree)
 	for _, p := range inOrder(b.j, len(urls), func(i int) key { return urls[i].key }) {
-		if p.key != (key{}) && p.key != b.table.last { // Open gives a carried URL its key again.
+		if p.key != (key{}) && p.key != b.table.last { // Format 10 could give a young URL two numbers, and Open gives both its key.
 			b.add(p.key, nil)
 		}
 	}
@@ -150,7 +149,7 @@ func (b *builder) queue(urls []youngURL) []table {
 		}
 	}
 	b.begin(queueTree)
-	for _, p := range inOrder(b.j, len(items), func(i int) key { return key{items[i].host, items[i].number} }) {
+	for _, p := range inOrder(b.j, len(items), func(i int) key { return queueKey(items[i].host, items[i].lane, items[i].number) }) {
 		b.value = appendEntry(b.value[:0], &items[p.position].Entry, &crawl.Entry{}, items[p.position].Again)
 		b.add(p.key, b.value)
 	}

@@ -23,7 +23,7 @@ type front struct {
 	logged     []byte // while the frontier is being opened
 }
 
-// A hostFront is the first of a host's pending URLs that lie in the queue tree, without a gap.
+// A hostFront is the first of a host's pending URLs that lie in the queue tree, by number, and without a gap in any lane.
 type hostFront struct {
 	id    uint64
 	items []*Item
@@ -50,7 +50,7 @@ func (f *Frontier) takeFront(checkpoint bool) (hosts []hostFront) {
 			break
 		}
 		if h.active && h.isReal() {
-			items, bytes := h.first(min(h.loadFrom(), f.young.first), depthBytes)
+			items, bytes := h.first(f.young.first, depthBytes)
 			hosts, room = append(hosts, hostFront{h.id, items}), room-max(bytes, itemBytes)
 			f.front.urls += len(items)
 			f.markEdited(h)
@@ -59,19 +59,23 @@ func (f *Frontier) takeFront(checkpoint bool) (hosts []hostFront) {
 	return hosts
 }
 
-// first returns about so many bytes of h's first pending URLs below a number, all of which must be taken or ready.
+// first returns about so many bytes of h's first pending URLs below a number, as far as they are taken or ready.
+// Each lane has its first, and the links get what the others leave.
 func (h *host) first(below uint64, wantBytes int64) (items []*Item, bytes int64) {
-	for taken, ready := h.inHand, h.ready; len(taken)+len(ready) > 0 && bytes <= wantBytes; {
-		next := &ready
-		if len(ready) == 0 || len(taken) > 0 && taken[0].number < ready[0].number {
-			next = &taken
+	for _, id := range [...]laneID{targetLane, embedLane, linkLane} {
+		before := len(items)
+		for _, part := range [...][]*Item{h.inHand, h.lanes[id].ready} {
+			for _, item := range part {
+				if item.number >= below || bytes > wantBytes && len(items) > before {
+					break
+				}
+				if item.lane == id {
+					items, bytes = append(items, item), bytes+item.bytes()
+				}
+			}
 		}
-		item := (*next)[0]
-		if item.number >= below {
-			break
-		}
-		*next, items, bytes = (*next)[1:], append(items, item), bytes+item.bytes()
 	}
+	slices.SortFunc(items, byNumber)
 	return items, bytes
 }
 
@@ -83,7 +87,7 @@ func appendFront(b []byte, hosts []hostFront) []byte {
 		body = appendInt(binary.LittleEndian.AppendUint64(body, h.id), len(h.items))
 		var number uint64
 		for _, item := range h.items {
-			body = appendEntry(appendInt(body, item.number-number), &item.Entry, previous, item.Again)
+			body = appendEntry(appendInt(body, item.number-number), &item.Entry, previous, item.lane)
 			number, previous = item.number, &item.Entry
 		}
 	}
@@ -107,18 +111,20 @@ func (f *Frontier) readFront() (hosts []hostFront, ok bool) {
 			return nil, false
 		}
 		var items []*Item
+		var inLane [laneCount]int64
 		var number uint64
 		for n := d.length(); n > 0 && !d.bad; n-- {
 			step := uint64(d.count())
 			number += step
 			entry, tag := d.entry(previous)
-			item := &Item{Entry: entry, Again: Reason(tag), host: id, number: number}
-			d.require(number < f.young.first && (step > 0 || len(items) == 0))
-			if previous = &item.Entry; h.pending(number) {
+			item := &Item{Entry: entry, lane: laneID(tag), host: id, number: number}
+			d.require(item.lane < laneCount && number < f.young.first && (step > 0 || len(items) == 0))
+			if previous = &item.Entry; !d.bad && h.pending(queueKey(id, item.lane, number)) {
 				items = append(items, item)
+				inLane[item.lane]++
+				d.require(inLane[item.lane] <= h.stored(item.lane))
 			}
 		}
-		d.require(int64(len(items)) <= h.stored())
 		hosts = append(hosts, hostFront{id, items})
 	}
 	return hosts, !d.bad

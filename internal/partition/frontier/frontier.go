@@ -42,6 +42,8 @@ type Item struct {
 	number     uint64 // how many URLs were admitted before it
 	takenBytes int32  // what it counts for while it is taken, so that the caller may change its Entry
 	Again      Reason // zero if it is to be fetched
+	lane       laneID
+	embed      bool // it is among PendingEmbeds; set like takenBytes
 }
 
 func (i *Item) bytes() int64 {
@@ -51,7 +53,7 @@ func (i *Item) bytes() int64 {
 // Stats is the state of a Frontier, committed or not.
 type Stats struct {
 	Pending          int64            // admitted and not Done
-	Again, Shallower int64            // likewise, in the two queues of TakeAgain. They are not among the pending
+	Again, Shallower int64            // admitted and not Done, in the two queues of TakeAgain. They are not among the pending
 	Widened          bool             // the next commit will say so
 	Unsieved         int64            // links in the backlog, and those that are filed
 	Filed            int64            // about; these may wait for hours
@@ -104,6 +106,7 @@ type activity struct {
 // counts are those of the URLs that are admitted and not done.
 type counts struct {
 	pending    int64
+	embeds     int64 // among those
 	taken      int64
 	takenBytes int64
 }
@@ -112,9 +115,8 @@ type counts struct {
 type flushing struct {
 	// An epoch ends when a flush begins.
 	epoch, flushedEpoch uint64
-	editedHosts         int64  // since flushedEpoch
-	noteBytes           int64  // at least those of their notes
-	flushBelow          uint64 // the number up to which the latest flush, perhaps unfinished, takes URLs
+	editedHosts         int64 // since flushedEpoch
+	noteBytes           int64 // at least those of their notes
 }
 
 // committing says what the next commit must hold.
@@ -135,8 +137,6 @@ type spill struct {
 	front   front
 	filed   filed
 	targets []Target
-
-	renumbered map[uint64]uint64 // taken items that have been carried, by the numbers that the caller has
 
 	background
 }
@@ -245,7 +245,7 @@ func (f *Frontier) add(kind linkKind, page crawl.Entry, links crawl.Links) {
 func (f *Frontier) Changed(report func(host string, ready int, note string)) {
 	for _, h := range f.takeChanged() {
 		f.mu.Lock()
-		name, ready, note := h.name, len(h.ready), f.takeNote(h)
+		name, ready, note := h.name, h.takeable(), f.takeNote(h)
 		h.changed = false
 		f.mu.Unlock()
 		report(name, ready, note)
@@ -256,10 +256,13 @@ func (f *Frontier) takeChanged() (changed []*host) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	changed, f.window.changed = f.window.changed, nil
+	if f.window.isLoaded() || f.isWindowFull() && !f.rescue.due {
+		f.window.newEmbeds = 0
+	}
 	return changed
 }
 
-// Take returns up to n of the host's URLs, young embeds and targets of redirects first and then the oldest, and how many
+// Take returns up to n of the host's URLs, embeds and targets of redirects first and then the oldest, and how many
 // more can be taken. Taking is volatile: what is not Done at a commit is queued again after Open.
 func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
 	f.mu.Lock()
@@ -272,11 +275,9 @@ func (f *Frontier) takeFrom(h *host, n int) (items []Item, ready int) {
 	if h == nil || !h.active {
 		return nil, 0
 	}
-	items = make([]Item, 0, max(min(n, len(h.ready)), 0))
-	for len(items) < n && len(h.ready)+h.earlyEmbeds() > 0 {
-		item := f.takeNext(h)
-		item.takenBytes = int32(item.bytes())
-		items = append(items, item)
+	items = make([]Item, max(min(n, h.takeable()), 0))
+	for i := range items {
+		items[i] = f.take(h, f.nextLane(h))
 	}
 	if h.untaken() == 0 {
 		f.deactivate(h)
@@ -286,15 +287,17 @@ func (f *Frontier) takeFrom(h *host, n int) (items []Item, ready int) {
 	if f.spilled && h.untaken() <= h.taken {
 		f.noteLowHost()
 	}
-	return items, len(h.ready)
+	return items, h.takeable()
 }
 
-// Peek returns the URL that has waited longest at a host, if it is ready.
-func (f *Frontier) Peek(host string) (crawl.Entry, bool) {
+// Peek returns the ready URL that has waited longest at a host.
+func (f *Frontier) Peek(host string) (oldest crawl.Entry, ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil && len(h.ready) > 0 {
-		return h.ready[0].Entry, true
+	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil {
+		if item := h.oldestReady(); item != nil {
+			return item.Entry, true
+		}
 	}
 	return crawl.Entry{}, false
 }
@@ -305,16 +308,16 @@ func (f *Frontier) Done(item Item) { f.locked(func() { f.done(item) }) }
 
 func (f *Frontier) done(item Item) {
 	h := f.hosts[item.host]
-	if item.number = f.handIn(item); h == nil || !f.release(h, item.number) {
+	if h == nil || !h.release(&item) {
 		return
 	}
-	h.count--
-	h.taken--
-	removeNumber(&h.inHand, item.number)
 	if h.taken == 0 {
 		f.window.inHand--
 	}
 	*f.countOf(&item)--
+	if item.embed {
+		f.embeds--
+	}
 	if h.isReal() {
 		f.taken--
 	}

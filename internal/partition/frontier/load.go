@@ -28,9 +28,10 @@ type loader struct {
 	cursor     cursor
 }
 
-// A refill is the next URLs of one host, on their way from the queue tree.
+// A refill is the next URLs of one lane, on their way from the queue tree.
 type refill struct {
 	host      *host
+	lane      laneID
 	record    record
 	from      uint64
 	wantURLs  int64
@@ -105,6 +106,11 @@ func (l *loader) step(j *job) (wait time.Duration, _ error) {
 		for _, r := range refills {
 			l.applyRefill(r, err == nil)
 		}
+		for _, r := range refills { // Only now, or a host with several would be listed as low twice.
+			if r.host.active {
+				l.supply(r.host)
+			}
+		}
 	})
 	return 0, err
 }
@@ -117,12 +123,14 @@ func (l *loader) nextRefills(starting bool) (refills []refill) {
 	for len(l.window.low) > 0 && len(refills) < l.stride {
 		h := l.window.low[0]
 		l.window.low[0], l.window.low = nil, l.window.low[1:]
-		h.low = h.active && h.stored() > 0
-		if h.low {
-			refills = append(refills, refill{
-				host: h, record: h.untakenRecord(), from: h.loadFrom(),
-				wantURLs: h.stored(), wantBytes: max(depthBytes-h.readyBytes, 1),
-			})
+		h.low = false
+		for id := range laneCount {
+			if lane := &h.lanes[id]; h.active && lane.low && h.stored(id) > 0 {
+				h.low, refills = true, append(refills, refill{
+					host: h, lane: id, record: h.clone(), from: lane.loadFrom(),
+					wantURLs: h.stored(id), wantBytes: max(h.laneDepth(depthBytes)-lane.readyBytes, 1),
+				})
+			}
 		}
 	}
 	if len(refills) > 0 {
@@ -137,7 +145,7 @@ func (l *loader) nextRefills(starting bool) (refills []refill) {
 // read fills the refills from the oldest run on. Taking the hosts in order lets
 // neighbours share a block.
 func (l *loader) read(j *job, refills []refill) error {
-	slices.SortFunc(refills, func(a, b refill) int { return cmp.Compare(a.host.id, b.host.id) })
+	slices.SortFunc(refills, func(a, b refill) int { return cmp.Or(cmp.Compare(a.host.id, b.host.id), cmp.Compare(a.lane, b.lane)) })
 	runs := j.reading[queueTree]
 	for n, run := range runs {
 		if n&(n+1) == 0 { // Most hosts need only the first runs, so the others are fetched ever more at a time.
@@ -164,7 +172,7 @@ func prefetchRefills(j *job, runs tree, refills []refill) error {
 	var keys []key
 	for i := range refills {
 		if r := &refills[i]; !r.full() && r.next() < runs[len(runs)-1].below {
-			keys = append(keys, key{r.host.id, r.next()})
+			keys = append(keys, r.keyOf(r.next()))
 		}
 	}
 	return j.prefetch(runs, keys, 0)
@@ -173,9 +181,16 @@ func prefetchRefills(j *job, runs tree, refills []refill) error {
 // next is the lowest number that the refill may still take.
 func (r *refill) next() uint64 {
 	if len(r.items) > 0 {
-		return r.record.firstPending(r.items[len(r.items)-1].number + 1)
+		return r.record.firstPending(r.lane, r.items[len(r.items)-1].number+1)
 	}
-	return r.record.firstPending(r.from)
+	return r.record.firstPending(r.lane, r.from)
+}
+
+func (r *refill) keyOf(number uint64) key { return queueKey(r.host.id, r.lane, number) }
+
+// isAt reports whether the cursor is in the refill's lane.
+func (r *refill) isAt(c *cursor) bool {
+	return !c.ended && c.key.hi == r.host.id && c.key.lane() == r.lane
 }
 
 func (r *refill) readRun(c *cursor, run run) error {
@@ -184,20 +199,20 @@ func (r *refill) readRun(c *cursor, run run) error {
 		if next >= run.below {
 			return nil
 		}
-		if err := c.seek(key{r.host.id, next}); err != nil {
+		if err := c.seek(r.keyOf(next)); err != nil {
 			return err
 		}
-		for !c.ended && c.key.hi == r.host.id && !r.record.pending(c.key.lo) {
-			if err := c.seek(key{r.host.id, r.record.firstPending(c.key.lo)}); err != nil {
+		for r.isAt(c) && !r.record.pending(c.key) {
+			if err := c.seek(r.keyOf(r.record.firstPending(r.lane, c.key.number()))); err != nil {
 				return err
 			}
 		}
-		if c.ended || c.key.hi != r.host.id {
+		if !r.isAt(c) {
 			return nil
 		}
 		d := decoder{rest: c.value}
 		entry, tag := d.entry(&crawl.Entry{})
-		item := &Item{Entry: entry, Again: Reason(tag), host: r.host.id, number: c.key.lo}
+		item := &Item{Entry: entry, Again: Reason(tag), host: r.host.id, lane: r.lane, number: c.key.number()}
 		if err := c.check(&d); err != nil {
 			return err
 		}
@@ -209,13 +224,9 @@ func (r *refill) readRun(c *cursor, run run) error {
 
 // applyRefill makes a refill's URLs ready, unless a flush has trimmed the host meanwhile.
 func (l *loader) applyRefill(r refill, complete bool) {
-	h := r.host
-	h.low = false
-	if !h.active {
-		return
-	}
-	if complete && h.loadFrom() == r.from {
+	h, lane := r.host, &r.host.lanes[r.lane]
+	h.low, lane.low = false, false
+	if h.active && complete && lane.loadFrom() == r.from {
 		l.makeReady(h, r.items)
 	}
-	l.supply(h)
 }

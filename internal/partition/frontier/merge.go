@@ -203,14 +203,14 @@ func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) err
 					return err
 				}
 			}
-			if current.pending(c.key.lo) {
+			if current.pending(c.key) {
 				b.add(c.key, c.value)
 			}
 			return c.next()
 		}
 	}
 	return func(c *cursor) error {
-		if b.table.records == 0 || c.key != b.table.last { // Only filed links and carried URLs repeat.
+		if b.table.records == 0 || c.key != b.table.last { // Only filed links repeat, and URLs that format 10 numbered twice.
 			b.add(c.key, c.value)
 		}
 		return c.next()

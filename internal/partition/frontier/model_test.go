@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -65,6 +66,7 @@ type machine struct {
 
 	now, committed reference
 	taken          []Item
+	unsettled      bool            // links were unsieved just before the latest Take
 	isTaken        map[string]bool // by URL
 
 	inFlight *PendingCommit
@@ -186,7 +188,7 @@ func (m *machine) addSeed() {
 	m.Seed([]crawl.Entry{e})
 }
 
-// takeRescued has flushes rescue some URLs, or none.
+// takeRescued has the sieve rescue some URLs, or none.
 func (m *machine) takeRescued(room int) {
 	for _, item := range m.Rescued(room) {
 		if m.isTaken[item.URL] || !goesEarly(item.Entry) {
@@ -201,6 +203,7 @@ func (m *machine) takeSome() {
 		if m.random.IntN(2) == 0 {
 			continue
 		}
+		m.unsettled = m.Stats().Unsieved > 0
 		items := m.take(host, 1+m.random.IntN(20))
 		m.takeRescued(m.rescues)
 		m.noteTaken(items)
@@ -214,9 +217,10 @@ func (m *machine) noteTaken(items []Item) {
 	}
 }
 
-// checkNext expects the host's oldest embed, or else its oldest URL. In a spilled
-// frontier, embeds that have been flushed wait their turn, so a later one may pass them.
-// So may a link, if they were carried behind it before they were flushed.
+func goesEarly(e crawl.Entry) bool { return e.Path != "" && !strings.HasSuffix(e.Path, "L") }
+
+// checkNext expects the host's oldest embed or target, or else its oldest URL. In a spilled
+// frontier, the oldest embed and the oldest target may pass each other, and a link may pass those that are yet to be sieved.
 func (m *machine) checkNext(item Item) {
 	queue := slices.DeleteFunc(slices.Clone(m.now.pending[weburl.Host(item.URL)]), func(e crawl.Entry) bool { return m.isTaken[e.URL] })
 	if m.ways != nil {
@@ -226,8 +230,10 @@ func (m *machine) checkNext(item Item) {
 		return
 	}
 	at, want := slices.Index(queue, item.Entry), max(slices.IndexFunc(queue, goesEarly), 0)
-	firstLink := slices.IndexFunc(queue, func(e crawl.Entry) bool { return !goesEarly(e) })
-	if at != want && !(m.Stats().Spilled && at >= 0 && (at == firstLink || goesEarly(item.Entry))) {
+	isAlike := func(e crawl.Entry) bool { return strings.HasSuffix(e.Path, item.Path[len(item.Path)-1:]) }
+	isFirst := goesEarly(item.Entry) && at == slices.IndexFunc(queue, isAlike) ||
+		m.unsettled && at == slices.IndexFunc(queue, func(e crawl.Entry) bool { return !goesEarly(e) })
+	if at != want && !(m.Stats().Spilled && at >= 0 && isFirst) {
 		m.t.Fatalf("took %+v, at place %d in its queue; want place %d", item.Entry, at, want)
 	}
 }
@@ -246,7 +252,9 @@ func (m *machine) postponeSome() {
 		for _, item := range items {
 			delete(m.isTaken, item.URL)
 		}
+		m.unsettled = m.Stats().Unsieved > 0
 		taken, _ := m.Take(host, 1)
+		m.takeRescued(m.rescues)
 		if len(taken) > 0 && p.Wait > 0 {
 			m.t.Fatalf("%s is postponed, and gives %s", host, taken[0].URL)
 		}
@@ -375,6 +383,7 @@ func (m *machine) finish() {
 	for m.takeRescued(0); len(m.taken) > 0; {
 		m.doSome()
 	}
+	m.unsettled = m.Stats().Unsieved > 0
 	m.drain(func(item Item) {
 		m.checkNext(item)
 		m.remove(item)
@@ -390,7 +399,7 @@ func (m *machine) finish() {
 	}
 	m.Add(crawl.Entry{}, linksOf(slices.Collect(maps.Keys(m.now.seen))...))
 	m.drain(func(item Item) { m.t.Fatalf("%s was admitted again", item.URL) })
-	if stats := m.Stats(); stats.Err != nil || stats.Postponed != [Classes]int64{} || m.now.count() > 0 || m.discovered != int64(len(m.now.seen)) {
+	if stats := m.Stats(); stats.Err != nil || m.PendingEmbeds() != 0 || stats.Postponed != [Classes]int64{} || m.now.count() > 0 || m.discovered != int64(len(m.now.seen)) {
 		m.t.Fatalf("%+v: %d URLs were lost, and %d of %d discovered", stats, m.now.count(), m.discovered, len(m.now.seen))
 	}
 }

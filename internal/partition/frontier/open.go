@@ -27,6 +27,7 @@ func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) 
 	f.locked(func() {
 		if spilled {
 			f.startupEnds, f.backlog.inherited = time.Now().Add(startupPeriod), f.backlog.links
+			f.window.newEmbeds, f.rescue.due = f.embeds, true
 			f.start()
 			f.openFront(front)
 			return
@@ -155,7 +156,7 @@ func (f *Frontier) replay(d *decoder) {
 			} else {
 				u.item = againItem(entry, Reason(tag))
 			}
-			u.item.number = f.young.end()
+			u.item.number, u.item.lane = f.young.end(), laneOf(u.item)
 			previous = &u.item.Entry
 		} else {
 			u.key = d.key()
@@ -195,6 +196,9 @@ func (f *Frontier) replay(d *decoder) {
 	if len(d.rest) > 0 {
 		f.ranks.putOff = d.count()
 	}
+	if len(d.rest) > 0 {
+		f.embeds = d.upTo(f.pending)
+	}
 	d.require(len(d.rest) == 0)
 }
 
@@ -208,6 +212,8 @@ func (f *Frontier) replayBacklog(d *decoder) {
 		if b.plain == nil {
 			b.object, b.extent = f.objects.readExtent(d)
 		}
+		b.guessEmbeds()
+		f.backlog.embeds += b.embeds
 		f.backlog.blocks = append(f.backlog.blocks, b)
 		f.backlog.links += b.links
 		f.backlog.memoryBytes += int64(len(b.plain))
@@ -217,22 +223,30 @@ func (f *Frontier) replayBacklog(d *decoder) {
 // rebuildQueues gives the young URLs to their hosts, all outside the window,
 // and reports whether the state adds up.
 func (f *Frontier) rebuildQueues(spilled bool) bool {
+	var embeds int64
 	for _, u := range f.young.urls {
 		if u.item == nil {
 			continue
 		}
 		h := f.host(u.item.host)
 		if !h.whole {
-			h.record = h.then(record{count: 1, next: u.item.number})
+			h.add(u.item.lane, u.item.number, 1)
+		}
+		if u.item.countsAsEmbed() {
+			embeds++
 		}
 		h.appendYoung(u.item)
 		f.markEdited(h)
 	}
+	f.embeds = max(f.embeds, embeds) // Commits before format 11 do not count them.
 	f.window.waiting = f.items() - f.window.postponed.urls
 	var counted int64
 	for _, h := range f.hosts {
-		if h.stored() < 0 || !spilled && h.stored() > 0 {
-			return false
+		h.upgradeLanes()
+		for id := range laneCount {
+			if h.stored(id) < 0 || !spilled && h.stored(id) > 0 {
+				return false
+			}
 		}
 		counted += h.count
 		f.noteBytes += int64(len(h.note))

@@ -125,15 +125,18 @@ func (f *Frontier) Postpone(host string, items []Item, p Postponement, note []by
 
 // giveBack leaves a host outside the window as Open would, with nothing taken.
 func (f *Frontier) giveBack(h *host, items []Item) {
-	young := h.tail
+	var young []*Item
+	for id := range laneCount {
+		young = append(young, h.lanes[id].tail...)
+	}
 	for _, item := range items {
 		f.takenBytes -= int64(item.takenBytes)
-		if number := f.handIn(item); number >= f.young.first {
-			young = append(young, f.young.urls[number-f.young.first].item)
+		if item.number >= f.young.first {
+			young = append(young, f.young.urls[item.number-f.young.first].item)
 		}
 	}
 	slices.SortFunc(young, byNumber)
-	h.tail, h.embeds, h.early = nil, nil, nil
+	h.lanes = [laneCount]lane{}
 	for _, item := range young {
 		h.appendYoung(item)
 	}
@@ -141,7 +144,7 @@ func (f *Frontier) giveBack(h *host, items []Item) {
 		f.window.inHand--
 	}
 	f.taken -= h.taken
-	h.taken, h.inHand, h.afterTaken = 0, nil, 0
+	h.taken, h.inHand = 0, nil
 }
 
 // countLatecomers moves the URLs that a postponed host has been given since from those that wait to the tally.

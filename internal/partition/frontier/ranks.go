@@ -215,9 +215,15 @@ func (f *Frontier) number(k key, item *Item) {
 		f.young.add(youngURL{key: k})
 		return
 	}
-	item.number = f.young.end()
+	item.number, item.lane = f.young.end(), laneOf(item)
 	f.young.add(youngURL{k, item})
 	*f.countOf(item)++
+	if item.countsAsEmbed() {
+		if f.embeds++; f.spilled {
+			f.window.newEmbeds++
+			f.rescue.due = true
+		}
+	}
 	f.enqueue(item)
 }
 

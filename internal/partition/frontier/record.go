@@ -6,22 +6,27 @@ import (
 	"time"
 )
 
-// A record says which of a host's URLs are pending: the holes, and all from
-// next on that are not skipped. Its size follows the URLs that are out at one time, however long
-// one of them stays out.
+// A record says which of a host's URLs are pending. Its size follows the URLs that are out
+// at one time, however long one of them stays out.
 //
 // A URL can be admitted without reading its host's record. That makes a record
 // that is not whole: it only adds its count to the one before. So can usage be charged: see domains.go.
 type record struct {
-	whole   bool
-	count   int64
-	next    uint64
-	holes   []uint64 // rising, and below next
-	skipped []uint64 // rising; see early.go
-	used    Usage
+	whole     bool
+	count     int64 // in all lanes
+	pendingIn [laneCount]numbers
+	skipped   []uint64 // rising; done before their turn, which only formats before 11 allowed
+	used      Usage
 
 	postponed *postponement // nil unless it is whole
 	note      string        // likewise; it stays until the caller has been told that the host is back
+}
+
+// numbers are the pending URLs of a lane: the holes, and all from next on that are not skipped.
+type numbers struct {
+	count int64
+	next  uint64
+	holes []uint64 // rising, and below next
 }
 
 // Usage is how much a crawl has saved of one host.
@@ -39,6 +44,7 @@ const (
 	// These come before one of the others.
 	withPostponement = 5
 	withNote         = 6
+	withLanes        = 7 // other than that of the links
 )
 
 // then returns the record that results if newer follows r.
@@ -46,34 +52,52 @@ func (r record) then(newer record) record {
 	if newer.whole {
 		return newer
 	}
-	if r.count == 0 {
-		r.next, r.skipped = newer.next, nil
+	for id, p := range newer.pendingIn {
+		r.add(laneID(id), p.next, p.count)
 	}
-	r.count += newer.count
 	r.used = r.used.plus(newer.used)
 	return r
 }
 
-// firstPending returns the lowest number from n on that is pending if the host has it.
-func (r record) firstPending(n uint64) uint64 {
-	if i, _ := slices.BinarySearch(r.holes, n); i < len(r.holes) {
-		return r.holes[i]
+// add puts so many URLs at the end of a lane.
+func (r *record) add(lane laneID, first uint64, count int64) {
+	p := &r.pendingIn[lane]
+	if p.count == 0 {
+		p.next = first
 	}
-	n = max(n, r.next)
+	r.count, p.count = r.count+count, p.count+count
+}
+
+// firstPending returns the lowest number from n on that is pending if the lane has it.
+func (r *record) firstPending(lane laneID, n uint64) uint64 {
+	p := &r.pendingIn[lane]
+	if i, _ := slices.BinarySearch(p.holes, n); i < len(p.holes) {
+		return p.holes[i]
+	}
+	n = max(n, p.next)
 	for i, _ := slices.BinarySearch(r.skipped, n); i < len(r.skipped) && r.skipped[i] == n; i++ {
 		n++
 	}
 	return n
 }
 
-func (r record) pending(n uint64) bool { return r.count > 0 && r.firstPending(n) == n }
+// pending takes a key of the queue tree.
+func (r *record) pending(k key) bool {
+	return k.lane() < laneCount && r.pendingIn[k.lane()].count > 0 && r.firstPending(k.lane(), k.number()) == k.number()
+}
 
 func (r record) clone() record {
-	r.holes, r.skipped = slices.Clone(r.holes), slices.Clone(r.skipped)
+	for id := range laneCount {
+		r.pendingIn[id].holes = slices.Clone(r.pendingIn[id].holes)
+	}
+	r.skipped = slices.Clone(r.skipped)
 	return r
 }
 
 func appendRecord(b []byte, r record) []byte {
+	if embeds, targets := r.pendingIn[embedLane], r.pendingIn[targetLane]; embeds.count+targets.count > 0 {
+		b = appendNumbers(appendNumbers(append(b, withLanes), embeds), targets)
+	}
 	if r.note != "" {
 		b = appendBytes(append(b, withNote), r.note)
 	}
@@ -96,12 +120,32 @@ func appendRecord(b []byte, r record) []byte {
 	default:
 		b = appendBool(b, r.whole)
 	}
-	b = appendInt(appendInt(appendInt(b, r.count), r.next), len(r.holes))
-	above := r.next
-	for _, hole := range slices.Backward(r.holes) {
+	links := r.pendingIn[linkLane]
+	links.count = r.count
+	return appendNumbers(b, links)
+}
+
+func appendNumbers(b []byte, p numbers) []byte {
+	b = appendInt(appendInt(appendInt(b, p.count), p.next), len(p.holes))
+	above := p.next
+	for _, hole := range slices.Backward(p.holes) {
 		b, above = appendInt(b, above-hole), hole
 	}
 	return b
+}
+
+func (d *decoder) numbers() (p numbers) {
+	p.count, p.next = d.count(), uint64(d.count())
+	p.holes = make([]uint64, d.length())
+	above := p.next
+	for i := range slices.Backward(p.holes) {
+		gap := uint64(d.upTo(int64(above)))
+		d.require(gap > 0)
+		above -= gap
+		p.holes[i] = above
+	}
+	d.require(int64(len(p.holes)) <= p.count)
+	return p
 }
 
 func (d *decoder) postponement() *postponement {
@@ -113,7 +157,10 @@ func (d *decoder) postponement() *postponement {
 }
 
 func (d *decoder) record() (r record) {
-	form := d.upTo(withNote)
+	form := d.upTo(withLanes)
+	if form == withLanes {
+		r.pendingIn[embedLane], r.pendingIn[targetLane], form = d.numbers(), d.numbers(), d.upTo(withNote)
+	}
 	if form == withNote {
 		r.note, form = string(d.bytes()), d.upTo(withPostponement)
 	}
@@ -132,16 +179,11 @@ func (d *decoder) record() (r record) {
 			r.skipped[i] = below
 		}
 	}
-	r.count, r.next = d.count(), uint64(d.count())
-	r.holes = make([]uint64, d.length())
-	above := r.next
-	for i := range slices.Backward(r.holes) {
-		gap := uint64(d.upTo(int64(above)))
-		d.require(gap > 0)
-		above -= gap
-		r.holes[i] = above
-	}
-	d.require(int64(len(r.holes)) <= r.count)
+	links := d.numbers()
+	r.count = links.count
+	links.count -= r.pendingIn[embedLane].count + r.pendingIn[targetLane].count
+	r.pendingIn[linkLane] = links
+	d.require(int64(len(links.holes)) <= links.count)
 	d.require(r.postponed == nil || r.whole && 0 < r.postponed.urls && r.postponed.urls <= r.count)
 	return r
 }

@@ -1,34 +1,55 @@
 package frontier
 
-// A flush would put the early URLs that are still waiting behind their hosts' whole queues. If the window is full, most of those hosts
-// are outside the window too, and the sweep may take hours to come to them. So a flush first takes such URLs for the caller, if that has room.
+// If the window is full, most hosts at which new embeds and targets wait are outside it, and the sweep may take
+// hours to come to them. So the sieve takes such URLs for the caller while they are young, if that has room.
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// maxEarlyIfWindowFull takes the place of maxEarly then, since thousands of records may have so many.
-const maxEarlyIfWindowFull = 512
+// maxRescued bounds the holes in a lane's record, since thousands of records may have so many.
+const maxRescued = 512
 
-// A rescue is the early URLs that flushes have taken for the caller.
+// A rescue is the early URLs that the sieve has taken for the caller.
 type rescue struct {
 	room  int
 	items []Item
+	due   bool // embeds have been admitted since the last
 }
 
-// Rescued returns the URLs that flushes have taken, as Take would. Until the next call, they take at most room more.
+// Rescued returns the URLs that the sieve has taken, as Take would. Until the next call, it takes at most room more.
 func (f *Frontier) Rescued(room int) []Item {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	items := f.rescue.items
-	f.rescue = rescue{room: room}
+	f.rescue.room, f.rescue.items = room, nil
 	return items
 }
 
-// prepareRescue reads the records that rescueEarly needs. Only a flush calls it, so no other can land meanwhile.
+// rescueStep is a step of the sieve.
+func (f *Frontier) rescueStep(j *job) error {
+	err := f.prepareRescue(j)
+	if err == nil {
+		f.locked(f.rescueEarly)
+	}
+	return err
+}
+
+// lastYoung returns the latest untaken URL of a lane, if that is young.
+func (f *Frontier) lastYoung(h *host, id laneID) *Item {
+	for _, items := range [...][]*Item{h.lanes[id].tail, h.lanes[id].ready} {
+		if n := len(items); n > 0 && items[n-1].number >= f.young.first {
+			return items[n-1]
+		}
+	}
+	return nil
+}
+
+// prepareRescue reads the records that rescueEarly needs. Only the sieve calls it, so no flush can land meanwhile.
 func (f *Frontier) prepareRescue(j *job) error {
 	var ids []uint64
 	f.locked(func() {
@@ -36,7 +57,7 @@ func (f *Frontier) prepareRescue(j *job) error {
 			return
 		}
 		for id, h := range f.hosts {
-			if len(h.embeds) > 0 && !h.whole && len(ids) < f.rescue.room {
+			if h.early() > 0 && !h.whole && len(ids) < f.rescue.room {
 				ids = append(ids, id)
 			}
 		}
@@ -56,31 +77,18 @@ func (f *Frontier) prepareRescue(j *job) error {
 }
 
 func (f *Frontier) rescueEarly() {
-	if f.rescue.room == 0 {
+	if f.rescue.due = false; f.rescue.room == 0 || !f.isWindowFull() {
 		return
 	}
-	windowFull := f.isWindowFull()
 	for _, h := range f.hosts {
-		room := f.rescue.room - len(f.rescue.items)
-		switch {
-		case len(h.embeds) == 0 || !h.whole:
-		case windowFull:
-			f.rescueInCrowd(h, room)
-		case h.active && h.name != "" && room > 0 && h.orderMatters():
-			f.rescueFromWindow(h, min(h.earlyEmbeds(), room))
+		if last := cmp.Or(f.lastYoung(h, embedLane), f.lastYoung(h, targetLane)); last != nil && h.whole {
+			f.rescueAt(h, last)
 		}
 	}
 }
 
-func (f *Frontier) rescueFromWindow(h *host, n int) {
-	f.markChanged(h)
-	items, _ := f.takeFrom(h, n)
-	f.rescue.items = append(f.rescue.items, items...)
-}
-
-// rescueInCrowd lets a host into the window out of turn if other hosts' pages need more of it than the caller can hold.
-func (f *Frontier) rescueInCrowd(h *host, room int) {
-	last := f.young.urls[h.embeds[len(h.embeds)-1]-f.young.first].item
+// rescueAt lets a host into the window out of turn if other hosts' pages need more of it than the caller can hold.
+func (f *Frontier) rescueAt(h *host, last *Item) {
 	if h.name == "" {
 		h.name = strings.Clone(weburl.Host(last.URL))
 	}
@@ -91,27 +99,30 @@ func (f *Frontier) rescueInCrowd(h *host, room int) {
 		}
 		return
 	}
-	n := min(h.earlyEmbeds(), room, maxEarlyIfWindowFull-len(h.early)-len(h.skipped))
-	if f.takenBytes > f.budget.windowBytes()/2 {
-		n = 0
+	room := min(f.rescue.room-len(f.rescue.items), maxRescued-int(h.taken-h.lanes[linkLane].taken))
+	if room < 0 || f.takenBytes > f.budget.windowBytes()/2 {
+		room = 0
 	}
 	switch {
-	case !h.active && n < len(h.embeds) && h.servesOthers(last) && hasPlace:
-		f.activate(h)
-	case n <= 0:
 	case h.active:
-		f.rescueFromWindow(h, n)
-	default:
-		for range n {
-			item := f.takeNext(h)
-			item.takenBytes = int32(item.bytes())
-			f.rescue.items = append(f.rescue.items, item)
+		if room > 0 {
+			f.markChanged(h)
+			items, _ := f.takeFrom(h, min(h.early(), room))
+			f.rescue.items = append(f.rescue.items, items...)
 		}
-		f.window.waiting -= int64(n)
+	case (room < h.early() || h.stored(embedLane) > 0) && h.servesOthers(last) && hasPlace:
+		f.activate(h)
+	default:
+		for _, id := range [...]laneID{targetLane, embedLane} {
+			for ; room > 0 && h.stored(id) == 0 && h.untakenIn(id) > 0; room-- {
+				f.rescue.items = append(f.rescue.items, f.take(h, id))
+				f.window.waiting--
+			}
+		}
 	}
 }
 
 // servesOthers reports whether one of the host's URLs is an embed of another host's.
 func (h *host) servesOthers(item *Item) bool {
-	return item.IsEmbed() && weburl.Host(item.Via) != h.name
+	return item != nil && item.IsEmbed() && weburl.Host(item.Via) != h.name
 }

@@ -2,42 +2,52 @@ package frontier
 
 import (
 	"fmt"
-	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-func TestAFlushHandsOverARedirectsTargetIfAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := newPool(t, t.TempDir(), 1<<20)
-		defer pool.Close()
-		h := newHolder(t, pool, storetest.New())
-		defer func() { h.Close() }()
-		h.grow(0, 10_000, 2)
-		h.Rescued(1000)
+func TestARedirectsTargetWaitsNeitherForLinksNorForFlushedEmbeds(t *testing.T) {
+	withGiant(t, 1<<20, 10_000, 2, func(t *testing.T, g giant) {
 		target := pageURL(0, 0) + "/check"
 		var links crawl.LinksBuilder
-		for n := range 600 { // more than a flush carries
+		for n := range 600 {
 			links.Add(fmt.Append(nil, target, n), crawl.HopEmbed)
 		}
 		links.Add([]byte(target), crawl.HopRedirect)
-		h.Add(crawl.Entry{URL: pageURL(0, 0), Path: "L"}, links.Links())
-		h.grow(10_000, 30_000, 2)
-		rest()
-		rescued := h.Rescued(0)
-		if !slices.ContainsFunc(rescued, func(item Item) bool { return item.URL == target }) {
-			t.Fatalf("it rescued %v", rescued)
+		g.Add(crawl.Entry{URL: pageURL(0, 0), Path: "L"}, links.Links())
+		g.grow(10_000, 30_000, 2)
+		items, _ := g.Take(weburl.Host(target), 1)
+		if len(items) != 1 || items[0].URL != target {
+			t.Fatalf("it gives out %v", items)
 		}
-		for _, item := range rescued {
-			h.Done(item)
-		}
-		h.drain(func(item Item) {
+		g.Done(items[0])
+		g.drain(func(item Item) {
 			if item.URL == target {
 				t.Error("it is queued too")
 			}
 		})
+	})
+}
+
+func TestEmbedsAndTargetsOutsideAFullWindowAreHandedOverWithoutAFlush(t *testing.T) {
+	const hosts = 5000
+	withGiant(t, 1<<20, hosts, hosts, func(t *testing.T, g giant) {
+		g.Rescued(1000)
+		var links crawl.LinksBuilder
+		for n := range 10 {
+			links.Add([]byte(pageURL(n, n)+".png"), crawl.HopEmbed)
+			links.Add([]byte(pageURL(n, n)+"/"), crawl.HopRedirect)
+		}
+		g.Add(crawl.Entry{URL: pageURL(0, 0), Path: "L"}, links.Links())
+		rest()
+		rescued := g.Rescued(0)
+		for _, item := range rescued {
+			g.Done(item)
+		}
+		if left := g.drainCount(); len(rescued) != 20 || left != hosts {
+			t.Errorf("it has handed over %d, and kept %d", len(rescued), left)
+		}
 	})
 }

@@ -118,7 +118,7 @@ func appendBlockItems(items []Item, c *cursor, block int) (_ []Item, err error) 
 	for err = c.enter(block); err == nil; err = c.decode() {
 		d := decoder{rest: c.value}
 		entry, reason := d.entry(&crawl.Entry{})
-		item := Item{Entry: entry, host: c.key.hi, number: c.key.lo}
+		item := Item{Entry: entry, host: c.key.hi, lane: c.key.lane(), number: c.key.number()}
 		if reason == 0 && !c.key.less(c.floor) {
 			items = append(items, item)
 		}
@@ -142,7 +142,7 @@ func (f *Frontier) stillPending(j *job, items []Item) (urls []string, err error)
 				r = r.then(h.record)
 			}
 		}
-		if r.pending(item.number) {
+		if r.pending(queueKey(item.host, item.lane, item.number)) {
 			urls = append(urls, item.URL)
 		}
 	}

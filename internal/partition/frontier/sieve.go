@@ -49,15 +49,14 @@ var spareBlocks = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *sieve) step(j *job) (time.Duration, error) {
 	var (
-		flush bool
-		filed []*candidates
-		wait  time.Duration
-		batch []*block
+		flush, rescue bool
+		filed         []*candidates
+		wait          time.Duration
+		batch         []*block
 	)
 	s.locked(func() {
 		s.sizeRecent()
-		flush = s.needsFlush()
-		if flush {
+		if flush, rescue = s.needsFlush(), s.rescue.due; flush || rescue {
 			return
 		}
 		s.countSeen(s.trees[seenTree].bytes())
@@ -69,6 +68,9 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 	})
 	if flush {
 		return 0, s.flush(j)
+	}
+	if rescue {
+		return 0, s.rescueStep(j)
 	}
 	if s.lapsTurn = filed == nil; filed != nil {
 		for _, found := range filed {

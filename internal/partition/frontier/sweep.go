@@ -105,7 +105,7 @@ func (f *Frontier) rebalance(now time.Time) {
 			f.trim(h, depthBytes)
 		case f.window.hosts > limit+limit/8:
 			f.deactivate(h)
-		case h.served && len(h.ready) > 0 && h.servesOthers(h.ready[0]): // Pages all round the ring need it.
+		case h.served && h.servesOthers(h.oldestReady()): // Pages all round the ring need it.
 			f.trim(h, depthBytes)
 		case yield > 0 && (stay >= stuckStay || h.served && stay >= servedStay):
 			f.deactivate(h)

@@ -30,8 +30,8 @@ func (f *Frontier) CountPutOff() int64 {
 func (f *Frontier) FirstPutOff() string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if h := f.hosts[putOffQueue]; h != nil && len(h.ready) > 0 {
-		return h.ready[0].URL
+	if h := f.hosts[putOffQueue]; h != nil && h.oldestReady() != nil {
+		return h.oldestReady().URL
 	}
 	return ""
 }

@@ -20,22 +20,14 @@ const (
 
 // A host is in memory while it is in the window, has URLs taken, or differs
 // from the hosts tree.
-//
-// Its pending URLs are, in order: those taken, those ready, those that lie
-// only in the queue tree, and the tail, which is young.
 type host struct {
 	record
 	id   uint64
 	name string // known once a URL has been ready
 
-	taken      int64
-	afterTaken uint64  // every pending URL from this number on is still to be taken, except those in early
-	inHand     []*Item // those taken, by number
-	ready      []*Item
-	readyBytes int64
-	tail       []*Item
-	embeds     []uint64 // the numbers of the young embeds among ready and tail, rising
-	early      []uint64 // of those that were taken before their turn and are not done, rising
+	taken  int64   // in all lanes
+	inHand []*Item // those taken, by number
+	lanes  [laneCount]lane
 
 	domainID uint64 // known once it has been charged
 	domainState
@@ -54,18 +46,9 @@ type place struct {
 }
 
 func (h *host) untaken() int64 { return h.count - h.taken }
-func (h *host) stored() int64  { return h.untaken() - int64(len(h.ready)+len(h.tail)) }
 
 // waits reports whether the host should be brought into the window.
 func (h *host) waits() bool { return !h.active && h.postponed == nil && h.untaken() > 0 }
-
-// loadFrom is the number from which ready continues.
-func (h *host) loadFrom() uint64 {
-	if len(h.ready) == 0 {
-		return h.afterTaken
-	}
-	return h.ready[len(h.ready)-1].number + 1
-}
 
 // The window is the hosts whose URLs can be taken.
 type window struct {
@@ -78,6 +61,7 @@ type window struct {
 	low        []*host // to be loaded
 	loading    bool    // some that were
 	changed    []*host // to be reported
+	newEmbeds  int64   // admitted by the sieve or found by Open, whose hosts may be yet to be reported
 
 	unreadDomains []uint64
 	readDomains   []string // to be reported
@@ -135,8 +119,18 @@ func (f *Frontier) Readmit(host string) {
 func (f *Frontier) AllReported() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	loading := len(f.window.low) > 0 || f.window.loading
-	return !loading && f.window.waiting == 0 && len(f.window.changed) == 0 && f.unsieved() == 0 && f.lists.unread() == nil
+	return f.window.isLoaded() && len(f.window.changed) == 0 && f.unsieved() == 0 && f.lists.unread() == nil
+}
+
+func (w *window) isLoaded() bool { return len(w.low) == 0 && !w.loading && w.waiting == 0 }
+
+// laneDepth divides a host's depth among the lanes that have URLs to take.
+func (h *host) laneDepth(depthBytes int64) int64 {
+	var used int64
+	for id := range laneCount {
+		used += min(h.untakenIn(id), 1)
+	}
+	return depthBytes / max(used, 1)
 }
 
 // depthBytes is how much of each host's queue the window has room for.
@@ -169,11 +163,13 @@ func (f *Frontier) markEdited(h *host) {
 // enqueue puts a young URL at the end of its host's queue.
 func (f *Frontier) enqueue(item *Item) {
 	h := f.host(item.host)
-	h.record = h.then(record{count: 1, next: item.number})
+	h.add(item.lane, item.number, 1)
 	h.appendYoung(item)
 	f.markEdited(h)
 	if h.active {
-		f.supply(h)
+		if f.supply(h); item.lane != linkLane && h.name != "" {
+			f.markChanged(h) // Embeds has changed, even if no more is ready.
+		}
 		return
 	}
 	if h.postponed != nil {
@@ -199,15 +195,19 @@ func (f *Frontier) activate(h *host) {
 	f.supply(h)
 }
 
-// supply makes an active host's tail ready if nothing lies before it, and
+// supply makes each of an active host's tails ready if nothing lies before it, and
 // otherwise asks the loader for more in good time.
 func (f *Frontier) supply(h *host) {
-	if h.stored() == 0 {
-		f.makeReady(h, h.tail)
-		clear(h.tail)
-		h.tail = h.tail[:0]
-	} else if !h.low && h.readyBytes <= f.depthBytes()/2 {
-		h.low, f.window.low = true, append(f.window.low, h)
+	for id := range laneCount {
+		if l := &h.lanes[id]; h.stored(id) == 0 {
+			f.makeReady(h, l.tail)
+			clear(l.tail)
+			l.tail = l.tail[:0]
+		} else if l.readyBytes <= h.laneDepth(f.depthBytes())/2 {
+			if l.low = true; !h.low {
+				h.low, f.window.low = true, append(f.window.low, h)
+			}
+		}
 	}
 }
 
@@ -218,15 +218,16 @@ func (f *Frontier) makeReady(h *host, items []*Item) {
 	if h.name == "" {
 		h.name = strings.Clone(weburl.Host(items[0].URL))
 	}
-	h.ready = append(h.ready, items...)
 	for _, item := range items {
-		f.chargeReady(h, item.bytes())
+		l := &h.lanes[item.lane]
+		l.ready = append(l.ready, item)
+		f.chargeReady(l, item.bytes())
 	}
 	f.markChanged(h)
 }
 
-func (f *Frontier) chargeReady(h *host, bytes int64) {
-	h.readyBytes += bytes
+func (f *Frontier) chargeReady(l *lane, bytes int64) {
+	l.readyBytes += bytes
 	f.window.readyBytes += bytes
 }
 
@@ -236,40 +237,48 @@ func (f *Frontier) markChanged(h *host) {
 	}
 }
 
-// shorten gives back all but the first keep of h's ready URLs.
-func (f *Frontier) shorten(h *host, keep int) {
-	if keep == len(h.ready) {
+// shorten gives back all but the first keep of a lane's ready URLs.
+func (f *Frontier) shorten(h *host, l *lane, keep int) {
+	if keep == len(l.ready) {
 		return
 	}
 	var young []*Item
-	for _, item := range h.ready[keep:] {
-		f.chargeReady(h, -item.bytes())
+	for _, item := range l.ready[keep:] {
+		f.chargeReady(l, -item.bytes())
 		if item.number >= f.young.first {
 			young = append(young, item)
 		}
 	}
-	h.ready, h.tail = append([]*Item(nil), h.ready[:keep]...), append(young, h.tail...)
+	l.ready, l.tail = append([]*Item(nil), l.ready[:keep]...), append(young, l.tail...)
 	f.markChanged(h)
 }
 
 // trim gives back the flushed URLs that h holds beyond its depth.
 func (f *Frontier) trim(h *host, depthBytes int64) {
-	if h.readyBytes <= depthBytes+depthBytes/4 {
-		return
-	}
-	keep := 0
-	for bytes := int64(0); bytes <= depthBytes; keep++ {
-		bytes += h.ready[keep].bytes()
-	}
-	if keep < len(h.ready) && h.ready[keep].number < f.young.first {
-		f.shorten(h, keep)
+	depthBytes = h.laneDepth(depthBytes)
+	for id := range laneCount {
+		l, keep := &h.lanes[id], 0
+		if l.readyBytes <= depthBytes+depthBytes/4 {
+			continue
+		}
+		for bytes := int64(0); bytes <= depthBytes; keep++ {
+			bytes += l.ready[keep].bytes()
+		}
+		if keep < len(l.ready) && l.ready[keep].number < f.young.first {
+			f.shorten(h, l, keep)
+		}
 	}
 }
 
 // deactivate takes h out of the window.
 func (f *Frontier) deactivate(h *host) {
-	f.shorten(h, 0)
-	h.active, h.ready = false, nil
+	for id := range laneCount {
+		f.shorten(h, &h.lanes[id], 0)
+		h.lanes[id].ready = nil
+	}
+	if h.active = false; h.early() > 0 && h.name != "" {
+		f.markChanged(h) // The caller may be waiting for them to be loaded.
+	}
 	if h.isReal() {
 		f.window.hosts--
 	}
@@ -284,14 +293,21 @@ func (f *Frontier) forget(h *host) {
 	}
 }
 
-// take removes the first of h's ready URLs.
-func (f *Frontier) take(h *host) Item {
-	item := h.ready[0]
-	h.ready[0], h.ready = nil, h.ready[1:]
-	f.chargeReady(h, -item.bytes())
-	h.pass(item.number) // The record changes in form only, so this is not an edit.
+// take removes the first untaken URL of a lane, which must be in memory.
+func (f *Frontier) take(h *host, id laneID) Item {
+	l := &h.lanes[id]
+	from := &l.tail
+	if len(l.ready) > 0 {
+		from = &l.ready
+		f.chargeReady(l, -l.ready[0].bytes())
+	}
+	item := (*from)[0]
+	(*from)[0], *from = nil, (*from)[1:]
+	h.pass(item) // The record changes in form only, so this is not an edit.
 	f.countTaken(h, item)
-	return *item
+	taken := *item
+	taken.takenBytes, taken.embed = int32(item.bytes()), item.countsAsEmbed()
+	return taken
 }
 
 func (f *Frontier) countTaken(h *host, item *Item) {
@@ -299,6 +315,7 @@ func (f *Frontier) countTaken(h *host, item *Item) {
 		f.window.inHand++
 	}
 	h.taken++
+	h.lanes[item.lane].taken++
 	h.hold(item)
 	if h.isReal() {
 		f.taken++

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestEmbedsStayBeforeTheLinksThroughFlushesAndCrashes(t *testing.T) {
@@ -51,8 +50,8 @@ func TestEmbedsThatAreInHandDuringFlushesLeaveNoMarks(t *testing.T) {
 			g.Done(item)
 		}
 		g.locked(func() {
-			if marks := g.Frontier.hosts[items[0].host].skipped; !items[9].IsEmbed() || len(marks)+len(g.renumbered) > 0 || g.takenBytes != 0 {
-				t.Errorf("it has the marks %v, the numbers %v and %d bytes in hand", marks, g.renumbered, g.takenBytes)
+			if left := g.Frontier.hosts[items[0].host].pendingIn[embedLane]; !items[9].IsEmbed() || len(left.holes) > 0 || left.count+g.embeds+g.takenBytes != 0 {
+				t.Errorf("it has the embeds %v, counts %d, and has %d bytes in hand", left, g.embeds, g.takenBytes)
 			}
 		})
 		g.commit()
@@ -62,7 +61,29 @@ func TestEmbedsThatAreInHandDuringFlushesLeaveNoMarks(t *testing.T) {
 	})
 }
 
-func TestMoreEmbedsThanAFlushCarriesStayBeforeTheLinks(t *testing.T) {
+func TestANewHolderKnowsOfEmbedsThatItHasYetToSieveOrLoad(t *testing.T) {
+	const each = 2000
+	withGiant(t, 1<<20, 10_000, 1, func(t *testing.T, g giant) {
+		for round := range 2 {
+			rest()
+			var embeds crawl.LinksBuilder
+			for n := range each {
+				embeds.Add(fmt.Append(nil, pageURL(0, round), n, ".png"), crawl.HopEmbed)
+			}
+			g.Add(crawl.Entry{URL: pageURL(0, 0)}, embeds.Links())
+		}
+		g.commit()
+		if g.reopen(); g.UnreportedEmbeds() != 2*each {
+			t.Errorf("it expects %d embeds", g.UnreportedEmbeds())
+		}
+		rest()
+		if g.hosts(); g.UnreportedEmbeds() != 0 || g.Embeds(weburl.Host(pageURL(0, 0))) != 2*each || g.PendingEmbeds() != 2*each {
+			t.Errorf("it still expects %d embeds: %+v", g.UnreportedEmbeds(), g.Stats())
+		}
+	})
+}
+
+func TestMoreEmbedsThanMemoryHoldsStayBeforeTheLinks(t *testing.T) {
 	withGiant(t, 1<<20, 10_000, 1, func(t *testing.T, g giant) {
 		var embeds crawl.LinksBuilder
 		left := 2000
@@ -71,14 +92,15 @@ func TestMoreEmbedsThanAFlushCarriesStayBeforeTheLinks(t *testing.T) {
 		}
 		g.Add(crawl.Entry{URL: pageURL(0, 0)}, embeds.Links())
 		rest()
-		var breach error
 		g.drain(func(item Item) {
 			if item.IsEmbed() {
 				left--
 			} else if left > 0 {
-				breach = fmt.Errorf("a link came before %d embeds", left)
+				t.Fatalf("a link came before %d embeds", left)
 			}
 		})
-		knownbug.Shows(t, "867", breach)
+		if left != 0 {
+			t.Errorf("%d embeds did not come", left)
+		}
 	})
 }
