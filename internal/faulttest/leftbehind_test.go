@@ -2,7 +2,9 @@ package faulttest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
@@ -26,9 +28,94 @@ func TestABacklogIsNotQueuedBeyondARunsLimit(t *testing.T) {
 		const watch = onlyNew + `, "limits": {"max_pages": 16}`
 		o := n.openWithSection(400)
 		n.crawl(o, watch)
+		if c := n.crawl(o, watch); c.Progress.Discovered > 32 || c.Progress.Saved != 16 {
+			n.Errorf("a run of 16 pages has the progress %+v", c.Progress)
+		}
+	})
+}
+
+func TestABacklogPausesNoRunAndFailsInNone(t *testing.T) {
+	for _, limit := range []string{`"max_frontier": 12`, `"max_pages_per_host": 12`, `"max_pages_per_domain": 12`, `"max_bytes_per_host": 40000`} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.openWithSection(40)
+			n.crawl(o, onlyNew+`, "limits": {"max_pages": 8}`)
+			for range 12 {
+				if c := n.crawl(o, onlyNew+`, "limits": {`+limit+`}`); c.Progress.Failed > 0 {
+					n.Fatalf("with %s, a run has the progress %+v", limit, c.Progress)
+				}
+			}
+			n.wantWhole(o, 1, 40)
+		})
+	}
+}
+
+func TestAShortRunFetchesItsBacklogBesideAPageThatAlwaysFails(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(20)
+		n.crawl(o, onlyNew+`, "limits": {"max_pages": 8}`)
+		n.links(o, "/", "/bad")
+		n.edit(func() { o.broken["/bad"] = 500 })
+		for range 4 {
+			n.crawl(o, onlyNew+`, "politeness": {"delay_ms": 50}, "limits": {"max_seconds": 4}`)
+		}
+		n.wantWhole(o, 1, 20)
+	})
+}
+
+func TestABacklogThatIsNotQueuedYetOutlastsItsHolderAndItsRun(t *testing.T) {
+	for _, fault := range []string{"kill", "suspend", "cancel"} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.openWithSection(30)
+			n.crawl(o, onlyNew+`, "limits": {"max_pages": 8}`)
+			n.links(o, "/")
+			c := n.submit(o, onlyNew+`, "limits": {"max_frontier": 12}`)
+			n.await("it has begun its backlog", func() bool { return n.timesAsked(o, "/story/9") > 0 })
+			switch fault {
+			case "kill":
+				n.restart("w0")
+			case "suspend":
+				n.call("POST /v1/crawls/"+c.ID+"/suspend", "", nil)
+				time.Sleep(time.Minute)
+				n.call("POST /v1/crawls/"+c.ID+"/resume", "", nil)
+			case "cancel":
+				n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
+				n.ended(c)
+				c = n.submit(o, onlyNew)
+			}
+			n.ended(c)
+			n.wantWhole(o, 1, 30)
+		})
+	}
+}
+
+func TestLinksThatAreForbiddenDoNotHideTheRestOfABacklog(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(0)
+		var paths []string
+		for i := range 3000 {
+			paths = append(paths, fmt.Sprint("/private/", i))
+		}
+		n.links(o, "/section", slices.Concat(stories(1, 5), paths, stories(6, 8))...)
+		n.edit(func() { o.special["/robots.txt"] = [2]string{"text/plain", "User-agent: *\nDisallow: /private/"} })
+		n.crawl(o, onlyNew+`, "limits": {"max_pages": 8}`)
+		for range 6 {
+			n.crawl(o, onlyNew+`, "limits": {"max_pages": 20}`)
+		}
+		n.wantWhole(o, 1, 8)
+	})
+}
+
+func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(250)
+		n.crawl(o, onlyNew+`, "politeness": {"delay_ms": 0}, "limits": {"max_pages_per_host": 240}`)
+		n.links(o, "/", stories(301, 340)...)
+		n.slow.Store(true)
+		n.crawl(o, onlyNew+`, "limits": {"max_seconds": 70}`)
+		n.slow.Store(false)
 		var breach error
-		if c := n.crawl(o, watch); c.Progress.Discovered > 200 {
-			breach = fmt.Errorf("a run of 16 pages has queued %d URLs", c.Progress.Discovered)
+		if n.timesAsked(o, "/story/340") == 0 {
+			breach = fmt.Errorf("a run of 70 s has not come to the last of 40 new pages")
 		}
 		knownbug.Shows(n.T, "256", breach)
 	})

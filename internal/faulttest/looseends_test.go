@@ -38,6 +38,11 @@ func (n *newsroom) timesAsked(o *outlet, path string) (times int) {
 	return times
 }
 
+// gotThrough reports whether a run has saved all that it knew of, queued or not.
+func gotThrough(c api.Crawl) bool {
+	return c.Progress.Saved == c.Progress.Discovered && c.Skips["left_to_next_run"] == 0
+}
+
 func TestLaterRunsCarryOnWhereALimitHasStoppedOne(t *testing.T) {
 	for _, limit := range []string{`"max_seconds": 8`, `"max_pages": 8`, `"max_bytes": 9000`, `"max_pages_per_host": 6`, `"max_pages_per_domain": 6`} {
 		t.Run(strings.Split(limit, `"`)[1], func(t *testing.T) {
@@ -45,7 +50,7 @@ func TestLaterRunsCarryOnWhereALimitHasStoppedOne(t *testing.T) {
 				const articles = 30
 				o, runs := n.openWithSection(articles), 1
 				for ; runs < 60; runs++ {
-					if c := n.crawl(o, onlyNew+`, "limits": {`+limit+`}`); c.Progress.Saved == c.Progress.Discovered {
+					if c := n.crawl(o, onlyNew+`, "limits": {`+limit+`}`); gotThrough(c) {
 						break
 					}
 					n.links(o, "/") // No way leads there any more.
@@ -180,7 +185,7 @@ func TestTheNewsInAFeedGoesBeforeWhatEarlierRunsHaveLeft(t *testing.T) {
 			n.edit(func() { o.articles = 100 })
 			for range 4 {
 				n.edit(func() { o.articles++ })
-				if c := n.crawl(o, onlyNew+`, "limits": {`+limit+`}`); c.Progress.Saved < 10 || c.Progress.Saved == c.Progress.Discovered {
+				if c := n.crawl(o, onlyNew+`, "limits": {`+limit+`}`); c.Progress.Saved < 10 || gotThrough(c) {
 					n.Fatalf("with %s, the backlog has not filled the run: %+v", limit, c.Progress)
 				}
 			}

@@ -30,6 +30,7 @@ type PendingCommit struct {
 	cookies   []*wire.SiteCookies
 	robots    []*wire.RobotsRules
 	novelty   []byte
+	arrears   *wire.HeldLinks
 	renders   *rendering.Commit
 	store     store.Store
 	sweep     *wire.Sweep
@@ -71,6 +72,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.commit.Successor = p.successor
 		if c.commit.Ending == wire.Ending_FINISH {
 			c.commit.Conclusion = p.conclude()
+			p.concludeArrears(c.commit.Conclusion)
 		} else {
 			p.failOpenPosts(now)
 		}
@@ -117,7 +119,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	c.redirects = p.redirects.commit(c.keep == 0)
 	c.hosts, c.cookies = p.history.take(c.keep == 0), append(p.cookies.Take(c.keep == 0), p.innerCookies.Take(c.keep == 0)...)
 	c.renders, c.sweep = p.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.takeSweep(c.frontier)
-	c.novelty = p.content.tracker.Take(c.keep == 0)
+	c.novelty, c.arrears = p.content.tracker.Take(c.keep == 0), p.arrears.take(c.keep == 0)
 	discovered := max(p.discovered(c.frontier.Discovered), known)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
@@ -219,8 +221,8 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled), ObjectShelves: c.frontier.Shelves,
-		Novelty: c.novelty,
-		Spans:   added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
+		Novelty: c.novelty, Held: c.arrears,
+		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
 	}
 	if c.keep == 0 {
 		spans := c.spans.all()

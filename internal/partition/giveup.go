@@ -85,6 +85,7 @@ func (p *Partition) concludeOverdue(now time.Time, h *host) bool {
 		return false
 	default:
 		p.giveUp(now, h, crawl.FailHost)
+		p.leaveArrears(h.name)
 	}
 	return true
 }

@@ -17,7 +17,6 @@ const lastLinksPatience = time.Minute
 // rounds. If a round has other pages, or those of an earlier holder, its last links are put off once more.
 type lastLinks struct {
 	waiting   int64     // for the next round
-	backlog   int64     // the links of earlier runs that wait for it too
 	left      int64     // the items of this round that are not back yet
 	due       bool      // this round has only last links
 	impatient bool      // it began although other pages were left
@@ -64,17 +63,17 @@ func (p *Partition) holdLastLinks(t *task) {
 // mayBringBack reports whether what was put off may go on, and begins a round if it is time.
 func (p *Partition) mayBringBack(now time.Time) bool {
 	l := &p.lastLinks
-	if l.waiting+l.backlog == 0 || p.queue.inPhase[working] > 0 {
+	if l.waiting == 0 || p.queue.inPhase[working] > 0 {
 		l.busyAt = now
 	}
 	if p.limits.reached != "" {
 		l.due, l.busyAt = false, now
 		return true
 	}
-	if l.waiting+l.backlog == 0 || l.left > 0 {
+	if l.waiting == 0 || l.left > 0 {
 		return true
 	}
-	isOver := p.renders.Len() == 0 && (p.onlyRedirectsAreLeft() || p.onlyOthersEmbedsAreLeft())
+	isOver := p.renders.Len() == 0 && p.arrears.bytes == 0 && (p.onlyRedirectsAreLeft() || p.onlyOthersEmbedsAreLeft())
 	if !isOver && now.Sub(l.busyAt) <= lastLinksPatience {
 		return false
 	}

@@ -256,6 +256,7 @@ func (p *Partition) dropLink(t *task, why crawl.Skip) {
 	}
 	p.counts.Skips[string(why)]++
 	p.spareAsEmbed(t.item.Entry)
+	p.stopArrears(t.host.name, why) // A large frontier forgets what a host without work has used.
 	switch why {
 	case crawl.FailDomainPages, crawl.FailDomainBytes:
 		p.counts.Failed++

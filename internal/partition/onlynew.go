@@ -22,7 +22,7 @@ func (p *Partition) takeFromCollection(result *wire.Result) {
 	for _, left := range result.Leftovers {
 		page := EntryOf(left.Page).InCharset(left.Found.Charset)
 		p.counts.Mends = p.counts.Mends || left.Found.Scripts != 0 || hasEmbed(page, left.Found.Links)
-		p.addLinks(page, left.Found.Links)
+		p.addLinks(page, p.holdArrears(page, left.Found.Links))
 		p.renders.OfferAgain(page, left.Found, nil, true)
 	}
 }
@@ -34,18 +34,4 @@ func hasEmbed(page crawl.Entry, links crawl.Links) bool {
 		}
 	}
 	return false
-}
-
-// putOffBacklog reports whether a task has left for the next round of lastLinks. Otherwise a limit
-// would be spent on what earlier runs have left, before the feeds' and sitemaps' links had their turn.
-func (p *Partition) putOffBacklog(t *task) bool {
-	details := t.item.Details
-	if details.Get(crawl.Backlog) == "" || details.Get(crawl.PutOff) != "" || t.checkKey != 0 || t.awaited || t.goesFirst() {
-		return false
-	}
-	p.lastLinks.backlog++
-	p.frontier.Stop(t.item)
-	p.drop(t)
-	p.redirects.forget(digest(t.item.URL))
-	return true
 }

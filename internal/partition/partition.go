@@ -84,6 +84,7 @@ type bounds struct {
 	embedWait  embedWait
 	restBegan  time.Time // see inheritLongRest
 	content    content
+	arrears    arrears
 }
 
 // afterwork is the URLs that have been fetched, and still keep the crawl from finishing.

@@ -206,16 +206,3 @@ func (p *Partition) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
 	}
 	return p.rereads.Take(c.Checkpoint)
 }
-
-// admitHeld admits the links that a log of format 6 kept waiting for shallower pages.
-func (p *Partition) admitHeld(log []*wire.LogEntry) {
-	var latest *wire.HeldLinks
-	for _, entry := range log {
-		if entry.Held != nil {
-			latest = entry.Held
-		}
-	}
-	for _, page := range latest.GetPages() {
-		p.frontier.Add(crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}, page.Links)
-	}
-}

@@ -46,7 +46,7 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 			}
 		}
 	}
-	if len(p.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 {
+	if len(p.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 || p.arrears.bytes > 0 {
 		result.Next = wait.Earliest(result.Next, now.Add(reviewEvery))
 	}
 	if p.wanted {

@@ -1669,7 +1669,7 @@ type LogEntry struct {
 	Redirects     *Redirects     `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
 	Renders       *Renders       `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
 	Novelty       []byte         `protobuf:"bytes,100,opt,name=novelty,proto3" json:"novelty,omitempty"` // from novelty.Tracker.Take
-	Held          *HeldLinks     `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // only before format 7. It replaces the earlier ones
+	Held          *HeldLinks     `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // it replaces the earlier ones
 	Sweep         *Sweep         `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`      // replaces the earlier one; absent if nothing has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

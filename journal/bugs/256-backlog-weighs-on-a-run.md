@@ -1,16 +1,20 @@
 # 256. A watch's backlog weighs on each run
 
-Status: open
-Still wrong: A run with `only_new` queues all that limits have left pending in earlier runs. That counts against `max_frontier`, so a watch can pause, which holds up its next runs. A backlog of 150,000 links slows each run, can cost a short one new pages, and counts as failed under `max_pages_per_host`. Beside a page that always fails, a run of a few seconds fetches none of its backlog.
+Status: partly mended
+Still wrong: A run with `only_new` looks for its backlog before it follows its seed's links. Where few pending links lie among many saved pages, that takes up to half of `max_seconds`, and new pages can be left to the next run.
 
 **Found by** an independent check of fixes.
 
-**Showed as** a watch with `max_frontier` that paused in its second run. With 150,000 pending links, a run of 10 s saved 15 of 18 new pages, one of 60 pages took 44 s and not 5, and `max_pages_per_host` counted the backlog as failed. Format 9 did none of this. Beside a link that always answers 500, short runs fetch none of the backlog.
+**Showed as** a watch with `max_frontier` that paused in its second run. With 150,000 pending links, a run of 10 s saved 15 of 18 new pages, one of 60 pages took 44 s and not 5, and `max_pages_per_host` counted the backlog as failed. Format 9 did none of this. Beside a link that always answers 500, short runs fetched none of the backlog.
 
-**Cause.** The fix of [251](251-watch-never-carries-on.md) queues the whole backlog, however little of it a run can fetch. It then waits for all other pages, also those that fail.
+**Cause.** The fix of [251](251-watch-never-carries-on.md) looked up and queued the whole backlog, however little of it a run could fetch. It then waited for all other pages, also those that failed.
 
-**Fix.** None yet. We kept the cause, since without it pending links are lost for good and without a warning.
+**Fix.** The backlog waits in the crawl's log, outside the frontier (`partition/arrears.go`). It enters when nothing else is left, as far as each limit has room, and the rest counts as `left_to_next_run`. After a quarter of `max_seconds` without work, it goes on beside failing pages, one link at a time.
 
-**Cost.** None.
+A seed stops looking once it has enough to fill the run. A tight bound alone would have lost pages: links that robots.txt forbids look pending again after eight runs, and would come to be all that is found. So each known failure raises the bound.
 
-**Test.** `TestABacklogIsNotQueuedBeyondARunsLimit` in `internal/faulttest`, as a known bug. It shows the queueing, and not the wait.
+To look only after the news was not attempted. A run would have to name every cut run in its needs at the start, in case it is stopped, and take out those that turn out to be done. Needs only grow.
+
+**Cost.** A run's `discovered` no longer has the backlog that it did not queue. Checkpoints hold up to 8 MiB of it. A run with `max_seconds` takes up about 100 links for each second and seed. A backlog's pages can still bring new links, which count against the limits like any others.
+
+**Test.** Those in `leftbehind_test.go` of `internal/faulttest`. There `TestNewPagesDoNotWaitWhileABacklogIsLookedFor` is expected to fail.

@@ -30,6 +30,10 @@ const (
 	maxCutRuns = 128
 	// A seed takes up about maxPendingBytes of links, and leaves the rest to the next run. It remembers maxMet URLs, to look each up once.
 	maxPendingBytes, maxMet = 4 << 20, 20_000
+	// A page's links are taken up linksAtOnce at a time, so that a long list need not be looked up to its end.
+	linksAtOnce = 256
+	// A run is not expected to fetch more than mostPerSecond of its backlog, nor pages of less than leastPageBytes.
+	mostPerSecond, leastPageBytes = 100, 512
 )
 
 // An earlierRun is a crawl with its ends under one seed.
@@ -44,11 +48,14 @@ type sequel struct {
 	seed crawl.Entry
 	runs map[string]*earlierRun // by id; nil if it cannot be read
 	met  map[string]bool        // URLs that have been judged
+
+	wantLinks int64 // how many more pending links to look for
+	wantBytes int
 }
 
 // takeUpLooseEnds takes all of the seed's links, and its captures, the latest first.
 func (s *sifter) takeUpLooseEnds(seed crawl.Entry, links crawl.Links, runs []collection.Capture) {
-	q := &sequel{s, seed, map[string]*earlierRun{}, map[string]bool{}}
+	q := &sequel{s, seed, map[string]*earlierRun{}, map[string]bool{}, enoughLinks(s.terms.Spec.Limits), maxPendingBytes}
 	opened := make([]*earlierRun, len(runs))
 	s.inParallel(len(runs), func(i int) { opened[i] = q.open(runs[i].Crawl) })
 	for i, run := range opened {
@@ -57,7 +64,22 @@ func (s *sifter) takeUpLooseEnds(seed crawl.Entry, links crawl.Links, runs []col
 			q.readListsAgain(run, links)
 		}
 	}
-	q.carryOn(q.cutRuns(opened), opened)
+	q.carryOn(q.cutRuns(opened, runs), opened)
+}
+
+// enoughLinks is how many pending links will fill a run. The seed's own links wait while those are looked for.
+func enoughLinks(limits crawl.Limits) int64 {
+	enough := int64(maxPendingBytes)
+	if limits.MaxPages != nil {
+		enough = min(enough, *limits.MaxPages)
+	}
+	if limits.MaxSeconds != nil {
+		enough = min(enough, *limits.MaxSeconds*mostPerSecond)
+	}
+	if limits.MaxBytes != nil {
+		enough = min(enough, *limits.MaxBytes/leastPageBytes)
+	}
+	return enough + linksAtOnce
 }
 
 func (s *sifter) inParallel(n int, do func(i int)) {
@@ -182,12 +204,13 @@ var namesComments = regexp.MustCompile(`(?i)comments?([^a-z]|$)`)
 
 // cutRuns returns the runs that may still have pending links, the latest first. That finishes one run before
 // the next, while the oldest first would add a cut run to the backlog with every run.
-func (q *sequel) cutRuns(latestFirst []*earlierRun) (cut []*earlierRun) {
+// A cancelled run counts, since its counts lack the backlog that it had yet to queue.
+func (q *sequel) cutRuns(latestFirst []*earlierRun, seeds []collection.Capture) (cut []*earlierRun) {
 	var ids []string
-	for _, run := range latestFirst {
+	for i, run := range latestFirst {
 		if run == nil {
 			continue
-		} else if run.Cut {
+		} else if run.Cut || !seeds[i].Finished {
 			ids = append(append(ids, run.Crawl), run.Mended...)
 		}
 		if run.Precedes(q.has.Reach()) {
@@ -210,10 +233,10 @@ func (q *sequel) cutRuns(latestFirst []*earlierRun) (cut []*earlierRun) {
 // carryOn adds the pending links of some runs. It leaves half of the crawl's time for fetching them.
 // Scripts are run again only for the recent runs, since nothing shows here whether they have more to give.
 func (q *sequel) carryOn(cut, recent []*earlierRun) {
-	began, bytes := time.Now(), 0
+	began := time.Now()
 	isSpent := func() bool {
 		limit := q.terms.Spec.Limits.MaxSeconds
-		return bytes >= maxPendingBytes || limit != nil && time.Since(began).Seconds() > float64(*limit)/2 || q.ctx.Err() != nil
+		return q.hasEnough() || limit != nil && time.Since(began).Seconds() > float64(*limit)/2 || q.ctx.Err() != nil
 	}
 	for _, run := range cut {
 		clear(q.met) // It may have a shorter way.
@@ -221,7 +244,7 @@ func (q *sequel) carryOn(cut, recent []*earlierRun) {
 		q.mending(run.Crawl, run.Created, func() {
 			for len(pages) > 0 && !isSpent() {
 				n := min(len(pages), parallelRereads)
-				bytes, pages = bytes+q.follow(run, pages[:n], slices.Contains(recent, run)), pages[n:]
+				pages = pages[q.follow(run, pages[:n], slices.Contains(recent, run)):]
 			}
 		})
 		if len(pages) > 0 {
@@ -230,6 +253,8 @@ func (q *sequel) carryOn(cut, recent []*earlierRun) {
 		}
 	}
 }
+
+func (q *sequel) hasEnough() bool { return q.wantLinks <= 0 || q.wantBytes <= 0 }
 
 // pagesOf returns the shallowest first. Those of one depth are shuffled, so that runs which read only some read different ones.
 func (q *sequel) pagesOf(run *earlierRun) []string {
@@ -251,8 +276,8 @@ func (q *sequel) pagesOf(run *earlierRun) []string {
 	return slices.Concat(byDepth...)
 }
 
-// follow adds the pending links of some of a run's pages, and returns their size.
-func (q *sequel) follow(run *earlierRun, pages []string, render bool) (bytes int) {
+// follow adds the pending links of some of a run's pages, and returns how many pages it is through with.
+func (q *sequel) follow(run *earlierRun, pages []string, render bool) int {
 	ways, found := make([]crawl.Entry, len(pages)), make([]*wire.Result, len(pages))
 	q.inParallel(len(pages), func(i int) {
 		e := index.Decode(pages[i])
@@ -263,15 +288,37 @@ func (q *sequel) follow(run *earlierRun, pages []string, render bool) (bytes int
 		if page == nil || ways[i].IsSeed() && page.Status/100 == 3 { // Where a seed led then must not widen the scope now.
 			continue
 		}
-		left := &wire.Result{Links: asBacklog(q.pending(run, ways[i].InCharset(page.Charset), page.Links)), Charset: page.Charset}
 		if render && !ways[i].IsSeed() && (page.NeedsBrowser || q.terms.Spec.Render == crawl.RenderAll) {
-			left.Status, left.Scripts, left.NeedsBrowser, left.Names = page.Status, page.Scripts, page.NeedsBrowser, page.Names
+			q.addLeftover(ways[i], &wire.Result{Charset: page.Charset, Status: page.Status, Scripts: page.Scripts, NeedsBrowser: page.NeedsBrowser, Names: page.Names})
 		}
-		if q.addLeftover(ways[i], left); len(left.Links) > 0 {
-			bytes += len(left.Links) + len(pages[i])
+		for _, some := range inPieces(page.Links) {
+			if q.hasEnough() {
+				return i
+			}
+			left := &wire.Result{Links: asBacklog(q.pending(run, ways[i].InCharset(page.Charset), some)), Charset: page.Charset}
+			if q.addLeftover(ways[i], left); len(left.Links) > 0 {
+				q.wantBytes -= len(left.Links) + len(pages[i])
+			}
+			for link := range crawl.Links(left.Links).Each() {
+				if link.Hop == crawl.HopLink {
+					q.wantLinks--
+				}
+			}
 		}
 	}
-	return bytes
+	return len(pages)
+}
+
+func inPieces(all crawl.Links) (pieces []crawl.Links) {
+	piece, n := new(crawl.LinksBuilder), 0
+	for link := range all.Each() {
+		if n > 0 && n%linksAtOnce == 0 {
+			pieces, piece = append(pieces, piece.Links()), new(crawl.LinksBuilder)
+		}
+		piece.AddLink(link)
+		n++
+	}
+	return append(pieces, piece.Links())
 }
 
 // pending returns the links for which nobody has asked since a run began. Those that went wrong have their own tries.
@@ -280,7 +327,10 @@ func (q *sequel) pending(run *earlierRun, page crawl.Entry, links crawl.Links) c
 	var names []string
 	links = links.Without(func(link crawl.Link) bool {
 		name := nameOf(page.Follow(link))
-		if !q.isNew(name) || q.wasGivenUp(name) {
+		if !q.isNew(name) {
+			return true
+		} else if q.wasGivenUp(name) {
+			q.wantLinks++ // Older failures look pending again, and must not come to be all that is found.
 			return true
 		}
 		names = append(names, name)

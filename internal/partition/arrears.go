@@ -1,0 +1,238 @@
+package partition
+
+// The links that a watch's earlier runs have left wait outside the frontier, so that they count against no limit and
+// are in the way of nothing new. They enter it when the crawl has nothing else to do, as many as its limits have room for.
+// The next run finds the rest again.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxArrearsBytes bounds what each checkpoint has of them.
+	maxArrearsBytes = 8 << 20
+	heldPageBytes   = 160 // beside its URL and its links
+)
+
+// arrears are those links. The log has them as they were when they last grew, since to admit one twice does no harm.
+type arrears struct {
+	hosts   []string // in the order in which they came
+	pages   map[string][]*wire.HeldPage
+	bytes   int
+	changed bool // in a way that a new holder must know of
+
+	waited     time.Duration // for pages that have failed, and for renders
+	waitsSince time.Time
+}
+
+func sizeOfHeld(page *wire.HeldPage) int { return heldPageBytes + len(page.Url) + len(page.Links) }
+
+func held(page crawl.Entry, links crawl.Links) *wire.HeldPage {
+	return &wire.HeldPage{Url: page.URL, Path: page.Path, Depth: page.Depth, Seed: page.Seed, Links: links}
+}
+
+func entryOfHeld(page *wire.HeldPage) crawl.Entry {
+	return crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}
+}
+
+func (a *arrears) all() (pages []*wire.HeldPage) {
+	for _, host := range a.hosts {
+		pages = append(pages, a.pages[host]...)
+	}
+	return pages
+}
+
+// take returns what a commit has to hold.
+func (a *arrears) take(checkpoint bool) *wire.HeldLinks {
+	if !a.changed && (!checkpoint || a.bytes == 0) {
+		return nil
+	}
+	a.changed = false
+	return &wire.HeldLinks{Pages: a.all()}
+}
+
+// holdArrears keeps those of a page's links that are marked as crawl.Backlog, and returns the others.
+func (p *Partition) holdArrears(page crawl.Entry, links crawl.Links) crawl.Links {
+	a, byHost := &p.arrears, map[string]*crawl.LinksBuilder{}
+	var hosts []string
+	links = links.Without(func(link crawl.Link) bool {
+		if link.Details.Get(crawl.Backlog) == "" {
+			return false
+		}
+		e := page.Follow(link)
+		host := weburl.Host(e.URL)
+		if byHost[host] == nil {
+			byHost[host], hosts = new(crawl.LinksBuilder), append(hosts, host)
+		}
+		link.Details = e.Details // A held page has none to hand down.
+		byHost[host].AddLink(link)
+		return true
+	})
+	for _, host := range hosts {
+		kept := held(page, byHost[host].Links())
+		if a.bytes+sizeOfHeld(kept) > maxArrearsBytes {
+			p.counts.Skips[string(crawl.SkipBacklog)]++
+			continue
+		}
+		if _, listed := a.pages[host]; !listed {
+			a.hosts = append(a.hosts, host)
+		}
+		a.pages[host], a.bytes, a.changed = append(a.pages[host], kept), a.bytes+sizeOfHeld(kept), true
+	}
+	return links
+}
+
+// restoreArrears also admits the links that a log of format 6 kept waiting for shallower pages.
+func (p *Partition) restoreArrears(log []*wire.LogEntry) {
+	var latest *wire.HeldLinks
+	for _, entry := range log {
+		if entry.Held != nil {
+			latest = entry.Held
+		}
+	}
+	p.arrears.pages = map[string][]*wire.HeldPage{}
+	for _, page := range latest.GetPages() {
+		if others := p.holdArrears(entryOfHeld(page), page.Links); len(others) > 0 {
+			p.frontier.Add(entryOfHeld(page), others)
+		}
+	}
+	p.arrears.changed = false
+}
+
+// leaveArrears leaves those at a host to the next run.
+func (p *Partition) leaveArrears(host string) {
+	a := &p.arrears
+	for _, page := range a.pages[host] {
+		a.pages[host], a.bytes, a.changed = nil, a.bytes-sizeOfHeld(page), true
+		p.counts.Skips[string(crawl.SkipBacklog)]++
+		p.changes.results++
+	}
+}
+
+// stopArrears is leaveArrears for a host that has reached its own limit, or its domain's.
+func (p *Partition) stopArrears(host string, reached crawl.Skip) {
+	code := crawl.WarnHostLimit
+	if reached == crawl.FailDomainPages || reached == crawl.FailDomainBytes {
+		code = crawl.WarnDomainLimit
+	}
+	for _, page := range p.arrears.pages[host] {
+		for link := range crawl.Links(page.Links).Each() {
+			p.warn(code, 1, string(link.URL))
+		}
+	}
+	p.leaveArrears(host)
+}
+
+// concludeArrears leaves them all to the next run, unless the finish is taken back.
+func (p *Partition) concludeArrears(c *wire.Conclusion) {
+	if left, why := len(p.arrears.all()), string(crawl.SkipBacklog); left > 0 {
+		c.Skips[why] = p.counts.Skips[why] + int64(left)
+		p.changes.results++
+	}
+}
+
+// reviewArrears admits some if it is time. They wait for a while for pages that have failed, since those may yet lead to
+// news. If that would waste a short run, they go on one at a time, so that such news finds hardly any before it.
+func (p *Partition) reviewArrears(now time.Time) {
+	a, q := &p.arrears, &p.queue
+	if a.bytes == 0 {
+		return
+	}
+	if !a.waitsSince.IsZero() {
+		a.waited, a.waitsSince = a.waited+now.Sub(a.waitsSince), time.Time{}
+	}
+	if !p.run || p.leaving || p.limits.reached != "" || q.inPhase[working] > q.putOffHosts || p.frontier.CountPutOff() > p.lastLinks.waiting {
+		return
+	}
+	if !p.frontier.AllReported() && !p.onlyRedirectsAreLeft() {
+		return
+	}
+	a.waitsSince = now
+	seconds := p.spec.Limits.MaxSeconds
+	switch {
+	case a.waited > lastLinksPatience:
+		p.admitArrears(now, plenty)
+	case p.renders.Len() > 0 || p.awaitsRereads(p.frontier.Stats()):
+	case p.onlyRedirectsAreLeft() || p.onlyOthersEmbedsAreLeft():
+		p.admitArrears(now, plenty)
+	case seconds != nil && a.waited.Seconds() >= float64(*seconds)/4:
+		p.admitArrears(now, 1)
+	}
+}
+
+// roomForArrears is how many the limits of the whole crawl have room for.
+func (p *Partition) roomForArrears() int64 {
+	room, pending := p.frontierRoom(), p.frontier.Stats().Pending
+	if p.onlyRedirectsAreLeft() {
+		pending = 0
+	}
+	if limit := p.spec.Limits.MaxFrontier; limit != nil {
+		room = min(room, *limit-pending)
+	}
+	if limit := p.spec.Limits.MaxPages; limit != nil {
+		room = min(room, *limit-p.counts.Saved-pending)
+	}
+	return room
+}
+
+// admitArrears admits up to so many at each host that has no other new pages.
+func (p *Partition) admitArrears(now time.Time, each int64) {
+	a, room, inDomain := &p.arrears, p.roomForArrears(), map[string]int64{}
+	seen := 0
+	for ; seen < len(a.hosts) && room > 0; seen++ {
+		name := a.hosts[seen]
+		if h := p.queue.hosts[name]; h != nil && h.newPages() > 0 {
+			continue
+		}
+		h, site := p.host(now, name), name
+		if limitsDomains(p.spec.Limits) {
+			site = crawl.RegisteredDomain(name)
+		}
+		own, reached := p.roomAt(h)
+		if p.hostChanged(now, h); reached != "" {
+			p.stopArrears(name, reached)
+		}
+		n := p.admitArrearsAt(name, min(each, room, max(own/2, 1)-inDomain[site])) // Redirects need room too.
+		room, inDomain[site] = room-n, inDomain[site]+n
+	}
+	left := slices.DeleteFunc(slices.Clone(a.hosts[:seen]), func(name string) bool {
+		isDone := len(a.pages[name]) == 0
+		if isDone {
+			delete(a.pages, name)
+		}
+		return isDone
+	})
+	a.hosts = a.hosts[seen-len(left):]
+	copy(a.hosts, left)
+}
+
+// admitArrearsAt returns how many it has admitted, whether or not the frontier knew them.
+func (p *Partition) admitArrearsAt(host string, most int64) (n int64) {
+	a := &p.arrears
+	for n < most && len(a.pages[host]) > 0 {
+		page := a.pages[host][0]
+		var first, rest crawl.LinksBuilder
+		for link := range crawl.Links(page.Links).Each() {
+			if n < most {
+				first.AddLink(link)
+				n++
+			} else {
+				rest.AddLink(link)
+			}
+		}
+		p.addLinks(entryOfHeld(page), first.Links())
+		if a.bytes -= sizeOfHeld(page); len(rest.Links()) == 0 {
+			a.pages[host][0], a.pages[host] = nil, a.pages[host][1:]
+		} else { // A commit may be reading the old one.
+			a.pages[host][0] = held(entryOfHeld(page), rest.Links())
+			a.bytes += sizeOfHeld(a.pages[host][0])
+		}
+		p.cfg.Wake()
+	}
+	return n
+}
