@@ -40,6 +40,9 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes
 		if err = m.matchEmbeds(ctx); err == nil && read.Narrows {
 			err = m.narrow(ctx, read)
 		}
+		if read.Matched && c.Ledger.IsUnlisted(id) { // It borrows nothing, and the embeds that it lends are known.
+			err = unlessDamage(err)
+		}
 		err = errors.Join(unlessGone(err), m.lendOriginals(ctx, true))
 	}
 	if pack.IsDamage(err) && len(m.loans) > 0 && !m.crawl.Spec.IsImport() { // Those embeds are listed meanwhile, and it stays unmatched.

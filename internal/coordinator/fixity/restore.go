@@ -3,6 +3,7 @@ package fixity
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ import (
 
 // Damage that the replica cannot mend is tried again after restoreRest.
 const restoreRest = 10 * time.Minute
+
+const matchedIndexBytes = 4 << 20
 
 // restore attends to the objects in which readers have met damage, or a check has while the replica was away.
 func (r *replicator) restore(ctx context.Context) error {
@@ -59,7 +62,7 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 	if err = errors.Join(err, r.replica.answers(ctx)); err != nil {
 		return err
 	} else if b.refused.Load() { // There may be room at any moment, and until then the replica has the only copy.
-		return store.ErrFull
+		return errors.Join(store.ErrFull, r.matchDeleted(ctx, id))
 	}
 	left := r.untried(id)
 	r.mu.Lock()
@@ -70,4 +73,28 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 		}
 	}
 	return nil
+}
+
+// matchDeleted finds what a deleted crawl lends, so that it need not wait for room in the store before it can go.
+func (r *replicator) matchDeleted(ctx context.Context, id string) error {
+	read := r.Ledger.DueMatch(id)
+	if read == nil || !r.Ledger.IsKept(id) {
+		return nil
+	}
+	_, err := r.catalog.Match(ctx, id, read, archive.NewIndex(withSpare{r.Store, r.leash}, matchedIndexBytes))
+	return err
+}
+
+// withSpare is a store that reads the objects which it lacks from another.
+type withSpare struct {
+	store.Store
+	spare store.Store
+}
+
+func (s withSpare) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := s.Store.Get(ctx, name, offset, length)
+	if errors.Is(err, store.ErrNotFound) {
+		return s.spare.Get(ctx, name, offset, length)
+	}
+	return body, err
 }
