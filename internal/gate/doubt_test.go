@@ -1,10 +1,12 @@
 package gate
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -60,4 +62,37 @@ func TestACrawlThatIgnoresRobotsWaitsForNoCrawlDelayOfAnEarlierGate(t *testing.T
 	if waited := r.untilTurn(table); waited > maxDoubtedRest {
 		t.Errorf("its turn came after %v", waited)
 	}
+}
+
+func TestACrawlDelayHoldsAtAHostInUseAfterARequestThatOldDisksLack(t *testing.T) {
+	r := newRig()
+	r.gate.SetUnwitnessed(r.now, map[string]bool{"new": true})
+	r.gate.Join(r.now, "new")
+	unwitnessed := NewAgent("new", func() {})
+	askOnce := func(table *Table) {
+		table.Want(r.now, "a", 9, 0)
+		table.SetCrawlDelay(r.now, "a", time.Minute)
+		for range 3000 {
+			r.pass(100 * ms)
+			unwitnessed.Tick(r.now)
+			(&rig{r.now, unwitnessed, r.gate}).call()
+			if turn := r.next(table); turn != nil {
+				r.finish(table, turn, ms)
+				return
+			}
+		}
+		t.Fatal("a crawl got no turn")
+	}
+	survivor := r.open("c", Policy{1, 1, 0})
+	askOnce(survivor)
+	askOnce(unwitnessed.Open("d", 1, Policy{1, 1, 0}, func() {}))
+
+	r.gate = New(r.now, r.gate.epoch+1, []string{"lease"}, time.Time{})
+	r.gate.Doubt(r.now)
+	r.call()
+	var breach error
+	if rest := r.untilTurn(survivor); rest < time.Minute {
+		breach = fmt.Errorf("a Crawl-delay of a minute was cut to %v", rest)
+	}
+	knownbug.Shows(t, "165", breach)
 }

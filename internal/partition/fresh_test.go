@@ -184,3 +184,14 @@ func TestABrokenLastPageOfASiteThatRefusesHeadHoldsNoCrawl(t *testing.T) {
 	}
 	knownbug.Shows(t, "607", breach)
 }
+
+func TestASitesLastHundredPagesHoldNoCrawlIfAllAreBroken(t *testing.T) {
+	w := newTroubledWeb(t, 1, 50, nil)
+	w.site = index(crawl.HopLink, numbered("http://h0.test/broken/%d", 100)...)
+	w.status = func(url string, _ time.Duration) int { return statusIf(strings.Contains(url, "/broken/"), 500) }
+	var breach error
+	if took := w.crawl(5 * time.Hour); took >= time.Hour {
+		breach = fmt.Errorf("it took %v, which is all of its patience", took)
+	}
+	knownbug.MayShow(t, "607", breach) // Rests are drawn at random.
+}

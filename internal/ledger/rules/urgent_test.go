@@ -1,12 +1,14 @@
 package rules_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -148,4 +150,22 @@ func TestManyTenantsRunsKeepNoOtherTenantOutOfAFullCluster(t *testing.T) {
 	if n, others := b.countIn(crawl.Running, own), b.countIn(crawl.Running, runs); n != 3 || others != 9 {
 		t.Errorf("%d of its crawls run, and %d runs of three other tenants", n, others)
 	}
+}
+
+func TestManyTenantsRunsKeepNoOtherTenantsRunOutOfAFullCluster(t *testing.T) {
+	b := newBookOfTenants(t, 12, map[string]*wire.TenantLimits{"a": {}, "b": {}, "c": {}, "museum": {}})
+	for i := range 12 {
+		b.wantRun(b.schedule(string(rune('a'+i%3))), time.Second, "made", "")
+	}
+	run := b.wantRun(b.schedule("museum"), time.Second, "made", "")
+	for i := 0; len(b.NextQueued()) > 0; i++ {
+		if b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) }); i == 20 {
+			t.Fatal("the queue does not come to rest")
+		}
+	}
+	var breach error
+	if b.countIn(crawl.Queued, []string{run}) == 1 {
+		breach = errors.New("its only run is queued, while three other tenants have twelve running")
+	}
+	knownbug.Shows(t, "167", breach)
 }

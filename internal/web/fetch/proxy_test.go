@@ -336,6 +336,25 @@ func TestASitesNamelessBadGatewayIsSavedBehindAProxy(t *testing.T) {
 	knownbug.Shows(t, "545", err)
 }
 
+func TestASitesOwn407IsSavedBehindAProxy(t *testing.T) {
+	knownbug.Shows(t, "545", tryPublicSite(t, answeringTunnels(t, "403 No", "407 Who\r\nServer: nginx\r\nVia: 1.1 proxy")))
+}
+
+func TestTheBadGatewayOfASiteWithoutANameIsSavedBehindAProxyThatGrantsTunnels(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer site.Close()
+	client, err := NewClient(Config{Proxy: startTinyproxy(t), AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	x, err := client.Do(t.Context(), Request{URL: site.URL + "/"})
+	if err == nil {
+		x.Close()
+	}
+	knownbug.Shows(t, "545", err)
+}
+
 // answeringTunnels returns a client whose proxy gives one answer to each CONNECT, and another to all else.
 func answeringTunnels(t *testing.T, tunnel, other string) *Client {
 	return answering(t, func(r *http.Request) string {

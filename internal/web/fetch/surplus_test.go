@@ -115,6 +115,19 @@ func TestASecondAnswerIsNoticedAlthoughTheSiteHangsUpWithoutItsLast(t *testing.T
 	knownbug.Shows(t, "510", breach)
 }
 
+func TestASecondAnswerIsNoticedAlthoughTheSiteThenStalls(t *testing.T) {
+	client, series := (&stammerer{second: responseWith("Thank you.")}).start(t, "http")
+	mustFetch(t, client, Request{URL: "http://a.test/twice", Series: series})
+	x := mustFetch(t, client, Request{URL: "http://a.test/news", Series: series})
+	series.patience = doubtTime
+	go client.Do(t.Context(), Request{URL: "http://a.test/hangs", Series: series, Timeout: time.Hour})
+	var breach error
+	if stands(x) {
+		breach = fmt.Errorf("/news got %q", text(x.Payload()))
+	}
+	knownbug.Shows(t, "510", breach)
+}
+
 func TestASoundSiteIsAskedOnceForEachURLOnOneConnection(t *testing.T) {
 	for _, scheme := range []string{"http", "https"} {
 		for _, farewell := range []string{"", "\r\n", "HTTP/1.1 408 Request Timeout\r\n\r\n"} {
