@@ -18,4 +18,4 @@ Still wrong: A tenant that keeps most cores busy can leave others 88% of their s
 
 **Cost.** A run can go back to the queue although its tenant runs fewer than 100 crawls. It loses nothing.
 
-**Test.** `TestManyTenantsRunsKeepNoOtherTenantOutOfAFullCluster` in `internal/ledger/rules`. `TestRequestsThatHaveJustBegunToHangHoldUpNoOtherCrawl` in `internal/share` is expected to fail.
+**Test.** `TestManyTenantsRunsKeepNoOtherTenantOutOfAFullCluster` in `internal/ledger/rules`. `TestRequestsThatHaveJustBegunToHangHoldUpNoOtherCrawl` in `internal/share` and `TestManyTenantsRunsKeepNoOtherTenantsRunOutOfAFullCluster` in `internal/ledger/rules` are expected to fail. None shows the figures for CPU and memory.

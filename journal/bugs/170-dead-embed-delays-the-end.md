@@ -9,6 +9,8 @@ Still wrong: A small crawl that embeds a file from a dead site ends up to 10 s l
 
 **Cause.** Each crawl waits for itself to see that the site is not merely slow, or down for a moment ([605](605-hosts-given-up-early.md)).
 
-**Fix.** None was attempted. A shorter wait would lose embeds, so it needs a memory of dead sites that crawls share. Even that could not help the first crawl, to which a site that never answers looks like one that is about to. And it would let one crawl's failure cost another its embeds unasked, once the site is back.
+**Fix.** None is possible without losing embeds. Until a slow site answers, it has sent just what a dead one has, so a crawl that ends sooner at the one gives up the other.
+[A wait of 2 s](../experiments/170-give-strangers-up-sooner.patch) was tried. The crawl ended after 7 s, and not 71. But sites that answer after 12 s or 55 s lost all their pictures in `TestASlowImageHostIsNotGivenUp`, and `TestOneTimeOutDoesNotGiveAHostUp` lost one too.
+A memory of dead sites that crawls share could not help the first crawl. And it would let one crawl's failure cost another its embeds unasked, once the site is back.
 
 **Test.** `TestAnEmbedAtADeadSiteDelaysNoSmallCrawl` in `internal/partition` is expected to fail.

@@ -24,4 +24,4 @@ Two other ways lost. Doubting only errors, and responses like the one before, mi
 
 **Cost.** A handshake for each visit, or for every second request at a slow site, and so about a tenth more CPU there. A page is delivered up to a visit later, which is about 3 s. Through a proxy's tunnel, plain http takes a connection for each request, as it does without one.
 
-**Test.** `TestAfterASecondAnswerNoPageIsSavedWithAnothersContent` in `lab/e2e`. `TestAProxysOwnPageIsNeverTheSites` and `surplus_test.go` in `internal/web/fetch`. `TestASecondAnswerIsNoticedAlthoughTheSiteHangsUpWithoutItsLast` is expected to fail.
+**Test.** `TestAfterASecondAnswerNoPageIsSavedWithAnothersContent` in `lab/e2e`. `TestAProxysOwnPageIsNeverTheSites` and `surplus_test.go` in `internal/web/fetch`. `TestASecondAnswerIsNoticedAlthoughTheSiteHangsUpWithoutItsLast` and `TestASecondAnswerIsNoticedAlthoughTheSiteThenStalls` are expected to fail.

@@ -21,4 +21,4 @@ A retry that a site had served nothing had no control either, so each retry of a
 
 **Cost.** If a part of a site is down for over a minute, while both of those HEADs are answered, up to 60 of its pages are saved with their errors and a warning. That can hit scripts among static pages. Sites behind caches now get HEADs when pages fail.
 
-**Test.** `internal/partition/fresh_test.go` and `internal/web/fetch/silent_test.go`, and `TestPagesThatAreStillBrokenHoldNoRetry` in `internal/coordinator/server`. `TestABrokenLastPageOfASiteThatRefusesHeadHoldsNoCrawl` is expected to fail.
+**Test.** `internal/partition/fresh_test.go` and `internal/web/fetch/silent_test.go`, and `TestPagesThatAreStillBrokenHoldNoRetry` in `internal/coordinator/server`. `TestABrokenLastPageOfASiteThatRefusesHeadHoldsNoCrawl` and `TestASitesLastHundredPagesHoldNoCrawlIfAllAreBroken` are expected to fail.
