@@ -183,7 +183,7 @@ func (f savedFile) announce() error {
 }
 
 func formatOf(path string) string {
-	switch ext := filepath.Ext(path); ext {
+	switch ext := strings.ToLower(filepath.Ext(path)); ext {
 	case ".wacz", ".cdxj", ".log":
 		return ext[1:]
 	case ".jsonl":
