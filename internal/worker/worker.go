@@ -137,7 +137,8 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	}
 	bytes := divisible(cfg.MemoryBytes, parts.ReservedBytes)
 	tree := memory.NewTree(bytes / 100 * accountedPercent)
-	frontiers, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), tree.Ceiling(), parts.Poller.Yield)
+	frontierDir := filepath.Join(cfg.Dir, "frontier")
+	frontiers, err := frontier.NewPool(frontierDir, tree.Ceiling(), parts.Poller.Yield)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +156,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		cores:           parts.Cores,
 		network:         parts.Network,
 		coordinators:    coordinators,
-		health:          health.New(parts.Store, spoolDir(cfg.Dir), parts.Fetcher, cfg.Log),
+		health:          health.New(parts.Store, spoolDir(cfg.Dir), parts.Fetcher, cfg.Log, frontierDir),
 		backgroundStore: &store.Yielding{Store: parts.Store},
 		frontiers:       frontiers,
 		index:           archive.NewIndex(parts.Store, mostCacheBytes(tree)),

@@ -41,7 +41,7 @@ type Monitor struct {
 	Store *Store // all of the worker's urgent calls to the store must go through it
 	Web   *Web
 
-	dir          string
+	dirs         []string
 	log          *slog.Logger
 	disk, leader streak
 	stalls       stalls
@@ -49,9 +49,9 @@ type Monitor struct {
 	outageAt     atomic.Pointer[time.Time] // when the store was last failing others too
 }
 
-// New returns the monitor of a worker that keeps large responses in dir.
-func New(objects store.Store, dir string, sites Prober, log *slog.Logger) *Monitor {
-	return &Monitor{Store: &Store{Store: objects}, Web: &Web{prober: sites, log: log}, dir: dir, log: log}
+// New returns the monitor of a worker that keeps large responses in dir, and must be able to write to the others too.
+func New(objects store.Store, dir string, sites Prober, log *slog.Logger, otherDirs ...string) *Monitor {
+	return &Monitor{Store: &Store{Store: objects}, Web: &Web{prober: sites, log: log}, dirs: append([]string{dir}, otherDirs...), log: log}
 }
 
 // Run probes whatever fails, until ctx ends. It is called once under each lease.
@@ -128,7 +128,10 @@ func (m *Monitor) probeDisk(ctx context.Context) {
 			continue
 		}
 		wasWell := err == nil
-		err = writeScratchFile(m.dir)
+		err = nil
+		for _, dir := range m.dirs {
+			err = errors.Join(err, writeScratchFile(dir))
+		}
 		if err == nil {
 			m.disk.end()
 		} else if wasWell {

@@ -3,6 +3,8 @@ package health
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -35,6 +37,27 @@ func TestWorkerThatCannotReadSaysSoUntilItCan(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if failing := m.Store.Failing(); failing > 0 {
 			t.Errorf("still failing, for %v", failing)
+		}
+	})
+}
+
+func TestADiskFailsForAsLongAsOneOfTheWorkersFoldersTakesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broken := filepath.Join(t.TempDir(), "frontier")
+		if err := os.WriteFile(broken, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		m := New(storetest.New(), t.TempDir(), nil, slog.New(slog.DiscardHandler), broken)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go m.probeDisk(ctx)
+		m.DiskFailed()
+		if time.Sleep(9 * time.Second); m.disk.length() != 9*time.Second {
+			t.Errorf("failing for %v", m.disk.length())
+		}
+		os.Remove(broken)
+		if time.Sleep(2 * time.Second); m.disk.length() > 0 {
+			t.Errorf("still failing, for %v", m.disk.length())
 		}
 	})
 }
