@@ -6,11 +6,9 @@ These were seen once, or only read, by independent checks. Those in this table a
 |---|---|
 | planted bugs | At c80f78e, 30 of the 40 that were tried were caught, with eight seeds and seven minutes each on starved cores. Eight ran out of time. The runs of "a file's first extents are taken for orphans" and "a deleted crawl keeps no original" ended early without a breach, for no known cause |
 | watches | In one run, the feed of a skipped page was not read again, since it listed only one PDF |
-| If only a worker's `frontier` folder cannot be written, its crawls stand still beside well workers | One run, for 200 s. `probeDisk` tries another folder |
 | Just after a restore, a holder asks hosts at which its borrower has a request open | Twice in one run, on overloaded cores |
 | A crawl near `max_frontier` is slow | One run: 483 pages in 126 s on 120 workers, while its neighbours saved thousands |
 | A crawl with `max_frontier` had not finished 228 s after faults, and a finished one's `/cdxj` had a line without a URL | One run, and perhaps the check's own fault |
-| Under a small `max_pages`, a crawl stands still until its seed list is read | Reproduced: 12 s for 1.5 million seeds, since the fix of [867](bugs/867-flush-puts-embeds-last.md) |
 | A new holder may drop the warning `not_rendered` | By reading: `skipped` in `rendering/classes.go` is not committed |
 | `texts` in `renderer/session.go` takes a failed read for a secret | By reading |
 | A `keep_days` below a schedule's interval ends the retrying of failures | By reading. `EarlierRuns` has since learnt to count the latest pruned run, but no older one |
@@ -36,7 +34,9 @@ These have been followed up.
 | the lead | what came of it |
 |---|---|
 | Raising `max_pages` just as it is reached leaves pages `not_rendered` | Bug [665](bugs/665-raised-limit-loses-renders.md) |
-| Lowering and lifting it saves a page behind a check of cookies as its redirect | Not reproduced, in the 60 seeds that `TestALimitThatIsLiftedLeavesNoTraceOnPagesBehindChecks` has for it, nor in one more run of the check that had shown it |
+| Under a small `max_pages`, a crawl stands still until its seed list is read | Bug [666](bugs/666-small-crawl-waits-for-its-list.md) |
+| If only a worker's `frontier` folder cannot be written, its crawls stand still | Bug [668](bugs/668-frontier-folder-takes-nothing.md) |
+| Lowering and lifting `max_pages` saves a page behind a check of cookies as its redirect | Not reproduced, in the 60 seeds that `TestALimitThatIsLiftedLeavesNoTraceOnPagesBehindChecks` has for it, nor in one more run of the check that had shown it |
 | A change that takes a finish back doubles `crawl_limit_reached` | Not so, by reading. That count is part of the conclusion, which replaces and does not add |
 | An added seed that an exclusion covers fails without a warning | So it does, like any queued URL that is excluded, and `skips` counts it. Added again once the exclusion was lifted, it was saved, and so was its link |
 | Behind a proxy that passes no half-close on, pages of equal size are slow | The fix of [510](bugs/510-answers-of-others.md) sends a proxy no half-close |

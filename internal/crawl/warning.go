@@ -36,6 +36,7 @@ const (
 	WarnSeedInFolder     WarningCode = "seed_moved_to_folder"
 	WarnHostGivenUp      WarningCode = "host_given_up"
 	WarnEmbedsGivenUp    WarningCode = "embeds_given_up"
+	WarnEmbedsLeft       WarningCode = "embeds_not_fetched"
 	WarnHostLimit        WarningCode = "host_limit_reached"
 	WarnDomainLimit      WarningCode = "domain_limit_reached"
 	WarnCrawlLimit       WarningCode = "crawl_limit_reached"
@@ -120,6 +121,9 @@ func (c WarningCode) Advice() string {
 		return "These URLs were given up because their host stayed in trouble. Retry the crawl once that is back. To wait longer for a host that has answered before, raise host_patience_s."
 	case WarnEmbedsGivenUp:
 		return "These images, styles or scripts were given up because their host did not serve them in time, so some pages will look incomplete. Retry the crawl later."
+	case WarnEmbedsLeft:
+		return "The crawl reached max_pages before it had fetched these images, styles or scripts, so some pages will look incomplete. Crawl again with a higher limit, " +
+			"or with max_bytes or max_pages_per_host, which spare embeds."
 	case WarnDomainLimit:
 		return "These links were left out because their registered domain had reached max_pages_per_domain or max_bytes_per_domain. " +
 			"The report's largest domains are the ones concerned. If they are no link farms, crawl them again with a higher limit."

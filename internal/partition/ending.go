@@ -88,7 +88,7 @@ func (p *Partition) hurrySieve(ending wire.Ending) (unsieved bool) {
 	if stats.Unsieved > 0 && (ending != wire.Ending_KEEP && !p.leaving || p.frontierRoom() == 0) {
 		p.frontier.Hurry()
 	}
-	return stats.Unsieved > 0 && !stats.Unread
+	return stats.Unsieved > 0 && (!stats.Unread || ending == wire.Ending_FINISH && p.hurryEmbeds())
 }
 
 // listedURLs returns how many different seeds the unread lists have at least. A crawl that stops need not read them to say so.

@@ -128,6 +128,11 @@ func (p *Partition) conclude() *wire.Conclusion {
 	if count, url := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
 		warn(crawl.WarnDepthLimit, count, url)
 	}
+	if _, why := p.ending(); why == crawl.ReasonMaxPages {
+		if count, url := p.unfetchedEmbeds(); count > 0 {
+			warn(crawl.WarnEmbedsLeft, count, url)
+		}
+	}
 	for code, left := range p.renders.Unrendered() {
 		if i := slices.IndexFunc(p.counts.Warnings, func(w *wire.Warning) bool { return w.Code == string(code) }); i >= 0 {
 			left.Count, left.Example = left.Count+p.counts.Warnings[i].Count, p.counts.Warnings[i].Example
@@ -163,7 +168,7 @@ func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
 	if p.limits.reached != "" {
 		return 0, p.limits.reached
 	}
-	room = p.linkRoom()
+	room = min(p.linkRoom(), plenty)
 	if b := (budget{limits.MaxPagesPerHost, limits.MaxBytesPerHost, crawl.FailHostPages, crawl.FailHostBytes}); b.pages != nil || b.bytes != nil {
 		own, reached := b.room(p.frontier.Used(h.name), p.redirects.pagesAt[h.name], h.lent, limits.MaxBodyBytes)
 		if room = min(room, own); reached != "" {

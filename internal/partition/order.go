@@ -4,6 +4,7 @@ package partition
 // links leave room within max_pages for the embeds that are known or to be expected.
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -35,7 +36,7 @@ func (p *Partition) linkRoom() int64 {
 	if embeds == 0 {
 		return plenty
 	}
-	left, pages := min(*limit-p.counts.Saved, plenty)-waiting, max(r.pages, 1)
+	left, pages := min(*limit-p.counts.Saved-waiting, math.MaxInt32), max(r.pages, 1)
 	room := left * pages / (pages + 2*embeds)
 	// One page is always worth beginning, or the crawl would end short of max_pages.
 	return max(room, min(left, 1)) - p.reserved
@@ -82,11 +83,26 @@ func (r *embedReserve) forget(h *host) {
 
 // releaseHeld lets the hosts go on that waited for other hosts' embeds.
 func (p *Partition) releaseHeld(now time.Time) {
-	if p.spec.Limits.MaxPages != nil && p.linkRoom() > 0 {
+	switch {
+	case p.spec.Limits.MaxPages == nil:
+	case p.linkRoom() > 0:
 		for h := range p.queue.reserve.held {
 			p.hostChanged(now, h)
 		}
+	default:
+		p.hurryEmbeds()
 	}
+}
+
+// hurryEmbeds keeps embeds from waiting for a long list, and reports whether some still do. A retry's list has embeds among its seeds.
+func (p *Partition) hurryEmbeds() (waiting bool) {
+	return !p.spec.IsRetry() && p.frontier.Stats().Unread && p.frontier.HurryEmbeds()
+}
+
+// unfetchedEmbeds is for a crawl that has reached max_pages. It counts no more than that shows as pending: see discovered.
+func (p *Partition) unfetchedEmbeds() (count int64, url string) {
+	count = min(p.frontier.PendingEmbeds(), p.frontier.Stats().Pending-int64(len(p.redirects.awaited)))
+	return count, p.frontier.SomeEmbed()
 }
 
 // addPage puts t at the end of the host's pages, or before the links among them.

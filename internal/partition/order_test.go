@@ -178,3 +178,55 @@ func TestUnderMaxPagesAHostIsAskedWhileAnAddedListIsRead(t *testing.T) {
 		}
 	})
 }
+
+func TestACrawlSaysHowManyEmbedsMaxPagesHasLeftUnfetched(t *testing.T) {
+	for limit, want := range map[int64]map[crawl.WarningCode]int64{4: {crawl.WarnEmbedsLeft: 7}, 11: nil} {
+		b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxPages = &limit })
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Url != b.spec.Seeds[0] {
+				return &wire.Result{}
+			}
+			return withStatus(200, linking(crawl.HopEmbed, numbered("http://h0.test/%d.png", 10)...))
+		}
+		b.runToEnd()
+		b.wantWarningCounts(want)
+	}
+}
+
+func TestUnderASmallMaxPagesACrawlEndsWithWholePagesBeforeItsListsAreRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, lists = 60, 12
+		b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxPages, s.Politeness.DelayMS = new(int64(limit)), 0 })
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Robots || strings.HasSuffix(task.Url, ".png") {
+				return &wire.Result{}
+			}
+			return withStatus(200, linking(crawl.HopEmbed, numbered(task.Url+"-%d.png", 2)...))
+		}
+		for n := range lists { // Each is a batch of the sieve.
+			b.addSeeds(numbered(fmt.Sprintf("http://h0.test/%d/%%d", n), 4<<n)...)
+			b.lists[n].First = 10 << (2 * n)
+		}
+		b.store.SetHook(func(c storetest.Call) (fault storetest.Fault) {
+			if c.Op == storetest.Get {
+				fault.Delay = 10 * time.Second
+			}
+			return fault
+		})
+		b.change(func(*crawl.Spec) {})
+		for step := 0; b.ending == nil && step < 10_000; step++ {
+			time.Sleep(100 * time.Millisecond)
+			b.advance(100 * time.Millisecond)
+			b.visit()
+			b.commit()
+		}
+		b.store.SetHook(nil)
+		images := 0
+		for url := range b.archived() {
+			images += strings.Count(url, ".png")
+		}
+		if at := b.head.Position; at.Saved != limit || images != limit/3*2 || at.SeedsRead >= b.lists[lists-1].First {
+			t.Errorf("it has saved %d URLs, of which %d are images, and read %d seeds", at.Saved, images, at.SeedsRead)
+		}
+	})
+}

@@ -169,10 +169,10 @@ func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
 	return repeats
 }
 
-// isEmbed reports whether a link leads to an embed, whatever seeds are still to be read.
+// isEmbed reports whether a link leads to an embed to fetch, whatever seeds are still to be read.
 func (l link) isEmbed() bool {
-	return !l.own && !l.Unchecked && (l.kind == toFollow || l.kind == foundAgain) &&
-		(l.Hop == crawl.HopEmbed || l.Hop == crawl.HopRedirect && l.from.IsEmbed())
+	return (l.Hop == crawl.HopEmbed || l.Hop == crawl.HopRedirect && l.from.IsEmbed()) &&
+		!l.Unchecked && (l.kind == toFollow || l.kind == foundAgain) && l.Details.Get(crawl.SavedIn) == ""
 }
 
 // guessEmbeds is for a block that Open has found. Any link of one that lies in the store may be an embed.

@@ -120,6 +120,21 @@ func (f *Frontier) PendingEmbeds() int64 {
 	return f.embeds
 }
 
+// SomeEmbed returns the URL of one of those, if any is in memory.
+func (f *Frontier) SomeEmbed() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, h := range f.hosts {
+		embeds, targets := &h.lanes[embedLane], &h.lanes[targetLane]
+		for _, items := range [...][]*Item{h.inHand, embeds.ready, embeds.tail, targets.ready, targets.tail} {
+			if i := slices.IndexFunc(items, (*Item).countsAsEmbed); i >= 0 {
+				return items[i].URL
+			}
+		}
+	}
+	return ""
+}
+
 // UnreportedEmbeds returns how many embeds are on their way to Changed or Rescued. Some may turn out not to be new.
 func (f *Frontier) UnreportedEmbeds() int64 {
 	f.mu.Lock()

@@ -24,6 +24,7 @@ type lists struct {
 	refs       []*wire.SeedListRef
 	keepsScope bool  // it may have keys of the scope, although it has no lists
 	skip       bool  // the crawl wants no more seeds, for now
+	embedsPass bool  // see HurryEmbeds
 	next       int64 // the crawl's number for the next seed to read
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestARedirectsTargetWaitsNeitherForLinksNorForFlushedEmbeds(t *testing.T) {
@@ -49,5 +50,31 @@ func TestEmbedsAndTargetsOutsideAFullWindowAreHandedOverWithoutAFlush(t *testing
 		if left := g.drainCount(); len(rescued) != 20 || left != hosts {
 			t.Errorf("it has handed over %d, and kept %d", len(rescued), left)
 		}
+	})
+}
+
+func TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts(t *testing.T) {
+	const hosts, embeds = 5000, 200
+	withGiant(t, 1<<20, hosts, hosts, func(t *testing.T, g giant) {
+		g.Rescued(embeds / 10)
+		for n := range embeds {
+			var links crawl.LinksBuilder
+			links.Add([]byte(pageURL(n, n)+".png"), crawl.HopEmbed)
+			g.Add(crawl.Entry{URL: pageURL(n, 0), Path: "L"}, links.Links())
+		}
+		rest()
+		for _, item := range g.Rescued(0) {
+			g.Done(item)
+		}
+		var breach error
+		links := 0
+		g.drain(func(item Item) {
+			if !item.IsEmbed() {
+				links++
+			} else if links > hosts/2 {
+				breach = fmt.Errorf("an embed came after %d links", links)
+			}
+		})
+		knownbug.MayShow(t, "867", breach)
 	})
 }

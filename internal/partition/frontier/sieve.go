@@ -85,6 +85,9 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 	}
 	defer s.locked(func() { s.scratchBytes = 0 })
 	if batch == nil {
+		if err := s.admitEmbeds(j); err != nil {
+			return 0, err
+		}
 		return 0, s.admitSeeds(j)
 	}
 	return 0, s.sift(j, batch, true)

@@ -113,6 +113,7 @@ const warnings = {
   crawl_limit_reached: "Links beyond the crawl's limit",
   host_given_up: "URLs of hosts that stayed down",
   embeds_given_up: "Embeds given up",
+  embeds_not_fetched: "Embeds beyond the limit of pages",
   certificate_invalid: "URLs whose certificate is not valid",
   headers_not_sent: "Pages fetched without your headers",
   session_not_sent: "Pages fetched without your session",
