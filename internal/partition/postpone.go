@@ -4,6 +4,7 @@ package partition
 // into a note in its record there. Both happen in one step, so a commit has that knowledge in one place or the other.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// maxRetryAfter is more than a site can ask for, and bounds the harm of a holder whose clock was ahead.
+// maxRetryAfter is more than a site can ask for, and bounds the harm of a clock that was ahead if a note does not.
 const maxRetryAfter = 15 * time.Minute
 
 // postpone sends a host out of memory, and reports whether it could.
@@ -84,7 +85,7 @@ func (p *Partition) noteOf(now time.Time, h *host, pages []*task) *wire.Postpone
 		note.Trouble = record
 	}
 	if at := p.table.WaitAt(now, h.name).RetryAt; !at.IsZero() {
-		note.RetryAtUnixMs = at.UnixMilli()
+		note.RetryAtUnixMs, note.RetryInMs = at.UnixMilli(), max(at.Sub(now).Milliseconds(), 0)+1
 	}
 	for _, key := range h.tried {
 		if tries := p.history.tries[key]; tries != nil {
@@ -132,7 +133,8 @@ func (p *Partition) welcomeBack(now time.Time, h *host, encoded string) {
 		h.sought = rules.Origin
 	}
 	if note.RetryAtUnixMs != 0 {
-		p.table.RetryAfter(now, h.name, now.Add(min(time.UnixMilli(note.RetryAtUnixMs).Sub(now), maxRetryAfter)))
+		longest := cmp.Or(time.Duration(note.RetryInMs)*time.Millisecond, maxRetryAfter)
+		p.table.RetryAfter(now, h.name, now.Add(min(time.UnixMilli(note.RetryAtUnixMs).Sub(now), longest)))
 	}
 	if note.Trouble != nil && !h.trouble.HasHistory() {
 		h.trouble.Resume(now, note, note.Token == p.token, p.troubleTerms())

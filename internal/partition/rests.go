@@ -54,8 +54,9 @@ func (p *Partition) inheritLongRest(now time.Time, last *wire.LastRequest) {
 		return
 	}
 	// Any holder since has waited for the same time. After that only one that gave the crawl up itself can vouch for it.
+	// A time far ahead is that of a wrong clock.
 	p.restBegan = time.UnixMilli(last.GetEndedUnixMs())
-	if last == nil || now.Sub(p.restBegan) >= delay && last.NextToken != p.token {
+	if last == nil || p.restBegan.Sub(now) > abortMargin || now.Sub(p.restBegan) >= delay && last.NextToken != p.token {
 		p.restBegan = now
 		p.changes.results++ // Otherwise each crash would begin the wait anew.
 	}

@@ -9,7 +9,7 @@ import (
 
 // unrecordedBackoff is how long a URL waits after a worker could not send its request,
 // or keep its response.
-const unrecordedBackoff = 5 * time.Second
+const unrecordedBackoff = trouble.OwnRetry
 
 // retryUnrecorded makes a page wait, ever longer, for a worker that has room for it. That is no fault of the page, so it never fails.
 func (p *Partition) retryUnrecorded(now time.Time, t *task) {

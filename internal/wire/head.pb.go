@@ -2875,12 +2875,13 @@ type Trouble struct {
 	Recovered int32 `protobuf:"varint,12,opt,name=recovered,proto3" json:"recovered,omitempty"`      // failed requests that turned out to be the host's fault
 	// At a host that has refused requests: no last try is made before then.
 	LastTriesUnixMs int64 `protobuf:"varint,14,opt,name=last_tries_unix_ms,json=lastTriesUnixMs,proto3" json:"last_tries_unix_ms,omitempty"`
-	Limiting        bool  `protobuf:"varint,15,opt,name=limiting,proto3" json:"limiting,omitempty"`                          // it has been seen to limit its rate with 503
-	Heads           int32 `protobuf:"varint,16,opt,name=heads,proto3" json:"heads,omitempty"`                                // that it has served since its last page, and the new pages that have failed since
-	HeadOutcome     int32 `protobuf:"varint,17,opt,name=head_outcome,json=headOutcome,proto3" json:"head_outcome,omitempty"` // of the latest HEAD, as package trouble numbers them
-	Status          int32 `protobuf:"varint,18,opt,name=status,proto3" json:"status,omitempty"`                              // of the latest page that failed
-	Blindness       int32 `protobuf:"varint,19,opt,name=blindness,proto3" json:"blindness,omitempty"`                        // why a HEAD has last shown nothing, as package trouble numbers that
-	Lasting         bool  `protobuf:"varint,20,opt,name=lasting,proto3" json:"lasting,omitempty"`                            // it has had trouble for a minute since its last page
+	LastTriesInMs   int64 `protobuf:"varint,21,opt,name=last_tries_in_ms,json=lastTriesInMs,proto3" json:"last_tries_in_ms,omitempty"` // what was left of that wait, by the same clock. Zero before format 11
+	Limiting        bool  `protobuf:"varint,15,opt,name=limiting,proto3" json:"limiting,omitempty"`                                    // it has been seen to limit its rate with 503
+	Heads           int32 `protobuf:"varint,16,opt,name=heads,proto3" json:"heads,omitempty"`                                          // that it has served since its last page, and the new pages that have failed since
+	HeadOutcome     int32 `protobuf:"varint,17,opt,name=head_outcome,json=headOutcome,proto3" json:"head_outcome,omitempty"`           // of the latest HEAD, as package trouble numbers them
+	Status          int32 `protobuf:"varint,18,opt,name=status,proto3" json:"status,omitempty"`                                        // of the latest page that failed
+	Blindness       int32 `protobuf:"varint,19,opt,name=blindness,proto3" json:"blindness,omitempty"`                                  // why a HEAD has last shown nothing, as package trouble numbers that
+	Lasting         bool  `protobuf:"varint,20,opt,name=lasting,proto3" json:"lasting,omitempty"`                                      // it has had trouble for a minute since its last page
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2974,6 +2975,13 @@ func (x *Trouble) GetRecovered() int32 {
 func (x *Trouble) GetLastTriesUnixMs() int64 {
 	if x != nil {
 		return x.LastTriesUnixMs
+	}
+	return 0
+}
+
+func (x *Trouble) GetLastTriesInMs() int64 {
+	if x != nil {
+		return x.LastTriesInMs
 	}
 	return 0
 }
@@ -4107,7 +4115,7 @@ const file_head_proto_rawDesc = "" +
 	"\vbroke_after\x18\t \x01(\x03R\n" +
 	"brokeAfter\x12!\n" +
 	"\fbroke_before\x18\n" +
-	" \x01(\x03R\vbrokeBefore\"\xe3\x03\n" +
+	" \x01(\x03R\vbrokeBefore\"\x8c\x04\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bfailures\x18\x01 \x01(\x05R\bfailures\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x12\x1b\n" +
@@ -4119,7 +4127,8 @@ const file_head_proto_rawDesc = "" +
 	" \x01(\bR\aexcused\x12\x15\n" +
 	"\x06gap_ms\x18\v \x01(\x03R\x05gapMs\x12\x1c\n" +
 	"\trecovered\x18\f \x01(\x05R\trecovered\x12+\n" +
-	"\x12last_tries_unix_ms\x18\x0e \x01(\x03R\x0flastTriesUnixMs\x12\x1a\n" +
+	"\x12last_tries_unix_ms\x18\x0e \x01(\x03R\x0flastTriesUnixMs\x12'\n" +
+	"\x10last_tries_in_ms\x18\x15 \x01(\x03R\rlastTriesInMs\x12\x1a\n" +
 	"\blimiting\x18\x0f \x01(\bR\blimiting\x12\x14\n" +
 	"\x05heads\x18\x10 \x01(\x05R\x05heads\x12!\n" +
 	"\fhead_outcome\x18\x11 \x01(\x05R\vheadOutcome\x12\x16\n" +

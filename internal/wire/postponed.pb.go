@@ -31,6 +31,7 @@ type PostponedHost struct {
 	Answered      []uint64               `protobuf:"fixed64,5,rep,packed,name=answered,proto3" json:"answered,omitempty"`                                                              // its origins that have given a good answer, likewise
 	Rules         []*RobotsRules         `protobuf:"bytes,6,rep,name=rules,proto3" json:"rules,omitempty"`                                                                             // or it would spend each stay on robots.txt and the rest after that
 	RetryAtUnixMs int64                  `protobuf:"varint,7,opt,name=retry_at_unix_ms,json=retryAtUnixMs,proto3" json:"retry_at_unix_ms,omitempty"`                                   // from a Retry-After
+	RetryInMs     int64                  `protobuf:"varint,10,opt,name=retry_in_ms,json=retryInMs,proto3" json:"retry_in_ms,omitempty"`                                                // what was left of that, by the same clock. Zero before format 11
 	Line          uint64                 `protobuf:"fixed64,8,opt,name=line,proto3" json:"line,omitempty"`                                                                             // in which it waits
 	RunsOut       bool                   `protobuf:"varint,9,opt,name=runs_out,json=runsOut,proto3" json:"runs_out,omitempty"`                                                         // it is to be overdue when its patience ends, without a probe just then
 	unknownFields protoimpl.UnknownFields
@@ -116,6 +117,13 @@ func (x *PostponedHost) GetRetryAtUnixMs() int64 {
 	return 0
 }
 
+func (x *PostponedHost) GetRetryInMs() int64 {
+	if x != nil {
+		return x.RetryInMs
+	}
+	return 0
+}
+
 func (x *PostponedHost) GetLine() uint64 {
 	if x != nil {
 		return x.Line
@@ -135,7 +143,7 @@ var File_postponed_proto protoreflect.FileDescriptor
 const file_postponed_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpostponed.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xa4\x03\n" +
+	"head.proto\"\xc4\x03\n" +
 	"\rPostponedHost\x12,\n" +
 	"\atrouble\x18\x01 \x01(\v2\x12.fairshare.TroubleR\atrouble\x12&\n" +
 	"\x0ffails_at_robots\x18\x02 \x01(\bR\rfailsAtRobots\x12\x14\n" +
@@ -143,7 +151,9 @@ const file_postponed_proto_rawDesc = "" +
 	"\x05tries\x18\x04 \x03(\v2#.fairshare.PostponedHost.TriesEntryR\x05tries\x12\x1a\n" +
 	"\banswered\x18\x05 \x03(\x06R\banswered\x12,\n" +
 	"\x05rules\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x05rules\x12'\n" +
-	"\x10retry_at_unix_ms\x18\a \x01(\x03R\rretryAtUnixMs\x12\x12\n" +
+	"\x10retry_at_unix_ms\x18\a \x01(\x03R\rretryAtUnixMs\x12\x1e\n" +
+	"\vretry_in_ms\x18\n" +
+	" \x01(\x03R\tretryInMs\x12\x12\n" +
 	"\x04line\x18\b \x01(\x06R\x04line\x12\x19\n" +
 	"\bruns_out\x18\t \x01(\bR\arunsOut\x1aJ\n" +
 	"\n" +

@@ -1,7 +1,7 @@
 # 119. A clock that jumps ahead upsets schedules
 
 Status: partly mended
-Still wrong: If most coordinators' clocks, or a lone one's, stay ahead for over ten minutes or are ahead from the start, schedules run and seed lists expire early. A worker's jump can still delay a crawl by five minutes.
+Still wrong: If most coordinators' clocks, or a lone one's, stay ahead for over ten minutes or are ahead from the start, schedules run and seed lists expire early.
 
 **Found by** a test with losses of power and clocks that jump.
 
@@ -15,8 +15,8 @@ One clock that stays wrong is now outvoted. Each coordinator reads the others' o
 
 Early deletions can. The leader notes its time in the ledger every ten minutes, and a gap of over an hour between two notes does not count towards the age of a run or of an idempotency key. So one jump brings pruning forward by an hour at most, however many clocks make it. A seed list still expires at the date that its user was told, and can be uploaded again.
 
-A worker's jump reaches others through the times at which troubled hosts and pages are next tried. A successor cannot tell a time that a wrong clock wrote from a long rest, so it waits, but never for more than the longest rest. Storing the rest's length too would mend that, and was not attempted.
+A worker's jump reaches others through the times at which troubled hosts and pages are next tried. A successor waited up to five minutes for a page, fifteen for a postponed host's `Retry-After`, and for the whole jump under a delay of over a minute. It now waits no longer than that rest itself, whose length follows from the page's failures or the crawl's delay, or is stored.
 
 **Cost.** A cluster that is switched off for over an hour prunes that much later. After a correction forwards, or a machine's sleep, runs wait for ten minutes. While only two of three coordinators answer, the earlier clock counts, so one that is behind delays runs.
 
-**Test.** `TestRunsGoByATimeThatMostClocksHaveReached`, `TestNoRunIsMadeOrPrunedWhileTheLeadersClockHasJumpedAhead` and `TestARunThatAWrongClockHasPutFarAheadIsBroughtBack` in `internal/ledger`, with simulated clocks. `TestAnAgeCountsOnlyTheTimeThatALeaderHasSeenPass` in `internal/ledger/rules`, and `TestAClockThatIsAheadFromTheStartPrunesNoRunEarly` in `internal/faulttest`. `TestAClockThatStaysAheadMakesNoRunEarly` is expected to fail.
+**Test.** `TestRunsGoByATimeThatMostClocksHaveReached`, `TestNoRunIsMadeOrPrunedWhileTheLeadersClockHasJumpedAhead` and `TestARunThatAWrongClockHasPutFarAheadIsBroughtBack` in `internal/ledger`, with simulated clocks. `TestAnAgeCountsOnlyTheTimeThatALeaderHasSeenPass` in `internal/ledger/rules`, and `TestAClockThatIsAheadFromTheStartPrunesNoRunEarly` in `internal/faulttest`. `clocks_test.go` in `internal/partition` has those of a worker's clock. `TestAClockThatStaysAheadMakesNoRunEarly` is expected to fail.

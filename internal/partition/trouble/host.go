@@ -1,6 +1,7 @@
 package trouble
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -145,7 +146,7 @@ func (h *Host[T]) Record(now time.Time) *wire.Trouble {
 		Blindness: int32(h.heads.blind), Lasting: h.heads.lasting,
 	}
 	if h.quietUntil.After(now) {
-		r.LastTriesUnixMs = h.quietUntil.UnixMilli()
+		r.LastTriesUnixMs, r.LastTriesInMs = h.quietUntil.UnixMilli(), h.quietUntil.Sub(now).Milliseconds()+1
 	}
 	return r
 }
@@ -160,7 +161,8 @@ func (h *Host[T]) Restore(now time.Time, r *wire.Trouble, terms Terms) {
 	h.passed, h.limiting = int(r.Recovered), r.Limiting
 	h.heads = heads{doubts: int(r.Heads), latest: headOutcome(r.HeadOutcome), status: r.Status, blind: blindness(r.Blindness), lasting: r.Lasting}
 	if r.LastTriesUnixMs != 0 {
-		h.quietUntil = now.Add(min(time.UnixMilli(r.LastTriesUnixMs).Sub(now), maxQuiet))
+		longest := cmp.Or(time.Duration(r.LastTriesInMs)*time.Millisecond, maxQuiet)
+		h.quietUntil = now.Add(min(time.UnixMilli(r.LastTriesUnixMs).Sub(now), longest))
 	}
 	if !h.InTrouble() {
 		return
@@ -181,7 +183,7 @@ func (h *Host[T]) Resume(now time.Time, note *wire.PostponedHost, sameHolder boo
 	o := &h.outage
 	o.resumed, o.robots = true, note.FailsAtRobots
 	if sameHolder {
-		o.failedAt = time.UnixMilli(note.Trouble.FailedUnixMs)
+		o.failedAt = now.Add(-max(now.Sub(time.UnixMilli(note.Trouble.FailedUnixMs)), 0))
 		o.firstAt, o.inherited = o.failedAt, false
 	}
 	if h.Schedule(terms); o.inherited {

@@ -16,6 +16,8 @@ const (
 
 	// FirstRetry is how long after its first try a page has its second.
 	FirstRetry = 2 * time.Second
+	// OwnRetry is how long it waits after the first trouble of a worker's own.
+	OwnRetry = 5 * time.Second
 	// maxRefusedWait allows for hosts that count requests by the minute.
 	maxRefusedWait = time.Minute
 
@@ -166,13 +168,15 @@ func (p *Page) Record() *wire.Tries {
 	}
 }
 
-// RestorePage is the inverse of Record. The page waits for at most MaxRest, whatever the clocks say.
+// RestorePage is the inverse of Record. The page waits for no longer than its failures call for, whatever the clocks say.
 func RestorePage(now time.Time, r *wire.Tries) Page {
 	p := Page{
 		tries: int(r.Spent), refusals: int(r.Refusals), asked: int(max(r.Asked, r.Spent)), cause: cause(r.Cause),
 		awaits: int(r.Awaits), vouched: r.Controlled,
-		failedAt: now, due: now.Add(min(time.UnixMilli(r.DueUnixMs).Sub(now), MaxRest)),
+		failedAt: now,
 	}
+	longest := max(p.backoff(), wait.Backoff(int(max(r.Unrecorded-1, 0)), OwnRetry, MaxRest))
+	p.due = now.Add(min(time.UnixMilli(r.DueUnixMs).Sub(now), longest))
 	p.doubtControls() // Much time may have passed.
 	if r.BrokeAfter+r.BrokeBefore > 0 {
 		p.broke = &wire.Break{Got: r.BrokeAfter, Missing: r.BrokeBefore}
