@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/post"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
@@ -83,7 +84,7 @@ func (e *Entry) Referent() (url string, at time.Time, dated bool) {
 	return cmp.Or(url, e.URL), at, err == nil
 }
 
-// A Foreign reads one record after another. It believes no field of our own. The zero value is ready to use.
+// A Foreign reads one record after another. Of our own fields it believes only the mark of a script's GET, which names no other record. The zero value is ready to use.
 type Foreign struct {
 	// Title, unless it is nil, finds that of a page in the start of its response.
 	Title func(url string, response []byte) string
@@ -251,6 +252,9 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangeP
 	e := &Entry{URL: url, Hops: HopImported, Digest: word(header.get("WARC-Payload-Digest")), Truncated: word(header.get("WARC-Truncated"))}
 	if header.get("WARC-Segment-Number") != "" {
 		return record, errSegments
+	}
+	if kind := word(header.get(warc.FieldPost)); strings.HasPrefix(kind, crawl.ByScript) {
+		e.BodyDigest = kind
 	}
 	_, status := warc.StatusLine(head)
 	if contentType, ok := fieldsOf(head)["content-type"]; ok {

@@ -66,7 +66,9 @@ func (f *Foreign) pair(next exchangePart) {
 	f.unpaired = slices.DeleteFunc(f.unpaired, func(p exchangePart) bool { return p.number < f.read-PairedWithin })
 	if i := slices.IndexFunc(f.unpaired, func(p exchangePart) bool { return p.belongsWith(next) }); i >= 0 {
 		capture, request := cmp.Or(f.unpaired[i].capture, next.capture), cmp.Or(f.unpaired[i].request, next.request)
-		capture.Method, capture.BodyDigest, capture.Query, capture.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
+		if request.Method != "" {
+			capture.Method, capture.BodyDigest, capture.Query, capture.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
+		}
 		f.unpaired = slices.Delete(f.unpaired, i, i+1)
 	} else if next.capture != nil || next.request != nil {
 		f.unpaired = append(f.unpaired, next)

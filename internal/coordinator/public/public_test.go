@@ -387,8 +387,11 @@ func TestADeletedCrawlLeavesOnlyTheEmbedsThatLaterOnesNeed(t *testing.T) {
 func (l library) imported(collection string, records ...[5]string) {
 	var file strings.Builder
 	for _, r := range records {
-		block := fmt.Sprintf("HTTP/1.1 %s\r\nContent-Type: text/html\r\nContent-Length: %d\r\n\r\n", r[3], len(r[4]))
-		if r[0] == "response" {
+		block := fmt.Sprintf("HTTP/1.1 %s\r\nContent-Type: text/html\r\n", r[3])
+		if !strings.Contains(block, "Content-Length") {
+			block += fmt.Sprintf("Content-Length: %d\r\n", len(r[4]))
+		}
+		if block += "\r\n"; r[0] == "response" {
 			block += r[4]
 		}
 		fmt.Fprintf(&file, "WARC/1.1\r\nWARC-Type: %s\r\nWARC-Target-URI: %s\r\nWARC-Date: 2020-%sT00:00:00Z\r\nWARC-Payload-Digest: test:%x\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n",
