@@ -22,6 +22,9 @@ func (s *redirects) parkStopped(item frontier.Item) bool {
 
 // stopChains puts off the pages that are held, once a limit has left nothing else to fetch.
 func (p *Partition) stopChains(now time.Time) {
+	if p.freeTargetsOfEmbeds(now) {
+		return
+	}
 	all := &p.redirects
 	for _, r := range all.held {
 		if all.mayLetGo(r) || p.isEmbed(r.item.Entry) {
@@ -41,6 +44,31 @@ func (p *Partition) stopChains(now time.Time) {
 		}
 		return linked
 	})
+}
+
+// freeTargetsOfEmbeds lets the parked targets go on for which an embed waits, and reports whether there were any.
+// They stay awaited and keep their chains, or a check that leads back to the embed would pass for a circle.
+func (p *Partition) freeTargetsOfEmbeds(now time.Time) bool {
+	all, wanted := &p.redirects, map[uint64]bool{}
+	for _, r := range all.held {
+		wanted[r.awaits] = wanted[r.awaits] || p.isEmbed(r.item.Entry)
+	}
+	var free []frontier.Item
+	all.parked = slices.DeleteFunc(all.parked, func(item frontier.Item) bool {
+		isWanted := wanted[digest(item.URL)]
+		if isWanted {
+			free = append(free, item)
+		}
+		return isWanted
+	})
+	for _, item := range free {
+		if p.isEmbed(item.Entry) {
+			p.takeAllIn(now, []frontier.Item{item})
+		} else {
+			p.frontier.Stop(item) // It returns as an embed.
+		}
+	}
+	return len(free) > 0
 }
 
 // hasNothingToFetch also holds if a limit has left only parked targets, and checks that were kept for last.
