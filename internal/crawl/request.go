@@ -56,7 +56,6 @@ const (
 	Compared      Detail = 77 // what it has found, as a cookies.Verdict
 	MD5s          Detail = 79 // the hashes of those that an earlier answer has shown: see package novelty
 	Previewed     Detail = 78 // a second visitor has asked for it, only to see its links, or is not to
-	NoDownload    Detail = 80 // it may work only once, and so was asked for before its witness, but has given no file
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go
 	NoAction      Detail = 56 // its URL is named like an action, but its label is that of a record

@@ -38,14 +38,6 @@ func withoutChoice(link string) string {
 	return page + "?" + strings.Join(append(others, witnessMark), "&")
 }
 
-var namesTicket = regexp.MustCompile(`(?i)^[^=]*(ticket|token|nonce|otp)(_?id)?=.`).MatchString
-
-// MayUseUp reports whether a link's witness has the link's own ticket, which may work only once.
-func MayUseUp(witness, link string) bool {
-	_, others := splitQuery(link)
-	return witness == withoutChoice(link) && slices.ContainsFunc(others, namesTicket)
-}
-
 var isCode = regexp.MustCompile(`^([A-Za-z]{2}([_-][A-Za-z]{2})?|[A-Z]{3})$`).MatchString
 
 // restMayChoose is true of /cy/a?lang=cy and /?country=DE&lang=de. Beside a choice, more is suspect than would be alone.

@@ -44,8 +44,6 @@ func askAgain(r *response) *wire.Result {
 		return again(details.With(crawl.ScriptHeaders, details.Get(crawl.HeldHeaders)).With(crawl.HeldHeaders, ""))
 	case r.betterOldCookies() != "":
 		return again(details.With(crawl.OldCookies, r.betterOldCookies()))
-	case goesBeforeWitness(r.task) && !r.isDownload() && r.Status != http.StatusTooManyRequests && r.Status <= http.StatusInternalServerError:
-		return again(details.With(crawl.NoDownload, "1").With(crawl.OwnIDs, "")) // Its visitor may have switched.
 	case r.deservesNewWay():
 		return again(details.With(crawl.BrokenWay, wayBegunAgain).With(crawl.OwnIDs, ""))
 	case r.isCounted():

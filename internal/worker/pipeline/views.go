@@ -8,8 +8,6 @@ import (
 	"io"
 	"mime"
 	"net/http"
-	"regexp"
-	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -24,7 +22,7 @@ const maxViewBytes = 256 << 10
 func (v *visit) stepToVerdict(task *wire.Task) *wire.Task {
 	details := crawl.Details(task.Details)
 	witness := details.Get(crawl.Witness)
-	if witness == "" || task.Head || task.LastTry || goesBeforeWitness(task) {
+	if witness == "" || task.Head || task.LastTry {
 		return nil
 	}
 	step := &wire.Task{
@@ -41,19 +39,6 @@ func (v *visit) stepToVerdict(task *wire.Task) *wire.Task {
 		step.Cookie = []byte(withOwnIDs(time.Now(), task))
 	}
 	return step
-}
-
-// goesBeforeWitness reports whether the second visitor asks for a link at once, since its witness could use it up. Only a download then stands.
-func goesBeforeWitness(task *wire.Task) bool {
-	details := crawl.Details(task.Details)
-	return details.Get(crawl.Withheld) != "" && details.Get(crawl.NoDownload) == "" && !task.LastTry && cookies.MayUseUp(details.Get(crawl.Witness), task.Url)
-}
-
-var isFilesType = regexp.MustCompile(`(?i)^(audio/|video/|application/(pdf|zip|gzip|epub|octet-stream))`).MatchString
-
-// isDownload is false of all in which a site may tell a stranger that a ticket is not theirs.
-func (r *response) isDownload() bool {
-	return r.Status == http.StatusOK && (isFilesType(r.Header("Content-Type")) || strings.HasPrefix(strings.ToLower(r.Header("Content-Disposition")), "attachment"))
 }
 
 func isView(task *wire.Task) bool { return crawl.Details(task.Details).Get(crawl.Witness) == task.Url }

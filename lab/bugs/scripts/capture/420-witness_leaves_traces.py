@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A link that names a language has a ticket that works once, for a page and not a download. Control: it names none."""
+"""A link that names a language has a ticket that works once. Control: it names none."""
 from _capture import *
 rig.start()
 LINKS, used = {"control.test": "/get?ticket=1", "language.test": "/get?ticket=1&lang=en"}, set()
@@ -18,4 +18,4 @@ Web(answer)
 cluster = rig.Cluster()
 saved = {host: b"WANTED" in crawl(cluster, f"http://{host}/").saved[f"http://{host}{link}"] for host, link in LINKS.items()}
 assert saved["control.test"], "the control failed"
-rig.verdict(not saved["language.test"], f"the page was saved: {saved}")
+rig.verdict(not saved["language.test"], f"the file was saved: {saved}")
