@@ -105,6 +105,51 @@ func TestLinksThatAreForbiddenDoNotHideTheRestOfABacklog(t *testing.T) {
 	})
 }
 
+func TestARunThatSavesAllThatItHasQueuedHandsOnTheRest(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(20)
+		for _, path := range stories(1, 20) {
+			n.links(o, path) // without embeds
+		}
+		for range 8 {
+			n.crawl(o, onlyNew+`, "limits": {"max_pages": 8}`)
+		}
+		n.wantWhole(o, 1, 20)
+	})
+}
+
+func TestOneHostsBacklogDoesNotHideAnothers(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const watch = onlyNew + `, "scope": {"kind": "any"}`
+		o, other := n.openWithSection(0), n.openWithSection(0)
+		var urls []string
+		for _, path := range stories(1, 1500) {
+			n.links(other, path)
+			urls = append(urls, other.url(path))
+		}
+		n.links(o, "/section", append(urls, stories(1, 20)...)...)
+		n.crawl(o, watch+`, "limits": {"max_pages": 6}`)
+		n.crawl(o, watch+`, "limits": {"max_pages": 200, "max_pages_per_host": 30}`)
+		n.wantWhole(o, 1, 20)
+	})
+}
+
+func TestADeadHostsBacklogDoesNotUseUpARun(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const watch = onlyNew + `, "scope": {"kind": "any"}`
+		o, dead := n.openWithSection(0), n.openWithSection(0)
+		var urls []string
+		for _, path := range append(stories(1, 100), "/robots.txt") {
+			n.edit(func() { dead.broken[path] = 502 })
+			urls = append(urls, dead.url(path))
+		}
+		n.links(o, "/section", append(urls, stories(1, 10)...)...)
+		n.crawl(o, watch+`, "limits": {"max_pages": 6}`)
+		n.crawl(o, watch+`, "limits": {"max_pages": 50, "max_seconds": 40}`)
+		n.wantWhole(o, 1, 10)
+	})
+}
+
 func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(250)
@@ -117,6 +162,6 @@ func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
 		if n.timesAsked(o, "/story/340") == 0 {
 			breach = fmt.Errorf("a run of 70 s has not come to the last of 40 new pages")
 		}
-		knownbug.Shows(n.T, "256", breach)
+		knownbug.MayShow(n.T, "256", breach)
 	})
 }

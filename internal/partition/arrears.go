@@ -165,7 +165,7 @@ func (p *Partition) reviewArrears(now time.Time) {
 	}
 }
 
-// roomForArrears is how many the limits of the whole crawl have room for.
+// roomForArrears is how many max_frontier has room for.
 func (p *Partition) roomForArrears() int64 {
 	room, pending := p.frontierRoom(), p.frontier.Stats().Pending
 	if p.onlyRedirectsAreLeft() {
@@ -174,15 +174,15 @@ func (p *Partition) roomForArrears() int64 {
 	if limit := p.spec.Limits.MaxFrontier; limit != nil {
 		room = min(room, *limit-pending)
 	}
-	if limit := p.spec.Limits.MaxPages; limit != nil {
-		room = min(room, *limit-p.counts.Saved-pending)
-	}
 	return room
 }
 
 // admitArrears admits up to so many at each host that has no other new pages.
 func (p *Partition) admitArrears(now time.Time, each int64) {
 	a, room, inDomain := &p.arrears, p.roomForArrears(), map[string]int64{}
+	if limit := p.spec.Limits.MaxPages; limit != nil { // Hosts do not share this room, or a dead one could take it all.
+		each = min(each, *limit-p.counts.Saved)
+	}
 	seen := 0
 	for ; seen < len(a.hosts) && room > 0; seen++ {
 		name := a.hosts[seen]

@@ -9,7 +9,7 @@ import (
 
 // Concluded returns a position that has the conclusion's counts in place of its own.
 func (p *Position) Concluded(c *Conclusion) *Position {
-	if p == nil || len(c.GetWarnings()) == 0 {
+	if p == nil || len(c.GetWarnings())+len(c.GetSkips()) == 0 {
 		return p
 	}
 	p = proto.CloneOf(p)
@@ -27,7 +27,7 @@ func (p *Position) Concluded(c *Conclusion) *Position {
 
 // Undoing returns the conclusion that leads back to this position from another one. It is nil if that changes nothing.
 func (p *Position) Undoing(c *Conclusion) *Conclusion {
-	if p == nil || len(c.GetWarnings()) == 0 {
+	if p == nil || len(c.GetWarnings())+len(c.GetSkips()) == 0 {
 		return nil
 	}
 	back := &Conclusion{Skips: map[string]int64{}}

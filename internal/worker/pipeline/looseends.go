@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/retried"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -30,6 +31,7 @@ const (
 	maxCutRuns = 128
 	// A seed takes up about maxPendingBytes of links, and leaves the rest to the next run. It remembers maxMet URLs, to look each up once.
 	maxPendingBytes, maxMet = 4 << 20, 20_000
+	leftoverBytes           = 128 // beside its URLs
 	// A page's links are taken up linksAtOnce at a time, so that a long list need not be looked up to its end.
 	linksAtOnce = 256
 	// A run is not expected to fetch more than mostPerSecond of its backlog, nor pages of less than leastPageBytes.
@@ -49,13 +51,13 @@ type sequel struct {
 	runs map[string]*earlierRun // by id; nil if it cannot be read
 	met  map[string]bool        // URLs that have been judged
 
-	wantLinks int64 // how many more pending links to look for
-	wantBytes int
+	taken map[string]int64 // pending links, by origin
+	bytes int              // of them all
 }
 
 // takeUpLooseEnds takes all of the seed's links, and its captures, the latest first.
 func (s *sifter) takeUpLooseEnds(seed crawl.Entry, links crawl.Links, runs []collection.Capture) {
-	q := &sequel{s, seed, map[string]*earlierRun{}, map[string]bool{}, enoughLinks(s.terms.Spec.Limits), maxPendingBytes}
+	q := &sequel{s, seed, map[string]*earlierRun{}, map[string]bool{}, map[string]int64{}, 0}
 	opened := make([]*earlierRun, len(runs))
 	s.inParallel(len(runs), func(i int) { opened[i] = q.open(runs[i].Crawl) })
 	for i, run := range opened {
@@ -67,11 +69,14 @@ func (s *sifter) takeUpLooseEnds(seed crawl.Entry, links crawl.Links, runs []col
 	q.carryOn(q.cutRuns(opened, runs), opened)
 }
 
-// enoughLinks is how many pending links will fill a run. The seed's own links wait while those are looked for.
+// enoughLinks is how many pending links of one origin will fill a run. The seed's own links wait while those are looked up.
+// Each origin counts alone, since one may be dead, or beyond a limit.
 func enoughLinks(limits crawl.Limits) int64 {
 	enough := int64(maxPendingBytes)
-	if limits.MaxPages != nil {
-		enough = min(enough, *limits.MaxPages)
+	for _, pages := range []*int64{limits.MaxPages, limits.MaxPagesPerHost, limits.MaxPagesPerDomain} {
+		if pages != nil {
+			enough = min(enough, *pages)
+		}
 	}
 	if limits.MaxSeconds != nil {
 		enough = min(enough, *limits.MaxSeconds*mostPerSecond)
@@ -183,7 +188,7 @@ func (q *sequel) readListsAgain(run *earlierRun, ofSeed crawl.Links) {
 			if link.Hop != crawl.HopLink || isAround(&e, string(link.URL)) {
 				return true
 			}
-			isIcon := !hasIcon && crawl.IsNamedLikeAFile(string(link.URL)) // One file is no news.
+			isIcon := !hasIcon && namesPicture.Match(link.URL) // One picture is no news.
 			hasIcon = hasIcon || isIcon
 			return isIcon
 		})
@@ -200,7 +205,10 @@ func isAround(feed *index.Entry, url string) bool {
 		isBelow && namesComments.MatchString(rest)
 }
 
-var namesComments = regexp.MustCompile(`(?i)comments?([^a-z]|$)`)
+var (
+	namesComments = regexp.MustCompile(`(?i)comments?([^a-z]|$)`)
+	namesPicture  = regexp.MustCompile(`(?i)^[^?]*\.(png|jpe?g|gif|webp|avif|svg|ico|bmp)($|\?)`)
+)
 
 // cutRuns returns the runs that may still have pending links, the latest first. That finishes one run before
 // the next, while the oldest first would add a cut run to the backlog with every run.
@@ -236,25 +244,23 @@ func (q *sequel) carryOn(cut, recent []*earlierRun) {
 	began := time.Now()
 	isSpent := func() bool {
 		limit := q.terms.Spec.Limits.MaxSeconds
-		return q.hasEnough() || limit != nil && time.Since(began).Seconds() > float64(*limit)/2 || q.ctx.Err() != nil
+		return q.bytes >= maxPendingBytes || limit != nil && time.Since(began).Seconds() > float64(*limit)/2 || q.ctx.Err() != nil
 	}
 	for _, run := range cut {
 		clear(q.met) // It may have a shorter way.
-		pages := q.pagesOf(run)
+		pages, unfinished := q.pagesOf(run), 0
 		q.mending(run.Crawl, run.Created, func() {
 			for len(pages) > 0 && !isSpent() {
 				n := min(len(pages), parallelRereads)
-				pages = pages[q.follow(run, pages[:n], slices.Contains(recent, run)):]
+				unfinished, pages = unfinished+q.follow(run, pages[:n], slices.Contains(recent, run)), pages[n:]
 			}
 		})
-		if len(pages) > 0 {
+		if unfinished += len(pages); unfinished > 0 {
 			q.noteMended(run.Crawl)
-			q.skip(crawl.SkipBacklog, int64(len(pages)))
+			q.skip(crawl.SkipBacklog, int64(unfinished))
 		}
 	}
 }
-
-func (q *sequel) hasEnough() bool { return q.wantLinks <= 0 || q.wantBytes <= 0 }
 
 // pagesOf returns the shallowest first. Those of one depth are shuffled, so that runs which read only some read different ones.
 func (q *sequel) pagesOf(run *earlierRun) []string {
@@ -276,8 +282,8 @@ func (q *sequel) pagesOf(run *earlierRun) []string {
 	return slices.Concat(byDepth...)
 }
 
-// follow adds the pending links of some of a run's pages, and returns how many pages it is through with.
-func (q *sequel) follow(run *earlierRun, pages []string, render bool) int {
+// follow adds the pending links of some of a run's pages, and returns how many of those may have more.
+func (q *sequel) follow(run *earlierRun, pages []string, render bool) (unfinished int) {
 	ways, found := make([]crawl.Entry, len(pages)), make([]*wire.Result, len(pages))
 	q.inParallel(len(pages), func(i int) {
 		e := index.Decode(pages[i])
@@ -291,22 +297,33 @@ func (q *sequel) follow(run *earlierRun, pages []string, render bool) int {
 		if render && !ways[i].IsSeed() && (page.NeedsBrowser || q.terms.Spec.Render == crawl.RenderAll) {
 			q.addLeftover(ways[i], &wire.Result{Charset: page.Charset, Status: page.Status, Scripts: page.Scripts, NeedsBrowser: page.NeedsBrowser, Names: page.Names})
 		}
-		for _, some := range inPieces(page.Links) {
-			if q.hasEnough() {
-				return i
-			}
-			left := &wire.Result{Links: asBacklog(q.pending(run, ways[i].InCharset(page.Charset), some)), Charset: page.Charset}
-			if q.addLeftover(ways[i], left); len(left.Links) > 0 {
-				q.wantBytes -= len(left.Links) + len(pages[i])
-			}
-			for link := range crawl.Links(left.Links).Each() {
-				if link.Hop == crawl.HopLink {
-					q.wantLinks--
-				}
+		if !q.addPending(run, ways[i], page) {
+			unfinished++
+		}
+	}
+	return unfinished
+}
+
+// addPending adds those of one page, and reports whether it has looked at all its links.
+func (q *sequel) addPending(run *earlierRun, way crawl.Entry, page *wire.Result) (all bool) {
+	all, enough := true, enoughLinks(q.terms.Spec.Limits)
+	for _, some := range inPieces(page.Links) {
+		some = some.Without(func(link crawl.Link) bool {
+			isSurplus := link.Hop == crawl.HopLink && q.taken[weburl.Origin(string(link.URL))] >= enough
+			all = all && !isSurplus
+			return isSurplus
+		})
+		left := &wire.Result{Links: asBacklog(q.pending(run, way.InCharset(page.Charset), some)), Charset: page.Charset}
+		if q.addLeftover(way, left); len(left.Links) > 0 {
+			q.bytes += len(left.Links) + len(way.URL) + len(way.Via) + leftoverBytes
+		}
+		for link := range crawl.Links(left.Links).Each() {
+			if link.Hop == crawl.HopLink && !link.Unchecked { // That one may be out of scope.
+				q.taken[weburl.Origin(string(link.URL))]++
 			}
 		}
 	}
-	return len(pages)
+	return all
 }
 
 func inPieces(all crawl.Links) (pieces []crawl.Links) {
@@ -330,7 +347,7 @@ func (q *sequel) pending(run *earlierRun, page crawl.Entry, links crawl.Links) c
 		if !q.isNew(name) {
 			return true
 		} else if q.wasGivenUp(name) {
-			q.wantLinks++ // Older failures look pending again, and must not come to be all that is found.
+			q.taken[weburl.Origin(string(link.URL))]-- // Older failures look pending again, and must not come to be all that is found.
 			return true
 		}
 		names = append(names, name)
