@@ -220,7 +220,6 @@ func TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted(t *testi
 }
 
 func TestACrawlLendsOriginalsAfterItsCollectionIsDeleted(t *testing.T) {
-	var breach error
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		originals, revisits := n.restoredRun(o)
@@ -229,11 +228,28 @@ func TestACrawlLendsOriginalsAfterItsCollectionIsDeleted(t *testing.T) {
 		time.Sleep(time.Minute)
 		n.delete(originals)
 		time.Sleep(5 * time.Minute)
-		if answer := n.ask(&n.public, "GET /library/other/2001id_/"+o.url("/story/3"), ""); answer.Code != http.StatusOK {
-			breach = fmt.Errorf("a revisit answers %d", answer.Code)
-		}
+		n.shown = "other"
+		n.wantCaptures(o.url("/story/3"), 1)
+		n.replay(o, "2001", "/story/3")
+		n.delete(revisits)
+		n.await("the originals are gone", func() bool { return n.storedBytes("warc/"+originals.ID) == 0 })
 	})
-	knownbug.Shows(t, "220", breach)
+}
+
+func TestACrawlLendsOriginalsToAnImportThatIsDamaged(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(smallOutlet())
+		originals, revisits := n.restoredRun(o)
+		restore := n.loseUnseen("warc/" + revisits.ID)
+		n.delete(originals)
+		time.Sleep(15 * time.Minute)
+		restore()
+		var breach error
+		if n.storedBytes("warc/"+originals.ID) == 0 {
+			breach = fmt.Errorf("the originals are gone")
+		}
+		knownbug.MayShow(n.T, "220", breach)
+	})
 }
 
 func TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite(t *testing.T) {
@@ -259,10 +275,8 @@ func TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink(t *testing.T) {
 			o.special = map[string][2]string{"/": {"text/html", page}, "/advice": {"text/html", "<a href=/>Our advice</a>"}}
 			o.edition++
 		}
-		var breach error
 		if n.pruneRuns(o, `"name": "weekly"`, next, next, next, next); len(n.captures(o.url("/"))) != 4 {
-			breach = fmt.Errorf("%d of four captures are left", len(n.captures(o.url("/"))))
+			n.Errorf("%d of four captures are left", len(n.captures(o.url("/"))))
 		}
-		knownbug.Shows(n.T, "221", breach)
 	})
 }

@@ -215,7 +215,8 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	formerHomes, err := m.formerNeighbours(ctx)
+	deleted := slices.DeleteFunc(slices.Clone(m.left), func(id string) bool { _, err := m.Ledger.Index(id); return err == nil || id == "" })
+	formerHomes, err := m.formerNeighbours(ctx, deleted)
 	if err != nil {
 		return err
 	}
@@ -226,6 +227,7 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 			lenders = append(lenders, place.Originals(func(c *collection.Capture) (bool, error) { return c.Secret == secret, nil }))
 		}
 	}
+	lacking := map[int64]bool{}
 	for revisit, err := range m.revisits(ctx, m.crawl.ID) {
 		var lacks bool
 		if err == nil {
@@ -243,16 +245,18 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 			return err
 		} else if lacks && slices.ContainsFunc(places, (*collection.Reader).HasPassedOver) {
 			return collection.ErrPassedOver
+		} else if lacks && len(deleted) > 0 {
+			lacking[revisit.Offset] = true
 		}
 	}
-	return nil
+	return m.borrowFromDisbanded(ctx, deleted, lacking)
 }
 
 // formerNeighbours reads the collections that the crawl has left. One that has been deleted has no index, so it reads the imports that were there.
-func (m *match) formerNeighbours(ctx context.Context) ([]*collection.Reader, error) {
-	places, deleted := m.formerHomes(), *m
-	deleted.left = slices.DeleteFunc(slices.Clone(m.left), func(id string) bool { _, err := m.Ledger.Index(id); return err == nil })
-	imports, err := deleted.peers(ctx)
+func (m *match) formerNeighbours(ctx context.Context, deleted []string) ([]*collection.Reader, error) {
+	places, there := m.formerHomes(), *m
+	there.left = deleted
+	imports, err := there.peers(ctx)
 	for some := range slices.Chunk(imports, importsReadTogether) {
 		places = append(places, m.capturesOf(some...))
 	}

@@ -1,0 +1,58 @@
+package catalog
+
+// A deleted collection has no index, and may have had millions of crawls. So an import that leaves
+// one looks for its originals in one crawl after another, and only for as long as it lacks any.
+
+import (
+	"context"
+	"maps"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+)
+
+// borrowFromDisbanded takes the offsets of the revisits that lack an original.
+func (m *match) borrowFromDisbanded(ctx context.Context, collections []string, lacking map[int64]bool) error {
+	unlent := maps.Clone(lacking)
+	for _, id := range collections {
+		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), true; more && len(lacking) > 0; more = query.Before != "" {
+			page, err := m.Search(ctx, query, Filter{Collection: id})
+			if err != nil {
+				return err
+			}
+			for _, c := range page.Crawls {
+				if len(lacking) == 0 || c.Spec.IsImport() || c.Head.GetPosition().GetSaved() == 0 {
+					continue
+				}
+				if err := unlessGone(m.borrowFrom(ctx, c, lacking, unlent)); err != nil && !pack.IsDamage(err) {
+					return err
+				}
+			}
+			query.Before = page.Next
+		}
+	}
+	return nil
+}
+
+// borrowFrom takes out of both sets the revisits whose originals a crawl has. One that is withheld is only the last resort, so its revisit stays among the lacking.
+func (m *match) borrowFrom(ctx context.Context, c ledger.Crawl, lacking, unlent map[int64]bool) error {
+	lender := *m
+	lender.crawl = c
+	originals := m.capturesOf(c).Originals(nil)
+	for revisit, err := range m.revisitsWith(ctx, m.crawl.ID, lender.ownClues(ctx)) {
+		if err != nil {
+			return err
+		} else if !lacking[revisit.Offset] || c.Spec.IsSignedIn() && !unlent[revisit.Offset] {
+			continue
+		}
+		if _, found, err := originals.Of(ctx, revisit); err != nil {
+			return err
+		} else if found {
+			m.loans.Add(c.ID, m.crawl.ID, nil)
+			if delete(unlent, revisit.Offset); !c.Spec.IsSignedIn() {
+				delete(lacking, revisit.Offset)
+			}
+		}
+	}
+	return nil
+}
