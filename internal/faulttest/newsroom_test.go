@@ -125,6 +125,9 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 	if origin += ".news.test"; path == "" { // It is the empty page of a control.
 		return result, nil
 	}
+	if home := origin + "/en"; path == "/forwarding" {
+		return browser.Result{Forward: home, Links: []browser.Link{{URL: home, Hop: crawl.HopLink}}}, nil
+	}
 	if query := (browser.Miss{URL: origin + "/query", Used: true, Details: crawl.Details("").With(crawl.Method, http.MethodPost).With(crawl.Body, "article=7")}); path == "/posting" {
 		if _, err := saved.Open(ctx, query.Name()); errors.Is(err, browser.ErrMissing) {
 			return browser.Result{Missed: []browser.Miss{query}}, nil

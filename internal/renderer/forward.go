@@ -45,6 +45,10 @@ func (j *round) mayMoveTo(url string) bool {
 	return j.from.IsSeed() && j.Page.Url == j.from.URL && url != j.from.URL && !mayAct(url)
 }
 
+func (j *round) hasMoved(result browser.Result) bool {
+	return j.mayMoveTo(result.Forward) && !result.Misled
+}
+
 func mayAct(url string) bool { return urlwords.ActionRule{SignedIn: true}.Matches([]byte(url)) }
 
 // namesDownload knows only endings that no page has, since a page of another host may be its user's account.
@@ -53,7 +57,7 @@ var namesDownload = regexp.MustCompile(`(?i)^[^?]*\.(pdf|epub|rtf|docx?|xlsx?|pp
 // hopOfForward returns a link's, unless a seed has moved, or the page hands out a file to which no link would be followed.
 func (j *round) hopOfForward(result browser.Result) crawl.Hop {
 	url := result.Forward
-	if j.mayMoveTo(url) && !result.Misled {
+	if j.hasMoved(result) {
 		return crawl.HopRedirect
 	}
 	switch link, skip := j.judge(url, crawl.HopLink); {

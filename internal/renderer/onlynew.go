@@ -78,6 +78,10 @@ func (j *round) dropKnown(ctx context.Context, result *browser.Result) (dropped 
 	}
 	var kept []browser.Link
 	for _, link := range result.Links {
+		if link.Hop == crawl.HopLink && link.URL == result.Forward && j.hasMoved(*result) { // That is a seed too.
+			kept = append(kept, link)
+			continue
+		}
 		if link.Hop == crawl.HopLink && !j.known[link] {
 			if c, err := j.archive.collection.known.Load().Has(ctx, j.from, link.URL, false, nil); err != nil {
 				return 0, err

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,7 +106,7 @@ func (k *Known) Has(ctx context.Context, from crawl.Entry, name string, embed bo
 		}
 		cache.Put(cached, answer{found.Capture, now}, int64(512+3*len(name)))
 	}
-	if embed && from.IsSeed() && isContent(found.MIME) {
+	if embed && from.IsSeed() && (isContent(found.MIME) || mayBeData(&found.Capture)) {
 		return Capture{}, nil
 	}
 	return found.Capture, nil
@@ -227,6 +228,17 @@ func isContent(mime string) bool {
 	kind, format, _ := strings.Cut(strings.ToLower(mime), "/")
 	return kind != "image" && format != "manifest+json" &&
 		(format == "html" || format == "plain" || strings.HasSuffix(format, "json") || strings.HasSuffix(format, "xml"))
+}
+
+var (
+	vagueType = regexp.MustCompile(`(?i)^$|script$|/octet-stream$`)
+	tableType = regexp.MustCompile(`(?i)/(csv|tab-separated-values)$`)
+	namesData = regexp.MustCompile(`(?i)^[^?]*\.(jsonp?|xml|[ct]sv|txt)($|\?)|[?&](callback|jsonp)=`)
+)
+
+// mayBeData is isContent for the types that a page's code and fonts can have too. Those are named like files.
+func mayBeData(c *Capture) bool {
+	return c.Status/100 == 2 && (tableType.MatchString(c.MIME) || vagueType.MatchString(c.MIME) && (!crawl.IsNamedLikeAFile(c.URL) || namesData.MatchString(c.URL)))
 }
 
 // isGood reports whether a finished crawl has the whole response, and that is a success or a redirect that will not change.
