@@ -23,7 +23,13 @@ func stampOf(t time.Time) string { return t.UTC().Format(stampLayout) }
 // A spelling is a URL's key in the index, in parts that a block may end after: "org,example," ")" ":8080/path" "?" "a=1&b=2".
 type spelling struct{ domain, path, query string }
 
+// A form writes a space as a plus, and a key does not tell that from an escaped one.
+var plusAsSpace = strings.NewReplacer("+", "%20", "%2B", "%20", "%2b", "%20", "%252B", "%20", "%252b", "%20")
+
 func spell(url string) spelling {
+	if page, query, has := strings.Cut(url, "?"); has {
+		url = page + "?" + plusAsSpace.Replace(query)
+	}
 	authority, rest, _ := strings.Cut(strings.TrimSuffix(index.URLPrefix(url), " "), ")/")
 	port := ""
 	if i := strings.LastIndexByte(authority, ':'); i >= 0 && hasPort(url) {

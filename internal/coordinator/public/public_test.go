@@ -454,6 +454,36 @@ func TestABlockReachesOtherSpellingsImportedRevisitsAndWhatALinkShows(t *testing
 	}
 }
 
+func TestABlockReachesEachSpellingOfASpaceInAQuery(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	var records [][5]string
+	for _, page := range []string{"a", "b", "c"} {
+		for _, space := range []string{"+", "%20", "%2B"} {
+			records = append(records, [5]string{"response", "http://a.test/" + page + "?name=John" + space + "Doe", "01-01", "200 OK", "private"})
+		}
+	}
+	l.imported("news", append(records, [5]string{"response", "http://a.test/a?name=Jane+Doe", "01-01", "200 OK", "spared"})...)
+	for _, url := range []string{"a?name=John%20Doe", "b?name=John+D*", "c?name=John%2BDoe"} {
+		must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "http://a.test/" + url}))
+	}
+	get(t, 200, p+"/cdx?url=a.test/*").says("\n", 1).says("Jane+Doe", 1)
+}
+
+func TestABlockWithAWildcardInItsMiddleIsRefused(t *testing.T) {
+	l := open(t)
+	p := l.publish("news", api.AccessPublic)
+	for _, url := range []string{"http://a.test/court/*.pdf", "http://a.test/*/ruling"} {
+		if _, err := l.CreateBlock(t.Context(), api.BlockRequest{URL: url}); client.StatusOf(err) != 422 {
+			t.Errorf("a block of %s: %v", url, err)
+		}
+		must(l.CreateBlock(t.Context(), api.BlockRequest{URL: url, Match: "exact"}))
+	}
+	for _, url := range []string{"http://a.test/1*abc.png", p + "/*/http://a.test/"} {
+		must(l.CreateBlock(t.Context(), api.BlockRequest{URL: url}))
+	}
+}
+
 func TestARedirectKeepsItsFragment(t *testing.T) {
 	l := open(t)
 	at := l.publish("news", api.AccessPublic) + "/20200101000000id_/"

@@ -40,6 +40,9 @@ func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlock
 	if err := s.aimBlock(ctx, caller, block); err != nil {
 		return nil, err
 	}
+	if in.Body.Match == "" && (strings.Contains(block.Url, "/*.") || strings.Contains(block.Url, "/*/")) {
+		return nil, invalid("body.url", "a * stands for anything only at the end, or before a domain; if the URL really has one, give match as well")
+	}
 	if block.Tenant != caller.Tenant {
 		if err := caller.mustBe(operator, "block for another tenant"); err != nil {
 			return nil, err
