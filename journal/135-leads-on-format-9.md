@@ -5,13 +5,11 @@ These were seen once, or only read, by independent checks. Those in this table a
 | the lead | the evidence |
 |---|---|
 | planted bugs | At c80f78e, 30 of the 40 that were tried were caught, with eight seeds and seven minutes each on starved cores. Eight ran out of time. The runs of "a file's first extents are taken for orphans" and "a deleted crawl keeps no original" ended early without a breach, for no known cause |
-| watches | In one run, the feed of a skipped page was not read again, since it listed only one PDF |
 | Just after a restore, a holder asks hosts at which its borrower has a request open | Twice in one run, on overloaded cores |
 | A crawl near `max_frontier` is slow | One run: 483 pages in 126 s on 120 workers, while its neighbours saved thousands |
 | A crawl with `max_frontier` had not finished 228 s after faults, and a finished one's `/cdxj` had a line without a URL | One run, and perhaps the check's own fault |
 | A new holder may drop the warning `not_rendered` | By reading: `skipped` in `rendering/classes.go` is not committed |
 | `texts` in `renderer/session.go` takes a failed read for a secret | By reading |
-| A `keep_days` below a schedule's interval ends the retrying of failures | By reading. `EarlierRuns` has since learnt to count the latest pruned run, but no older one |
 | On pages in UTF-8 that do not say so, scripts' links are asked for only in windows-1252 | One run. A browser does the same |
 | A disk or a folder store that hangs for ever, a trial restore with the real `--replica`, a `--ledger-store` that is lost while in use, and summer time | Not run |
 
@@ -65,6 +63,8 @@ These have been followed up too.
 | the lead | what came of it |
 |---|---|
 | After faults, `keep_days` thinned no repeat | Bug [287](bugs/287-short-keep-days-thins-nothing.md), which needs no fault |
+| A feed that listed only one PDF was not read again | Bug [262](bugs/262-feed-with-one-document.md) |
+| A `keep_days` below a schedule's interval ends the retrying of failures | Bug [263](bugs/263-pruned-failures-not-tried.md) |
 | A damaged lender was not thinned, and nothing warned | Bug [376](bugs/376-damage-to-a-loan-is-silent.md) |
 | The upgrade unlists segments of DASH films | Bug [288](bugs/288-upgrade-unlists-segments.md) |
 | An upload slips into a full bucket's reserve | Bug [380](bugs/380-upload-slips-into-the-reserve.md) |

@@ -1,7 +1,7 @@
 # 256. A watch's backlog weighs on each run
 
 Status: partly mended
-Still wrong: A run with `only_new` looks for its backlog before it follows its seed's links. Where few pending links lie among many saved pages, that takes up to half of `max_seconds`, and new pages can be left to the next run.
+Still wrong: A run with `only_new` looks for its backlog before it follows its seed's links. Where that lies on many saved pages or leads to many hosts, looking takes up to half of `max_seconds`, and new pages can be left to the next run.
 
 **Found by** an independent check of fixes.
 
@@ -11,10 +11,12 @@ Still wrong: A run with `only_new` looks for its backlog before it follows its s
 
 **Fix.** The backlog waits in the crawl's log, outside the frontier (`partition/arrears.go`). It enters when nothing else is left, as far as each limit has room, and the rest counts as `left_to_next_run`. After a quarter of `max_seconds` without work, it goes on beside failing pages, one link at a time.
 
-A seed stops looking once it has enough to fill the run. A tight bound alone would have lost pages: links that robots.txt forbids look pending again after eight runs, and would come to be all that is found. So each known failure raises the bound.
+A seed stops looking up an origin's links once it has enough of them to fill the run. A tight bound alone would have lost pages: links that robots.txt forbids look pending again after eight runs, and would come to be all that is found. So each known failure raises the bound.
+
+An independent check found two faults in this fix, which are mended. The ledger dropped a conclusion that had no warning, so a run that had saved all that it had queued handed nothing on. And one bound for all hosts let links that were out of scope, or beyond their host's limit, hide the others.
 
 To look only after the news was not attempted. A run would have to name every cut run in its needs at the start, in case it is stopped, and take out those that turn out to be done. Needs only grow.
 
-**Cost.** A run's `discovered` no longer has the backlog that it did not queue. Checkpoints hold up to 8 MiB of it. A run with `max_seconds` takes up about 100 links for each second and seed. A backlog's pages can still bring new links, which count against the limits like any others.
+**Cost.** A run's `discovered` no longer has the backlog that it did not queue. Checkpoints hold up to 8 MiB of it. A run with `max_seconds` takes up about 100 links for each second, seed and host. A backlog's pages can still bring new links, which count against the limits like any others.
 
 **Test.** Those in `leftbehind_test.go` of `internal/faulttest`. There `TestNewPagesDoNotWaitWhileABacklogIsLookedFor` is expected to fail.
