@@ -41,7 +41,7 @@ func isUnreserved(c byte) bool {
 type spelling struct{ digits, tilde string }
 
 // escapesTilde matches the patterns that name %7E. One for any escape, such as %, does not mean a tilde.
-var escapesTilde = regexp.MustCompile(`(?i)%.*7[\[(?:]*e`).MatchString
+var escapesTilde = regexp.MustCompile(`(?i)%7[^0-9a-df]|%.*7[\[(?:]*e`).MatchString
 
 // spellingsOf returns those in which a pattern is to see a URL, besides the URL's own.
 func spellingsOf(pattern string) (spellings []spelling) {

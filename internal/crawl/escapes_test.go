@@ -21,6 +21,7 @@ func TestPrefixesAndPatternsDoNotGoByTheSpellingOfEscapes(t *testing.T) {
 		{"/", "/%7Eann/", "/%7eann/", SkipExcluded},
 		{"/", "%C3%A9a", "/%c3%a9A", ""},
 		{"/", "/%7[Ee]ann/", "/~ann/", SkipExcluded},
+		{"/", "%7[A-F]", "/~ann/", SkipExcluded},
 		{"/", "%(20|7e)", "/~ann/", SkipExcluded},
 		{"/", "%", "/~ann/", ""},
 		{"/", "%[0-9A-F]{2}", "/~ann/", ""},

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -85,6 +87,7 @@ func (s *Session) UnmarshalJSON(data []byte) error {
 // A savedCookie also has the fields that other tools write.
 type savedCookie struct {
 	SessionCookie
+	Host                   *string `json:"domain"` // nil if the field is missing
 	URL                    string
 	Key                    string  // tough-cookie's Name
 	HostOnly               *bool   // browsers' extensions
@@ -93,9 +96,9 @@ type savedCookie struct {
 	place string // in its file, for messages
 }
 
-// isNeverSent is true of what a whole browser's cookies have besides: empty ones, and those of local files, which have a folder for a path.
+// isNeverSent is true of what a whole browser's cookies have besides: empty ones, and those of local files.
 func (c savedCookie) isNeverSent() bool {
-	return c.Path != "" && (c.Name+c.Key+c.Value == "" || c.Domain+c.URL == "" && c.Path != "/")
+	return c.Host != nil && (c.Name+c.Key+c.Value == "" || *c.Host+c.URL == "")
 }
 
 type savedSession struct {
@@ -173,7 +176,7 @@ func parseCookiesTxt(text string) (cookies []savedCookie, _ error) {
 	number := 0
 	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(text)) {
 		number++
-		f := strings.Split(strings.Trim(line, " \n"), "\t")
+		f := strings.Split(strings.TrimFunc(line, isPadding), "\t")
 		if !areCookiesFields(f) { // An editor has added tabs, or taken that of an empty value.
 			f = strings.SplitN(strings.TrimSpace(line), "\t", 7)
 			f = append(f, "")[:min(7, len(f)+1)]
@@ -185,14 +188,18 @@ func parseCookiesTxt(text string) (cookies []savedCookie, _ error) {
 		if !areCookiesFields(f) {
 			return nil, fmt.Errorf("it is neither JSON nor a cookies.txt: line %d lacks the seven fields of one, with tabs between them", number)
 		}
-		var expires float64
-		_ = json.Unmarshal([]byte(f[4]), &expires) // Some tools leave it empty for never.
-		cookies = append(cookies, savedCookie{place: fmt.Sprint("the cookie in line ", number), HostOnly: new(!strings.EqualFold(f[1], "true")), SessionCookie: SessionCookie{
-			Domain: domain, Path: f[2], Secure: strings.EqualFold(f[3], "true"), Expires: expires, Name: f[5], Value: f[6], HTTPOnly: httpOnly,
+		expires, _ := strconv.ParseFloat(f[4], 64) // Some tools leave it empty for never, or write NaN.
+		if math.IsNaN(expires) || math.IsInf(expires, 0) {
+			expires = 0
+		}
+		cookies = append(cookies, savedCookie{place: fmt.Sprint("the cookie in line ", number), Host: &domain, HostOnly: new(!strings.EqualFold(f[1], "true")), SessionCookie: SessionCookie{
+			Path: f[2], Secure: strings.EqualFold(f[3], "true"), Expires: expires, Name: f[5], Value: f[6], HTTPOnly: httpOnly,
 		}})
 	}
 	return cookies, nil
 }
+
+func isPadding(r rune) bool { return r != '\t' && strings.TrimSpace(string(r)) == "" }
 
 // areCookiesFields is false of a table from a browser's tools, which has other columns.
 func areCookiesFields(f []string) bool {
@@ -202,6 +209,9 @@ func areCookiesFields(f []string) bool {
 func (saved savedCookie) normalize() (SessionCookie, error) {
 	c := saved.SessionCookie
 	c.Name = cmp.Or(c.Name, saved.Key)
+	if saved.Host != nil {
+		c.Domain = *saved.Host
+	}
 	name, wide := strings.CutPrefix(c.Domain, ".")
 	if name != "" {
 		saved.URL = "https://" + name + "/"

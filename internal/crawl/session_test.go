@@ -62,11 +62,13 @@ func FuzzASessionThatWasReadCanBeSentAndReadAgain(f *testing.F) {
 func TestUntidyCookiesAreReadRightOrRefused(t *testing.T) {
 	want := SessionCookie{Name: "sid", Value: "b", Domain: "a.test", Path: "/", Expires: 9}
 	for file, readable := range map[string]bool{
-		"# a\r \ra.test\tFALSE\t/\tFALSE\t9.0\tsid\tb\t\r":                 true,
-		"a.test\tFALSE\t/\tFALSE\t0.9E+01\tsid\tb":                         true,
-		`[{"key": "sid", "value": "b", "domain": "a.test", "expires": 9}]`: true,
-		"sid\tb\ta.test\t/\tSession\t4\t✓":                                 false,
-		`[{"name": "sid", "value": "b", "domain": "https://a.test"}]`:      false,
+		"# a\r \ra.test\tFALSE\t/\tFALSE\t9.0\tsid\tb\t\r":                                   true,
+		"a.test\tFALSE\t/\tFALSE\t0.9E+01\tsid\tb":                                           true,
+		"a.test\tFALSE\t/\tFALSE\t009.\tsid\tb\u00a0":                                        true,
+		`[{"name": "sid", "value": "b", "path": "/app"}, {"name": "x", "domain": "a.test"}]`: false,
+		`[{"key": "sid", "value": "b", "domain": "a.test", "expires": 9}]`:                   true,
+		"sid\tb\ta.test\t/\tSession\t4\t✓":                                                   false,
+		`[{"name": "sid", "value": "b", "domain": "https://a.test"}]`:                        false,
 	} {
 		if s, err := ParseSession([]byte(file)); (err == nil) != readable || readable && s.Cookies[0] != want {
 			t.Errorf("%q: got %+v, %v", file, s, err)

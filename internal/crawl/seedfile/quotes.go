@@ -12,6 +12,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
+var errOpenQuote = errors.New("a double quote is not closed at the end of its cell")
+
 // maxPadding is how many spaces tightQuotes looks across. They must fit into a transform.Reader's buffer.
 const maxPadding = 1 << 10
 
@@ -63,4 +65,10 @@ func swallowsRows(cell string, separator rune) bool {
 		}
 	}
 	return false
+}
+
+// hidesSeed takes a row with too few cells, and reports whether a stray quote may have kept its seed out of the seeds' column.
+func hidesSeed(cells []string) bool {
+	text := strings.Join(cells, "")
+	return strings.Contains(text, `"`) && strings.Contains(text, "://")
 }

@@ -105,6 +105,8 @@ func (r *Reader) seedOf(cells []string) (string, error) {
 	case isComment(cells[0]) && (r.layout.column == 0 || !slices.Contains(formulaErrors, trim(cells[0]))):
 		r.comments++
 		return "", nil
+	case r.seeds+len(r.headings) > 0 && len(cells) <= r.layout.column && hidesSeed(cells):
+		return "", errOpenQuote
 	case cell == "":
 		if trim(strings.Join(cells, "")) != "" {
 			r.unfilled++
@@ -200,7 +202,7 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 			line, _ = table.FieldPos(0)
 			written := ahead.Next(int(table.InputOffset() - start))
 			if joinsRows(written, separator) || slices.ContainsFunc(cells, func(cell string) bool { return swallowsRows(cell, separator) }) {
-				err = errors.New("a double quote is not closed at the end of its cell")
+				err = errOpenQuote
 			}
 			next := row{line: line, cells: cells}
 			if len(cells) > 1 {

@@ -389,9 +389,22 @@ func TestSpacesAfterAClosingQuoteChangeNothing(t *testing.T) {
 	}
 }
 
-func TestAStrayQuoteCannotJoinTwoRows(t *testing.T) {
-	const table = "Title,URL\nC,http://c.org/\n\"Best\" news,http://a.org/\n\"B\",http://b.org/news\n"
-	if seeds, _, err := read(strings.NewReader(table)); !strings.Contains(fmt.Sprint(err), "line 3: a double quote") {
+func TestAStrayQuoteCostsNoRow(t *testing.T) {
+	for _, rows := range []string{
+		"2,\"Best\" news,http://a.org/\n3,\"B\",http://b.org/news\n",
+		"2,\"Top\" news,\"http://b.org/news\"\n",
+		"2,\"Top\"\u00a0,\"http://b.org/news\"\n",
+		"2,\"say \"hi\" \nagain\",http://b.org/news\n",
+	} {
+		if seeds, _, err := read(strings.NewReader("Id,Title,URL\n1,C,http://c.org/\n" + rows)); !strings.Contains(fmt.Sprint(err), "a double quote") {
+			t.Errorf("%q gives %q, %v", rows, seeds, err)
+		}
+	}
+}
+
+func TestQuotedCellsMakeATableWithoutAHeader(t *testing.T) {
+	const table = `"http://a.org/sport","1"` + "\n" + `"http://b.org/news","2"`
+	if seeds, _, err := read(strings.NewReader(table)); strings.Join(seeds, " ") != "http://a.org/sport http://b.org/news" {
 		t.Errorf("it gives %q, %v", seeds, err)
 	}
 }
