@@ -1,7 +1,7 @@
 # 423. An article's `newsid` is taken for a session
 
 Status: partly mended
-Still wrong: Pages that differ only in an id of 32 characters whose name ends in `sid` are one URL to `/cdx`, to the API's lists of captures and to pywb. A block of one covers all, unless the name is a common one such as `newsid`.
+Still wrong: Pages that differ only in an id of 32 characters whose name ends in `sid` are one URL to `/cdx`, to the API's lists of captures and to pywb. Unless the name is a common one such as `newsid`, a block of one also covers all, and the link of an unsaved one shows another.
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,8 +9,8 @@ Still wrong: Pages that differ only in an id of 32 characters whose name ends in
 
 **Cause.** The index has pywb's keys, which drop `sid=` and 32 characters also from the end of a longer name.
 
-**Fix.** Links, dates and TimeMaps compare such parameters themselves (`index.LostIDs`). A block does so only for names that are known to be a thing's: `XTCsid` is a session's, and a block that went by its value would leave the page public under every other. The keys must stay, since pywb computes them to look a URL up.
+**Fix.** Links, dates, TimeMaps and blocks compare such parameters themselves, if the name is known to be a thing's (`index.LostIDs`). Links first did so for every name but those of known sessions, and 32 of 42 links of a shop with `XTCsid` then got 404. The keys must stay, since pywb computes them to look a URL up.
 
-**Cost.** A link with an unsaved session under such a name gets 404, and no longer the page of another session. Those that end in `sessid`, and `osCsid`, still get it.
+**Cost.** None.
 
 **Test.** `TestAnIDWhoseNameEndsInSidTellsPagesApart` and `TestABlockOfOneIDSparesAnotherUnlessThatMayBeASessions` in `internal/coordinator/public`. The second has the expected failure.

@@ -40,14 +40,15 @@ func surt(url string) string {
 	return key
 }
 
-var endsLikeSession = regexp.MustCompile(`[a-z]sid=[0-9a-z]{32}$`).MatchString
+// namesThing is false where the name may be a session's, as XTCsid is, since links and blocks must hold under every one of those.
+var namesThing = regexp.MustCompile(`^[^=]*(news|press|class|process|business|address|goods|series|thesis|(article|doc|document|event|file|item|job|post|product)s)id=[0-9a-z]{32}$`).MatchString
 
 // LostIDs returns a normalised URL's parameters that its key may lack only because their names end in "sid", as newsid does.
 // They are spelt and sorted as in a key.
 func LostIDs(url string) (ids []string) {
 	_, query, _ := strings.Cut(url, "?")
 	for parameter := range strings.SplitSeq(escapeLower(unescapeFully(query)), "&") {
-		if strings.Contains(parameter, "sid=") && endsLikeSession(parameter) && !strings.Contains(parameter, "sessid=") && !strings.HasPrefix(parameter, "oscsid=") {
+		if strings.Contains(parameter, "sid=") && namesThing(parameter) {
 			ids = append(ids, parameter)
 		}
 	}

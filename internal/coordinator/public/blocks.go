@@ -5,7 +5,6 @@ package public
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -56,9 +55,6 @@ type rule struct {
 	id         string   // the parameter that names its page, if a spelling lacks that
 }
 
-// namesThing is false where the name may be a session's, since a block must hold under every one of those.
-var namesThing = regexp.MustCompile(`^[^=]*(news|press|class|process|business|address|goods|series|thesis|(article|doc|document|event|file|item|job|post|product)s)id=`).MatchString
-
 // spares reports whether a URL has another id in the place of the rule's.
 func (r rule) spares(url string) bool {
 	if r.id == "" {
@@ -104,10 +100,8 @@ func newBlockList(blocks []*wire.Block) *blockList {
 func reach(b *wire.Block) (starts []string, r rule) {
 	url := urlwords.Barest(b.Url)
 	s := spell(url)
-	for _, id := range index.LostIDs(url) {
-		if namesThing(id) && b.Match != "domain" && b.Match != "host" {
-			r.id = id
-		}
+	if ids := index.LostIDs(url); len(ids) > 0 && b.Match != "domain" && b.Match != "host" {
+		r.id = ids[0]
 	}
 	page, query, hasQuery := strings.Cut(url, "?")
 	switch {
