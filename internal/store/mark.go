@@ -42,7 +42,8 @@ type mark struct {
 	stored time.Time
 }
 
-func markName(at time.Time) string { return fmt.Sprintf("%s%016x-", MarkPrefix, at.Unix()) }
+// FirstMark sorts before the marks that are made from a time on, and after the others.
+func FirstMark(at time.Time) string { return fmt.Sprintf("%s%016x-", MarkPrefix, at.Unix()) }
 
 // Fresh returns the name of a mark that has just been stored. If ctx ends first, the next call may get that one.
 func (m *Marks) Fresh(ctx context.Context) (string, error) {
@@ -61,7 +62,7 @@ func (m *Marks) make(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(markTimeout, 2*m.took))
 	defer cancel()
 	defer func(began time.Time) { m.took = time.Since(began) }(time.Now())
-	name, writing := markName(time.Now())+rand.Text(), ctx
+	name, writing := FirstMark(time.Now())+rand.Text(), ctx
 	if m.latest.Load() == nil { // Coordinators that convene wait for it.
 		writing = Hurried(ctx)
 	}
@@ -81,7 +82,7 @@ func (m *Marks) sweep(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	for object, err := range m.Store.List(ctx, MarkPrefix, "") {
-		if err != nil || object.Name > markName(time.Now().Add(-markLife)) || m.Store.Delete(ctx, object.Name) != nil {
+		if err != nil || object.Name > FirstMark(time.Now().Add(-markLife)) || m.Store.Delete(ctx, object.Name) != nil {
 			return
 		}
 	}

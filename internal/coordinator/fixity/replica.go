@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,8 @@ type replicator struct {
 	copiers, restorers *crew
 	leash              *leash
 	probed             time.Time
+	marks              store.Marks
+	aloneAt            atomic.Pointer[time.Time] // when it last found no rival
 
 	mu        sync.Mutex
 	copied    map[string]rules.Copyables // of the crawls in the ledger
@@ -61,6 +64,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	r := &replicator{
 		keeper: k, leash: newLeash(k.Replica.Store), copiers: k.newCrew("bring the replica up to date"), restorers: k.newCrew("restore a damaged object"),
 		copied: map[string]rules.Copyables{}, resting: map[string]time.Time{}, waiting: map[string]time.Time{}, tried: map[string]time.Time{},
+		marks: store.Marks{Store: k.Store},
 	}
 	if record, _ := k.Ledger.Replica(); record.GetBehindSince() != 0 {
 		r.inherited = time.Unix(0, record.BehindSince)
@@ -73,7 +77,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	k.repeat(ctx, "note how far the replica is behind", r.noteLag)
 	for name, step := range map[string]func(context.Context) error{
 		"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore,
-		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords,
+		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords, "show that the replica is in use": r.showUse,
 	} {
 		k.repeat(ctx, name, func(ctx context.Context) error {
 			if k.second() == nil {
@@ -298,8 +302,11 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 		err = r.Term.AwaitWitness(ctx)
 	}
 	for _, names := range [][]string{receipts, objects} { // No receipt may outlast its objects, since a backup can bring the crawl back.
+		if names = slices.DeleteFunc(names, func(name string) bool { return needed[name] }); err == nil && len(names) > 0 {
+			err = r.checkNoRival(ctx)
+		}
 		if err == nil {
-			err = r.replica.deleteAll(ctx, slices.DeleteFunc(names, func(name string) bool { return needed[name] }))
+			err = r.replica.deleteAll(ctx, names)
 		}
 	}
 	return err

@@ -73,21 +73,23 @@ func check(err error) {
 }
 
 func simulate(t *testing.T, seed uint64, policy upkeep.Policy, test func(*world)) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		w := &world{T: t, ctx: ctx, policy: policy.WithDefaults(), kv: ledgertest.NewCluster(), store: storetest.New(), rand: rand.New(rand.NewPCG(seed, 0))}
-		w.shaky, w.client = w.store.View(nil), w.kv.Client(seed)
-		defer func() { cancel(); w.tasks.Wait(); w.client.Settle() }()
-		cache := catalog.NewCache(0)
-		w.ledger, w.leaders = w.startLedger(ctx, w.kv.Client(0), cache), w.startLedger(ctx, w.client, catalog.NewCache(0))
-		w.catalog = catalog.Catalog{Ledger: w.ledger, Cache: cache, Store: w.store}
-		w.generation()
-		w.elect()
-		for runner := range int32(3) {
-			w.tasks.Go(func() { w.runJobs(runner) })
-		}
-		test(w)
-	})
+	synctest.Test(t, func(t *testing.T) { inhabit(t, seed, policy, ledgertest.NewCluster(), storetest.New(), test) })
+}
+
+func inhabit(t *testing.T, seed uint64, policy upkeep.Policy, data *ledgertest.Cluster, objects *storetest.Store, test func(*world)) {
+	ctx, cancel := context.WithCancel(t.Context())
+	w := &world{T: t, ctx: ctx, policy: policy.WithDefaults(), kv: data, store: objects, rand: rand.New(rand.NewPCG(seed, 0))}
+	w.shaky, w.client = w.store.View(nil), w.kv.Client(seed)
+	defer func() { cancel(); w.tasks.Wait(); w.client.Settle() }()
+	cache := catalog.NewCache(0)
+	w.ledger, w.leaders = w.startLedger(ctx, w.kv.Client(0), cache), w.startLedger(ctx, w.client, catalog.NewCache(0))
+	w.catalog = catalog.Catalog{Ledger: w.ledger, Cache: cache, Store: w.store}
+	w.generation()
+	w.elect()
+	for runner := range int32(3) {
+		w.tasks.Go(func() { w.runJobs(runner) })
+	}
+	test(w)
 }
 
 func (w *world) startLedger(ctx context.Context, data kv.KV, cache *catalog.Cache) *ledger.Ledger {
