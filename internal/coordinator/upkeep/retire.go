@@ -49,7 +49,8 @@ type retirer struct {
 	rechecks  map[string]time.Time // when to look in a crawl's folder for files that have landed late; goes with the editor
 	probation ledger.Probation     // of the rechecks
 	purged    map[string]purged    // deleted crawls whose objects this term has removed; belongs to purge
-	pruned    ledger.Probation     // of pruned runs; belongs to purge
+	deleted   ledger.Probation     // of deleted crawls; belongs to purge
+	erasures  erasures             // likewise
 }
 
 // purged says when this term first removed a deleted crawl's objects, and when it last began to.
@@ -65,7 +66,10 @@ func newRetirer(cfg Config, jobs *jobs) *retirer {
 		Catalog: catalog.Catalog{Ledger: cfg.Ledger, Cache: catalog.Unheard(), Store: cfg.Store},
 		Term:    cfg.Term, Shape: *cmp.Or(cfg.Shape, new(catalog.DefaultShape())), Grace: cfg.Grace, CheckStore: cfg.CheckStore, Replica: cfg.Replica,
 	}
-	return &retirer{cfg: cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]time.Time{}, purged: map[string]purged{}}
+	return &retirer{
+		erasures: erasures{Catalog: editor.Catalog, notes: map[string]bool{}},
+		cfg:      cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]time.Time{}, purged: map[string]purged{},
+	}
 }
 
 // keepCatalog makes the changes of the catalog that are due.
@@ -198,9 +202,12 @@ func (r *retirer) purge(ctx context.Context) error {
 	}
 	maps.DeleteFunc(r.purged, func(id string, _ purged) bool { return deletions[id] == nil })
 	due := maps.Clone(deletions)
-	r.holdBackPruned(due)
+	firm := r.deleted.Passed(r.cfg.Ledger, slices.Collect(maps.Keys(due)))
+	// A restore could bring back a pruned run without the later ones that have made it spare.
+	maps.DeleteFunc(due, func(id string, d *wire.Deletion) bool { return d.Pruned && !firm[id] })
 	maps.DeleteFunc(due, func(id string, _ *wire.Deletion) bool { return !expired[id] && !r.purged[id].isDue(now) })
-	done, err := forEach(ctx, r.cfg, r.awaitWitnessUnlessFull, due, func(ctx context.Context, id string, d *wire.Deletion) error {
+	prepare := func(ctx context.Context) error { return r.prepareErasing(ctx, due, firm) }
+	done, err := forEach(ctx, r.cfg, prepare, due, func(ctx context.Context, id string, d *wire.Deletion) error {
 		err := r.deleteFolder(ctx, id)
 		if err == nil && expired[id] {
 			err = store.Write(ctx, r.cfg.Store, catalog.Tombstone{ID: id, At: time.Unix(0, d.At)}.Name(), nil)
@@ -214,13 +221,16 @@ func (r *retirer) purge(ctx context.Context) error {
 			forget = append(forget, id)
 		}
 	}
-	return errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget))
+	return errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget), r.erasures.review(ctx))
 }
 
-// holdBackPruned takes out the runs that a restore could bring back, without the later ones that have made them spare.
-func (r *retirer) holdBackPruned(due map[string]*wire.Deletion) {
-	passed := r.pruned.Passed(r.cfg.Ledger, slices.Collect(maps.Keys(due)))
-	maps.DeleteFunc(due, func(id string, d *wire.Deletion) bool { return d.Pruned && !passed[id] })
+// prepareErasing is what must come before the files of some crawls go, of which a snapshot has the firm ones' deletions.
+func (r *retirer) prepareErasing(ctx context.Context, due map[string]*wire.Deletion, firm map[string]bool) error {
+	if err := r.awaitWitnessUnlessFull(ctx); err != nil {
+		return err
+	}
+	r.erasures.note(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(id string) bool { return firm[id] || !r.purged[id].first.IsZero() }))
+	return nil
 }
 
 // deleteOrphans leaves most of a giant's extents to the search for strays, so that it can retire.

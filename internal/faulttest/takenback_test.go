@@ -1,0 +1,58 @@
+package faulttest
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// noteLedger returns what takes the ledger, and its copy in the store, back to now.
+func (n *newsroom) noteLedger() (takeBack func()) {
+	each := func(do func(name string)) {
+		for _, o := range n.store.Objects() {
+			if strings.HasPrefix(o.Name, store.LedgerPrefix) {
+				do(o.Name)
+			}
+		}
+	}
+	synctest.Wait()
+	disk, copied := n.kv.Disk(), map[string][]byte{}
+	each(func(name string) {
+		data, err := store.Read(n.ctx, n.store, name)
+		check(err)
+		copied[name] = data
+	})
+	return func() {
+		n.kills["c0"]()
+		time.Sleep(time.Minute)
+		each(func(name string) { check(n.store.Delete(n.ctx, name)) })
+		for name, data := range copied {
+			check(store.Write(n.ctx, n.store, name, data))
+		}
+		n.noSnapshots.Store(false)
+		n.kv.Convene(disk)
+		n.restart("c0")
+		n.restart("w0")
+	}
+}
+
+func TestADeletedCrawlThatComesBackWithoutItsFilesWarnsAndIsNotReliedOn(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		o := n.open(smallOutlet())
+		old := n.crawl(o, onlyNew)
+		time.Sleep(10 * time.Minute)
+		n.noSnapshots.Store(true)
+		takeBack := n.noteLedger()
+		n.delete(old)
+		n.await("its files have gone", func() bool { return n.storedBytes("warc/") == 0 })
+		takeBack()
+		n.awaitDamaged(old.ID)
+		if next := n.crawl(o, onlyNew); next.Progress.Saved < old.Progress.Saved {
+			n.Errorf("the next run saves %d of %d pages", next.Progress.Saved, old.Progress.Saved)
+		}
+		n.await("the note has gone", func() bool { return n.storedBytes("erasing/") == 0 })
+	})
+}
