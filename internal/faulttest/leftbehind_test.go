@@ -150,6 +150,25 @@ func TestADeadHostsBacklogDoesNotUseUpARun(t *testing.T) {
 	})
 }
 
+func TestAPortThatIsGivenUpTakesNoOtherPortsBacklogWithIt(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const watch = onlyNew + `, "scope": {"kind": "any"}`
+		o, dead := n.openWithSection(0), n.openWithSection(0)
+		n.edit(func() {
+			dead.host, dead.broken["/robots.txt"] = o.host+":81", 502
+			n.outlets[dead.host] = dead
+		})
+		urls := stories(1, 5)
+		for _, path := range stories(1, 100) {
+			urls = append(urls, dead.url(path))
+		}
+		n.links(o, "/section", append(urls, stories(6, 10)...)...)
+		n.crawl(o, watch+`, "limits": {"max_pages": 8}`)
+		n.crawl(o, watch+`, "limits": {"max_pages": 50, "host_patience_s": 10}`)
+		n.wantWhole(o, 1, 10)
+	})
+}
+
 func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(250)

@@ -36,6 +36,14 @@ func held(page crawl.Entry, links crawl.Links) *wire.HeldPage {
 	return &wire.HeldPage{Url: page.URL, Path: page.Path, Depth: page.Depth, Seed: page.Seed, Links: links}
 }
 
+// firstLinkOf stands for them all, since they have one origin.
+func firstLinkOf(page *wire.HeldPage) string {
+	for link := range crawl.Links(page.Links).Each() {
+		return string(link.URL)
+	}
+	return ""
+}
+
 func entryOfHeld(page *wire.HeldPage) crawl.Entry {
 	return crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}
 }
@@ -58,23 +66,24 @@ func (a *arrears) take(checkpoint bool) *wire.HeldLinks {
 
 // holdArrears keeps those of a page's links that are marked as crawl.Backlog, and returns the others.
 func (p *Partition) holdArrears(page crawl.Entry, links crawl.Links) crawl.Links {
-	a, byHost := &p.arrears, map[string]*crawl.LinksBuilder{}
-	var hosts []string
+	a, byOrigin := &p.arrears, map[string]*crawl.LinksBuilder{}
+	var origins []string
 	links = links.Without(func(link crawl.Link) bool {
 		if link.Details.Get(crawl.Backlog) == "" {
 			return false
 		}
 		e := page.Follow(link)
-		host := weburl.Host(e.URL)
-		if byHost[host] == nil {
-			byHost[host], hosts = new(crawl.LinksBuilder), append(hosts, host)
+		origin := weburl.Origin(e.URL)
+		if byOrigin[origin] == nil {
+			byOrigin[origin], origins = new(crawl.LinksBuilder), append(origins, origin)
 		}
 		link.Details = e.Details // A held page has none to hand down.
-		byHost[host].AddLink(link)
+		byOrigin[origin].AddLink(link)
 		return true
 	})
-	for _, host := range hosts {
-		kept := held(page, byHost[host].Links())
+	for _, origin := range origins {
+		kept := held(page, byOrigin[origin].Links())
+		host := weburl.Host(firstLinkOf(kept))
 		if a.bytes+sizeOfHeld(kept) > maxArrearsBytes {
 			p.counts.Skips[string(crawl.SkipBacklog)]++
 			continue
@@ -104,14 +113,21 @@ func (p *Partition) restoreArrears(log []*wire.LogEntry) {
 	p.arrears.changed = false
 }
 
-// leaveArrears leaves those at a host to the next run.
-func (p *Partition) leaveArrears(host string) {
+// leaveArrears leaves those at some of a host's origins to the next run.
+func (p *Partition) leaveArrears(host string, leaves func(origin string) bool) {
 	a := &p.arrears
-	for _, page := range a.pages[host] {
-		a.pages[host], a.bytes, a.changed = nil, a.bytes-sizeOfHeld(page), true
+	if len(a.pages[host]) == 0 {
+		return
+	}
+	a.pages[host] = slices.DeleteFunc(a.pages[host], func(page *wire.HeldPage) bool {
+		if !leaves(weburl.Origin(firstLinkOf(page))) {
+			return false
+		}
+		a.bytes, a.changed = a.bytes-sizeOfHeld(page), true
 		p.counts.Skips[string(crawl.SkipBacklog)]++
 		p.changes.results++
-	}
+		return true
+	})
 }
 
 // stopArrears is leaveArrears for a host that has reached its own limit, or its domain's.
@@ -125,7 +141,7 @@ func (p *Partition) stopArrears(host string, reached crawl.Skip) {
 			p.warn(code, 1, string(link.URL))
 		}
 	}
-	p.leaveArrears(host)
+	p.leaveArrears(host, func(string) bool { return true })
 }
 
 // concludeArrears leaves them all to the next run, unless the finish is taken back.

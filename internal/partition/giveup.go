@@ -84,8 +84,8 @@ func (p *Partition) concludeOverdue(now time.Time, h *host) bool {
 	case now.Before(q.troubledAt.Add(timing.WebDownWithin)), !reachedSince(h.trouble.FailedAt()):
 		return false
 	default:
+		p.leaveArrears(h.name, h.trouble.HasFailedAt)
 		p.giveUp(now, h, crawl.FailHost)
-		p.leaveArrears(h.name)
 	}
 	return true
 }

@@ -13,7 +13,7 @@ Still wrong: A run with `only_new` looks for its backlog before it follows its s
 
 A seed stops looking up an origin's links once it has enough of them to fill the run. A tight bound alone would have lost pages: links that robots.txt forbids look pending again after eight runs, and would come to be all that is found. So each known failure raises the bound.
 
-An independent check found two faults in this fix, which are mended. The ledger dropped a conclusion that had no warning, so a run that had saved all that it had queued handed nothing on. And one bound for all hosts let links that were out of scope, or beyond their host's limit, hide the others.
+An independent check found three faults in this fix, which are mended. The ledger dropped a conclusion that had no warning, so a run that had saved all that it had queued handed nothing on. And one bound for all hosts let links that were out of scope, or beyond their host's limit, hide the others. A port that was given up also took the backlog of its whole host with it.
 
 To look only after the news was not attempted. A run would have to name every cut run in its needs at the start, in case it is stopped, and take out those that turn out to be done. Needs only grow.
 
