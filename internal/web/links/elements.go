@@ -223,12 +223,18 @@ func (s *htmlScanner) script(t *tag, text span) {
 	switch kind := t.kind.in(s.text); {
 	case equalFold(kind, "importmap"):
 		s.add(text, importMap)
-	case len(kind) == 0, hasWord(kind, "module", "text/javascript", "application/javascript"):
+	case len(kind) == 0, hasWord(kind, "module", "text/javascript", "application/javascript"), isOldScriptType(kind):
 		s.hasScript = true
 		src, _, _ := bytes.Cut(t.src.in(s.text), []byte("?"))
 		s.scripts += outline(src) + outline(text.in(s.text))
 		s.add(text, scriptElement)
 	}
+}
+
+// isOldScriptType matches the other types that browsers run.
+func isOldScriptType(kind []byte) bool {
+	return hasWord(kind, "application/x-javascript", "application/ecmascript", "application/x-ecmascript", "text/ecmascript", "text/x-ecmascript", "text/x-javascript",
+		"text/jscript", "text/livescript", "text/javascript1.0", "text/javascript1.1", "text/javascript1.2", "text/javascript1.3", "text/javascript1.4", "text/javascript1.5")
 }
 
 // Pages are told apart by so much of each script, and so many cues.
@@ -387,8 +393,9 @@ func relationHop(rel, mediaType, url []byte) crawl.Hop {
 		return crawl.HopEmbed
 	case hasWord(rel, "prefetch"):
 		return PrefetchHop(url)
-	case hasWord(rel, "next", "prev", "sitemap"),
+	case hasWord(rel, "next", "prev", "previous", "sitemap"),
 		hasWord(rel, "alternate") && hasWord(mediaType, "application/rss+xml", "application/atom+xml", "application/feed+json"),
+		hasWord(rel, "alternate") && hasWord(mediaType, "application/rdf+xml", "application/xml", "text/xml", "application/pdf"),
 		hasWord(rel, "alternate") && hasWord(mediaType, "application/json") && mentions(url, "feed index.json"):
 		return crawl.HopLink
 	}

@@ -61,6 +61,8 @@ func htmlExamples() [][2]string {
 		{`<link rel=preload href=a imagesrcset="b 2x"><link rel=modulepreload href=c><link rel=manifest href=d><link rel=prefetch href=e.js?1>`, "E:a E:b E:c E:d E:e.js?1"},
 		{`<link rel=prefetch href=a><link rel=prefetch href=b.html?c.js><link rel=prefetch href=v1.js/d>`, "L:a L:b.html?c.js L:v1.js/d"},
 		{`<link rel=next href=a><link rel=alternate type=application/rss+xml href=b><link rel=alternate hreflang=de href=no>`, "L:a L:b"},
+		{`<link rel=previous href=a><link rel=alternate type=text/xml href=b><link rel=alternate type=text/xml+oembed href=no>`, "L:a L:b"},
+		{`<link rel=alternate type=application/rdf+xml href=a><link rel=alternate type=application/pdf href=b>`, "L:a L:b"},
 		{`<img src=data:, data-src=a.png data-lazy=true data-srcset="b.png 2x"><iframe data-lazy-src=c/d></iframe>`, "E:a.png E:b.png E:c/d"},
 		{`<p data-bg=a.png><p data-background-image="url(b)"><p data-bg=dark data-src=no.png><img data-src="{{a.b}}" data-original=1.5>`, "E:a.png E:b"},
 		{`<div data-src=a/b.JPG?w=1><img data-full-size=./c.webp><p data-name=no.png data-page=/no.html data-style="x: /no.png">`, "E:a/b.JPG?w=1 E:c.webp"},
@@ -275,6 +277,15 @@ func TestAPageWithScriptsHasTheNamesThatSelectorsWouldFind(t *testing.T) {
 	_, plain := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(body)})
 	if len(want.Names) != (3+3)*2 || string(scripted.Names) != string(want.Names) || plain.Names != nil {
 		t.Errorf("names %x, want %x; without a script %x", scripted.Names, want.Names, plain.Names)
+	}
+}
+
+func TestAScriptCountsUnderEachTypeThatBrowsersRun(t *testing.T) {
+	for kind, runs := range map[string]bool{"application/x-javascript": true, "text/ecmascript": true, "text/JavaScript1.2": true, "text/jscript": true, "text/template": false} {
+		_, summary := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte("<script type=" + kind + " src=menu.js></script>")})
+		if (summary.Scripts != 0) != runs {
+			t.Errorf("%s: got %d", kind, summary.Scripts)
+		}
 	}
 }
 
