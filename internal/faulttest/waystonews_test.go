@@ -31,7 +31,7 @@ func TestAWatchFetchesItsSeedsDataAgainWhateverItsType(t *testing.T) {
 		o, page := n.openWithSection(0), ""
 		n.edit(func() {
 			for path, kind := range map[string]string{
-				"/list": "text/javascript", "/list.csv": "text/csv", "/list.json": "application/octet-stream",
+				"/list": "text/javascript", "/list.csv": "text/csv", "/list.md": "text/markdown", "/list.json": "application/octet-stream",
 				"/code.js": "text/javascript", "/font.woff2": "application/octet-stream",
 			} {
 				o.special[path], page = [2]string{kind, "1"}, page+"<link rel=preload href="+path+">"
@@ -40,7 +40,7 @@ func TestAWatchFetchesItsSeedsDataAgainWhateverItsType(t *testing.T) {
 		})
 		n.crawl(o, onlyNew)
 		n.crawl(o, onlyNew)
-		n.wantAsked(o, "/list /list.csv /list.json")
+		n.wantAsked(o, "/list /list.csv /list.md /list.json")
 	})
 }
 

@@ -232,13 +232,13 @@ func isContent(mime string) bool {
 
 var (
 	vagueType = regexp.MustCompile(`(?i)^$|script$|/octet-stream$`)
-	tableType = regexp.MustCompile(`(?i)/(csv|tab-separated-values)$`)
-	namesData = regexp.MustCompile(`(?i)^[^?]*\.(jsonp?|xml|[ct]sv|txt)($|\?)|[?&](callback|jsonp)=`)
+	dataType  = regexp.MustCompile(`(?i)(csv|separated-values|excel|markdown|ya?ml|toml|jsonl|calendar)$`)
+	namesData = regexp.MustCompile(`(?i)^[^?]*\.(\w*json[lp]?|xml|rss|atom|[ct]sv|txt|md|ya?ml|toml|ics)($|\?)|[?&](callback|jsonp)=`)
 )
 
 // mayBeData is isContent for the types that a page's code and fonts can have too. Those are named like files.
 func mayBeData(c *Capture) bool {
-	return c.Status/100 == 2 && (tableType.MatchString(c.MIME) || vagueType.MatchString(c.MIME) && (!crawl.IsNamedLikeAFile(c.URL) || namesData.MatchString(c.URL)))
+	return c.Status/100 == 2 && (dataType.MatchString(c.MIME) || vagueType.MatchString(c.MIME) && (!crawl.IsNamedLikeAFile(c.URL) || namesData.MatchString(c.URL)))
 }
 
 // isGood reports whether a finished crawl has the whole response, and that is a success or a redirect that will not change.

@@ -473,7 +473,7 @@ func TestABlockReachesEachSpellingOfASpaceInAQuery(t *testing.T) {
 func TestABlockWithAWildcardInItsMiddleIsRefused(t *testing.T) {
 	l := open(t)
 	p := l.publish("news", api.AccessPublic)
-	for _, url := range []string{"http://a.test/court/*.pdf", "http://a.test/*/ruling"} {
+	for _, url := range []string{"http://a.test/court/*.pdf", "http://a.test/*/ruling", "http://a.test/2020-*.pdf", "http://a.test/*smith*", "http://a.test/p?id=*&name=doe"} {
 		if _, err := l.CreateBlock(t.Context(), api.BlockRequest{URL: url}); client.StatusOf(err) != 422 {
 			t.Errorf("a block of %s: %v", url, err)
 		}

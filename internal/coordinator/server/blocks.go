@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -27,6 +28,9 @@ func (s *Server) addBlockRoutes() {
 	add(s, route{id: "withhold-crawl", access: admin, method: http.MethodDelete, path: "/v1/crawls/{id}/release", summary: "Take a release back"}, s.setReleased(false))
 }
 
+// hasWildcard passes over a star within a word, which some sites have in the names of their pictures.
+var hasWildcard = regexp.MustCompile(`[^[:alnum:]]\*|\*[^[:alnum:]]`).MatchString
+
 type createBlockInput struct {
 	Body api.BlockRequest
 }
@@ -40,7 +44,7 @@ func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlock
 	if err := s.aimBlock(ctx, caller, block); err != nil {
 		return nil, err
 	}
-	if in.Body.Match == "" && (strings.Contains(block.Url, "/*.") || strings.Contains(block.Url, "/*/")) {
+	if in.Body.Match == "" && hasWildcard(block.Url) {
 		return nil, invalid("body.url", "a * stands for anything only at the end, or before a domain; if the URL really has one, give match as well")
 	}
 	if block.Tenant != caller.Tenant {
