@@ -6,6 +6,7 @@ import (
 	"crypto/sha1"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -64,6 +65,24 @@ func TestALinkToAPrunedCaptureShowsTheSameVersion(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheExactLinkOfAnEmbedsErrorShowsItAlthoughALaterRunHasTheEmbed(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const path = "/img/1-1.jpg"
+		o := n.openWithSection(1)
+		n.edit(func() { o.broken[path] = http.StatusNotFound })
+		n.crawl(o, onlyNew)
+		n.edit(func() { delete(o.broken, path) })
+		n.crawl(o, onlyNew)
+		stamp := regexp.MustCompile(`\d{14}`).FindString(n.ask(&n.public, "GET /library/news/cdx?fl=timestamp&filter==status:404&url="+o.url(path), "").Body.String())
+		var breach error
+		if answer := n.ask(&n.public, "GET /library/news/"+stamp+"id_/"+o.url(path), ""); answer.Code != http.StatusNotFound || answer.Header().Get("Memento-Datetime") == "" {
+			breach = fmt.Errorf("the capture of %q answers %d", stamp, answer.Code)
+		}
+		knownbug.Shows(n.T, "265", breach)
+		n.replay(o, "1999", path)
+	})
 }
 
 func TestKeepDaysLeavesTheOnlyEditionOfAFeedThatLacksAnItem(t *testing.T) {

@@ -9,6 +9,6 @@ Still wrong: A deleted crawl's room is not freed while a crawl with `only_new` o
 
 **Cause.** A running crawl may have found a record that it has not committed yet, and no commit says since when its holder has looked only at a later state of the collection. So `mayHaveRead` holds until the holder changes.
 
-**Fix.** None. A bound in time would lose the embeds of a holder that stalls for longer. Restarting the readers, as on a full store, would disturb them at each pruned run. It needs a mark in each commit.
+**Fix.** None was attempted. A bound in time would lose the embeds of a holder that stalls for longer. Restarting the readers, as on a full store, would disturb them at each pruned run. It needs a mark in each commit.
 
 **Test.** `TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite` in `internal/faulttest` is expected to fail.
