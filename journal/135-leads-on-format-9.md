@@ -6,9 +6,8 @@ These were seen once, or only read, by independent checks. Those in this table a
 |---|---|
 | planted bugs | At c80f78e, 30 of the 40 that were tried were caught, with eight seeds and seven minutes each on starved cores. Eight ran out of time. The runs of "a file's first extents are taken for orphans" and "a deleted crawl keeps no original" ended early without a breach, for no known cause |
 | Just after a restore, a holder asks hosts at which its borrower has a request open | Twice in one run, on overloaded cores |
-| A crawl near `max_frontier` is slow | One run: 483 pages in 126 s on 120 workers, while its neighbours saved thousands |
+| A crawl near `max_frontier` is slow | One run: 483 pages in 126 s on 120 workers, while its neighbours saved thousands. By reading, that is the price of the limit: close to it, `frontierRoom` lends one page at a time, and waits until its links are counted |
 | A crawl with `max_frontier` had not finished 228 s after faults, and a finished one's `/cdxj` had a line without a URL | One run, and perhaps the check's own fault |
-| A new holder may drop the warning `not_rendered` | By reading: `skipped` in `rendering/classes.go` is not committed |
 | `texts` in `renderer/session.go` takes a failed read for a secret | By reading |
 | On pages in UTF-8 that do not say so, scripts' links are asked for only in windows-1252 | One run. A browser does the same |
 | A disk or a folder store that hangs for ever, a trial restore with the real `--replica`, a `--ledger-store` that is lost while in use, and summer time | Not run |
@@ -34,6 +33,7 @@ These have been followed up.
 | Raising `max_pages` just as it is reached leaves pages `not_rendered` | Bug [665](bugs/665-raised-limit-loses-renders.md) |
 | Under a small `max_pages`, a crawl stands still until its seed list is read | Bug [666](bugs/666-small-crawl-waits-for-its-list.md) |
 | If only a worker's `frontier` folder cannot be written, its crawls stand still | Bug [668](bugs/668-frontier-folder-takes-nothing.md) |
+| A new holder may drop the warning `not_rendered` | Bug [669](bugs/669-new-holder-forgets-passed-pages.md) |
 | Lowering and lifting `max_pages` saves a page behind a check of cookies as its redirect | Not reproduced, in the 60 seeds that `TestALimitThatIsLiftedLeavesNoTraceOnPagesBehindChecks` has for it, nor in one more run of the check that had shown it |
 | A change that takes a finish back doubles `crawl_limit_reached` | Not so, by reading. That count is part of the conclusion, which replaces and does not add |
 | An added seed that an exclusion covers fails without a warning | So it does, like any queued URL that is excluded, and `skips` counts it. Added again once the exclusion was lifted, it was saved, and so was its link |

@@ -45,6 +45,7 @@ type visitors struct {
 
 // A backlog is a host's pages that have not failed.
 type backlog struct {
+	answers    embedAnswers
 	ready      int      // URLs that the frontier can give at once
 	loading    bool     // the frontier has URLs for it, but none is ready yet
 	pages      []*task  // in hand; they go before the frontier's

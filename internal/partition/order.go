@@ -7,9 +7,11 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // An embedReserve is what a partition knows of the embeds that max_pages must leave room for.
@@ -18,6 +20,23 @@ type embedReserve struct {
 	held    map[*host]bool // hosts whose links wait for room
 
 	taken, pages int64 // embeds that this holder has taken from the frontier, and other URLs that it has saved
+}
+
+// embedAnswers counts the embeds that pages name and a host has answered, and its redirects of any embeds.
+type embedAnswers struct{ named, redirects int64 }
+
+func (a *embedAnswers) count(e crawl.Entry, result *wire.Result) {
+	if strings.HasSuffix(e.Path, string(crawl.HopEmbed)) {
+		a.named++
+	}
+	if e.IsEmbed() && result.Redirect != nil {
+		a.redirects++
+	}
+}
+
+// withTargets is how many URLs so many more will take, if they redirect as often.
+func (a embedAnswers) withTargets(embeds int64) int64 {
+	return embeds + embeds*min(a.redirects, 2*a.named)/max(a.named, 1) // Its redirects may be those of other hosts' embeds.
 }
 
 // linkRoom is how many more links may be lent before max_pages might leave their pages
@@ -36,7 +55,10 @@ func (p *Partition) linkRoom() int64 {
 	if embeds == 0 {
 		return plenty
 	}
-	left, pages := min(*limit-p.counts.Saved-waiting, math.MaxInt32), max(r.pages, 1)
+	left, pages := min(*limit-p.counts.Saved-int64(len(p.redirects.held))-waiting, math.MaxInt32), max(r.pages, 1)
+	if waiting == 0 { // Held redirects may be waiting for links.
+		left = max(left, 1)
+	}
 	room := left * pages / (pages + 2*embeds)
 	// One page is always worth beginning, or the crawl would end short of max_pages.
 	return max(room, min(left, 1)) - p.reserved
@@ -56,16 +78,55 @@ func (p *Partition) embedsAt(h *host) int64 {
 		return int64(taken + p.frontier.Embeds(h.name))
 	case h.pages[0].awaited:
 		return 0
+	case p.spec.Limits.MaxPages != nil:
+		return h.embedsBehindTargets() + int64(p.frontier.Embeds(h.name))
 	}
 	return int64(p.frontier.Embeds(h.name))
 }
 
+// firstPages returns those in hand that go before the links.
+func (h *host) firstPages() []*task {
+	if n := slices.IndexFunc(h.pages, func(t *task) bool { return !t.goesFirst() }); n >= 0 {
+		return h.pages[:n]
+	}
+	return h.pages
+}
+
+func (h *host) embedsBehindTargets() (n int64) {
+	for _, t := range h.firstPages() {
+		if t.item.IsEmbed() {
+			n++
+		}
+	}
+	return n
+}
+
+// passTargets puts the embeds in hand before the targets of links' redirects, which need room as links do.
+func (h *host) passTargets() {
+	first := h.firstPages()
+	if len(first) == 0 || first[0].awaited || first[0].item.IsEmbed() {
+		return
+	}
+	var embeds, targets []*task
+	for _, t := range first {
+		if t.item.IsEmbed() {
+			embeds = append(embeds, t)
+		} else {
+			targets = append(targets, t)
+		}
+	}
+	copy(first, append(embeds, targets...))
+}
+
 // checkRoom decides whether a host's links must wait for room within the limits, or have reached one.
 func (p *Partition) checkRoom(h *host) {
-	r, embeds := &p.queue.reserve, p.embedsAt(h)
+	r, embeds := &p.queue.reserve, h.answers.withTargets(p.embedsAt(h))
 	r.waiting, h.embeds = r.waiting+embeds-h.embeds, embeds
 	room, limit := p.roomAt(h)
-	onlyLinks := embeds == 0 || h.ready == 0 && len(h.pages) > 0 && !slices.ContainsFunc(h.pages, (*task).goesFirst) // Its embeds are being loaded.
+	if room <= 0 && p.spec.Limits.MaxPages != nil {
+		h.passTargets()
+	}
+	onlyLinks := embeds == 0 || h.ready == 0 && len(h.pages) > 0 && !slices.ContainsFunc(h.pages, func(t *task) bool { return t.item.IsEmbed() }) // Its embeds are being loaded.
 	h.held, h.limit = room <= 0 && limit == "" && onlyLinks, limit
 	if forDomain := p.waitForDomain(h); h.held && !forDomain {
 		r.held[h] = true

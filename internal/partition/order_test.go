@@ -230,3 +230,42 @@ func TestUnderASmallMaxPagesACrawlEndsWithWholePagesBeforeItsListsAreRead(t *tes
 		}
 	})
 }
+
+func TestMaxPagesLeavesPagesWholeIfLinksOrEmbedsRedirect(t *testing.T) {
+	const limit, hosts = 2000, 4
+	for _, moved := range []string{"page", "image"} {
+		b := newBench(t, func(s *crawl.Spec) {
+			ignoringRobots(s)
+			s.Seeds, s.Limits.MaxPages, s.Politeness.DelayMS = numbered("http://h%d.test/", hosts), new(int64(limit)), 0
+		})
+		images, n := map[string][]string{}, 0
+		b.site = func(task *wire.Task) *wire.Result {
+			if to, ok := strings.CutSuffix(task.Url, "?moved"); ok {
+				return b.redirecting(task, to, "seen=1")
+			}
+			var links crawl.LinksBuilder
+			for i := 0; i < 4 && !strings.Contains(task.Url, "image"); i++ {
+				n++
+				urls := map[string]string{"page": fmt.Sprint(b.spec.Seeds[i], "page", n), "image": fmt.Sprint(b.spec.Seeds[0], "image", n)}
+				images[task.Url] = append(images[task.Url], urls["image"])
+				if n%3 > 0 {
+					urls[moved] += "?moved"
+				}
+				links.Add([]byte(urls["page"]), crawl.HopLink)
+				links.Add([]byte(urls["image"]), crawl.HopEmbed)
+			}
+			return &wire.Result{Links: links.Links(), Status: 200}
+		}
+		b.runToEnd()
+		saved, lacking := b.archived(), 0
+		for _, urls := range images {
+			if slices.ContainsFunc(urls, func(url string) bool { return saved[url] == 0 }) {
+				lacking++
+			}
+		}
+		t.Logf("%ss redirect: %d of %d pages lack images", moved, lacking, len(images))
+		if b.head.Position.Saved != limit || lacking > 10 {
+			t.Errorf("it has saved %d URLs", b.head.Position.Saved)
+		}
+	}
+}

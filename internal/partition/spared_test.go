@@ -1,12 +1,14 @@
 package partition
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -58,6 +60,24 @@ func TestALinkThatIsStoppedDoesNotKeepOutAnEmbedOfItsURL(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnEmbedWhoseRedirectWasSavedAsALinkGetsItsTarget(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsLinks })
+	site := gallery(map[string]string{"/0": "/photo /a", "/a": "/b", "/b": "+/photo"})
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Url == "http://h0.test/photo" {
+			return b.redirecting(task, "http://h0.test/x1", "seen=1")
+		}
+		return site(task)
+	}
+	var breach error
+	if b.runToEnd(); b.archived()["http://h0.test/b"] != 1 {
+		t.Fatalf("it saved %v", b.archived())
+	} else if b.archived()["http://h0.test/x1"] == 0 {
+		breach = fmt.Errorf("it saved only %v", b.archived())
+	}
+	knownbug.Shows(t, "667", breach)
 }
 
 func TestACrawlWarnsOfPagesThatItFetchesWithoutItsHeaders(t *testing.T) {
