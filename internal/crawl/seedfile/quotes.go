@@ -8,6 +8,8 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/transform"
 )
@@ -23,6 +25,10 @@ type tightQuotes struct {
 	separator byte
 }
 
+func (t tightQuotes) isPadding(r rune) bool {
+	return unicode.IsSpace(r) && r != '\n' && r != rune(t.separator)
+}
+
 func (t tightQuotes) Transform(dst, src []byte, atEOF bool) (written, read int, _ error) {
 	for ; read < len(src); written, read = written+1, read+1 {
 		if written == len(dst) {
@@ -31,10 +37,10 @@ func (t tightQuotes) Transform(dst, src []byte, atEOF bool) (written, read int, 
 		if dst[written] = src[read]; src[read] != '"' {
 			continue
 		}
-		rest := bytes.TrimLeft(src[read+1:], " ")
+		rest := bytes.TrimLeftFunc(src[read+1:], t.isPadding)
 		switch spaces := len(src[read+1:]) - len(rest); {
 		case spaces > maxPadding:
-		case len(rest) == 0 && !atEOF:
+		case !utf8.FullRune(rest) && !atEOF:
 			return written, read, transform.ErrShortSrc
 		case len(rest) == 0, rest[0] == '\n', rest[0] == t.separator:
 			read += spaces
@@ -43,9 +49,13 @@ func (t tightQuotes) Transform(dst, src []byte, atEOF bool) (written, read int, 
 	return written, read, nil
 }
 
-// joinsRows takes a row as it is written, and reports whether it has both a stray quote and several lines.
-func joinsRows(written []byte, separator rune) bool {
-	if !bytes.ContainsRune(bytes.TrimSpace(written), '\n') {
+// joinsCells also takes the row as it is written. It reports whether that has a stray quote, and several lines or a cell that runs on into a URL.
+func joinsCells(cells []string, written []byte, separator rune) bool {
+	runsOn := func(cell string) bool {
+		_, later, _ := strings.Cut(cell, string(separator))
+		return strings.Contains(later, "://")
+	}
+	if !bytes.ContainsRune(bytes.TrimSpace(written), '\n') && !slices.ContainsFunc(cells, runsOn) {
 		return false
 	}
 	strict := csv.NewReader(bytes.NewReader(written))

@@ -201,7 +201,7 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 			}
 			line, _ = table.FieldPos(0)
 			written := ahead.Next(int(table.InputOffset() - start))
-			if joinsRows(written, separator) || slices.ContainsFunc(cells, func(cell string) bool { return swallowsRows(cell, separator) }) {
+			if joinsCells(cells, written, separator) || slices.ContainsFunc(cells, func(cell string) bool { return swallowsRows(cell, separator) }) {
 				err = errOpenQuote
 			}
 			next := row{line: line, cells: cells}

@@ -377,6 +377,7 @@ func TestSpacesAfterAClosingQuoteChangeNothing(t *testing.T) {
 		"\"Title\",\"URL\"\n\"A\",\"http://a.org/\" \n\"B\",\"http://b.org/news\"\n",
 		"Title;URL;Note\r\n\"A\";http://a.org/;\"x\"  \r\n\"B\";http://b.org/news;\"y\"\r\n",
 		"URL,Note\n\"http://a.org/\" ,\"x\"\n\"http://b.org/news\" ,\"y\"\n",
+		"URL,Note\n\"http://a.org/\"\u00a0,x\n\"http://b.org/news\"\t,\"y\"\n",
 		"Id\tURL\n1\thttp://a.org/\n2\t\"http://b.org/news\" ",
 	} {
 		if seeds, _, err := read(iotest.OneByteReader(strings.NewReader(table))); strings.Join(seeds, " ") != both {
@@ -393,7 +394,7 @@ func TestAStrayQuoteCostsNoRow(t *testing.T) {
 	for _, rows := range []string{
 		"2,\"Best\" news,http://a.org/\n3,\"B\",http://b.org/news\n",
 		"2,\"Top\" news,\"http://b.org/news\"\n",
-		"2,\"Top\"\u00a0,\"http://b.org/news\"\n",
+		"2,\"Top\" news,\"http://b.org/news\",\n",
 		"2,\"say \"hi\" \nagain\",http://b.org/news\n",
 	} {
 		if seeds, _, err := read(strings.NewReader("Id,Title,URL\n1,C,http://c.org/\n" + rows)); !strings.Contains(fmt.Sprint(err), "a double quote") {
