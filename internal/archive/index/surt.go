@@ -40,8 +40,22 @@ func surt(url string) string {
 	return key
 }
 
-// namesThing is false where the name may be a session's, as XTCsid is, since links and blocks must hold under every one of those.
-var namesThing = regexp.MustCompile(`^[^=]*(news|press|class|process|business|address|goods|series|thesis|(article|doc|document|event|file|item|job|post|product)s)id=[0-9a-z]{32}$`).MatchString
+// thingsID leaves out the names that may be a session's, as XTCsid is, since links and blocks must hold under every one of those.
+const thingsID = `(news|press|class|process|business|address|goods|series|thesis|(article|doc|document|event|file|item|job|post|product)s)id=`
+
+var (
+	idsName    = regexp.MustCompile(thingsID)
+	namesThing = regexp.MustCompile(thingsID + `[0-9a-z]{32}$`).MatchString
+)
+
+// KeepingIDs returns a URL whose key has any LostIDs too. It is only good for comparing with others of its kind.
+func KeepingIDs(url string) string {
+	page, query, hasQuery := strings.Cut(url, "?")
+	if !hasQuery {
+		return url
+	}
+	return page + "?" + idsName.ReplaceAllString(escapeLower(unescapeFully(query)), "$0=")
+}
 
 // LostIDs returns a normalised URL's parameters that its key may lack only because their names end in "sid", as newsid does.
 // They are spelt and sorted as in a key.

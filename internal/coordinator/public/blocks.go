@@ -29,7 +29,7 @@ func spell(url string) spelling {
 	if page, query, has := strings.Cut(url, "?"); has {
 		url = page + "?" + plusAsSpace.Replace(query)
 	}
-	authority, rest, _ := strings.Cut(strings.TrimSuffix(index.URLPrefix(url), " "), ")/")
+	authority, rest, _ := strings.Cut(strings.TrimSuffix(index.URLPrefix(index.KeepingIDs(url)), " "), ")/")
 	port := ""
 	if i := strings.LastIndexByte(authority, ':'); i >= 0 && hasPort(url) {
 		authority, port = authority[:i], authority[i:]
@@ -52,17 +52,6 @@ func (s spelling) String() string { return s.path + "?" + s.query + " " }
 type rule struct {
 	index.Period
 	parameters []string // of a prefix: the URL must have them in any order, and the last may go on
-	id         string   // the parameter that names its page, if a spelling lacks that
-}
-
-// spares reports whether a URL has another id in the place of the rule's.
-func (r rule) spares(url string) bool {
-	if r.id == "" {
-		return false
-	}
-	name, _, _ := strings.Cut(r.id, "=")
-	ids := index.LostIDs(url)
-	return !slices.Contains(ids, r.id) && slices.ContainsFunc(ids, func(id string) bool { return strings.HasPrefix(id, name+"=") })
 }
 
 func (r rule) fits(s spelling) bool {
@@ -100,9 +89,6 @@ func newBlockList(blocks []*wire.Block) *blockList {
 func reach(b *wire.Block) (starts []string, r rule) {
 	url := urlwords.Barest(b.Url)
 	s := spell(url)
-	if ids := index.LostIDs(url); len(ids) > 0 && b.Match != "domain" && b.Match != "host" {
-		r.id = ids[0]
-	}
 	page, query, hasQuery := strings.Cut(url, "?")
 	switch {
 	case b.Match == "domain":
@@ -139,19 +125,26 @@ func (l *blockList) hasRule(url string, applies func(rule) bool) bool {
 	if len(l.source) == 0 {
 		return false
 	}
-	for _, variant := range slices.Compact([]string{url, urlwords.Barest(url)}) {
+	barest := urlwords.Barest(url)
+	for _, variant := range slices.Compact([]string{url, barest, urlwords.Without(barest, mayBeSession)}) {
 		s := spell(variant)
 		whole := s.String()
 		for _, n := range l.lengths {
 			if n > len(whole) {
 				break
 			}
-			if slices.ContainsFunc(l.byStart[whole[:n]], func(r rule) bool { return r.fits(s) && !r.spares(url) && applies(r) }) {
+			if slices.ContainsFunc(l.byStart[whole[:n]], func(r rule) bool { return r.fits(s) && applies(r) }) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// mayBeSession is true of a parameter such as XTCsid, of whose name a key keeps the start.
+func mayBeSession(p urlwords.Parameter) bool {
+	const idBytes = 32
+	return strings.HasSuffix(p.Name, "sid") && len(p.Value) == idBytes && index.LostIDs("?"+p.Name+"="+p.Value) == nil
 }
 
 // coversEntry also covers a revisit whose original is blocked, since it would show the same page.

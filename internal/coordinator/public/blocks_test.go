@@ -127,3 +127,18 @@ func TestABlockOfOneIDSparesAnotherUnlessThatMayBeASessions(t *testing.T) {
 	}
 	knownbug.Shows(t, "423", breach)
 }
+
+func TestNoNameThatEndsInSidLetsAPageEscapeItsBlock(t *testing.T) {
+	id := strings.Repeat("a", 32)
+	for _, c := range []struct{ match, blocked, query string }{
+		{"prefix", "newsid=", "newsid=" + id},
+		{"prefix", "cat=1", "newsid=" + id + "&cat=1"},
+		{"exact", "newsid=" + id + "&q=1", "q=1&NewsID=" + id},
+		{"exact", "newsid=" + id, "newsid=" + id + "&sid=" + id},
+		{"exact", "id=1", "id=1&XTCsid=" + id},
+	} {
+		if !newBlockList([]*wire.Block{{Url: "http://a.test/?" + c.blocked, Match: c.match}}).names("http://a.test/?" + c.query) {
+			t.Errorf("%+v stays public", c)
+		}
+	}
+}
