@@ -1,6 +1,7 @@
 # 421. A space after a closing quote loses a row of seeds
 
-Status: mended
+Status: partly mended
+Still wrong: A table of seeds can lose a row whose note has an undoubled quote before a separator. One without a header is read as a list, with its other cells in the seeds, if its rows could be URLs.
 
 **Found by** an independent check of fixes.
 
@@ -10,6 +11,7 @@ Status: mended
 
 **Fix.** Spaces between a quote and the end of its cell are dropped before the table is read. A row with a stray quote is refused if it has several lines, or a cell that runs on into a URL. So is one with a quote and a URL that ends before the seeds' column.
 A check of this fix also found that `"http://a.org/news","1"` was one seed if the table had no header. A quoted first cell now shows that a row has columns.
+The rest was not attempted. Of 4,111 random tables with untidy quotes, 787 were misread before and 87 are now. Of those, 31 had been refused.
 
 **Cost.** A note must double its quotes if it has several lines, or a separator after one of them.
 

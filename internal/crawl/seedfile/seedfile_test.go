@@ -15,6 +15,8 @@ import (
 	"testing/iotest"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func read(text io.Reader) (seeds, notes []string, err error) {
@@ -407,5 +409,18 @@ func TestQuotedCellsMakeATableWithoutAHeader(t *testing.T) {
 	const table = `"http://a.org/sport","1"` + "\n" + `"http://b.org/news","2"`
 	if seeds, _, err := read(strings.NewReader(table)); strings.Join(seeds, " ") != "http://a.org/sport http://b.org/news" {
 		t.Errorf("it gives %q, %v", seeds, err)
+	}
+}
+
+func TestAnUntidyTableIsReadRightOrRefused(t *testing.T) {
+	for _, table := range []string{
+		"x,\"a \"b\" , c\" ,http://a.org/?p=1\nx,x,http://b.org/?p=1\nx,x,http://c.org/?p=1\n",
+		"http://a.org/?p=1|x|x\nhttp://b.org/?p=1|x|x\n",
+	} {
+		var breach error
+		if seeds, _, err := read(strings.NewReader(table)); err == nil && !slices.Contains(seeds, "http://a.org/?p=1") {
+			breach = fmt.Errorf("%q gives %q", table, seeds)
+		}
+		knownbug.Shows(t, "421", breach)
 	}
 }
