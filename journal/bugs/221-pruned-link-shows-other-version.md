@@ -1,6 +1,7 @@
 # 221. After `keep_days`, a link to a corrected article shows the uncorrected one
 
-Status: mended
+Status: partly mended
+Still wrong: After `keep_days`, a link to a pruned edition of a seed or a feed can show a neighbour that has one link more or less, such as that of a notice.
 
 **Found by** an independent check of schedules and collections.
 
@@ -8,8 +9,10 @@ Status: mended
 
 **Cause.** Only the last copy of each body stayed, and a link shows the nearest capture.
 
-**Fix.** A page also stays if the capture before or after it says something else. So the captures on both sides of a pruned one have its text. Editions of a seed or a feed may differ in teasers, but a link to a notice looks like one. So an edition also stays if a neighbour has more or fewer links. Sitemaps are exempt, since they only grow.
+**Fix.** A page also stays if the capture before or after it says something else. So the captures on both sides of a pruned one have its text.
 
-**Cost.** Up to two captures of each version stay, and not one. Embeds are left out. A front page or a feed is no longer thinned where its number of links changes.
+A fix of the rest failed. [An edition stayed if a neighbour had more or fewer links](../experiments/221-count-the-links.patch). But a teaser that joins a growing list looks just like a link to a notice, so such front pages were no longer thinned, as the manual promises and `TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole` checks.
 
-**Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` and `TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink` in `internal/faulttest`.
+**Cost.** Up to two captures of each version stay, and not one. Embeds are left out.
+
+**Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` in `internal/faulttest`. `TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink` there is expected to fail.

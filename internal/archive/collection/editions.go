@@ -52,17 +52,12 @@ func (p *Pruning) givesWayTo(ctx context.Context, own, next *Capture) (bool, err
 	defer cancel()
 	records := p.reader.index.Records(ctx, p.reader.archives)
 	var both [2]edition
-	isSitemap := own.Kind == index.KindList
 	for i, c := range []*Capture{own, next} {
 		texts, err := records.Texts(c.Crawl, &c.Entry, p.decoders.Words)
 		if err != nil || len(texts) == 0 || max(c.Bytes, int64(len(texts[0]))) > archive.WholeTextBytes || texts[0] == "" || strings.Contains(texts[0], replaced) {
 			return false, ctx.Err()
 		}
 		both[i] = editionOf(c.URL, texts[0], p.linksOf(records, c))
-		isSitemap = isSitemap && strings.Contains(texts[0], "<loc>")
-	}
-	if len(both[0].links) != len(both[1].links) && !isSitemap { // A teaser goes only for another. A link that comes or goes alone may be a notice.
-		return false, nil
 	}
 	return differOnlyInTeasers(both[0], both[1], func(url string) (string, error) { return p.linkedText(ctx, records, url, own) })
 }
