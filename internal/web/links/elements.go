@@ -395,7 +395,8 @@ func relationHop(rel, mediaType, url []byte) crawl.Hop {
 		return PrefetchHop(url)
 	case hasWord(rel, "next", "prev", "previous", "sitemap"),
 		hasWord(rel, "alternate") && hasWord(mediaType, "application/rss+xml", "application/atom+xml", "application/feed+json"),
-		hasWord(rel, "alternate") && hasWord(mediaType, "application/rdf+xml", "application/xml", "text/xml", "application/pdf"),
+		hasWord(rel, "alternate") && hasWord(mediaType, "application/xml", "text/xml", "application/pdf"),
+		hasWord(rel, "alternate") && hasWord(mediaType, "application/rdf+xml") && mentions(url, "feed rss index.rdf"), // Others are an article's metadata.
 		hasWord(rel, "alternate") && hasWord(mediaType, "application/json") && mentions(url, "feed index.json"):
 		return crawl.HopLink
 	}

@@ -62,7 +62,7 @@ func htmlExamples() [][2]string {
 		{`<link rel=prefetch href=a><link rel=prefetch href=b.html?c.js><link rel=prefetch href=v1.js/d>`, "L:a L:b.html?c.js L:v1.js/d"},
 		{`<link rel=next href=a><link rel=alternate type=application/rss+xml href=b><link rel=alternate hreflang=de href=no>`, "L:a L:b"},
 		{`<link rel=previous href=a><link rel=alternate type=text/xml href=b><link rel=alternate type=text/xml+oembed href=no>`, "L:a L:b"},
-		{`<link rel=alternate type=application/rdf+xml href=a><link rel=alternate type=application/pdf href=b>`, "L:a L:b"},
+		{`<link rel=alternate type=application/rdf+xml href=rss><link rel=alternate type=application/rdf+xml href=no><link rel=alternate type=application/pdf href=b>`, "L:rss L:b"},
 		{`<img src=data:, data-src=a.png data-lazy=true data-srcset="b.png 2x"><iframe data-lazy-src=c/d></iframe>`, "E:a.png E:b.png E:c/d"},
 		{`<p data-bg=a.png><p data-background-image="url(b)"><p data-bg=dark data-src=no.png><img data-src="{{a.b}}" data-original=1.5>`, "E:a.png E:b"},
 		{`<div data-src=a/b.JPG?w=1><img data-full-size=./c.webp><p data-name=no.png data-page=/no.html data-style="x: /no.png">`, "E:a/b.JPG?w=1 E:c.webp"},
