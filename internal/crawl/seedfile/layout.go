@@ -57,7 +57,7 @@ func layoutOf(start string) (layout, error) {
 			continue
 		}
 		s := sampleOf(start, separator)
-		if parted := max(s.count(s.isPlainlyParted), s.quoted); parted > most && 3*parted >= len(s.rows) && 2*s.count(hasColumns) > len(s.rows) {
+		if parted := s.count(s.isPlainlyParted); parted > most && 3*parted >= len(s.rows) && 2*s.count(hasColumns) > len(s.rows) {
 			best, most = s, parted
 		} else if len(s.rows) > 0 && s.count(endsInWord) == len(s.rows) {
 			doubt = fmt.Errorf("a %q may part columns here, or belong to the URLs; add a first line that names the columns, or put each URL in double quotes", separator)
@@ -98,7 +98,7 @@ func (s sample) isPlainlyParted(cells []string) bool {
 	rest, _, _ := strings.Cut(strings.Join(cells[1:], ""), " #")
 	rest = strings.TrimRightFunc(rest, unicode.IsSpace)
 	switch {
-	case s.separator == '\t', len(s.header) >= len(cells):
+	case s.separator == '\t', len(s.header) >= len(cells), s.quoted == len(s.rows) && !strings.Contains(cells[0], `"`):
 		return true
 	case strings.ContainsFunc(seed, unicode.IsSpace), strayColumns.MatchString(seed): // The separator is in a note, or in another's cell.
 		return false

@@ -57,6 +57,7 @@ var readable = map[string]string{
 	"http://a.org/annual report (1).pdf\nhttp://a.org/#/route":                                      "http://a.org/annual%20report%20(1).pdf http://a.org/#/route",
 	"http://a.org/0,1518,74,00.html\nhttp://a.org/0,1518,75,00.html":                                "http://a.org/0,1518,74,00.html http://a.org/0,1518,75,00.html",
 	"http://a.org/?tags=mill,river # a note\nhttp://a.org/Paris,_Texas\nhttp://a.org/?at=51.5,-0.1": "http://a.org/?tags=mill,river http://a.org/Paris,_Texas http://a.org/?at=51.5,-0.1",
+	`"http://a.org/x" # the "Mill", daily`:                                                          "http://a.org/x",
 	"http://a.org/x.jsp;jsessionid=1":                                                               "http://a.org/x.jsp;jsessionid=1",
 	"\"http://a.org/Smith,John\"":                                                                   "http://a.org/Smith,John",
 }
@@ -70,6 +71,7 @@ func TestFilesAsPeopleSaveThemGiveTheirSeeds(t *testing.T) {
 }
 
 var refused = map[string]string{
+	"\"a.org/x,y\",note\nb.org/@52.1,13.4\nc.org/a,123.html":         "line 1",
 	"htp://a.org/\nhttp://b.org/":                                    "line 1: \"htp://a.org/\" is not",
 	"http://a.org/\r\n\r\nnonsense":                                  "line 3: \"nonsense\" is not",
 	"http://a.org/\rhttp://a.org/b\xfccher":                          "line 2: \"http://a.org/b\\xfccher\" is not in UTF-8",
