@@ -9,7 +9,7 @@ Still wrong: In View, jQuery's JSONP does not replay if its data is a bare text,
 
 **Cause.** The callback has a new name at each visit. The viewer puts that into the answer only before a list or an object.
 
-**Fix.** For links to cite, our part of the service worker puts the name into an answer that begins with the saved one. View reads the WACZ without us, so only ReplayWeb.page can mend that.
+**Fix.** For links to cite, our part of the service worker puts the name into an answer that begins with the saved one, or with Express's test for it. View reads the WACZ without us, so only ReplayWeb.page can mend that.
 
 **Cost.** None.
 

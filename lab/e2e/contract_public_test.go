@@ -258,6 +258,9 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 				io.WriteString(w, r.FormValue("callback")+`("data")`)
 				return
 			}
+			if name := r.FormValue("callback"); name != "" { // as Express writes it
+				io.WriteString(w, "/**/ typeof "+name+" === 'function' && ")
+			}
 			io.WriteString(w, r.FormValue("callback")+`(["`+r.URL.Path+`"])`)
 		},
 	})

@@ -5,13 +5,13 @@
   const ours = /^(content-|transfer-encoding$|cache-control$|set-cookie$|memento-|x-(redirect|orig|proxy|wabac)-)/;
   const fetchAsIs = self.fetch.bind(self);
 
-  // jQuery names its callback anew at each visit. The viewer puts that name into an answer only before a list or an object.
+  // jQuery names its callback anew at each visit. The viewer puts that name into an answer only at its start, and before a list or an object.
   const withCallback = async (response, url) => {
     const [, name] = url.match(/=(jQuery\d+_\d{13})(&|$)/) ?? [];
     if (!name || response.status !== 200) return response;
     const body = await response.clone().blob();
-    const start = new TextDecoder("latin1").decode(await body.slice(0, 100).arrayBuffer());
-    const [saved] = start.match(/^(\/\*\*\/)? ?jQuery\d+_\d{13}(?=\(\s*[^\s[{])/) ?? [];
+    const start = new TextDecoder("latin1").decode(await body.slice(0, 200).arrayBuffer());
+    const [saved] = start.match(/^(\/\*\*\/)?\s*(typeof \w+ === 'function' && )?jQuery\d+_\d{13}\s*(?=\()/) ?? [];
     return saved ? new Response(new Blob([name, body.slice(saved.length)]), response) : response;
   };
 
