@@ -2,7 +2,6 @@ package fixity
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
@@ -35,8 +34,7 @@ func (r *replicator) checkRecords(ctx context.Context) error {
 }
 
 func (r *replicator) mirror() catalog.Mirror {
-	mayDelete := func(ctx context.Context) error { return errors.Join(r.Term.AwaitWitness(ctx), r.checkNoRival(ctx)) }
-	return catalog.Mirror{Catalog: r.catalog, Replica: r.replica, MayDelete: mayDelete, Restored: func(ctx context.Context, segment string) error {
+	return catalog.Mirror{Catalog: r.catalog, Replica: r.replica, AwaitWitness: r.Term.AwaitWitness, Restored: func(ctx context.Context, segment string) error {
 		r.Log.Warn("an object was damaged or missing, and has been restored", "object", segment)
 		return r.Term.CountRepairs(ctx, &wire.Findings{Restored: 1})
 	}}

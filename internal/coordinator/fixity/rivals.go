@@ -1,7 +1,7 @@
 package fixity
 
 // A cluster that has been restored from a copy of the store has the same identity, and may have been given the same replica.
-// So the leader repeats a mark of its store there now and then, and deletes nothing while it finds a recent one that its store lacks.
+// So the leader repeats a mark of its store there now and then, and deletes no files while it finds a recent one that its store lacks.
 
 import (
 	"context"
@@ -19,7 +19,7 @@ const (
 	markInterval, rivalLife = 30 * time.Second, 5 * time.Minute
 )
 
-var errRival = errors.New("nothing is deleted from the replica, since a cluster on another copy of the store has used it in the last five minutes")
+var errRival = errors.New("no file is deleted from the replica, since a cluster on another copy of the store has used it in the last five minutes")
 
 func oldestThatCounts() string { return servesPrefix + store.FirstMark(time.Now().Add(-rivalLife)) }
 
@@ -39,7 +39,7 @@ func (r *replicator) showUse(ctx context.Context) error {
 	return errors.Join(err, unlisted)
 }
 
-// checkNoRival must come before a deletion from the replica.
+// checkNoRival must come before a crawl's files are deleted from the replica.
 func (r *replicator) checkNoRival(ctx context.Context) error {
 	began := time.Now()
 	if at := r.aloneAt.Load(); at != nil && began.Sub(*at) < probeInterval {

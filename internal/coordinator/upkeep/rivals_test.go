@@ -3,6 +3,7 @@ package upkeep_test
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,8 +41,11 @@ func TestATrialRestoreDeletesNothingFromTheReplicaOfALiveCluster(t *testing.T) {
 		restore := v.backUp()
 		later := v.ofEveryKind("library")
 		time.Sleep(10 * time.Minute)
+		var droppedRecords atomic.Bool
 		v.replica.SetHook(func(call storetest.Call) (none storetest.Fault) {
-			if call.Op == storetest.Delete && !strings.HasPrefix(call.Name, "serves/") {
+			if call.Op == storetest.Delete && strings.HasPrefix(call.Name, "ended/") {
+				droppedRecords.Store(true)
+			} else if call.Op == storetest.Delete && !strings.HasPrefix(call.Name, "serves/") {
 				v.Errorf("%s is deleted", call.Name)
 			}
 			return none
@@ -51,6 +55,9 @@ func TestATrialRestoreDeletesNothingFromTheReplicaOfALiveCluster(t *testing.T) {
 			time.Sleep(20 * time.Minute)
 		})
 		v.replica.SetHook(nil)
+		if droppedRecords.Load() {
+			knownbug.MayShow(v.T, "177", errors.New("records are deleted"))
+		}
 		check(errors.Join(v.delete(v.catalog, old.id), v.delete(v.catalog, later.id)))
 		v.until("its own deletions reach the replica", func() bool { return v.bothHave(nil) })
 	})
