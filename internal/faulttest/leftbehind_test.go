@@ -184,3 +184,22 @@ func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
 		knownbug.MayShow(n.T, "256", breach)
 	})
 }
+
+func TestRedirectsThatAreTriedAgainDoNotHoldUpABacklog(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(0)
+		n.links(o, "/about")
+		n.links(o, "/section", append(stories(101, 140), "/story/1")...)
+		for _, path := range stories(101, 140) {
+			n.edit(func() { o.broken[path], o.leadsTo[path] = 302, "/about" })
+		}
+		for range 8 {
+			n.crawl(o, onlyNew+`, "limits": {"max_pages": 20}`)
+		}
+		var breach error
+		if len(n.captures(o.url("/story/1"))) == 0 {
+			breach = fmt.Errorf("eight runs of 20 pages have not come to the link after 40 redirects")
+		}
+		knownbug.MayShow(n.T, "268", breach)
+	})
+}
