@@ -9,7 +9,7 @@ Still wrong: pywb can replay a page as the data that its script got from the sam
 
 **Cause.** Such a URL has [two captures](804-fragment-saved-for-page.md). An import dropped the mark of the script's, and pywb takes the nearer in time.
 
-**Fix.** An import keeps the mark. For pywb none was attempted: it looks a GET up by its URL and its time alone, and to hide the script's capture from it would lose the page's data.
+**Fix.** An import keeps the mark. The TimeMap's link to the script's capture still gives that to a program. A browser and `id_`, by which pywb reads, get the page. For pywb none was attempted: it looks a GET up by its URL and its time alone, and to hide the script's capture from it would lose the page's data.
 
 **Cost.** Earlier imports must be made again to get the mark.
 

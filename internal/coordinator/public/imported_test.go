@@ -19,6 +19,7 @@ func TestAnImportedPageIsNotHiddenByItsScriptsData(t *testing.T) {
 		[5]string{"response", "http://a.test/data\r\nFairshare-Post: script", "01-02", "200 OK", "its figures"},
 		[5]string{"revisit", "http://a.test/data\r\nFairshare-Post: script", "01-03", "200 OK", "its figures"})
 	get(t, 200, p+"/2021id_/http://a.test/story").says("the article", 1)
+	get(t, 200, p+"/20200102000000/http://a.test/story").says("its comments", 1)
 	get(t, 200, p+"/2021id_/http://a.test/data").says("its figures", 1)
 
 	var breach error

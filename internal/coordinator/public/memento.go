@@ -236,6 +236,9 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 	if err == errNotArchived {
 		c, err = r.choose(ctx, wanted, at, r.exists)
 	}
+	if err == nil && l.view == replayed && !r.wantsPage() && len(l.stamp) == len(stampLayout) && l.stamp != stampOf(c.Time) {
+		c, err = r.orScripts(ctx, wanted, l.stamp, c)
+	}
 	if err == errNotArchived && len(body) > 0 {
 		earlier := *wanted
 		if earlier.Query = index.Printable(post.EarlierQuery(r.Header.Get("Content-Type"), string(body)), ""); earlier.Query != wanted.Query {

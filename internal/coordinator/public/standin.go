@@ -35,6 +35,19 @@ func (r *request) standIn(ctx context.Context, wanted *index.Entry, at time.Time
 	return sound, err
 }
 
+// orScripts returns what a script got from a URL in the very second that a link names, as a TimeMap's does, or else the chosen capture.
+func (r *request) orScripts(ctx context.Context, wanted *index.Entry, stamp string, chosen *collection.Capture) (*collection.Capture, error) {
+	key := index.URLPrefix(wanted.ReplayURL()) + stamp
+	for c, err := range r.captures.Scan(ctx, key, key+"~", false) {
+		if err != nil {
+			return nil, err
+		} else if exists, _ := r.exists(&c); exists && c.IsApart() && c.URL == wanted.URL {
+			return &c, nil
+		}
+	}
+	return chosen, nil
+}
+
 // namesake is for a link that only_new has skipped, since the collection has its page under other tracking parameters.
 func (r *request) namesake(ctx context.Context, wanted *index.Entry, at time.Time) (*collection.Capture, error) {
 	c, found, err := r.captures.Namesake(ctx, wanted.ReplayURL(), at, r.exists)
