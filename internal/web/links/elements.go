@@ -387,6 +387,7 @@ func namesFullText(name []byte) bool {
 // relationHop says how a link element or header is followed: as an embed if a browser loads
 // it with the page, as a link if it leads to further pages, and otherwise (zero) not at all.
 func relationHop(rel, mediaType, url []byte) crawl.Hop {
+	mediaType, _, _ = bytes.Cut(mediaType, []byte(";"))
 	switch {
 	case hasWord(rel, "stylesheet", "preload", "modulepreload", "manifest", "icon", "mask-icon", "apple-touch-icon", "apple-touch-icon-precomposed", "apple-touch-startup-image", "image_src"),
 		hasWord(rel, "search") && equalFold(mediaType, "application/opensearchdescription+xml"):
