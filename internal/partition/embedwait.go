@@ -27,7 +27,7 @@ func (w *embedWait) pause(now time.Time) {
 }
 
 // isThirdParty reports whether a host that has just become known is another site's. The
-// crawl finds out otherwise if it comes to take a URL there that is no embed.
+// crawl finds out otherwise if it comes to queue a URL there that is no embed.
 func (p *Partition) isThirdParty(name string) bool {
 	if p.terms.Scope.CoversHost(name) || p.frontier.Used(name).Pages > 0 {
 		return false

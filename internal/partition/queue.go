@@ -99,7 +99,6 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 
 // takeIn makes a task of a URL that has been taken from the frontier.
 func (p *Partition) takeIn(now time.Time, h *host, item frontier.Item) {
-	h.thirdParty = h.thirdParty && item.IsEmbed()
 	if item.IsEmbed() {
 		p.queue.reserve.taken++
 	}
@@ -120,7 +119,9 @@ func (p *Partition) drop(t *task) {
 
 // putBack makes a task wait for its host's next turn.
 func (q *queue) putBack(t *task) {
-	switch h := t.host; {
+	h := t.host
+	h.thirdParty = h.thirdParty && (t.lookup != nil || t.item.IsEmbed())
+	switch {
 	case t.lookup != nil:
 		h.lookups = append(h.lookups, t)
 	case t.lost >= maxLostLoans:

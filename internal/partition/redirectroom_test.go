@@ -179,3 +179,22 @@ func TestARedirectThatALimitDropsLeadsToNothingInTheCounts(t *testing.T) {
 	}
 	knownbug.MayShow(t, "620", breach)
 }
+
+func TestAPageThatComesBackFromAnotherHostsCheckGetsTheLastRoomOfMaxPages(t *testing.T) {
+	const page, check = "http://h1.h0.test/page", "http://login.h0.test/check"
+	b := newBench(t, func(s *crawl.Spec) { s.Scope.Kind, s.Limits.MaxPages = crawl.ScopeAny, new(int64(2)) })
+	b.site = func(task *wire.Task) *wire.Result {
+		switch {
+		case task.Url == homePage:
+			return linking(crawl.HopLink, page)
+		case task.Url == check:
+			return b.redirecting(task, page, "ok=1; Path=/; Domain=h0.test")
+		case task.Url == page && cookieOf(task, "ok") == "":
+			return b.redirecting(task, check)
+		}
+		return &wire.Result{Status: 200}
+	}
+	if b.runToEnd(); b.archived()[page] != 1 || b.head.Position.Saved != 2 {
+		t.Errorf("it has archived %v, and ended at %v", b.archived(), b.head.Position)
+	}
+}
