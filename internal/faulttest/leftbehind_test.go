@@ -203,3 +203,48 @@ func TestRedirectsThatAreTriedAgainDoNotHoldUpABacklog(t *testing.T) {
 		knownbug.MayShow(n.T, "268", breach)
 	})
 }
+
+func TestARunWhoseLimitIsRaisedFillsItFromItsBacklog(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(800)
+		for _, path := range stories(1, 800) {
+			n.links(o, path) // without embeds
+		}
+		n.crawl(o, onlyNew+`, "limits": {"max_pages": 8}`)
+		n.links(o, "/")
+		c := n.submit(o, onlyNew+`, "politeness": {"delay_ms": 1000}, "limits": {"max_pages": 50}`)
+		n.await("it has begun its backlog", func() bool { return n.timesAsked(o, "/story/9") > 0 })
+		n.call("PATCH /v1/crawls/"+c.ID, `{"politeness": {"delay_ms": 0}, "limits": {"max_pages": 700}}`, nil)
+		var breach error
+		if c = n.ended(c); c.Progress.Saved != 700 {
+			breach = fmt.Errorf("a run whose max_pages was raised to 700 has saved %d", c.Progress.Saved)
+		}
+		knownbug.MayShow(n.T, "256", breach)
+	})
+}
+
+func TestLinksThatFailAtTheHeadOfABacklogDoNotHoldUpTheRest(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const watch = onlyNew + `, "scope": {"kind": "any"}, "politeness": {"delay_ms": 0}`
+		o, other := n.openWithSection(0), n.openWithSection(0)
+		var urls []string
+		for i, path := range stories(1, 72) {
+			if n.links(other, path); i < 12 {
+				n.edit(func() { other.broken[path] = 500 })
+			}
+			urls = append(urls, other.url(path))
+		}
+		n.links(o, "/section", urls...)
+		n.edit(func() { o.broken["/robots.txt"], other.broken["/robots.txt"] = 404, 404 })
+		n.crawl(o, watch+`, "limits": {"max_pages": 2}`)
+		n.links(o, "/")
+		for range 8 {
+			n.crawl(o, watch+`, "limits": {"max_pages_per_host": 20, "max_seconds": 20}`)
+		}
+		var breach error
+		if missing := slices.DeleteFunc(urls[12:], func(url string) bool { return len(n.captures(url)) > 0 }); len(missing) > 0 {
+			breach = fmt.Errorf("eight runs of 20 pages have left %d of the 60 pages behind 12 links that answer 500", len(missing))
+		}
+		knownbug.MayShow(n.T, "256", breach)
+	})
+}

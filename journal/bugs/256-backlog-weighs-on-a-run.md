@@ -1,7 +1,7 @@
 # 256. A watch's backlog weighs on each run
 
 Status: partly mended
-Still wrong: A run with `only_new` looks for its backlog before it follows its seed's links. Where that lies on many saved pages or leads to many hosts, looking takes up to half of `max_seconds`, and new pages can be left to the next run.
+Still wrong: Links that answer 500 at the head of a watch's backlog hold up the rest, and can keep every run from it under `max_seconds` with a small limit on pages. A run whose limit on pages is raised can end short of it. Format 10 had neither fault. A run also looks for its backlog before it follows its seed's links. Where that lies on many saved pages or leads to many hosts, looking takes up to half of `max_seconds`, and new pages can be left to the next run.
 
 **Found by** an independent check of fixes.
 
@@ -15,8 +15,12 @@ A seed stops looking up an origin's links once it has enough of them to fill the
 
 An independent check found three faults in this fix, which are mended. The ledger dropped a conclusion that had no warning, so a run that had saved all that it had queued handed nothing on. And one bound for all hosts let links that were out of scope, or beyond their host's limit, hide the others. A port that was given up also took the backlog of its whole host with it.
 
+**The fix caused two more faults, which are open.** No fix of them was attempted. The fix stays, since without it a large backlog can pause a watch or crowd out its news.
+- `admitArrears` admits only as many links as a limit has room for, in the same order in every run. If all of those fail, no good page is queued to show that their host is well. Behind 12 links that answer 500, runs with `max_pages_per_host` 20 and `max_seconds` 20 saved none of 60 articles in 18 runs. Format 10 saved all in three. Without `max_seconds` they are saved, but a run takes 81 s and not 1. With `max_pages` 12 the first came in the tenth run. Articles that vanish meanwhile are lost.
+- `enoughLinks` is read once, at the seed. A run whose `max_pages` was raised from 50 to 1,000 finished at 514, without a warning, and left the rest to the next run. Format 10 saved 1,000.
+
 To look only after the news was not attempted. A run would have to name every cut run in its needs at the start, in case it is stopped, and take out those that turn out to be done. Needs only grow.
 
 **Cost.** A run's `discovered` no longer has the backlog that it did not queue. Checkpoints hold up to 8 MiB of it. A run with `max_seconds` takes up about 100 links for each second, seed and host. A backlog's pages can still bring new links, which count against the limits like any others.
 
-**Test.** Those in `leftbehind_test.go` of `internal/faulttest`. There `TestNewPagesDoNotWaitWhileABacklogIsLookedFor` is expected to fail.
+**Test.** Those in `leftbehind_test.go` of `internal/faulttest`. There `TestNewPagesDoNotWaitWhileABacklogIsLookedFor`, `TestLinksThatFailAtTheHeadOfABacklogDoNotHoldUpTheRest` and `TestARunWhoseLimitIsRaisedFillsItFromItsBacklog` are expected to fail.
