@@ -38,3 +38,16 @@ That workload has no depth, no browser and no outage of the store. [Shallow craw
 
 The host was busy in the first pair. In the others a CPU-second saves 7% fewer pages in `bench`, and 3% fewer in `ordinary-day`. A recovery's p99 is the slowest of six to ten.
 Every audit of `bench` passed. All six of `ordinary-day` failed the checks of finishing and of shares, which need a longer run, and no other.
+
+## Format 11
+The commands, the kind of machine and the audits' verdicts are the same.
+
+| | 059d430 | 82867668 |
+|---|---|---|
+| `bench`: pages for each CPU-second | 866, 903, 908 | **826, 852, 890** |
+| start at p99, ms | 68, 91, 92 | 92, 74, 90 |
+| recovery at p99, s | 3.9, 4.3, 4.1 | 4.2, 4.3, 3.7 |
+| `ordinary-day`: pages for each CPU-second | 396, 467, 470 | **426, 432, 440** |
+| start at p99, ms | 86, 104, 99 | 120, 88, 102 |
+| a news article, s | 3.98, 3.89, 3.85 | 3.84, 3.99, 3.93 |
+| the cores' wait for their host, s | 294, 11, 50 | 33, 19, 13 |

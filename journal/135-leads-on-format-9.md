@@ -82,3 +82,30 @@ These have been followed up as well.
 | A breach of row 145 | Bug [723](bugs/723-name-waits-for-unsent-twin.md) |
 | Breaches of rows 25 and 78 | They stay, under [713](bugs/713-shares-among-faults.md) |
 | Row 3 allows marked HEADs for ever after one failure | So it did. A page must now have been seen to fail for a minute, and no fault excuses a mark |
+
+## The checks of format 11
+These ran at da74db18, on shared cores. What has no bug's number here is an open lead.
+
+`lab/promises/check.sh --strict --with all` passed five seeds of ten. Among faults:
+
+| seed | worst share, % | start at p99, s | broken |
+|---|---|---|---|
+| 71400 | 90.3 | 1.11 | |
+| 71401 | 92.5 | 0.62 | |
+| 71402 | 93.2 | 2.17 | starts |
+| 71403 | 90.2 | 1.18 | |
+| 71404 | 92.2 | 2.12 | starts |
+| 71405 | 93.3 | 1.29 | row 35: a crawl that may have one request open had two |
+| 71406 | 91.3 | 0.93 | |
+| 71407 | 92.6 | 1.07 | row 3: marked `HEAD`s came twice, or without a minute of trouble |
+| 71408 | 92.9 | 2.60 | starts |
+| 71409 | 91.8 | 1.58 | |
+
+`lab/check.sh 51101` passed 21 workloads of 27.
+
+| workload | what failed |
+|---|---|
+| `fairness`, `hostile`, `dead-hosts` | Shares, or finishing in time. With the same seed they passed on quiet cores, at 82867668 |
+| `shared-host` | Turns, also on quiet cores: 77.6%, where 85% are wanted |
+| `mixed-day` | Retries sent `HEAD`s before robots.txt ([673](bugs/673-retry-tests-before-robots.md)) |
+| `mixed-storm` | The same. Also, another crawl sent `HEAD`s for URLs that it had not been served, and one made 40 requests in five minutes to a host that was down. Scheduled runs waited for the store, which the manual allows and the audit does not |
