@@ -400,7 +400,7 @@ Now all that got one of the last eight stay away too, if those followed each oth
 **Test:** `TestTenantsThatTakeTurnsAtProvokingRetryAftersCannotKeepAHostClosed`. **Cost:** an honest tenant whose `Retry-After` is followed at once by another's waits that one out twice too.
 
 #### What stays open
-[The known issues](../README.md#known-issues) describe each. These tests were expected to fail, and [four of the rows have been dealt with](79-five-more-bounds.md) since.
+[The known issues](../docs/known-issues.md) describe each. These tests were expected to fail, and [four of the rows have been dealt with](79-five-more-bounds.md) since.
 
 | what | why | test |
 |---|---|---|

@@ -179,7 +179,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 150 | [When a page is done](150-when-a-page-is-done.md) |
 
 ## Bugs
-Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../README.md#known-issues) are those of today.
+Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.
 To find one by its name, use `grep '^### W10:' journal/*.md`. L means lost data, W a wrong answer, H a hang or a crash, S harm by a stranger or a tenant, P another broken promise, and T a test that failed by chance.
 Those were known at f72ae09. The rest were found while they were mended, and are numbered by area.
 

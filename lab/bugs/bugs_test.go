@@ -71,7 +71,7 @@ func TestOpenBugs(t *testing.T) {
 }
 
 func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,8 +84,8 @@ func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
 			t.Fatalf("%s has no status: %v", entry, err)
 		}
 		isOpen := found[1] == "open" || found[1] == "partly mended"
-		if listed := strings.Contains(string(readme), "(journal/bugs/"+filepath.Base(entry)+")"); listed != isOpen {
-			t.Errorf("%s is %s; in the README: %v", entry, found[1], listed)
+		if listed := strings.Contains(string(page), "(../journal/bugs/"+filepath.Base(entry)+")"); listed != isOpen {
+			t.Errorf("%s is %s; among the known issues: %v", entry, found[1], listed)
 		}
 		open[numberOf(entry)] = open[numberOf(entry)] || isOpen
 	}

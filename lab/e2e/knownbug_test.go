@@ -10,7 +10,7 @@ func showsKnownBug(t *testing.T, bug string, breach error) {
 	t.Helper()
 	switch strict := os.Getenv("FAIRSHARE_KNOWN_BUGS") == "fail"; {
 	case breach == nil && !strict:
-		t.Errorf("known bug %s no longer shows: remove this mark, and its entry in the README's known issues", bug)
+		t.Errorf("known bug %s no longer shows: remove this mark, and its entry in docs/known-issues.md", bug)
 	case breach != nil && strict:
 		t.Errorf("known bug %s: %v", bug, breach)
 	case breach != nil:

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug
-// that is still open. Each such bug has an entry in the README's known issues.
+// that is still open. Each such bug has an entry in docs/known-issues.md.
 //
 // The test really runs. It fails as usual if it cannot set up its case, and
 // hands only its verdict on the bug to this package.
@@ -15,11 +15,11 @@ func strict() bool { return os.Getenv("FAIRSHARE_KNOWN_BUGS") == "fail" }
 
 // Shows takes the verdict of a test that always shows the bug: how the promise
 // was broken, or nil if it held. In that case the test fails, so that whoever
-// has mended the bug removes the mark and its line in the README.
+// has mended the bug removes the mark and its known issue.
 func Shows(t testing.TB, bug string, breach error) {
 	t.Helper()
 	if breach == nil && !strict() {
-		t.Errorf("known bug %s no longer shows: remove this mark, and its entry in the README's known issues", bug)
+		t.Errorf("known bug %s no longer shows: remove this mark, and its entry in docs/known-issues.md", bug)
 	}
 	MayShow(t, bug, breach)
 }
