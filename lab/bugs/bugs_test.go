@@ -76,7 +76,7 @@ func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
 		t.Fatal(err)
 	}
 	entries, _ := filepath.Glob("../../journal/bugs/[0-9]*.md")
-	status, open := regexp.MustCompile(`(?m)^Status: (mended|refuted|open|partly mended)`), map[string]bool{}
+	status, open := regexp.MustCompile(`(?m)^Status: (mended|refuted|a limit|open|partly mended)`), map[string]bool{}
 	for _, entry := range entries {
 		text, err := os.ReadFile(entry)
 		found := status.FindStringSubmatch(string(text))
