@@ -14,7 +14,7 @@ type ScheduleRequest struct {
 	Crawl    CrawlRequest `json:"crawl"`
 	Dedup    bool         `json:"dedup,omitzero" doc:"Deduplicate each run against the last that finished with a seed saved. The first uses the crawl's dedup_against, if any."`
 	Paused   bool         `json:"paused,omitzero" doc:"Make no runs, and delete none."`
-	KeepDays *float64     `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500" nullable:"true" doc:"Delete older runs. Each page's last capture stays in the collection, with its embeds. Null, the default: keep all."`
+	KeepDays *float64     `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500" nullable:"true" doc:"Delete older runs. Every version of a page stays in the collection, with its embeds. Null, the default: keep all."`
 }
 
 // SchedulePatch changes the runs that are yet to be made. What it leaves out stays.

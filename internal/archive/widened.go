@@ -19,9 +19,6 @@ import (
 // maxNamingBytes of each text are searched.
 const maxNamingBytes = 8 << 20
 
-// WholeTextBytes is a size up to which Texts has not cut a text short, whatever its encoding.
-const WholeTextBytes = maxNamingBytes * 7 / 16
-
 // A Decoder returns the body of a saved response, and then the target of a redirect.
 type Decoder func(response []byte, limit int) (texts []string)
 

@@ -21,7 +21,7 @@ import (
 )
 
 // A line is a capture, as an index lists it.
-type line struct{ URL, Timestamp, Status, Filename string }
+type line struct{ URL, Timestamp, Status, Filename, Digest string }
 
 func linesOf(cdxj string) (lines []line) {
 	for text := range strings.Lines(cdxj) {

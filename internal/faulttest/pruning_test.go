@@ -5,6 +5,7 @@ package faulttest
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,7 +80,7 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 	}
 }
 
-func TestKeepDaysTakesRepeatsAndTheEditionsOfAFrontPage(t *testing.T) {
+func TestKeepDaysTakesRepeatsButNoEditionOfAFrontPage(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 1, articles: 1})
 		edition := func() {
@@ -87,8 +88,8 @@ func TestKeepDaysTakesRepeatsAndTheEditionsOfAFrontPage(t *testing.T) {
 			o.special = map[string][2]string{"/": {"text/html", fmt.Sprintf("<title>Gazette</title><a href=/story/1>First</a><a href=/story/%d>Latest</a>", o.articles)}}
 		}
 		n.pruneRuns(o, `"name": "weekly"`, edition, edition, edition, edition)
-		n.wantCaptures(o.url("/"), 2)
-		n.wantCaptures(o.url("/feed/"), 2)
+		n.wantCaptures(o.url("/"), 4)
+		n.wantCaptures(o.url("/feed/"), 4)
 		n.wantCaptures(o.url("/story/1"), 1)
 	})
 }
@@ -239,7 +240,7 @@ func TestKeepDaysReadsAPageInAnyEncoding(t *testing.T) {
 	}
 }
 
-func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeatedOrHasPassed(t *testing.T) {
+func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeated(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 4, articles: 4, wholeErrors: true})
 		n.pruneRuns(o, `"name": "weekly"`,
@@ -248,7 +249,7 @@ func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeatedOrHasPassed(t *te
 				o.broken = map[string]int{"/story/1": 404, "/story/2": 410, "/story/4": 404}
 				o.special = map[string][2]string{"/story/2": {"text/html", "Gone."}, "/story/4": {"text/html", "Gone."}}
 			})
-		for path, want := range map[string]string{"/story/1": "404", "/story/2": "410 410", "/story/3": "200", "/story/4": "403 404"} {
+		for path, want := range map[string]string{"/story/1": "404", "/story/2": "410 410", "/story/3": "403 200", "/story/4": "403 404"} {
 			var got []string
 			for _, c := range linesOf(n.ask(&n.api, "GET /v1/collections/news/cdx?url="+o.url(path), "").Body.String()) {
 				got = append(got, c.Status)
@@ -348,38 +349,34 @@ func TestKeepDaysLeavesEachEditionOfASeedWithOneFigureOrIcon(t *testing.T) {
 	}
 }
 
-func TestKeepDaysTakesAnEditionOnlyIfItsTeasersAreInPagesThatStay(t *testing.T) {
-	names := strings.Fields("floods taxes schools buses parks")
-	for name, c := range map[string]struct {
-		article func(o *outlet, path, text string)
-		left    int
-	}{
-		"articles": {func(o *outlet, path, text string) { o.special[path] = [2]string{"text/html", text} }, 2},
-		"articles behind redirects": {func(o *outlet, path, text string) {
-			o.broken[path], o.special[path+"/"] = http.StatusFound, [2]string{"text/html", text}
-		}, 2},
-		"paywalls":     {func(o *outlet, path, _ string) { o.special[path] = [2]string{"text/html", "Pay to read on."} }, 4},
-		"broken links": {func(o *outlet, path, _ string) { o.broken[path] = http.StatusNotFound }, 4},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-				o := n.open(outlet{special: map[string][2]string{}})
-				edition := func() {
-					page, feed := fmt.Sprintf("<title>Gazette</title><p>As of 10:%d</p>", o.edition), "<rss><channel>"
-					for _, topic := range names[o.edition : o.edition+2] {
-						c.article(o, "/"+topic, fmt.Sprintf("<title>Row over %[1]s | Gazette</title><p>The <b>council</b> spoke of %[1]s all night, and went home.", topic))
-						page += fmt.Sprintf("<h2><a href=/%[1]s>Row Over %[1]s</a></h2><p>The council spoke of %[1]s all [&hellip;]", topic)
-						feed += fmt.Sprintf("<item><title>Row over %[1]s</title><link>%[2]s</link><guid>tag:%[1]s-x</guid><description><![CDATA[<p>The council spoke of %[1]s</p>]]></description></item>", topic, o.url("/"+topic))
-					}
-					o.special["/"], o.special["/feed/"] = [2]string{"text/html", page}, [2]string{"application/rss+xml", feed + "</channel></rss>"}
-					o.edition++
-				}
-				n.pruneRuns(o, onlyNew, edition, edition, edition, edition)
-				n.wantCaptures(o.url("/"), c.left)
-				n.wantCaptures(o.url("/feed/"), c.left)
-			})
-		})
-	}
+func TestKeepDaysLeavesEveryBodyThatNoLaterRunRepeats(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		o := n.open(outlet{wholeErrors: true})
+		paths, versions := []string{"/", "/feed/", "/robots.txt", "/pic.jpg", "/refused.jpg", "/busy"}, []int{1, 2, 2, 3, 3, 3}
+		next := func() {
+			v := versions[o.edition]
+			o.special = map[string][2]string{
+				"/":            {"text/html", fmt.Sprintf("<title>Gazette</title><p>As of 10:0%d</p><img src=/pic.jpg><img src=/refused.jpg><a href=/busy>More</a><a href=/feed/>Feed</a>", v)},
+				"/feed/":       {"application/rss+xml", fmt.Sprintf("<rss><channel><lastBuildDate>%d</lastBuildDate></channel></rss>", v)},
+				"/robots.txt":  {"text/plain", fmt.Sprintf("User-agent: *\nDisallow: /private/%d\n", v)},
+				"/pic.jpg":     {"image/jpeg", fmt.Sprint("picture ", v)},
+				"/refused.jpg": {"text/plain", fmt.Sprint("refusal ", v)},
+				"/busy":        {"text/html", fmt.Sprint("notice ", v)},
+			}
+			o.broken = map[string]int{"/refused.jpg": http.StatusForbidden, "/busy": http.StatusForbidden}
+			o.edition++
+		}
+		n.pruneRuns(o, `"name": "weekly"`, slices.Repeat([]func(){next}, len(versions))...)
+		for _, path := range paths {
+			left, digests := linesOf(n.ask(&n.api, "GET /v1/collections/news/cdx?url="+o.url(path), "").Body.String()), map[string]bool{}
+			for _, c := range left {
+				digests[c.Digest] = true
+			}
+			if len(digests) != 3 || len(left) == len(versions) {
+				n.Errorf("%s is left with %d versions of 3, in %d captures of %d", path, len(digests), len(left), len(versions))
+			}
+		}
+	})
 }
 
 func TestKeepDaysTakesRepeatsAlthoughItIsShorterThanTheTimeBetweenRuns(t *testing.T) {

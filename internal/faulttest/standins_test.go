@@ -294,10 +294,7 @@ func TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink(t *testing.T) {
 			o.special = map[string][2]string{"/": {"text/html", page}, "/advice": {"text/html", "<a href=/>Our advice</a>"}}
 			o.edition++
 		}
-		var breach error
-		if n.pruneRuns(o, `"name": "weekly"`, next, next, next, next); len(n.captures(o.url("/"))) != 4 {
-			breach = fmt.Errorf("%d of four captures are left", len(n.captures(o.url("/"))))
-		}
-		knownbug.Shows(n.T, "221", breach)
+		n.pruneRuns(o, `"name": "weekly"`, next, next, next, next)
+		n.wantCaptures(o.url("/"), 4)
 	})
 }

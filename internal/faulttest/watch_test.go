@@ -367,10 +367,6 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 			n.call("PATCH /v1/schedules/"+schedules[i].ID, `{"cron": "@yearly"}`, nil)
 		}
 		n.wantCheap(outlets, int(time.Since(began)/every)+1, int(time.Since(began)/day)+1)
-		for _, o := range outlets {
-			var fronts []string
-			n.await("old front pages are thinned out", func() bool { fronts = n.captures(o.url("/")); return len(fronts) <= int(day/every)*5/4 })
-		}
 		for _, s := range schedules {
 			n.call("PATCH /v1/schedules/"+s.ID, `{"paused": true}`, nil)
 		}
@@ -394,8 +390,18 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 			return
 		}
 		for i, o := range outlets { // Even the last run can go.
+			before := n.digestsOf(o.url("/"))
 			n.call("PATCH /v1/schedules/"+schedules[i].ID, `{"paused": false, "keep_days": 0.0001}`, nil)
-			n.await("only the first and the last front page are left", func() bool { return len(n.captures(o.url("/"))) == 2 })
+			time.Sleep(5 * time.Minute)
+			left := n.digestsOf(o.url("/"))
+			for k := 2; k < len(left); k++ {
+				if left[k-2] == left[k-1] && left[k-1] == left[k] {
+					n.Errorf("a copy of a front page stays between two others: %v", left)
+				}
+			}
+			if !slices.Equal(slices.Compact(before), slices.Compact(left)) {
+				n.Errorf("an edition is gone")
+			}
 			n.replay(o, "1999", "/")
 			n.wantWhole(o, 1, o.articles)
 			n.replay(o, "2001", "/")
@@ -429,4 +435,12 @@ func (n *newsroom) wantCheap(outlets []*outlet, runs, days int) {
 	if asked > allowed*21/20 {
 		n.Errorf("%d would do", allowed)
 	}
+}
+
+// digestsOf returns those of a URL's captures, oldest first.
+func (n *newsroom) digestsOf(url string) (digests []string) {
+	for _, c := range linesOf(n.ask(&n.api, "GET /v1/collections/news/cdx?url="+url, "").Body.String()) {
+		digests = append(digests, c.Digest)
+	}
+	return digests
 }

@@ -1,7 +1,6 @@
 # 221. After `keep_days`, a link to a corrected article shows the uncorrected one
 
-Status: partly mended
-Still wrong: After `keep_days`, a link to a pruned edition of a seed or a feed can show a neighbour that has one link more or less, such as that of a notice.
+Status: mended
 
 **Found by** an independent check of schedules and collections.
 
@@ -13,6 +12,8 @@ Still wrong: After `keep_days`, a link to a pruned edition of a seed or a feed c
 
 A fix of the rest failed. [An edition stayed if a neighbour had more or fewer links](../experiments/221-count-the-links.patch). But a teaser that joins a growing list looks just like a link to a notice, so such front pages were no longer thinned, as the manual promises and `TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole` checks.
 
+The rest ended with the exception for editions: [`keep_days` takes only copies](../168-keep-days-takes-only-copies.md).
+
 **Cost.** Up to two captures of each version stay, and not one. Embeds are left out.
 
-**Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` in `internal/faulttest`. `TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink` there is expected to fail.
+**Test.** `TestALinkToAPrunedCaptureShowsTheSameVersion` in `internal/faulttest`. `TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink` and `TestKeepDaysLeavesEveryBodyThatNoLaterRunRepeats` are there too.

@@ -1,8 +1,7 @@
 package collection
 
-// This file tells which captures keep_days may take. No rule can tell a parked domain, a paywall or a soft 404 from the page
-// that it has replaced, so none is tried: a body goes only if a later capture has the same. The exception is what keep_days is for,
-// the editions of a front page. Of those the first stays, the last before any marked change, and any that alone says something (editions.go).
+// This file tells which captures keep_days may take. No rule can tell a new edition, a paywall or a parked domain from a page that says the same,
+// so none is tried: a body goes only if a later capture of its URL has the same status and digest.
 
 import (
 	"context"
@@ -14,17 +13,11 @@ import (
 )
 
 const (
-	// maxTitles bounds the titles that are read for one entry, and the crawls that are kept open for that.
-	maxTitles = 64
-	// maxEditions bounds the editions of one member that are read, and likewise its redirects. It keeps any further ones.
-	maxEditions = 1000
+	// maxComparedRedirects bounds the other records that are read for one redirect.
+	maxComparedRedirects = 64
+	// maxRedirects bounds the redirects of one member that are read. Any further ones stay.
+	maxRedirects = 1000
 )
-
-// Decoders read saved responses.
-type Decoders struct {
-	Words   archive.Decoder
-	LinksAt func(url string) archive.Decoder // finds where the response from a URL links or redirects to
-}
 
 // A Pruning decides on the entries of one member. It is not safe for concurrent use.
 type Pruning struct {
@@ -32,17 +25,15 @@ type Pruning struct {
 	member   *wire.Member
 	reliable Filter
 	succeeds Filter
-	decoders Decoders
-	linked   int
-	compared int
-	followed int
-	views    map[string]*archive.View // by crawl
+	decode   archive.Decoder
+	followed int // redirects that have been read
 }
 
-// Pruning returns one that relies only on the captures that a filter keeps, and lets only those that another keeps too stand for an entry. Those may be pruned in turn,
-// provided that one crawl is thinned before the next is asked about, or none until all have been.
-func (r *Reader) Pruning(m *wire.Member, decoders Decoders, reliable, succeeds Filter) *Pruning {
-	return &Pruning{reader: r, member: m, reliable: reliable, succeeds: succeeds, decoders: decoders, views: map[string]*archive.View{}}
+// Pruning returns one that relies only on the captures that reliable keeps. A later capture stands for an entry only if succeeds keeps it too.
+// That capture may be pruned in turn, provided that one crawl is thinned before the next is asked about, or none until all have been.
+// The decoder is as for archive.Records.Targets.
+func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, reliable, succeeds Filter) *Pruning {
+	return &Pruning{reader: r, member: m, reliable: reliable, succeeds: succeeds, decode: decode}
 }
 
 // CanSpare reports whether other captures stand for an entry. If it has not read the one that does, it returns that too, and the caller must.
@@ -62,23 +53,13 @@ func mayBeCited(e *index.Entry) bool {
 
 // marksChange reports whether the capture before or after an entry says something else. Without the entry, a link to it could show that one, and nothing would tell when the page changed.
 func (p *Pruning) marksChange(ctx context.Context, e *index.Entry) (bool, error) {
-	all, own := spanOf(e.ReplayURL()), &Capture{Entry: *e, Crawl: p.member.Crawl}
-	var editions []*Capture
+	all := spanOf(e.ReplayURL())
 	for _, side := range []span{{from: all.from, until: e.URLKey(), backward: true}, {from: e.URLKey() + "\x00", until: all.until}} {
-		switch c, err := p.neighbour(ctx, e, side); {
-		case err != nil:
-			return false, err
-		case c == nil, hasSameBody(&c.Entry, e):
-		case !hasEditions(e), c.Status != e.Status, p.compared >= maxEditions:
-			return true, nil
-		default:
-			if alike, err := p.givesWayTo(ctx, own, c); !alike {
-				return true, err
-			}
-			editions = append(editions, c)
+		if c, err := p.neighbour(ctx, e, side); err != nil || c != nil && !hasSameBody(&c.Entry, e) {
+			return true, err
 		}
 	}
-	return len(editions) == 2 && p.standsOut(ctx, editions[0], own, editions[1]), ctx.Err()
+	return false, nil
 }
 
 // neighbour returns the first capture of an entry's page in a span, apart from errors that pass. It is nil if there is none.
@@ -95,26 +76,20 @@ func (p *Pruning) neighbour(ctx context.Context, e *index.Entry, side span) (*Ca
 }
 
 func (p *Pruning) findStandIn(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, err error) {
-	if e.IsRobots() || e.IsGuess() || e.Failure != "" || e.IsError() && (e.Bytes == 0 || e.IsEmbed()) {
-		return true, nil, nil
-	} else if e.IsError() && e.Worth() == index.Refused {
-		unread, err = p.find(ctx, e, true, func(c *Capture) (bool, error) { return c.Worth() == index.Whole, nil })
-	}
 	switch {
-	case unread != nil, err != nil:
-	case !hasBody(e):
+	case e.IsGuess(), e.Failure != "", e.Bytes == 0 && (e.IsError() || e.IsRobots()): // None has a body that a site has sent.
+		return true, nil, nil
+	case isRedirect(e):
 		spare, err = p.canSpareRedirect(ctx, e)
-	case hasEditions(e) && p.compared < maxEditions:
-		return p.canSpareEdition(ctx, e)
-	default:
-		unread, err = p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
+		return spare, nil, err
 	}
-	return spare || unread != nil, unread, err
+	unread, err = p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
+	return unread != nil, unread, err
 }
 
-// canSpareRedirect wants an earlier and a later one that lead to the same place. Only their records say where that is.
+// canSpareRedirect wants an earlier and a later one with the same body that lead to the same place. Only their records say where that is.
 func (p *Pruning) canSpareRedirect(ctx context.Context, e *index.Entry) (bool, error) {
-	if p.followed == maxEditions {
+	if p.followed == maxRedirects {
 		return false, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -123,13 +98,13 @@ func (p *Pruning) canSpareRedirect(ctx context.Context, e *index.Entry) (bool, e
 	var own []string
 	read := 0
 	leadsThere := func(c *Capture) (bool, error) {
-		if c.Status != e.Status || read == maxTitles {
+		if !hasSameBody(&c.Entry, e) || read == maxComparedRedirects {
 			return false, nil
 		} else if read++; read == 1 {
 			p.followed++
-			own = records.Targets(p.member.Crawl, e, p.decoders.Words)
+			own = records.Targets(p.member.Crawl, e, p.decode)
 		}
-		return own != nil && slices.Equal(own, records.Targets(c.Crawl, &c.Entry, p.decoders.Words)), ctx.Err()
+		return own != nil && slices.Equal(own, records.Targets(c.Crawl, &c.Entry, p.decode)), ctx.Err()
 	}
 	if next, err := p.find(ctx, e, true, leadsThere); next == nil {
 		return false, err
@@ -167,12 +142,10 @@ func (p *Pruning) find(ctx context.Context, e *index.Entry, after bool, fits Fil
 }
 
 func (p *Pruning) mayReplace(c *Capture, e *index.Entry) bool {
-	return c.Finished && !c.IsImported() && c.Secret == p.member.Secret && c.StandsFor(e) && !c.IsRobots() && (e.IsEmbed() || !c.IsEmbed())
+	return c.Finished && !c.IsImported() && c.Secret == p.member.Secret && c.StandsFor(e) && (e.IsRobots() || !c.IsRobots()) && (e.IsEmbed() || !c.IsEmbed())
 }
 
-// hasBody is true of errors too, since some sites serve whole articles as 402, 404 or 410.
-func hasBody(e *index.Entry) bool { return e.Status/100 == 2 || e.Status >= 400 }
+// isRedirect is false of errors, since some sites serve whole articles as 402, 404 or 410.
+func isRedirect(e *index.Entry) bool { return e.Status/100 != 2 && e.Status < 400 }
 
-func hasSameBody(a, b *index.Entry) bool {
-	return hasBody(a) && a.Status == b.Status && a.Digest == b.Digest
-}
+func hasSameBody(a, b *index.Entry) bool { return a.Status == b.Status && a.Digest == b.Digest }

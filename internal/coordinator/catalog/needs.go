@@ -184,7 +184,7 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 }
 
 func mayHaveEmbeds(e *archiveindex.Entry) bool {
-	return e.IsPage() || !e.IsEmbed() && (e.Status/100 == 2 || e.IsError() && e.IsHTML())
+	return e.IsPage() || !e.IsEmbed() && !e.IsRobots() && (e.Status/100 == 2 || e.IsError() && e.IsHTML())
 }
 
 func (c Catalog) captures(indexes *archive.Index, of *wire.CollectionRecord) *collection.Reader {

@@ -26,7 +26,7 @@ const copiesReadAtOnce, copyPieceBytes = 16, 1 << 20
 // eachUnspared calls keep with the entries of a pruned crawl that its collection cannot spare, one at a time and in no certain order.
 func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*archiveindex.Entry)) error {
 	home := x.kept.Collections[c.ID]
-	pruning := x.captures(x.indexes, home).Pruning(x.kept.Idle[c.ID].Member, collection.Decoders{Words: decodeWords, LinksAt: decodeLinks}, func(other *collection.Capture) (bool, error) {
+	pruning := x.captures(x.indexes, home).Pruning(x.kept.Idle[c.ID].Member, decodeTexts, func(other *collection.Capture) (bool, error) {
 		showsLess := x.Ledger.IsReleased(c.ID) && other.Secret && !x.Ledger.IsReleased(other.Crawl)
 		return !showsLess && x.Ledger.IsReliable(home.Id, other.Crawl, other.Payload(other.Crawl).Crawl), nil
 	}, x.successorsOf(ctx, c))
