@@ -33,3 +33,27 @@ func (s *Scope) isAction(from Entry, link Link) bool {
 	rule.Records = !s.actions.SignedIn && (link.Details.Get(NoAction) != "" || hop == HopRedirect && from.Details.Get(NoAction) != "")
 	return rule.Matches(url) && !s.matcher.Match(s.include, url)
 }
+
+// ForOneUser returns the scope of a crawl that is its user's browser. It leaves out the links that
+// would switch the language or the like, for the rest of the crawl and for the user's account.
+func (s *Scope) ForOneUser() *Scope {
+	other := *s
+	other.oneUser = true
+	return &other
+}
+
+// DetailsOfTranslation returns those of a link that a page names with hreflang.
+func (s *Scope) DetailsOfTranslation() (details Details) {
+	if s.oneUser {
+		return details.With(Translation, "1")
+	}
+	return ""
+}
+
+// isSwitch reports whether a link is left out as a switch. A pattern in scope.include lets it in.
+func (s *Scope) isSwitch(from Entry, link Link) bool {
+	if !s.oneUser || link.Hop != HopLink || string(link.URL) == from.URL {
+		return false
+	}
+	return (link.Details.Get(Translation) != "" || urlwords.IsSwitch(string(link.URL), from.URL)) && !s.matcher.Match(s.include, link.URL)
+}

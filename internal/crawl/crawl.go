@@ -54,6 +54,7 @@ const (
 	SkipNofollow  Skip = "nofollow"
 	SkipKnownTrap Skip = "known_trap"
 	SkipAction    Skip = "action"
+	SkipSwitch    Skip = "language_switch"
 	SkipBarren    Skip = "trap_nothing_new"
 	SkipLength    Skip = "trap_url_length"
 	SkipSegments  Skip = "trap_path_segments"

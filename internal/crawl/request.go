@@ -26,7 +26,7 @@ func (r Request) Key() string {
 // A new field needs only a new constant: frontiers, links and tasks carry whatever is set.
 type Detail byte
 
-// The optional fields of a request. Format 9 has also stored a 74.
+// The optional fields of a request. Earlier formats have also stored 41, 54, 57, 58 and 73 to 78, which nothing reads now.
 const (
 	Method        Detail = 1  // absent for a GET
 	Body          Detail = 2  // only with a Method
@@ -44,18 +44,10 @@ const (
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
 	NoSignOn      Detail = 40 // it answered its user with what may be an account, and so is neither a sign-on service nor a file
 	OpenToAll     Detail = 72 // its site lets the script read only what a stranger gets, so it goes without the session's cookies. It has the user's status, or signin.NotOpen
-	Counted       Detail = 41 // the site seems to count what the visitor from the seed has read, so it is asked as by a new one. It has the gist of the first answer
-	NoSwitch      Detail = 54 // it is named like a switch of the language, but has not answered like one
-	Withheld      Detail = 57 // the names of the seed's cookies that it goes without
-	NeedsIDs      Detail = 58 // it has fared worse without those
-	WayToIDs      Detail = 70 // the seed's URLs that are yet to be asked for, so that it has ids of its own in their place
-	OwnIDs        Detail = 71 // NoOwnIDs, followed by those that it has got there, as a wire.Chain
-	BrokenWay     Detail = 73 // trouble has kept it from getting those
-	Witness       Detail = 75 // the URL at which two visitors are being compared for its sake
-	Comparison    Detail = 76 // how far that has got, as a cookies.Comparison
-	Compared      Detail = 77 // what it has found, as a cookies.Verdict
+	WayToIDs      Detail = 70 // the URLs to which its visitor has yet to walk, to get ids of its own
+	OwnIDs        Detail = 71 // the ids that it has got there, or from its page: see cookies.Own
+	Translation   Detail = 43 // an hreflang has named it, in a crawl that is signed in
 	MD5s          Detail = 79 // the hashes of those that an earlier answer has shown: see package novelty
-	Previewed     Detail = 78 // a second visitor has asked for it, only to see its links, or is not to
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go
 	NoAction      Detail = 56 // its URL is named like an action, but its label is that of a record
@@ -69,9 +61,6 @@ const (
 	Followed      Detail = 97 // that crawl has followed all of its links that it wanted
 	Skipped       Detail = 98 // a segment of a film that was put off, after so many others of its track
 )
-
-// NoOwnIDs is the OwnIDs of a request that has tried for some in vain.
-const NoOwnIDs = "-"
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
 // length and its value, in rising order. So they can be compared, and the links of a page can share one copy.
@@ -94,11 +83,6 @@ func (d Details) With(field Detail, value string) Details {
 	}
 	head := binary.AppendUvarint([]byte{byte(field)}, uint64(len(value)))
 	return before + Details(head) + Details(value) + after
-}
-
-// WithVerdict returns the details once the comparison of two visitors has ended.
-func (d Details) WithVerdict(verdict string) Details {
-	return d.With(Witness, "").With(Comparison, "").With(Compared, verdict)
 }
 
 // split returns a field's value, and the fields on either side of it. Malformed bytes end the details.

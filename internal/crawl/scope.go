@@ -35,6 +35,7 @@ type Scope struct {
 	seeds, recent map[string]bool
 
 	actions  urlwords.ActionRule // see SignedIn
+	oneUser  bool                // see ForOneUser
 	nofollow bool                // see ObeyingNofollow
 	listed   bool                // see WithLists
 	retry    *Retry              // see ForRetry
@@ -217,6 +218,8 @@ func (s *Scope) checkWay(from Entry, link Link) Skip {
 		return SkipKnownTrap
 	case s.isAction(from, link):
 		return SkipAction
+	case s.isSwitch(from, link):
+		return SkipSwitch
 	}
 	if skip := checkPath(url); skip != "" && (s.rules.SkipTraps || s.rules.IsEarlier()) && !endsItsWay(from, url, hop) {
 		return skip

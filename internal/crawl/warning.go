@@ -60,8 +60,9 @@ func (c WarningCode) Advice() string {
 	case WarnNofollow:
 		return "These pages ask crawlers not to follow their links, so what only they link to is missing. With the owner's leave, crawl them with nofollow set to ignore."
 	case WarnCookiesForgotten:
-		return "Cookies of these sites were forgotten, since a seed set over 8 KiB of them, or too many seeds set some. If their pages need them, crawl those sites again with fewer other seeds, or with a session. " +
-			"Or a link that may switch the language went without the seed's session and may lack a part, or a page was found only after such a link had gone with that session. If the page looks wrong, crawl it as a seed, or set cookies to all."
+		return "These pages may lack something that the site keeps in a cookie or a session, such as a language, a search or accepted terms. Each page gets a session of its own. " +
+			"Look at the example in replay. If it is wrong, crawl again with cookies set to all. " +
+			"The crawl also warns if a seed set over 8 KiB of cookies, or too many seeds set some: crawl that site with fewer other seeds, or with a session."
 	case WarnRedirectLoop:
 		return "These URLs redirect through a check of cookies, and could be saved only as redirects. If a browser shows pages there, give them as seeds of another crawl."
 	case WarnSearchCutShort:
@@ -96,10 +97,10 @@ func (c WarningCode) Advice() string {
 		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and over http only where a seed begins with http://. Give a seed under each name and scheme."
 	case WarnSessionNotSent:
 		return "The session has cookies or localStorage for these URLs' hosts, which were held back, so they are saved as a stranger sees them. " +
-			"A session goes only where your seeds are, and over http only where a seed begins with http://. To archive such a host signed in, give a seed there. " +
-			"A link that switches the language gets no session unless it is a seed."
+			"A session goes only where your seeds are, and over http only where a seed begins with http://. To archive such a host signed in, give a seed there."
 	case WarnSessionEnded:
-		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, or another host has set one of their names, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again."
+		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again. " +
+			"If the example is at a host without a seed, that host tried to replace a cookie of your session and was ignored. If pages then look signed out, add a seed at that host."
 	case WarnTruncated:
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."
@@ -111,9 +112,9 @@ func (c WarningCode) Advice() string {
 	case WarnBotFilter:
 		return "A bot filter answered these URLs with a test for people, and the archive has that in place of the pages. The crawler does not try to pass it. Ask the site's owner to admit the crawler."
 	case WarnSameAnswer:
-		return "Many URLs got the same answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay. If the site misses a cookie, set cookies to all."
+		return "Several URLs got the same answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay. If the site misses a cookie, a search or accepted terms, crawl again with cookies set to all."
 	case WarnActionSkipped:
-		return "Links that seem to sign out or to change something, such as a basket, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
+		return "Links that seem to sign out or to change something, such as a basket or the language of your account, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
 	case WarnSeedInFolder:
 		return "These seeds have moved into a folder on another host, which may be a platform with many members. The crawl keeps to that folder, unless it has a seed list. " +
 			"If the whole host is the site, give its home page as a seed."

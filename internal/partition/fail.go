@@ -27,7 +27,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 		var record bytes.Buffer
 		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, Charset: t.item.Details.Get(crawl.Charset)}
 		if !p.terms.Session.SignsIn() {
-			from.Cookie = cmp.Or(p.cookies.For(cookies.Everyone, t.host.name).With(now, p.cookiesOf(now, t, false)).Header(now, t.item.URL), p.spec.Retry.WayTo(t.item.Entry).Cookie)
+			from.Cookie = cmp.Or(p.cookies.For(cookies.Everyone, t.host.name).With(now, p.lackedIDs(now, t).Merged(p.cookiesOf(now, t))).Header(now, t.item.URL), p.spec.Retry.WayTo(t.item.Entry).Cookie)
 		}
 		// A bytes.Buffer does not fail.
 		entry, _ := capture.Failure(&record, from, why, detail, now)

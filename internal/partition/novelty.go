@@ -64,6 +64,7 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	c.tracker.SetOverBudget(p.cfg.Memory.OverBudget())
 	page := novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links}
 	page.WithholdsCookies = len(result.Cookies) > 0 && !e.IsSeed() && !p.spec.SharesCookies()
+	page.MeetsSessions = p.meetsSessions(e, result)
 	verdict := c.tracker.Judge(page)
 	p.countDropped(verdict.Dropped, e.URL)
 	if verdict.SameAnswers > 0 {

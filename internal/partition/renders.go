@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
 
 func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64 {
 	from, links := p.judgeRendered(page, reply)
-	found, left := p.addLinks(from, links), p.leftOut(from, reply.Skips)
+	found, left := p.addLinks(from, cookies.Own(string(page.OwnIds)).HandToEmbeds(links)), p.leftOut(from, reply.Skips)
 	for link := range crawl.Links(reply.Links).Each() {
 		left.Outside = left.Outside || from.MayLose(link)
 	}

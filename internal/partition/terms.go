@@ -67,7 +67,11 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 		}
 		signedIn = crawl.NewTrust(spec.Scope, own)
 	}
-	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Trust: trust, Session: signin.New(&spec, signedIn), given: given}, nil
+	session := signin.New(&spec, signedIn)
+	if session.SignsIn() {
+		scope = scope.ForOneUser()
+	}
+	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Trust: trust, Session: session, given: given}, nil
 }
 
 // DecodeTerms reads the terms that a holder sent.

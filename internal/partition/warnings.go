@@ -71,7 +71,7 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 	if p.lacksHeaders(e, result.Status) {
 		p.warn(crawl.WarnHeadersNotSent, 1, e.URL)
 	}
-	if n := result.Skips[string(crawl.SkipAction)]; n > 0 {
+	if n := result.Skips[string(crawl.SkipAction)] + result.Skips[string(crawl.SkipSwitch)]; n > 0 {
 		p.warn(crawl.WarnActionSkipped, n, e.URL)
 	}
 	for why, n := range result.Skips {

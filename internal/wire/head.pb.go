@@ -2236,6 +2236,7 @@ type RenderPage struct {
 	Via           string                 `protobuf:"bytes,100,opt,name=via,proto3" json:"via,omitempty"`
 	Trail         []byte                 `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                       // the detail crawl.Trail that it came with
 	OwnTrail      []byte                 `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"` // that of its links, once a round has shown something new
+	OwnIds        []byte                 `protobuf:"bytes,110,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`       // the detail crawl.OwnIDs for what its scripts ask for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2371,6 +2372,13 @@ func (x *RenderPage) GetTrail() []byte {
 func (x *RenderPage) GetOwnTrail() []byte {
 	if x != nil {
 		return x.OwnTrail
+	}
+	return nil
+}
+
+func (x *RenderPage) GetOwnIds() []byte {
+	if x != nil {
+		return x.OwnIds
 	}
 	return nil
 }
@@ -2516,6 +2524,7 @@ type Cookie struct {
 	Secure        bool                   `protobuf:"varint,6,opt,name=secure,proto3" json:"secure,omitempty"`
 	ExpiresUnix   int64                  `protobuf:"varint,7,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
 	Anonymous     bool                   `protobuf:"varint,8,opt,name=anonymous,proto3" json:"anonymous,omitempty"` // the crawl is signed in, but the request that got this was not
+	Setting       bool                   `protobuf:"varint,9,opt,name=setting,proto3" json:"setting,omitempty"`     // it is no id, whatever it looks like
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2602,6 +2611,13 @@ func (x *Cookie) GetExpiresUnix() int64 {
 func (x *Cookie) GetAnonymous() bool {
 	if x != nil {
 		return x.Anonymous
+	}
+	return false
+}
+
+func (x *Cookie) GetSetting() bool {
+	if x != nil {
+		return x.Setting
 	}
 	return false
 }
@@ -4042,7 +4058,7 @@ const file_head_proto_rawDesc = "" +
 	"\x0fspilled_example\x18\a \x01(\tR\x0espilledExample\"F\n" +
 	"\fSpilledPages\x12 \n" +
 	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\xe7\x02\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\x80\x03\n" +
 	"\n" +
 	"RenderPage\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
@@ -4062,7 +4078,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05names\x18\f \x01(\fR\x05names\x12\x10\n" +
 	"\x03via\x18d \x01(\tR\x03via\x12\x14\n" +
 	"\x05trail\x18e \x01(\fR\x05trail\x12\x1b\n" +
-	"\town_trail\x18f \x01(\fR\bownTrail\"U\n" +
+	"\town_trail\x18f \x01(\fR\bownTrail\x12\x17\n" +
+	"\aown_ids\x18n \x01(\fR\x06ownIds\"U\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
 	"\x06checks\x18\x02 \x03(\x06R\x06checks\x12\x16\n" +
@@ -4071,7 +4088,7 @@ const file_head_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
 	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
 	"\avisitor\x18\x03 \x01(\x12R\avisitor\x12\x10\n" +
-	"\x03way\x18\x04 \x03(\tR\x03way\"\xd4\x01\n" +
+	"\x03way\x18\x04 \x03(\tR\x03way\"\xee\x01\n" +
 	"\x06Cookie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
@@ -4080,7 +4097,8 @@ const file_head_proto_rawDesc = "" +
 	"\thost_only\x18\x05 \x01(\bR\bhostOnly\x12\x16\n" +
 	"\x06secure\x18\x06 \x01(\bR\x06secure\x12!\n" +
 	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\x12\x1c\n" +
-	"\tanonymous\x18\b \x01(\bR\tanonymous\"\xf1\x02\n" +
+	"\tanonymous\x18\b \x01(\bR\tanonymous\x12\x18\n" +
+	"\asetting\x18\t \x01(\bR\asetting\"\xf1\x02\n" +
 	"\vHostHistory\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\x06R\banswered\x12@\n" +
 	"\btroubles\x18\x02 \x03(\v2$.fairshare.HostHistory.TroublesEntryR\btroubles\x127\n" +

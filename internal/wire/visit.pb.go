@@ -317,7 +317,7 @@ type Task struct {
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                    // it is a robots.txt whose sitemaps the crawl wants as links
 	Cookie        []byte                 `protobuf:"bytes,90,opt,name=cookie,proto3" json:"cookie,omitempty"`                         // the value of that header, unless the visit has the cookies
 	Unsaved       bool                   `protobuf:"varint,91,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // it checks cookies for many pages, so only its redirect and its cookies are wanted
-	Cookies       []*Cookie              `protobuf:"bytes,92,rep,name=cookies,proto3" json:"cookies,omitempty"`                       // in place of cookie, in a crawl that is signed in
+	Cookies       []*Cookie              `protobuf:"bytes,92,rep,name=cookies,proto3" json:"cookies,omitempty"`                       // in place of cookie, in a crawl that is signed in. In any other, the ids of its seed that it goes without
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,9 +1142,10 @@ func (x *Redirect) GetEntries() []byte {
 // Chain is what the target of a redirect has from the redirects before it. It is kept in the target's details.
 type Chain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cookies       []*Cookie              `protobuf:"bytes,1,rep,name=cookies,proto3" json:"cookies,omitempty"`          // that they have set or deleted
-	Earlier       []uint64               `protobuf:"fixed64,2,rep,packed,name=earlier,proto3" json:"earlier,omitempty"` // digests of the URLs before its Via, oldest first
-	Returns       int32                  `protobuf:"varint,3,opt,name=returns,proto3" json:"returns,omitempty"`         // how often they have come back to one of their own URLs
+	Cookies       []*Cookie              `protobuf:"bytes,1,rep,name=cookies,proto3" json:"cookies,omitempty"`                 // that they have set or deleted
+	Earlier       []uint64               `protobuf:"fixed64,2,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`        // digests of the URLs before its Via, oldest first
+	HeldIds       []*Cookie              `protobuf:"bytes,10,rep,name=held_ids,json=heldIds,proto3" json:"held_ids,omitempty"` // that its Via has set, and that it gets only if it is turned away
+	Returns       int32                  `protobuf:"varint,3,opt,name=returns,proto3" json:"returns,omitempty"`                // how often they have come back to one of their own URLs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1190,13 @@ func (x *Chain) GetCookies() []*Cookie {
 func (x *Chain) GetEarlier() []uint64 {
 	if x != nil {
 		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Chain) GetHeldIds() []*Cookie {
+	if x != nil {
+		return x.HeldIds
 	}
 	return nil
 }
@@ -1654,10 +1662,12 @@ const file_visit_proto_rawDesc = "" +
 	"\bRedirect\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\fR\aentries\"h\n" +
+	"\aentries\x18\x03 \x01(\fR\aentries\"\x96\x01\n" +
 	"\x05Chain\x12+\n" +
 	"\acookies\x18\x01 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
-	"\aearlier\x18\x02 \x03(\x06R\aearlier\x12\x18\n" +
+	"\aearlier\x18\x02 \x03(\x06R\aearlier\x12,\n" +
+	"\bheld_ids\x18\n" +
+	" \x03(\v2\x11.fairshare.CookieR\aheldIds\x12\x18\n" +
 	"\areturns\x18\x03 \x01(\x05R\areturns\"\xa0\x01\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
@@ -1766,17 +1776,18 @@ var file_visit_proto_depIdxs = []int32{
 	4,  // 14: fairshare.Leftover.page:type_name -> fairshare.Task
 	8,  // 15: fairshare.Leftover.found:type_name -> fairshare.Result
 	16, // 16: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	17, // 17: fairshare.Terms.needs:type_name -> fairshare.Need
-	5,  // 18: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	8,  // 19: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	18, // 20: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	12, // 21: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	3,  // 22: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 17: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
+	17, // 18: fairshare.Terms.needs:type_name -> fairshare.Need
+	5,  // 19: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	8,  // 20: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	18, // 21: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	12, // 22: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	3,  // 23: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }

@@ -151,7 +151,7 @@ func (q *Queue) isShown(result *wire.Result) bool {
 func pageOf(e crawl.Entry, result *wire.Result) *wire.RenderPage {
 	return &wire.RenderPage{
 		Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Via: e.Via, Trail: []byte(e.Details.Get(crawl.Trail)),
-		Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names,
+		Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names, OwnIds: []byte(e.Details.Get(crawl.OwnIDs)),
 	}
 }
 

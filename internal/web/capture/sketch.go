@@ -31,6 +31,8 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 			s.add(url, hop)
 		case scope.SignsOut(url, label):
 			s.found.Skip(crawl.SkipAction, 1)
+		case s.finder.IsTranslation():
+			s.addWith(url, hop, scope.DetailsOfTranslation())
 		default:
 			s.addWith(url, hop, crawl.DetailsByLabel(url, label))
 		}

@@ -26,6 +26,7 @@ type syntax byte
 const (
 	nothing syntax = iota
 	linkURL
+	translationURL
 	embedURL
 	likelyEmbedURL // by a convention that not every site keeps to
 	sourceSet

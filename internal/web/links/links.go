@@ -100,6 +100,8 @@ type Finder struct {
 	steps    int     // since the latest pause
 	stopped  bool    // by Document.Proceed
 
+	inTranslation bool // see IsTranslation
+
 	outerBases []string // that xml:base has replaced for a while
 	enclosed   *Finder  // for the documents within this one
 	enclosures int      // how many documents lie around this one
@@ -245,6 +247,8 @@ func (f *Finder) follow(r ref) {
 		f.anchor = r.span
 		f.reportLink(f.attribute(f.reference(r.span)))
 		f.anchor = span{}
+	case translationURL:
+		f.reportTranslation(f.attribute(f.reference(r.span)))
 	case feedURL:
 		if url := f.xmlText(r.cut(maxRefBytes)); len(url) > 0 {
 			f.report(url, crawl.HopLink)

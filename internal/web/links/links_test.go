@@ -60,7 +60,7 @@ func htmlExamples() [][2]string {
 		{`<base href="javascript:"><a href=a>`, "L:a"},
 		{`<link rel=preload href=a imagesrcset="b 2x"><link rel=modulepreload href=c><link rel=manifest href=d><link rel=prefetch href=e.js?1>`, "E:a E:b E:c E:d E:e.js?1"},
 		{`<link rel=prefetch href=a><link rel=prefetch href=b.html?c.js><link rel=prefetch href=v1.js/d>`, "L:a L:b.html?c.js L:v1.js/d"},
-		{`<link rel=next href=a><link rel=alternate type=application/rss+xml href=b><link rel=alternate hreflang=de href=no>`, "L:a L:b"},
+		{`<link rel=next href=a><link rel=alternate type=application/rss+xml href=b><link rel=alternate hreflang=de href=c><link rel=alternate href=no>`, "L:a L:b L:c"},
 		{`<link rel=alternate type="application/rss+xml; charset=UTF-8" href=a><link rel=alternate type="text/html;a=text/xml" href=no>`, "L:a"},
 		{`<link rel=previous href=a><link rel=alternate type=text/xml href=b><link rel=alternate type=text/xml+oembed href=no>`, "L:a L:b"},
 		{`<link rel=alternate type=application/rdf+xml href=rss><link rel=alternate type=application/rdf+xml href=no><link rel=alternate type=application/pdf href=b>`, "L:rss L:b"},

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
@@ -105,6 +106,13 @@ func hasAtMost(most int, links crawl.Links) bool {
 
 // countSameAnswer returns how many more URLs are now known to share their short answer with many others.
 func (t *Tracker) countSameAnswer(p *page) int64 {
+	if p.MeetsSessions { // A site that misses something in its session may say so in any words, to as few as two pages.
+		key := p.key(answersKey, uint64(p.identity))
+		if p.flags&^isFile != 0 || !p.isServed() || p.parent.grade == barren || !t.marks.add(mix(key, xxh3.HashString(urlwords.Bare(p.Entry.URL)))) {
+			return 0
+		}
+		return t.countAnswer(key, 2)
+	}
 	isShort := minAnswerBytes <= p.textBytes && p.textBytes <= shortAnswerBytes && hasFewLinks(p.Links)
 	// A site that misses a cookie says so on a page of its own, with all its menus.
 	mayBeNotice := p.flags == 0 && (isShort || p.parent.withheld != 0)
@@ -124,13 +132,17 @@ func (t *Tracker) countSameTarget(p *page) int64 {
 		return 0
 	}
 	from, _, _ := strings.Cut(p.Entry.URL, "?")
+	asked, enough := from, int64(manyAnswers)
+	if p.MeetsSessions && p.Entry.Details.Get(crawl.OwnIDs) != "" { // Not even a walk has helped.
+		asked, enough = p.Entry.URL, 2
+	}
 	for link := range p.Links.Each() {
 		to, query, _ := bytes.Cut(link.URL, []byte("?"))
 		if !bytes.Contains(unescape(query), unescape([]byte(weburl.RequestURI(from)))) { // It is more than the way back.
 			to = link.URL
 		}
-		if key := p.key(answersKey, xxh3.Hash(to)); link.Hop == crawl.HopRedirect && t.marks.add(mix(key, xxh3.HashString(from))) {
-			return t.countAnswer(key, manyAnswers)
+		if key := p.key(answersKey, xxh3.Hash(to)); link.Hop == crawl.HopRedirect && t.marks.add(mix(key, xxh3.HashString(asked))) {
+			return t.countAnswer(key, enough)
 		}
 	}
 	return 0

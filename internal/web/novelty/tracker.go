@@ -126,6 +126,7 @@ type Page struct {
 	Links     crawl.Links
 
 	WithholdsCookies bool // it has set some, and its links will not get them
+	MeetsSessions    bool // its site gives out ids, and it has not had those of any other page
 }
 
 func (p *Page) isServed() bool { return p.Status/100 == 2 }
@@ -172,7 +173,7 @@ func (t *Tracker) Judge(saved Page) Verdict {
 	case p.flags&isFile != 0:
 		t.noteAliases(p)
 		t.judgeFile(p)
-		return Verdict{Links: saved.Links}
+		return Verdict{Links: saved.Links, SameAnswers: t.countSameAnswer(p)}
 	}
 	p.at.parse([]byte(saved.Entry.URL))
 	p.via.parse([]byte(saved.Entry.Via))

@@ -81,12 +81,15 @@ func TestAHostGetsItsOwnCookieOnlyOnTheWaysThatItsUserMeant(t *testing.T) {
 	}
 }
 
-func TestAPictureOfTheSiteMayRenewItsSessionButNotEndIt(t *testing.T) {
+func TestOnlyASeedsHostReplacesACookieOfTheSession(t *testing.T) {
 	for _, c := range []struct {
-		via, value string
-		kept       int
-	}{{app, "9876543210", 1}, {app, "guest", 0}, {"https://people.news.test/", "9876543210", 0}} {
-		e := crawl.Entry{URL: "https://static.news.test/a.png", Path: "E", Via: c.via}
+		url, via, value string
+		kept            int
+	}{
+		{app + "a.png", app, "9876543210", 1}, {"https://static.news.test/a.png", app, "9876543210", 0},
+		{"https://static.news.test/a.png", app, "guest", 0}, {"https://static.news.test/a.png", "https://people.news.test/", "9876543210", 0},
+	} {
+		e := crawl.Entry{URL: c.url, Path: "E", Via: c.via}
 		if kept := answer(hostsSession(), e, "sid="+c.value+"; Domain=news.test; Path=/"); len(kept) != c.kept {
 			t.Errorf("%+v: %d cookies are kept", c, len(kept))
 		}
@@ -179,11 +182,12 @@ func TestAnotherApplicationsIDDoesNotSignTheCrawlOut(t *testing.T) {
 		name, value string
 		kept        int
 		isContested bool
-	}{{"PHPSESSID", "9876543210", 0, true}, {"PHPSESSID", "0123456789", 0, false}, {"sid", "9876543210", 1, true}, {"harbour_member", "9876543210", 1, false}} {
+	}{{"PHPSESSID", "9876543210", 0, true}, {"PHPSESSID", "0123456789", 0, false}, {"sid", "9876543210", 0, true}, {"harbour_member", "98", 0, true}} {
 		s := New(&crawl.Spec{Session: &crawl.Session{Cookies: []crawl.SessionCookie{{Name: c.name, Value: "0123456789", Domain: ".news.test", Path: "/"}}}}, trusting(app))
 		e := crawl.Entry{URL: "https://static.news.test/a.png", Path: "E", Via: app}
 		r, set := fetch.Request{URL: e.URL}, cookies.Parse(now, e.URL, slices.Values([]string{c.name + "=" + c.value + "; Domain=news.test; Path=/"}))
-		if signed := s.Sign(now, &r, e, nil); len(s.Keep(r, signed, set)) != c.kept || s.IsContested(r, signed, set) != c.isContested {
+		signed := s.Sign(now, &r, e, nil)
+		if kept, isContested := s.Keep(r, signed, set); len(kept) != c.kept || isContested != c.isContested {
 			t.Errorf("%+v: it is otherwise", c)
 		}
 	}

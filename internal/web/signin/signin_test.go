@@ -56,7 +56,8 @@ func ask(s *Session, e crawl.Entry, set cookies.List) fetch.Request {
 func answer(s *Session, e crawl.Entry, headers ...string) cookies.List {
 	r := fetch.Request{URL: e.URL, AsPage: !e.IsEmbed(), Script: e.Details}
 	signed := s.Sign(now, &r, e, nil)
-	return s.Keep(r, signed, cookies.Parse(now, e.URL, slices.Values(headers)))
+	kept, _ := s.Keep(r, signed, cookies.Parse(now, e.URL, slices.Values(headers)))
+	return kept
 }
 
 func TestCookiesGoOnlyWhereTheyBelong(t *testing.T) {

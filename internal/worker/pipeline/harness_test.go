@@ -263,3 +263,25 @@ func linksOf(page Page) string {
 
 // Close may be called twice, since the end of the test calls it.
 func (c *testCrawl) Close() { c.closed.Do(c.Pipeline.Close) }
+
+// ask makes a task's requests as a holder would, until one's outcome stands.
+func (c *testCrawl) ask(task *wire.Task) Page {
+	for {
+		c.lastID += 2
+		task.Id = c.lastID
+		c.Start(c.t.Context(), &wire.Visit{Id: c.lastID - 1, Tasks: []*wire.Task{task}}, c.terms)
+		pages, ends := c.finish()
+		if failure := ends[len(ends)-1].Failure; failure != nil && !failure.HasResult {
+			c.t.Fatalf("%s: %v", task.Url, failure)
+		}
+		page := pages[len(pages)-1]
+		if page.Result.Outcome != wire.Outcome_ASK_AGAIN {
+			return page
+		}
+		task.Details = page.Result.Details
+	}
+}
+
+func signedIn(s *crawl.Spec, _ *Options) {
+	s.Session = &crawl.Session{Cookies: []crawl.SessionCookie{{Name: "sid", Value: "HIDDEN-1", Domain: "a.test", Path: "/"}}}
+}

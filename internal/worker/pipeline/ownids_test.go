@@ -8,45 +8,91 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-func TestARequestThatGoesApartGetsItsOwnIDsFromTheSeedOrWarns(t *testing.T) {
-	const second, stranger = "for agreed=yes; id=0ther4711; pass=f00d4711.", "for agreed=yes."
+func TestAVisitorThatWalksGetsIDsOfItsOwnOrKeepsThoseThatItWasLent(t *testing.T) {
+	const walker, lent = "for agreed=yes; id=0ther4711; pass=f00d4711.", "for agreed=yes; id=5eed4711."
 	for name, c := range map[string]struct {
-		failures []int // of the seed
+		failures []int // of the steps
 		want     string
 	}{
-		"a seed that is well":   {nil, second},
-		"a passing outage":      {[]int{503}, second},
-		"a seed that is broken": {[]int{500, 500}, stranger},
-		"a site without HEAD":   {[]int{405}, stranger},
+		"a seed that is well":        {nil, walker},
+		"a seed that is broken":      {[]int{500}, lent},
+		"a site without HEAD":        {[]int{405}, lent},
+		"a second step that is gone": {[]int{0, 404}, "for agreed=yes; id=0ther4711."},
 	} {
 		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+			failure := 0
+			if len(c.failures) > 0 {
+				failure, c.failures = c.failures[0], c.failures[1:]
+			}
 			switch sent := r.Header.Get("Cookie"); {
 			case r.URL.Path == "/a":
 				fmt.Fprintf(w, "for %s.", sent)
-			case r.Method != http.MethodHead:
-				t.Errorf("%s: %s is fetched again", name, r.URL)
-			case len(c.failures) > 0:
-				w.WriteHeader(c.failures[0])
-				c.failures = c.failures[1:]
-			case r.URL.Path == "/" && sent == "":
+			case r.Method != http.MethodHead, strings.Contains(sent, "5eed"):
+				t.Errorf("%s: %s got a %s with %s", name, r.URL, r.Method, sent)
+			case failure != 0:
+				w.WriteHeader(failure)
+			case r.URL.Path == "/":
 				w.Header().Set("Set-Cookie", "id=0ther4711")
 				http.Redirect(w, r, "/home", http.StatusFound)
-			case sent == "id=0ther4711":
+			case sent == "agreed=yes; id=0ther4711":
 				w.Header().Set("Set-Cookie", "pass=f00d4711")
 			}
 		}, func(t *testing.T, r *rig) {
-			page := r.crawl("c").askWith(&wire.Task{Url: "http://a.test/a?lang=cy", Via: "http://a.test/a", Path: "LL", Cookie: []byte("agreed=yes")}, func(task *wire.Task) {
-				if details := crawl.Details(task.Details); details.Get(crawl.OwnIDs) == "" {
-					task.Details = []byte(details.With(crawl.Withheld, "id pass").With(crawl.WayToIDs, "http://a.test/ http://a.test/home"))
-				}
-			})
-			warns := slices.Contains(page.Result.Warnings, string(crawl.WarnCookiesForgotten))
-			if records := unzip(t, page.Records); !strings.Contains(records, c.want) || strings.Contains(records, "/home") || warns != (c.want == stranger) {
-				t.Errorf("%s: after %v it warns %v, and saved %s", name, r.requests, page.Result.Warnings, records)
+			way := crawl.Details("").With(crawl.WayToIDs, "http://a.test/ http://a.test/home")
+			page := r.crawl("c").ask(&wire.Task{Url: "http://a.test/a", Via: "http://a.test/home", Path: "LL", Cookie: []byte("agreed=yes; id=5eed4711"), Details: []byte(way)})
+			if records := unzip(t, page.Records); !strings.Contains(records, c.want) {
+				t.Errorf("%s: after %v it saved %s", name, r.requests, records)
 			}
 		})
 	}
+}
+
+func TestOnlyAPageThatWritesItsNewIDIntoItsLinksIsAskedForAgain(t *testing.T) {
+	for link, requests := range map[string]int{"/b?zv=0ther4711": 2, "/(S(0ther4711))/b": 2, "/b;id=0ther4711": 2, "/b": 1} {
+		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set("Content-Type", "text/html"); r.Header.Get("Cookie") == "" {
+				w.Header().Set("Set-Cookie", "visit=0ther4711")
+				fmt.Fprintf(w, "<a href=%q>on</a>", link)
+			} else {
+				fmt.Fprint(w, `<a href="/b">on</a>`)
+			}
+		}, func(t *testing.T, r *rig) {
+			page := r.crawl("c").ask(&wire.Task{Url: "http://a.test/a", Via: "http://a.test/", Path: "L"})
+			if records := unzip(t, page.Records); !strings.Contains(records, `href="/b"`) || len(r.requests) != requests || len(page.Result.Cookies) != 1 {
+				t.Errorf("%s: after %v it saved %s", link, r.requests, records)
+			}
+		})
+	}
+}
+
+func TestASwitchThatFormat11HadQueuedIsSavedWithoutTheSession(t *testing.T) {
+	withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "Signed in: ", r.Header.Get("Cookie") != "")
+	}, func(t *testing.T, r *rig) {
+		for want, include := range map[bool][]string{false: nil, true: {"lang="}} {
+			c := r.crawl(fmt.Sprint(want), signedIn, func(s *crawl.Spec, _ *Options) { s.Scope.Include = include })
+			page := c.ask(&wire.Task{Url: "http://a.test/?lang=cy", Via: "http://a.test/", Path: "L"})
+			warns := slices.Contains(page.Result.Warnings, string(crawl.WarnSessionNotSent))
+			if records := unzip(t, page.Records); !strings.Contains(records, fmt.Sprint("Signed in: ", want)) || warns == want {
+				t.Errorf("with the patterns %q it warns %v, and saved %s", include, page.Result.Warnings, records)
+			}
+		}
+	})
+}
+
+func TestAPageThatIsNotFoundIsAskedForAgainOnlyIfItLackedItsSeedsSession(t *testing.T) {
+	withRig(t, ample(t), http.NotFound, func(t *testing.T, r *rig) {
+		for name, want := range map[string]wire.Outcome{"id": wire.Outcome_ASK_AGAIN, "_ga": wire.Outcome_CAPTURED} {
+			c, kept := r.crawl(name), crawl.Details("").With(crawl.InnerCookies, partition.InnerCookiesKept)
+			task := &wire.Task{Id: 2, Url: "http://a.test/a", Via: "http://a.test/", Path: "L", Details: []byte(kept), Cookies: []*wire.Cookie{{Name: name, Value: "5eed4711"}}}
+			c.Start(t.Context(), &wire.Visit{Id: 1, Tasks: []*wire.Task{task}}, c.terms)
+			if pages, _ := c.finish(); pages[0].Result.Outcome != want {
+				t.Errorf("without %s the outcome is %v", name, pages[0].Result.Outcome)
+			}
+		}
+	})
 }

@@ -1,29 +1,10 @@
 package cookies
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
-
-func TestASwitchInUnknownWordsGoesWithoutTheSeedsSession(t *testing.T) {
-	var breach error
-	if !MaySwitch("http://a.test/prefs.php?set=2") {
-		breach = errors.New("it gets the seed's ids")
-	}
-	knownbug.Shows(t, "502", breach)
-}
-
-func TestASwitchThatOnlyItsValueShowsGoesWithoutTheSeedsSession(t *testing.T) {
-	var breach error
-	if !MaySwitch("http://a.test/?l=cy") {
-		breach = errors.New("it gets the seed's ids")
-	}
-	knownbug.Shows(t, "502", breach)
-}
 
 func TestTheWayToAVisitorsIDsOutlivesItsHolder(t *testing.T) {
 	const seed = "http://a.test/search?q=harbour"

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/currency"
-	"golang.org/x/text/language"
-
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -20,17 +18,15 @@ func (l List) PassedOn(from, to string) List {
 	return l.WithoutPreferences()
 }
 
-func isPreference(c *wire.Cookie) bool { return isLanguageOrCurrency(c.Value) }
+func isPreference(c *wire.Cookie) bool { return urlwords.IsLanguageOrCurrency(c.Value) }
 
-func isLanguageOrCurrency(value string) bool {
-	if _, err := currency.ParseISO(value); err == nil {
-		return true
-	}
-	// Nearly any three letters are some language's code.
-	hasShortCode := strings.IndexAny(value+"-", "-_") == len("en")
-	_, err := language.Parse(value)
-	return hasShortCode && err == nil
+// Returns reports whether a link redirects to the front page, or to a page that it names.
+func Returns(link, target string) bool {
+	return link != target && pathOf(target) == "/" || namesTarget(link, target)
 }
+
+// LeadsBack reports whether the target of a link's redirect is the link's own page, or the front page.
+func LeadsBack(page, target string) bool { return target == page || pathOf(target) == "/" }
 
 // namesTarget is true of /lang?next=/a and of /a?lang=cy, if they redirect to /a.
 func namesTarget(from, to string) bool {

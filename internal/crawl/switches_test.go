@@ -1,0 +1,23 @@
+package crawl
+
+import "testing"
+
+func TestACrawlThatIsItsUsersBrowserLeavesSwitchesOutUnlessTheyAreIncluded(t *testing.T) {
+	const (
+		switches = `/?lang=cy /other?a=1&lang=cy /?l=cy /?sprache=welsh /?language_id=2 /?cur=EUR /lang/cy /setlang.php?id=2 /switch/mobile /?theme=dark`
+		pages    = `/files/lang.pdf /?cur=2 /?hl=budget /?lng=12 /?language=python /?view=full /languages/welsh /news/uk /other?currency=CHF`
+	)
+	page := Entry{URL: "http://a.test/a?currency=CHF", Path: "L"}
+	stranger := todaysScope(t, "http://a.test/", nil)
+	wantLinks(t, stranger, page, switches+" "+pages, "")
+	wantLinks(t, stranger.ForOneUser(), page, switches, SkipSwitch)
+	wantLinks(t, stranger.ForOneUser(), page, pages, "")
+	included := todaysScope(t, "http://a.test/", func(r *ScopeRules) { r.Include = []string{"a.test"} })
+	wantLinks(t, included.ForOneUser(), page, switches, "")
+
+	for scope, want := range map[*Scope]Skip{stranger: "", stranger.ForOneUser(): SkipSwitch, included.ForOneUser(): ""} {
+		if _, skip := scope.Admit(page, Link{URL: []byte("http://a.test/cy/a"), Hop: HopLink, Details: scope.DetailsOfTranslation()}); skip != want {
+			t.Errorf("a translation is left out as %q, want %q", skip, want)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package partition
+
+// No two pages share an id (cookies/ids.go). A seed's ids are for the seed and its embeds. Every other page is asked
+// for by a visitor of its own, who has the seed's other cookies. The page's embeds and scripts get the ids that it was given.
+//
+// If the site turns that visitor away, a new one first walks to the page: see pipeline/ownids.go.
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// HasOwnVisitor reports whether a request goes without the ids of its seed.
+func (t *Terms) HasOwnVisitor(e crawl.Entry) bool {
+	return t.keepsVisitorsApart() && !e.IsEmbed() && !t.Spec.Retry.WasSeed(e)
+}
+
+// keepsVisitorsApart is false for a crawl that is a single visitor: one that is signed in, or shares all its cookies.
+func (t *Terms) keepsVisitorsApart() bool { return !t.Spec.SharesCookies() && !t.Session.SignsIn() }
+
+func (p *Partition) hasOwnVisitor(t *task) bool {
+	return t.lookup == nil && p.terms.HasOwnVisitor(t.item.Entry)
+}
+
+// lackedIDs returns the ids of a task's seed that it goes without.
+func (p *Partition) lackedIDs(now time.Time, t *task) cookies.List {
+	seeds := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)
+	if len(seeds) == 0 || !p.hasOwnVisitor(t) {
+		return nil
+	}
+	return seeds.IDs().For(now, t.item.URL)
+}
+
+// planWalk takes a task that has been turned away and is being lent, with the cookies that it now gets. If those have
+// other pages' ids, it is told where it can get its own in their place. Its turns are only for its own host.
+func (p *Partition) planWalk(now time.Time, t *task, all cookies.List) {
+	details := t.item.Details
+	if !p.hasOwnVisitor(t) || details.Get(crawl.OwnIDs) != "" || len(chainOf(t.item.Entry).HeldIds) > 0 || len(all.IDs().For(now, t.item.URL)) == 0 {
+		return
+	}
+	way := slices.Clone(p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name))
+	if via := t.item.Via; via != "" && !slices.Contains(way, via) && details.Get(crawl.Chain) == "" {
+		way = append(way, via)
+	}
+	way = slices.DeleteFunc(way, func(url string) bool { return weburl.Host(url) != t.host.name || !p.isStillAllowed(url) })
+	t.item.Details = details.With(crawl.WayToIDs, strings.Join(way, " "))
+}
+
+// holdBackIDs takes the cookies that a link's redirect has set, and returns those that the target gets at first.
+// A link such as /a?l=cy that leads on to /a may have put a choice under its ids, which must not decide how /a is archived.
+// It may also have put a pass there, so the target gets the ids if it turns its visitor away.
+func (p *Partition) holdBackIDs(t *task, chain *wire.Chain, set cookies.List, target string) cookies.List {
+	if wasTurnedAway(t) {
+		chain.Cookies = cookies.List(chain.HeldIds).Merged(chain.Cookies)
+	}
+	chain.HeldIds = nil
+	if len(chain.Earlier) > 0 || !p.hasOwnVisitor(t) || !cookies.Returns(t.item.URL, target) || p.redirects.isCheck(digest(target)) {
+		return set
+	}
+	chain.HeldIds = set.IDs()
+	return set.WithoutIDs()
+}
+
+// handOnIDs takes a response that is being saved, and gives its ids to its embeds. It notes them in the task for those that scripts will ask for.
+func (p *Partition) handOnIDs(now time.Time, t *task, result *wire.Result) {
+	if !p.terms.keepsVisitorsApart() || p.spec.Retry.WasSeed(t.item.Entry) || len(result.Cookies) == 0 && t.item.Details.Get(crawl.Chain) == "" {
+		return
+	}
+	if ids := cookies.List(chainOf(t.item.Entry).Cookies).Then(now, result.Cookies).IDs(); len(ids) > 0 {
+		result.Links = ids.HandToEmbeds(result.Links)
+		t.item.Details = t.item.Details.With(crawl.OwnIDs, ids.AsOwn())
+	}
+}
+
+// warnOfLackedSession takes a response that is being saved. It warns if there is a sign that the page needs a session which its visitor lacks.
+func (p *Partition) warnOfLackedSession(now time.Time, t *task, result *wire.Result) {
+	if !p.hasOwnVisitor(t) {
+		return
+	}
+	details, isServed := t.item.Details, result.Status/100 == 2
+	hasWalked := len(cookies.Own(details.Get(crawl.OwnIDs))) > 0
+	var inDoubt bool
+	if wasTurnedAway(t) { // It is turned away still, or has been let in by an id that other pages get too.
+		inDoubt = details.Get(crawl.OwnIDs) != "" && (result.WantsCookies || isServed && !hasWalked)
+	} else { // The seed may have put a language or a search into its session.
+		inDoubt = isServed && p.lackedIDs(now, t).HasSession() && slices.ContainsFunc(p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name), func(seed string) bool {
+			return urlwords.MayChoose(seed) && !repeatsChoice(t.item.URL, p.cookiesOf(now, t).Header(now, t.item.URL), seed)
+		})
+	}
+	if inDoubt {
+		p.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
+	}
+}
+
+// repeatsChoice reports whether a request has all of a seed's query, in its URL or as a cookie, or lies in the folder of a seed that has none.
+func repeatsChoice(url, cookie, seed string) bool {
+	folder, query, _ := strings.Cut(seed, "?")
+	if query != "" {
+		return strings.Contains(url+"&", query+"&") || strings.Contains(cookie+";", query+";")
+	}
+	return strings.HasPrefix(url, strings.TrimSuffix(folder, "/")+"/")
+}
+
+// meetsSessions reports whether a page is one of several visitors at a site that gives out ids.
+func (p *Partition) meetsSessions(e crawl.Entry, result *wire.Result) bool {
+	return p.terms.HasOwnVisitor(e) &&
+		(cookies.List(result.Cookies).HasSession() || p.cookies.For(cookies.FromSeed(e.Seed), weburl.Host(e.URL)).HasSession())
+}

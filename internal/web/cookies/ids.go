@@ -1,0 +1,102 @@
+package cookies
+
+// An id is a cookie by which a site may know its visitor again. The site can keep a language, a search or a count
+// of free articles under an id, and nothing in a response shows that. So no two pages of a crawl share an id.
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// MinIDBytes is the least that can tell one visitor from all others.
+const MinIDBytes = 6
+
+var (
+	namesSession = regexp.MustCompile(`(?i)sess|sid$`).MatchString
+	// isWords is true of settings such as international, north-america and zh-Hant-TW.
+	isWords = regexp.MustCompile(`^[A-Za-z][a-z]{0,14}([-_:=.,|/ ]([A-Za-z][a-z]{0,14}|[A-Z]{2,3})){0,5}$`).MatchString
+)
+
+// IsID reports whether a site may know its visitor again by a cookie.
+func (p Pair) IsID() bool {
+	return namesSession(p.Name) || len(p.Value) >= MinIDBytes && !isWords(p.Value)
+}
+
+// IsID is Pair.IsID, but false of a cookie that AsSettings has returned.
+func IsID(c *wire.Cookie) bool { return !c.Setting && Pair{c.Name, c.Value}.IsID() }
+
+// IDs returns the ids among the cookies.
+func (l List) IDs() List {
+	return slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool { return !IsID(c) })
+}
+
+// WithoutIDs returns the other cookies.
+func (l List) WithoutIDs() List { return slices.DeleteFunc(slices.Clone(l), IsID) }
+
+// AsSettings returns the same cookies, marked as no ids whatever they look like. All of a seed's pages get such a cookie from the seed's jar.
+func (l List) AsSettings() (settings List) {
+	for _, c := range l {
+		c = proto.CloneOf(c)
+		c.Setting = true
+		settings = append(settings, c)
+	}
+	return settings
+}
+
+// MayHoldState takes the name of an id. It is false for those of counters and bot filters, which begin with an underscore.
+func MayHoldState(name string) bool {
+	return namesSession(name) || !strings.HasPrefix(strings.TrimPrefix(strings.TrimPrefix(name, "__Host-"), "__Secure-"), "_")
+}
+
+// HasSession reports whether the site itself may keep something under one of the cookies.
+func (l List) HasSession() bool {
+	return slices.ContainsFunc(l, func(c *wire.Cookie) bool { return IsID(c) && MayHoldState(c.Name) })
+}
+
+// ownMark begins each crawl.OwnIDs, so that the detail is there also for a request that has got no ids.
+const ownMark = "-"
+
+// AsOwn returns the cookies as a value of crawl.OwnIDs.
+func (l List) AsOwn() string {
+	encoded, _ := proto.Marshal(&wire.Chain{Cookies: l}) // Cookies are UTF-8.
+	return ownMark + string(encoded)
+}
+
+// Own reads what AsOwn has returned.
+func Own(detail string) List {
+	if len(detail) <= len(ownMark) {
+		return nil
+	}
+	own := new(wire.Chain)
+	_ = proto.Unmarshal([]byte(detail[len(ownMark):]), own) // Only AsOwn writes it.
+	return own.Cookies
+}
+
+// maxHandedBytes bounds what one page's ids add to its links. Further embeds get the ids of the page's seed.
+const maxHandedBytes = 1 << 20
+
+// HandToEmbeds returns a page's links after those embeds to whose hosts the cookies go have got them as their own.
+func (l List) HandToEmbeds(links crawl.Links) crawl.Links {
+	if len(l) == 0 {
+		return links
+	}
+	own, room := l.AsOwn(), maxHandedBytes
+	var handed crawl.LinksBuilder
+	for link := range links.Each() {
+		if link.Hop == crawl.HopEmbed && room >= len(own) {
+			host := string(weburl.HostBytes(link.URL))
+			if slices.ContainsFunc(l, func(c *wire.Cookie) bool { return GoesTo(c, host) }) {
+				link.Details, room = link.Details.With(crawl.OwnIDs, own), room-len(own)
+			}
+		}
+		handed.AddLink(link)
+	}
+	return handed.Links()
+}
