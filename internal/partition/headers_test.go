@@ -28,7 +28,7 @@ func TestACookieReachesBorrowersAndLaterHolders(t *testing.T) {
 	b.site = func(task *wire.Task) *wire.Result {
 		result := tree(100_000, 1)(task)
 		if task.Url == b.spec.Seeds[0] {
-			result.Cookies = []*wire.Cookie{{Name: "session", Domain: "h0.test", Path: "/", ExpiresUnix: b.now.Add(time.Hour).Unix()}}
+			result.Cookies = []*wire.Cookie{{Name: "agreed", Domain: "h0.test", Path: "/", ExpiresUnix: b.now.Add(time.Hour).Unix()}}
 		}
 		return result
 	}
@@ -41,7 +41,7 @@ func TestACookieReachesBorrowersAndLaterHolders(t *testing.T) {
 	b.advance(time.Second)
 	b.advance(time.Second)
 	reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: "l", Sequence: 1, Want: 1}, time.Second)
-	if len(reply.Visits) != 1 || string(reply.Visits[0].Tasks[0].Cookie) != "session=" {
+	if len(reply.Visits) != 1 || string(reply.Visits[0].Tasks[0].Cookie) != "agreed=" {
 		t.Errorf("a borrower got %v", reply.Visits)
 	}
 }
