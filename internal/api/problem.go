@@ -3,6 +3,6 @@ package api
 // ProblemDamaged is the type of a problem that lasts until the operator has restored an object, so that it is no use to try again.
 const ProblemDamaged = "urn:fairshare:problem:damaged"
 
-// ProblemUnconfirmed is the type of the 503 for a change that is in force, but that the store lacks. The problem's
-// "result" is the body that success would have had, and its "instance" the path of what was made.
+// ProblemUnconfirmed is the type of the 503 for a change that is in force, but that the store lacks, and for a read that shows one.
+// The problem's "result" is the body that success would have had, and its "instance" the path of what was made.
 const ProblemUnconfirmed = "urn:fairshare:problem:unconfirmed"

@@ -138,7 +138,7 @@ func explain(err error) *failure {
 	case client.IsDamage(err):
 		return &failure{err, exitFailure, "Until it is restored, 'fairshare download ID --skip-damaged' gets all the pages that are sound."}
 	case client.IsUnconfirmed(err):
-		return &failure{err, exitTryLater, "Do not run the command again: the change becomes safe by itself once the cluster's store works again. Check then that it still holds, and tell the operator now."}
+		return &failure{err, exitTryLater, "Do not make the change again: it becomes safe by itself once the cluster's store works again. Check then that it still holds, and tell the operator now."}
 	case errors.Is(err, client.ErrUnreachable):
 		return &failure{err, exitTryLater, "Check FAIRSHARE_URL, or start a cluster with 'fairshare up --data DIR'."}
 	}

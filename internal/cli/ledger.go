@@ -77,7 +77,8 @@ func showMembers(statuses []member.Status) error {
 }
 
 func ledgerRestoreCommand() *cobra.Command {
-	return &cobra.Command{
+	var order member.RestoreOrder
+	cmd := &cobra.Command{
 		Use:   "restore HOST:PORT",
 		Short: "Bring a cluster back from its store, after all coordinators have lost their disks",
 		Long: `Coordinators that all start with an empty --data, on a store that has a cluster, wait
@@ -85,20 +86,29 @@ for this command. Start all of them, and give it the address of any one. They be
 that cluster, with its tenants, its crawls and every page that was shown as saved.
 
 If the cluster's old coordinators are still running somewhere, they lose the store.
-Coordinators on old copies of their disks need no command: they catch up by themselves.`,
+If they do not answer at their addresses, the restore waits a little over two minutes,
+after which they can no longer serve users. --old-stopped spares that wait.
+
+Coordinators on old copies of their disks need no command: they catch up by themselves.
+
+A cluster on a copy of the store uses no --replica or --ledger-store until it is given
+--take-over. That also works for coordinators that have data, and then restores nothing.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			secret, err := clusterSecret(cmd)
 			if err != nil {
 				return err
 			}
-			if err := member.Restore(cmd.Context(), secret, args[0]); err != nil {
+			if err := member.Restore(cmd.Context(), secret, args[0], order); err != nil {
 				return err
 			}
-			fmt.Println("The coordinators are reading the ledger from the store. They are done when /healthz answers 200.")
+			fmt.Println("The coordinators have taken the order. They are done when /healthz answers 200.")
 			return nil
 		},
 	}
+	cmd.Flags().BoolVar(&order.TakeOver, "take-over", false, "take the coordinators' --replica and --ledger-store from any other copy of the cluster")
+	cmd.Flags().BoolVar(&order.FormerStopped, "old-stopped", false, "do not wait for the old coordinators, which you know to be stopped")
+	return cmd
 }
 
 func ledgerOverrideCommand() *cobra.Command {

@@ -81,7 +81,9 @@ type Parts struct {
 	HandOver func(ctx context.Context, address string)
 	// Convening is as in witness.Config.
 	Convening func() witness.Convening
-	Log       *slog.Logger
+	// TriedOpening is its Tried.
+	TriedOpening func()
+	Log          *slog.Logger
 
 	ForgetRenderers bool // see leader.Config
 }
@@ -158,6 +160,7 @@ func (c *Coordinator) Run(ctx context.Context, data kv.KV, isLeader func() bool)
 	loops.Go(func() error { return c.followStandings(ctx) })
 	loops.Go(func() error { return c.followCapacity(ctx) })
 	loops.Go(func() error { return c.keepRecalling(ctx) })
+	loops.Go(func() error { return c.keepLedgerBaton(ctx, isLeader) })
 	return loops.Wait()
 }
 

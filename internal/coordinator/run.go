@@ -126,8 +126,9 @@ func Run(ctx context.Context, cfg Config) error {
 	c := New(Parts{
 		HandOver:  func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
 		Convening: func() witness.Convening { return joined.Load().Convening() }, LedgerStore: ledgerStore,
-		Fixity:  fixity.Options{Period: cfg.FixityPeriod, Replica: replica},
-		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
+		TriedOpening: func() { joined.Load().TriedOpening() },
+		Fixity:       fixity.Options{Period: cfg.FixityPeriod, Replica: replica},
+		Address:      address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		ForgetRenderers: cfg.ForgetRenderers,
 		StoreCapacity:   cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
@@ -245,6 +246,7 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
 		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.LedgerStore, Log: cfg.Log, Restart: cfg.Restart, Advice: cfg.Advice,
+		TakeOver: takeOver(cfg, c.parts.Store),
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)

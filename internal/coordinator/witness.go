@@ -24,8 +24,9 @@ func (c *Coordinator) witnessed(data kv.KV) kv.KV {
 		objects = uploads{objects, c}
 	}
 	w := witness.New(witness.Config{
-		KV: data, Store: objects, CheckStore: c.checkStore,
-		Coordinators: slices.Sorted(maps.Keys(c.parts.Names)), Tell: c.tellReplaced, Convening: c.parts.Convening, Log: c.parts.Log,
+		KV: data, Store: objects, Baton: store.LedgerBaton(c.parts.Store, c.parts.LedgerStore), CheckStore: c.checkStore,
+		Coordinators: slices.Sorted(maps.Keys(c.parts.Names)), Tell: c.tellReplaced, AskLease: c.askLease,
+		Convening: c.parts.Convening, Tried: c.parts.TriedOpening, Log: c.parts.Log,
 	})
 	c.witness.Store(w)
 	return w
@@ -39,12 +40,28 @@ func (c *Coordinator) tellReplaced(ctx context.Context, address string, group ui
 	return reply.GetConcerned(), err
 }
 
+func (c *Coordinator) askLease(ctx context.Context, address string, group uint64) time.Duration {
+	if address == c.parts.Address {
+		return 0
+	}
+	reply, _ := rpc.NewWitnessClient(c.parts.Network.Conn(address)).Lease(ctx, &rpc.LeaseLeftRequest{Group: group})
+	return time.Duration(reply.GetLeftMs()) * time.Millisecond
+}
+
 // witnessService is rpc.WitnessServer.
 type witnessService struct{ *Coordinator }
 
 func (s witnessService) Doubt(_ context.Context, request *rpc.DoubtRequest) (*rpc.DoubtReply, error) {
 	w := s.witness.Load()
 	return &rpc.DoubtReply{Concerned: w != nil && w.Doubt(request.Group)}, nil
+}
+
+func (s witnessService) Lease(_ context.Context, request *rpc.LeaseLeftRequest) (*rpc.LeaseLeftReply, error) {
+	reply := new(rpc.LeaseLeftReply)
+	if w := s.witness.Load(); w != nil {
+		reply.LeftMs = w.LeaseLeft(request.Group).Milliseconds()
+	}
+	return reply, nil
 }
 
 func (s witnessService) Recall(_ context.Context, asked *wire.Recollections) (*wire.Recollections, error) {

@@ -26,8 +26,9 @@ var (
 	ErrCallerEnded = rules.ErrCallerEnded
 	// ErrUnconfirmed is the ErrUnavailable of Confirm.
 	ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store lacks it, so it could still be lost", ErrUnavailable)
+	// ErrConvened is that of a call during which the coordinators have convened.
+	ErrConvened = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 
-	errConvened  = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 	errAbandoned = fmt.Errorf("%w: nobody waits for the change any more", ErrUnavailable)
 )
 
@@ -53,6 +54,7 @@ type call struct {
 	group    uint64 // the raft group in which it was last decided, or zero
 	restsOn  int64  // the revision that has all its changes, if it has only repeated earlier ones
 	repeated bool   // another call has used its Key
+	owner    string // see OnCrawlOf
 }
 
 type callKey struct{}
@@ -84,6 +86,15 @@ func Unattended(ctx context.Context) context.Context {
 		c.HungUp = nil
 	}
 	return context.WithoutCancel(ctx)
+}
+
+// OnCrawlOf says whose crawl the context's call changes, which for the operator is not the caller's own.
+func OnCrawlOf(ctx context.Context, tenant string) {
+	if c := callOf(ctx); c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.owner = tenant
+	}
 }
 
 // callOf returns nil for the cluster's own work.
@@ -171,7 +182,9 @@ func decideFor(ctx context.Context, t *rules.Tx, decide func() error) (err error
 	if c.OnlyIfRefused {
 		id = ""
 	}
-	revision := t.Repeats(func() { c.repeated, err = t.Once(c.request, c.Tenant, id, decide) })
+	revision := t.Repeats(func() {
+		c.repeated, err = t.Once(c.request, c.Tenant, id, func() error { return rules.AsUsersChange(t, cmp.Or(c.owner, c.Tenant), decide) })
+	})
 	if revision == 0 {
 		revision = math.MaxInt64
 	}
@@ -193,7 +206,7 @@ func (c *call) outcome() (decided rules.Mark, repeated bool) {
 func (l *Ledger) CheckSameGroup(ctx context.Context) error {
 	latest, _ := view2(l, (*rules.State).LastChange)
 	if decided, _ := callOf(ctx).outcome(); decided.Group != 0 && decided.Group != latest.Group {
-		return errConvened
+		return ErrConvened
 	}
 	return nil
 }
@@ -201,21 +214,26 @@ func (l *Ledger) CheckSameGroup(ctx context.Context) error {
 // Confirm returns nil once the store has all that this coordinator knows. A repeated call waits only for
 // what its first try has changed, or a store that is always some seconds behind would never confirm it.
 func (l *Ledger) Confirm(ctx context.Context) error {
-	change, since := view2(l, (*rules.State).LastChange)
+	change, _ := view2(l, (*rules.State).LastChange)
 	if err := l.CheckSameGroup(ctx); err != nil {
 		return err
 	}
 	if decided, _ := callOf(ctx).outcome(); decided.Revision != 0 {
 		change.Revision = min(change.Revision, decided.Revision)
 	}
+	return l.awaitConfirmed(ctx, change)
+}
+
+func (l *Ledger) awaitConfirmed(ctx context.Context, change rules.Mark) error {
 	w := l.witness.Load()
 	if w == nil {
 		return nil
 	}
+	_, since := view2(l, (*rules.State).LastChange)
 	for !l.witnessedBy(ctx, change, time.Now().Add(max(lastChance, confirmTimeout-time.Since(since)))) {
 		latest, progressed := view2(l, (*rules.State).LastChange)
 		if latest.Group != change.Group {
-			return errConvened
+			return ErrConvened
 		} else if err := (*w).CheckInCharge(); err != nil {
 			return err
 		} else if ctx.Err() != nil || !progressed.After(since) {

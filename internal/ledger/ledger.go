@@ -13,7 +13,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -195,7 +194,7 @@ func (l *Ledger) CheckHealth(ctx context.Context) error {
 	if !l.mirror.IsAttached() {
 		return ErrUnavailable
 	}
-	if err := cmp.Or(l.Sync(ctx), l.CheckContact()); err != nil {
+	if err := l.Sync(ctx); err != nil {
 		return err
 	}
 	if w := l.witness.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.HasWitnessed(1) }) {
@@ -204,7 +203,7 @@ func (l *Ledger) CheckHealth(ctx context.Context) error {
 	return nil
 }
 
-// CheckContact fails if this coordinator should not answer users, since it may have been replaced without being told.
+// CheckContact fails if this coordinator should not answer users, since it has been without the store for so long that it may have been replaced.
 func (l *Ledger) CheckContact() error {
 	if w := l.witness.Load(); w != nil {
 		return (*w).CheckContact()

@@ -102,6 +102,7 @@ func (term *Term) Run(ctx context.Context) error {
 	loops, ctx := errgroup.WithContext(ctx)
 	loops.Go(func() error { return term.watchLeases(ctx) })
 	loops.Go(func() error { return term.every(ctx, forgetInterval, (*rules.Tx).ForgetEndedLeases) })
+	loops.Go(func() error { return term.every(ctx, forgetInterval, rules.ForgetConfirmed) })
 	loops.Go(func() error { return term.every(ctx, quotaInterval, (*rules.Tx).PauseOverQuota) })
 	loops.Go(func() error { return term.every(ctx, quotaInterval, (*rules.Tx).DropEvents) })
 	loops.Go(func() error { return term.whenever(ctx, (*rules.State).OrphansChanged, term.adoptOrphans) })

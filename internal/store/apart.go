@@ -26,6 +26,14 @@ const (
 // Binding it binds main.
 func Apart(main, own Store) Store { return &apart{main: main, own: own} }
 
+// LedgerBaton returns the baton of a store that Apart has made, and nil for any other.
+func LedgerBaton(home, ledger Store) *Baton {
+	if a, ok := ledger.(*apart); ok {
+		return &Baton{Home: home, Shared: a, Use: AsLedgerStore}
+	}
+	return nil
+}
+
 type apart struct {
 	binding
 	main, own Store
@@ -54,13 +62,17 @@ func (a *apart) prepare(ctx context.Context) error {
 
 // storesOf returns those in which a name may lie, beginning with the one where it belongs.
 func (a *apart) storesOf(ctx context.Context, name string) ([]Store, error) {
-	if !strings.HasPrefix(name, LedgerPrefix) {
+	namesBaton := strings.HasPrefix(name, namedPrefix)
+	if !strings.HasPrefix(name, LedgerPrefix) && !namesBaton {
 		return []Store{a.main}, nil
 	}
 	if o := a.owner.Load(); o != nil && !a.bound.Load() {
 		if err := a.bindOwn(ctx, o); err != nil {
 			return nil, fmt.Errorf("--ledger-store: %w", err)
 		}
+	}
+	if namesBaton {
+		return []Store{a.own}, nil
 	}
 	return []Store{a.own, a.main}, nil
 }

@@ -259,7 +259,10 @@ func storeAway(in *installation, substitute func(path string) error) {
 		var j job
 		promptly(in.T, "a submission", func() { j = in.submitUnconfirmed(in.web.site("meanwhile.test", broad(1000, 0))) })
 		eventually(in.T, "it starts", func() bool { return len(in.web.requests("meanwhile.test", "/")) > 0 })
-		promptly(in.T, "a status", func() { j.get("").has(in.T, "state", "running", "progress.saved", 0) })
+		promptly(in.T, "a status", func() {
+			j.call(503, "GET", "/v1/crawls/"+j.id, "").has(in.T, "type", "urn:fairshare:problem:unconfirmed", "result.state", "running", "result.progress.saved", 0)
+		})
+		promptly(in.T, "the status of another crawl", func() { doomed.get("").has(in.T, "state", "running") })
 		promptly(in.T, "a cancellation", func() { doomed.doUnconfirmed("cancel", "cancelled") })
 		j.doUnconfirmed("suspend", "suspended")
 		j.doUnconfirmed("resume", "running")

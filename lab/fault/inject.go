@@ -176,7 +176,7 @@ func (c *Cluster) cut(ctx context.Context, f workload.Fault, o Observer, done *r
 func (c *Cluster) restore(ctx context.Context, n *Node) error {
 	coordinators := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Role != record.Coordinator })
 	address := strings.TrimPrefix(c.API[slices.Index(coordinators, n)], "http://")
-	command := exec.CommandContext(ctx, n.Argv[0], "ledger", "restore", address)
+	command := exec.CommandContext(ctx, n.Argv[0], "ledger", "restore", address, "--take-over")
 	command.Env = c.environment()
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("fairshare ledger restore: %w: %s", err, output)

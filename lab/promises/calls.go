@@ -98,6 +98,13 @@ func (r *run) send(x exchange) *exchange {
 	}
 	if x.Status >= 400 {
 		x.Type, x.Text = x.header.Get("Content-Type"), fmt.Sprintf("%.300s", x.data)
+		var problem struct{ Result json.RawMessage }
+		if x.Op == "get" && x.unconfirmed() && x.read != nil && json.Unmarshal(x.data, &problem) == nil && problem.Result != nil {
+			result := x
+			result.data = problem.Result
+			x.read(&result)
+			x.Unsafe = result.Crawls
+		}
 	} else if x.Status/100 == 2 && x.read != nil {
 		x.read(&x)
 	}
@@ -110,6 +117,11 @@ func (c *Call) ok() bool { return c.Status/100 == 2 && c.Whole }
 
 // definite reports whether the answer says what became of the call.
 func (c *Call) definite() bool { return c.Whole && c.Status < 500 }
+
+// unconfirmed reports whether the answer says that a change is in force, but not yet safe.
+func (c *Call) unconfirmed() bool {
+	return c.Whole && c.Status == 503 && strings.Contains(c.Text, "urn:fairshare:problem:unconfirmed")
+}
 
 const hedgeAfter = 0.5 // seconds
 

@@ -287,7 +287,7 @@ var switchedFaults = []fault{
 	{"empty-disks", func(l lane, f *Fault) {
 		l.restart(f, 1, func() string { return "empty" }, l.coordinators...)
 		for deadline := now() + 60; now() < deadline && !l.healthy(); sleep(0.2) {
-			l.command("ledger", "restore", l.apis()[l.IntN(3)])
+			l.command("ledger", "restore", l.apis()[l.IntN(3)], "--take-over")
 		}
 	}},
 	{"bad-bit", func(l lane, f *Fault) {

@@ -86,6 +86,7 @@ type Call struct {
 	RetryAfter   string   `json:",omitempty"`
 	Type, Text   string   `json:",omitempty"` // of an error's body
 	Crawls       []View   `json:",omitempty"`
+	Unsafe       []View   `json:",omitempty"` // the result of a status that shows a change which the store lacks
 	Last         bool     `json:",omitempty"` // the last page of a list
 	Parts        []Part   `json:",omitempty"`
 	Recs         [][2]int `json:",omitempty"` // a download's records, as runs of Rec.ID

@@ -315,7 +315,7 @@ func (j *judge) judgeStoreAway() {
 				slices.ContainsFunc(j.Faults, func(f *Fault) bool { return f.T0 < call.T1 && f.T1 > call.T0-15 && !harmless(f) }) {
 				continue
 			}
-			inForce := call.Op != "get" && call.Whole && call.Status == 503 && strings.Contains(call.Text, "urn:fairshare:problem:unconfirmed")
+			inForce := call.unconfirmed() && (call.Op != "get" || j.showsOpenChange(call, away.T0))
 			if inForce {
 				j.judgeInForce(call, min(call.T1, call.T0+within), away.T1)
 				if call.T0 < away.T0+5 { // Its effect does not wait, but its answer gives a silent store 4 s.
@@ -327,10 +327,18 @@ func (j *judge) judgeStoreAway() {
 	}
 }
 
+// showsOpenChange reports whether a status has a result, and a change of its crawl or its tenant was unconfirmed when it was asked for.
+func (j *judge) showsOpenChange(get *Call, outage float64) bool {
+	return len(get.Unsafe) == 1 && slices.ContainsFunc(j.Calls, func(change *Call) bool {
+		concerns := change.Crawl == get.Crawl || change.Op == "submit" && change.Site == get.Unsafe[0].Site || strings.HasPrefix(change.Path, "/v1/tenants/")
+		return concerns && change.Method != "GET" && change.T0 < get.T1 && change.T1 > outage-15 && (!change.definite() || change.T1 > get.T0)
+	})
+}
+
 // judgeInForce requires the reads in [from, to] to show an unconfirmed suspend or cancel. judgeStarts sees to a submission.
 func (j *judge) judgeInForce(call *Call, from, to float64) {
 	c := j.lives[call.Crawl]
-	if c == nil || call.Op == "submit" {
+	if c == nil || call.Op == "submit" || call.Op == "get" {
 		return
 	}
 	for _, w := range c.writes["state"] {
@@ -338,7 +346,13 @@ func (j *judge) judgeInForce(call *Call, from, to float64) {
 			to = min(to, w.T0)
 		}
 	}
-	for _, r := range c.reads {
+	reads := slices.Clone(c.reads)
+	for _, get := range c.calls {
+		for _, v := range get.Unsafe {
+			reads = append(reads, read{get, v})
+		}
+	}
+	for _, r := range reads {
 		if r.T0 > from && r.T1 < to {
 			j.check(78, r.State == call.Sets["state"] || r.State == "finished", "%v was in force by %.3f, but %v is %s in %v", call, from, c, r.State, r.Call)
 		}

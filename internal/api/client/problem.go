@@ -15,7 +15,7 @@ type Problem struct {
 	Status int    `json:"status"`
 	Detail string `json:"detail"`
 
-	Result json.RawMessage `json:"result"` // of an unconfirmed change
+	Result json.RawMessage `json:"result"` // of an unconfirmed change, or of a read that shows one
 }
 
 func (p *Problem) Error() string { return p.Detail }

@@ -13,7 +13,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,8 +48,7 @@ type replicator struct {
 	copiers, restorers *crew
 	leash              *leash
 	probed             time.Time
-	marks              store.Marks
-	aloneAt            atomic.Pointer[time.Time] // when it last found no rival
+	owned              *ownedReplica
 
 	mu        sync.Mutex
 	copied    map[string]rules.Copyables // of the crawls in the ledger
@@ -64,12 +62,12 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	r := &replicator{
 		keeper: k, leash: newLeash(k.Replica.Store), copiers: k.newCrew("bring the replica up to date"), restorers: k.newCrew("restore a damaged object"),
 		copied: map[string]rules.Copyables{}, resting: map[string]time.Time{}, waiting: map[string]time.Time{}, tried: map[string]time.Time{},
-		marks: store.Marks{Store: k.Store},
 	}
 	if record, _ := k.Ledger.Replica(); record.GetBehindSince() != 0 {
 		r.inherited = time.Unix(0, record.BehindSince)
 	}
-	k.replica = newSide(r.leash, func(ctx context.Context) error { return r.answers(ctx, r.leash) })
+	r.owned = newOwnedReplica(k.Store, r.leash)
+	k.replica = newSide(r.owned, func(ctx context.Context) error { return r.answers(ctx, r.leash) })
 	k.running.Go(func() {
 		_ = r.connect(ctx) // at once, so that the term's first check can restore
 		k.repeat(ctx, "reach the replica", r.connect)
@@ -77,7 +75,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	k.repeat(ctx, "note how far the replica is behind", r.noteLag)
 	for name, step := range map[string]func(context.Context) error{
 		"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore,
-		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords, "show that the replica is in use": r.showUse,
+		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords, "renew the replica's baton": r.owned.renew,
 	} {
 		k.repeat(ctx, name, func(ctx context.Context) error {
 			if k.second() == nil {
@@ -94,12 +92,18 @@ func (o Options) identity() (string, error) {
 	return cluster + "-replica", err
 }
 
-// ReplicaInUse returns nil if nothing has been copied to a replica. It fails if that does not answer.
-func (o Options) ReplicaInUse(ctx context.Context, l *ledger.Ledger) (store.Store, error) {
+// ReplicaInUse returns nil if nothing has been copied to a replica. It fails if that does not answer, or is another copy's.
+func (o Options) ReplicaInUse(ctx context.Context, l *ledger.Ledger, home store.Store) (store.Store, error) {
 	if record, _ := l.Replica(); o.Replica == nil || record.GetStore() != o.Replica.Name || !record.Claimed {
 		return nil, nil
 	}
-	return o.Replica.Store, o.answers(ctx, o.Replica.Store)
+	if err := o.answers(ctx, o.Replica.Store); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, hangPatience)
+	defer cancel()
+	owned := newOwnedReplica(home, o.Replica.Store)
+	return owned, owned.check(ctx)
 }
 
 func (o Options) answers(ctx context.Context, replica store.Store) error {
@@ -151,6 +155,9 @@ func (r *replicator) connect(ctx context.Context) error {
 		if r.probed, err = time.Now(), r.probe(ctx); errors.Is(err, store.ErrForeign) {
 			err = fmt.Errorf("%w; if it is lost, name another folder or prefix with --replica", err)
 		}
+	}
+	if err == nil {
+		err = r.owned.check(ctx)
 	}
 	if r.replicaIsUp.Store(err == nil); err == nil {
 		r.arrived("")
@@ -302,11 +309,8 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 		err = r.Term.AwaitWitness(ctx)
 	}
 	for _, names := range [][]string{receipts, objects} { // No receipt may outlast its objects, since a backup can bring the crawl back.
-		if names = slices.DeleteFunc(names, func(name string) bool { return needed[name] }); err == nil && len(names) > 0 {
-			err = r.checkNoRival(ctx)
-		}
 		if err == nil {
-			err = r.replica.deleteAll(ctx, names)
+			err = r.replica.deleteAll(ctx, slices.DeleteFunc(names, func(name string) bool { return needed[name] }))
 		}
 	}
 	return err

@@ -89,7 +89,9 @@ func (s *Service) lead(ctx context.Context) error {
 		upkeep: upkeep.New(upkeep.Config{
 			Policy: s.cfg.Upkeep, Ledger: s.cfg.Ledger, Term: term, Store: s.background, CheckStore: ownStore.check, Collect: s.delegateCollecting, Log: log,
 			StoreIsFull: shares.storeIsFull,
-			Replica:     func(ctx context.Context) (store.Store, error) { return s.cfg.Fixity.ReplicaInUse(ctx, s.cfg.Ledger) },
+			Replica: func(ctx context.Context) (store.Store, error) {
+				return s.cfg.Fixity.ReplicaInUse(ctx, s.cfg.Ledger, s.checked)
+			},
 		}),
 	}
 	known := map[string]*wire.LeaseRecord{}

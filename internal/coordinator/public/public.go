@@ -8,6 +8,7 @@
 package public
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -24,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -136,7 +138,9 @@ func (r *request) serveLink(l link) (err error) {
 	if r.Method == http.MethodPost && l.view != asServed {
 		return errMethod
 	}
-	if r.collection, err = r.published(r.ctx); err != nil {
+	read := ledger.BeginRead(r.cfg.Ledger, rules.Shown{Tenant: r.tenant, Subjects: []rules.Subject{{Topic: rules.TopicPublic}}})
+	r.collection, err = r.published(r.ctx)
+	if err = cmp.Or(read.Confirm(r.ctx, func() {}), err); err != nil {
 		return err
 	}
 	if r.collection.Access != api.AccessPublic {

@@ -78,7 +78,8 @@ func (s *Server) cutOnRecall(r *http.Request, rt route, arrived time.Time) (stop
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for wait.Sleep(ctx, recheckEvery) {
-			if _, err := s.identify(r, rt, arrived); errors.Is(err, errUnauthorized) || err != nil && ctx.Err() == nil && !rt.changes() {
+			_, err := s.identify(r, rt, arrived)
+			if err = cmp.Or(err, s.checkContact()); errors.Is(err, errUnauthorized) || err != nil && ctx.Err() == nil && !rt.changes() {
 				connOf(r).cut()
 				return
 			}

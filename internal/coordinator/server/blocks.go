@@ -178,6 +178,7 @@ func (s *Server) setReleased(released bool) func(context.Context, Caller, *Crawl
 			c, err = s.cfg.Catalog.Needed(ctx, caller.listsFor(""), in.ID)
 		}
 		if err == nil {
+			ledger.OnCrawlOf(ctx, c.Record.Tenant)
 			err = s.cfg.Ledger.SetReleased(ctx, c.ID, released)
 		}
 		return replyWith(s.answer(c, err))

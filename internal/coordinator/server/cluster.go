@@ -12,9 +12,9 @@ import (
 func (s *Server) addClusterRoutes() {
 	add(s, route{id: "health", method: http.MethodGet, path: healthPath, access: anyone,
 		summary: "Answer 200 once this coordinator can serve"}, s.health)
-	add(s, route{id: "who-am-i", method: http.MethodGet, path: "/v1/me", access: reader,
+	add(s, route{id: "who-am-i", method: http.MethodGet, path: "/v1/me", access: reader, vital: true,
 		summary: "Show whose token this is, its limits, and its use of them"}, s.whoAmI)
-	add(s, route{id: "get-cluster", method: http.MethodGet, path: "/v1/cluster", access: operator,
+	add(s, route{id: "get-cluster", method: http.MethodGet, path: "/v1/cluster", access: operator, vital: true,
 		summary: "Show the cluster's capacity and its live workers and renderers"}, s.cluster)
 }
 

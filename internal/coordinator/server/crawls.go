@@ -27,11 +27,11 @@ func (s *Server) addCrawlRoutes() {
 	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}", access: admin,
 		summary: "Delete a crawl that has ended, and its archive",
 		details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them."}, s.deleteCrawl)
-	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend", access: curator, notesKey: true,
+	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend", access: curator, vital: true, notesKey: true,
 		summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
 	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume", access: curator, notesKey: true,
 		summary: "Carry on with a suspended or paused crawl"}, onChange("resume", s.ResumeCrawl))
-	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel", access: curator, final: true,
+	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel", access: curator, vital: true, final: true,
 		summary: "End a crawl, and keep what it has saved"}, onCrawl(s.CancelCrawl))
 	add(s, route{id: "retry-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/retry", access: curator, notesKey: true, status: http.StatusCreated, long: true,
 		summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass",

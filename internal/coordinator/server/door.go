@@ -22,6 +22,8 @@ import (
 
 const keyHeader, maxKeyLength = "Idempotency-Key", 256
 
+var errLapsed = fmt.Errorf("%w: this coordinator has not reached the store for two minutes; crawls can still be suspended and cancelled", errUnavailable)
+
 func (rt route) changes() bool { return rt.method != http.MethodGet && !rt.harmless }
 
 func keyParameter() *huma.Param {
@@ -60,11 +62,21 @@ func throughDoor[I, O any](s *Server, rt route, handler func(context.Context, Ca
 			noted = !changed
 		}
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
-		if err = s.confirmAnswer(ctx, noted, out, err); err != nil {
+		if err = s.confirmAnswer(ctx, noted, out, err); admitted.lapsed != nil && s.checkContact() != nil {
+			return nil, withoutState(err)
+		} else if err != nil {
 			return out, err
 		}
 		return out, s.recount(ctx, caller, out)
 	}
+}
+
+// withoutState turns the outcome of a change into one that shows nothing of the ledger, which may no longer be the cluster's.
+func withoutState(err error) error {
+	if _, inForce := errors.AsType[*unconfirmed](err); inForce || err == nil {
+		return newUnconfirmed(nil)
+	}
+	return errLapsed
 }
 
 // hasKeyAtDoor reports whether the door notes its key, if only when it is refused. A late call that only makes or adds something undoes nothing.

@@ -235,7 +235,7 @@ func TestNoChangeIsConfirmedUntilTheStoreHasIt(t *testing.T) {
 		line, body := blocker.spell(doorCases()["create-block"].call)
 		return blocker.want(503, line, body, "Idempotency-Key", "key").json["type"] == api.ProblemUnconfirmed
 	})
-	if blocks := blocker.insist("GET /v1/blocks", "", "").json["blocks"].([]any); len(blocks) != 1 {
+	if blocks := blocker.want(503, "GET /v1/blocks", "").json["result"].(map[string]any)["blocks"].([]any); len(blocks) != 1 {
 		t.Errorf("the blocks are %v", blocks)
 	}
 	if err := os.Rename(folder+"-away", folder); err != nil {

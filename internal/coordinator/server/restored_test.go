@@ -70,7 +70,7 @@ func restoreElsewhere(t *testing.T, cluster *localtest.Cluster, stopping *sync.W
 		}
 	})
 	localtest.Eventually(t, "the restore is done", func() bool {
-		_ = member.Restore(ctx, cluster.Token, address) // It fails until the coordinator listens, and once that has data.
+		_ = member.Restore(ctx, cluster.Token, address, member.RestoreOrder{}) // It fails until the coordinator listens, and once that has data.
 		a, err := user{t, "http://" + address, ""}.try("GET /healthz", "")
 		return err == nil && a.StatusCode == 200
 	})

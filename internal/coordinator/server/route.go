@@ -13,6 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // A route is one operation, and the terms on which it runs.
@@ -23,6 +24,7 @@ type route struct {
 	status    int                       // of success; zero: 200, or 204 without a body
 	access    access                    // required
 	harmless  bool                      // it changes nothing, although it is no GET
+	vital     bool                      // it goes on after two minutes without the store: a change for all, and a read for the operator, which never waits
 	notesKey  bool                      // its transaction keeps Caller.Key with what it makes or changes; the door notes any other's
 	final     bool                      // nothing can follow it that a repeat would undo, and a repeat must finish its steps, so its key is not noted
 	download  bool                      // it may last long, and a signature will do for a token
@@ -59,6 +61,8 @@ type admission struct {
 	caller  Caller
 	key     string // its Idempotency-Key
 	conn    *conn
+	shown   rules.Shown                    // by its answer, if it changes nothing
+	lapsed  error                          // of checkContact, if its route is vital
 	waited  time.Duration                  // for its turn
 	decoded func()                         // says that its body is, or will never be; it may be called twice
 	leave   func()                         // frees its place in the limiter; it may be called twice
@@ -92,6 +96,8 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 	}
 	if rt.changes() {
 		op.Parameters, handler = []*huma.Param{keyParameter()}, throughDoor(s, rt, handler)
+	} else if rt.access != anyone {
+		handler = confirmedRead(s, rt, handler)
 	}
 	rt.access.document(&op)
 	huma.Register(s.routes, op, func(ctx context.Context, in *I) (*O, error) {
@@ -138,8 +144,9 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 		}
 		arrived := time.Now()
 		caller, err := s.authorize(r, rt)
-		if s.cfg.CheckContact != nil {
-			err = cmp.Or(s.cfg.CheckContact(), err) // A refusal may be out of date too.
+		lapsed := s.checkContact()
+		if err != nil || !rt.vital || !rt.changes() && !caller.Operator {
+			err = cmp.Or(lapsed, err) // A refusal may be out of date too.
 		}
 		if err != nil {
 			if strings.HasPrefix(rt.path, wasapiPath) { // Some clients send a password only when they are asked.
@@ -149,6 +156,9 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			return
 		}
 		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
+		if admitted.lapsed = lapsed; !rt.changes() && !(rt.vital && caller.Operator) {
+			admitted.shown = shownBy(rt, r, caller)
+		}
 		if !caller.Operator {
 			limiter := s.limiters.of(caller.Tenant, rt.kind())
 			if caller.byLink {
@@ -182,6 +192,14 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 		}
 		next(huma.WithValue(ctx, admissionKey{}, admitted))
 	}
+}
+
+// checkContact fails if this coordinator has been without the store for too long to answer users.
+func (s *Server) checkContact() error {
+	if s.cfg.CheckContact == nil || s.cfg.CheckContact() == nil {
+		return nil
+	}
+	return errLapsed
 }
 
 // bodyBytes assumes the worst of a body that did not state its length.

@@ -53,7 +53,7 @@ const (
 
 // Config is what a Server works with.
 type Config struct {
-	// CheckContact, unless it is nil, must pass for any call to be answered. See ledger.Ledger.CheckContact.
+	// CheckContact, unless it is nil, must pass for any call to be answered whose route is not vital. See ledger.Ledger.CheckContact.
 	CheckContact func() error
 
 	Ledger   *ledger.Ledger

@@ -21,7 +21,7 @@ func (s *Server) addWatchRoutes() {
 		summary: "Show a running crawl's speed, and its share against what it got, over time"}, s.history)
 	add(s, route{id: "preview-exclusion", method: http.MethodPost, path: "/v1/crawls/{id}/exclusion-preview", access: curator, harmless: true, costly: true,
 		summary: "Show what a pattern would remove from the queue. It changes nothing"}, s.previewExclusion)
-	add(s, route{id: "get-promises", method: http.MethodGet, path: "/v1/cluster/promises", access: operator,
+	add(s, route{id: "get-promises", method: http.MethodGet, path: "/v1/cluster/promises", access: operator, vital: true,
 		summary: "Show shares against what crawls got, start times, and recoveries"}, s.promises)
 }
 

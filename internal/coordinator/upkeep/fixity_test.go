@@ -51,7 +51,7 @@ func (v *vault) lead() {
 		cfg.Replica, cfg.Cluster = &fixity.Replica{Store: v.replica, Name: "replica"}, func() (string, error) { return "cluster", nil }
 	}
 	options := cfg.Options
-	v.findReplica = func(ctx context.Context) (store.Store, error) { return options.ReplicaInUse(ctx, v.leaders) }
+	v.findReplica = func(ctx context.Context) (store.Store, error) { return options.ReplicaInUse(ctx, v.leaders, v.store) }
 	v.elect()
 	cfg.Term = v.term.Load()
 	ctx, stop := context.WithCancel(v.ctx)

@@ -1,16 +1,16 @@
 package upkeep_test
 
 import (
+	"context"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 // backUp returns what starts a second cluster, on copies of the ledger and the store as they are now, and with the same replica.
@@ -32,53 +32,103 @@ func (v *vault) backUp() (restore func(use func(*vault))) {
 	}
 }
 
-func TestATrialRestoreDeletesNothingFromTheReplicaOfALiveCluster(t *testing.T) {
+// tryOut runs a second cluster that deletes a crawl and makes one, and fails if that changes the replica.
+func (v *vault) tryOut(restore func(use func(*vault)), id string) {
+	shared := v.replica
+	v.replica = shared.View(func(call storetest.Call) (none storetest.Fault) {
+		if call.Op == storetest.Put || call.Op == storetest.Delete {
+			v.Errorf("the trial has made the call %v", call)
+		}
+		return none
+	})
+	defer func() { v.replica = shared }()
+	restore(func(trial *vault) {
+		check(trial.delete(trial.catalog, id))
+		time.Sleep(20 * time.Minute)
+		if record, _ := trial.ledger.Replica(); record.GetBehindSince() == 0 {
+			v.Error("the trial does not show that it has no replica")
+		}
+	})
+}
+
+func TestATrialRestoreLeavesTheReplicaOfALiveClusterAlone(t *testing.T) {
+	for _, age := range []time.Duration{0, 3 * time.Second, 10 * time.Minute} {
+		simulateVault(t, func(v *vault) {
+			v.replica = storetest.New()
+			v.lead()
+			old := v.ofEveryKind("library")
+			time.Sleep(10*time.Minute + age)
+			restore := v.backUp()
+			time.Sleep(age)
+			v.tryOut(restore, old.id)
+			check(v.delete(v.catalog, old.id))
+			v.until("its own deletions reach the replica", func() bool { return v.bothHave(nil) })
+		})
+	}
+}
+
+func TestATrialRestoreLeavesTheReplicaOfAStoppedClusterAlone(t *testing.T) {
 	simulateVault(t, func(v *vault) {
 		v.replica = storetest.New()
 		v.lead()
 		old := v.ofEveryKind("library")
-		time.Sleep(10 * time.Minute)
+		v.awaitReplica()
 		restore := v.backUp()
-		later := v.ofEveryKind("library")
-		time.Sleep(10 * time.Minute)
-		var droppedRecords atomic.Bool
-		v.replica.SetHook(func(call storetest.Call) (none storetest.Fault) {
-			if call.Op == storetest.Delete && strings.HasPrefix(call.Name, "ended/") {
-				droppedRecords.Store(true)
-			} else if call.Op == storetest.Delete && !strings.HasPrefix(call.Name, "serves/") {
-				v.Errorf("%s is deleted", call.Name)
+		time.Sleep(time.Minute)
+		v.stop()
+		time.Sleep(time.Hour)
+		v.tryOut(restore, old.id)
+	})
+}
+
+func TestATrialUpgradeLeavesTheReplicaOfAnEarlierReleaseAlone(t *testing.T) {
+	simulateVault(t, func(v *vault) {
+		v.replica = storetest.New()
+		v.lead()
+		old := v.ofEveryKind("library")
+		v.awaitReplica()
+		v.stop()
+		for _, o := range v.replica.Objects() {
+			if strings.HasPrefix(o.Name, "serves/") {
+				check(v.replica.Delete(v.ctx, o.Name))
 			}
-			return none
-		})
-		restore(func(trial *vault) {
-			check(trial.delete(trial.catalog, old.id))
-			time.Sleep(20 * time.Minute)
-		})
-		v.replica.SetHook(nil)
-		if droppedRecords.Load() {
-			knownbug.MayShow(v.T, "177", errors.New("records are deleted"))
 		}
-		check(errors.Join(v.delete(v.catalog, old.id), v.delete(v.catalog, later.id)))
+		restore, replica := v.backUp(), v.replica
+		leaveMark := func() {
+			mark := store.FirstMark(time.Now()) + "A"
+			check(errors.Join(store.Write(v.ctx, v.store, mark, nil), store.Write(v.ctx, replica, "serves/"+mark, nil)))
+		}
+		leaveMark()
+		running, stop := context.WithCancel(v.ctx)
+		v.tasks.Go(func() {
+			for wait.Sleep(running, 30*time.Second) {
+				leaveMark()
+			}
+		})
+		v.tryOut(restore, old.id)
+		stop()
+		v.lead() // The cluster itself is upgraded, and needs no order.
+		check(v.delete(v.catalog, old.id))
 		v.until("its own deletions reach the replica", func() bool { return v.bothHave(nil) })
 	})
 }
 
-func TestATrialRestoreDeletesNothingFromTheReplicaOfAStoppedCluster(t *testing.T) {
+func TestACopyThatTakesTheReplicaOverShutsTheFirstClusterOut(t *testing.T) {
 	simulateVault(t, func(v *vault) {
 		v.replica = storetest.New()
 		v.lead()
 		old := v.ofEveryKind("library")
-		time.Sleep(10 * time.Minute)
 		files, restore := v.awaitReplica(), v.backUp()
-		v.stop()
-		restore(func(trial *vault) {
-			check(trial.delete(trial.catalog, old.id))
-			time.Sleep(20 * time.Minute)
+		time.Sleep(time.Minute)
+		restore(func(heir *vault) {
+			check(store.TakeOver(v.ctx, heir.store, store.AsReplica))
+			time.Sleep(time.Minute)
+			check(v.delete(v.catalog, old.id))
+			if time.Sleep(20 * time.Minute); !heir.bothHave(files) {
+				v.Error("the first cluster has deleted from a replica that it has lost")
+			}
+			check(heir.delete(heir.catalog, old.id))
+			heir.until("its deletions reach the replica", func() bool { return heir.bothHave(nil) })
 		})
-		var breach error
-		if !v.bothHave(files) {
-			breach = errors.New("the replica has lost a crawl that the first cluster still has")
-		}
-		knownbug.Shows(v.T, "177", breach)
 	})
 }

@@ -19,7 +19,7 @@ func TestADiskFromBeforeARestoreLosesToGoodOnes(t *testing.T) {
 	clear(c.acked) // These tests run no witness.
 	c.start(c.nodes...)
 	c.awaitRefusal("ledger restore", c.nodes...)
-	c.must(member.Restore(t.Context(), secret, c.nodes[0].Member.Advertise))
+	c.must(member.Restore(t.Context(), secret, c.nodes[0].Member.Advertise, member.RestoreOrder{}))
 	c.write(c.nodes[0], 5)
 	c.check(c.nodes...)
 	c.kill(c.nodes...)

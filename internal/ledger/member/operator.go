@@ -23,6 +23,9 @@ or from the store's copy if that is newer. No count that was shown falls.
 // An operator's instruction is about the present outage, so it must lapse before the next.
 const waiverLifetime = 30 * time.Second
 
+var errNeedsTakeOver = errors.New("the coordinators have --replica or --ledger-store, which the cluster that this store was copied from may still use. " +
+	"If this is to be that cluster from now on, add --take-over. For a trial, start them without --replica, and with a copy of any --ledger-store, which they can take over")
+
 // Inspect asks the coordinator whose API is at address about its member. It
 // works without a quorum.
 func Inspect(ctx context.Context, secret, address string) (Status, error) {
@@ -42,10 +45,18 @@ func Override(ctx context.Context, secret, address string, without []string) err
 	return instruct(ctx, secret, address, waivePath, without)
 }
 
-// Restore tells coordinators whose disks are all empty to become the cluster that their
-// store belongs to. It returns when they have convened, and begun to read the store's copy.
-func Restore(ctx context.Context, secret, address string) error {
-	return instruct(ctx, secret, address, restorePath, struct{}{})
+// A RestoreOrder is what the operator says about a restore.
+type RestoreOrder struct {
+	// TakeOver gives this cluster its replica and its ledger store, which another copy of the cluster may be using.
+	TakeOver bool
+	// FormerStopped spares the wait for former coordinators that do not answer.
+	FormerStopped bool
+}
+
+// Restore tells coordinators whose disks are all empty to become the cluster that their store belongs to. It returns
+// when they have convened, the former coordinators can no longer serve users, and the first try to read the store's copy has ended.
+func Restore(ctx context.Context, secret, address string, order RestoreOrder) error {
+	return instruct(ctx, secret, address, restorePath, order)
 }
 
 // instruct passes the operator's instruction to one member, and waits until that serves or the instruction lapses.
@@ -68,28 +79,48 @@ func instruct(ctx context.Context, secret, address, path string, request any) er
 		case len(status.Waived) > 0 || status.Restore:
 		case status.ID == 0:
 			return fmt.Errorf("that was not enough, and has lapsed: %s", status.Waiting)
-		case status.Serving:
+		case status.Serving && !status.Restoring:
 			return nil
 		}
 	}
 	return ctx.Err()
 }
 
-func (m *Member) allowRestore(ctx context.Context) error {
+func (m *Member) allowRestore(ctx context.Context, order RestoreOrder) error {
+	if m.cfg.TakeOver != nil && !order.TakeOver && m.Status().ID == 0 {
+		return errNeedsTakeOver
+	}
 	for name, status := range m.survey(ctx) {
-		if status.ID != 0 || status.Disk.Epoch != 0 {
-			return fmt.Errorf("%s has data, so the coordinators need no restore: they catch up from the store once all are running", name)
+		if status.ID == 0 && status.Disk.Epoch == 0 {
+			continue
 		}
+		if takesOver := order.TakeOver && m.cfg.TakeOver != nil; m.Status().Serving && (takesOver || order.FormerStopped) {
+			m.update(func(*Status) { m.convening.FormerStopped = order.FormerStopped }) // A restore may be waiting for that.
+			if takesOver {
+				return m.cfg.TakeOver(ctx)
+			}
+			return nil
+		}
+		return fmt.Errorf("%s has data, so the coordinators need no restore: they catch up from the store once all are running", name)
 	}
 	if err := m.checkWitnessed(ctx); err != nil {
 		return err
 	}
+	if m.cfg.TakeOver != nil {
+		if err := m.cfg.TakeOver(ctx); err != nil {
+			return err
+		}
+	}
 	m.cfg.Log.Warn("ledger: the operator wants the cluster restored from the store")
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status.Restore, m.waiverUntil = true, time.Now().Add(waiverLifetime)
+	m.status.Restore, m.status.Restoring, m.waiverUntil = true, true, time.Now().Add(waiverLifetime)
+	m.convening.FormerStopped = order.FormerStopped
 	return nil
 }
+
+// TriedOpening is witness.Config.Tried.
+func (m *Member) TriedOpening() { m.update(func(s *Status) { s.Restoring = false }) }
 
 func (m *Member) waive(ctx context.Context, names []string) error {
 	s := m.survey(ctx)

@@ -30,6 +30,8 @@ type Status struct {
 	Willing bool       `json:"willing,omitempty"` // it could begin an epoch with only a majority
 	Restore bool       `json:"restore,omitempty"` // the operator wants the store's cluster restored to empty disks
 
+	Restoring bool `json:"restoring,omitempty"` // it has taken such an order, and the witness has yet to try to carry that out
+
 	ID      uint64 `json:"id,omitempty"`    // its raft identity; zero while it waits
 	Leads   []Seat `json:"leads,omitempty"` // the membership, if it is the leader
 	Serving bool   `json:"serving"`

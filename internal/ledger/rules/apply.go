@@ -171,6 +171,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 			s.leasesChanged.Fire()
 		}
 		s.wakeForCounters()
+	case keyUnconfirmed:
+		s.changeNotes.apply(c)
 	case keyWatched:
 		s.watched = as[wire.Watched](c)
 	case keyGenerations:

@@ -77,6 +77,8 @@ const (
 
 	keyInventory = "inventory/" // + term's number/serial: listings of hosts, eight bytes each
 
+	keyUnconfirmed = "unconfirmed/" // + tenant, a zero byte, and a key that a user has changed: Shown, as JSON
+
 	// These have no value. All that matters is that they were written.
 	keyAdmissions    = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
 	keyDependents    = "resting/"    // + tenant: by each batch in which one of its new crawls has a base or is a retry, and by each schedule that gets a crawl
@@ -93,14 +95,11 @@ func kindOf(key string) string { return key[:strings.IndexByte(key, '/')+1] }
 // something only to the raft group that wrote them.
 func Durable(key string) bool {
 	switch kindOf(key) {
-	case keyRenewal, keyPulse, keyLeader, keyInventory, keyAdmissions, keyDependents, keyTokensChanged, keyListsChanged, WitnessKey:
+	case keyRenewal, keyPulse, keyLeader, keyInventory, keyUnconfirmed, keyAdmissions, keyDependents, keyTokensChanged, keyListsChanged, WitnessKey:
 		return false
 	}
 	return true
 }
-
-// IsRenewal reports whether a change shows that some worker is alive.
-func IsRenewal(e kv.Entry) bool { return e.Version > 0 && kindOf(e.Key) == keyRenewal }
 
 // Awaited reports whether a user is likely to be waiting for a change to this key to be witnessed.
 func Awaited(key string) bool {

@@ -58,6 +58,7 @@ type State struct {
 	blocks      map[string][]*wire.Block // by tenant, in order
 	catalog     catalogState
 	witness     witnessState
+	changeNotes changeNotes
 	schedules   scheduleState
 	collections collectionState
 	webhooks    webhookState
@@ -173,6 +174,7 @@ func NewState(config Config) *State {
 		config:        config,
 		witness:       witnessState{stopping: map[string]int64{}},
 		schedules:     scheduleState{map[string]Schedule{}, sortedSets[string]{}, sortedSets[string]{}, sortedSets[string]{}, map[string]int{}},
+		changeNotes:   changeNotes{},
 		collections:   newCollectionState(),
 		webhooks:      newWebhookState(),
 		retries:       newRetryState(),

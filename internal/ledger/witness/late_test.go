@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
@@ -91,7 +92,7 @@ func TestAClaimThatLandsLateDoesNotReopenAReplacedSet(t *testing.T) {
 		old.network.cut.Store(true)
 		next := old.another()
 		next.startAll()
-		time.Sleep(time.Minute)
+		time.Sleep(witness.Lease + time.Minute)
 		land()
 		old.save(h, wire.Ending_KEEP)
 		old.mendStore()

@@ -56,6 +56,9 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	} else if w.record.GetOpen() { // An opening that was cut short may have deleted some of it.
 		rules.KeepInventory(p.values, entries)
 	}
+	if p.restored == "" {
+		rules.KeepChangeNotes(p.values, entries, w.record.GetWitnessed())
+	}
 	if err := rules.PrepareHeads(p.values, p.epoch.number); err != nil {
 		return err
 	}
@@ -101,12 +104,26 @@ func (w *Witness) checkStore(ctx context.Context) error {
 	return w.objects.repeats.do(ctx, w.cfg.CheckStore)
 }
 
+// checkBaton comes before the first write, so that a copy of the cluster leaves another copy's ledger store alone.
+func (w *Witness) checkBaton(ctx context.Context) error {
+	if w.cfg.Baton == nil {
+		return nil
+	}
+	ctx, cancel := withTimeout(ctx, 0)
+	defer cancel()
+	_, err := w.cfg.Baton.Check(ctx)
+	return err
+}
+
 // plan claims an epoch, and compares the ledger with the store. It returns once former coordinators have had their notice.
 func (w *Witness) plan(ctx context.Context, entries []kv.Entry, revision int64) (plan, error) {
 	former := notice{objects: w.objects, tell: w.cfg.Tell, untold: &w.untold}
 	defer former.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := w.checkBaton(ctx); err != nil {
+		return plan{}, err
+	}
 	claimed, all, err := w.claim(ctx, revision, func(closed epoch) { former.give(ctx, closed) })
 	if err != nil {
 		return plan{}, err
@@ -124,6 +141,9 @@ func (w *Witness) plan(ctx context.Context, entries []kv.Entry, revision int64) 
 	if behind {
 		// These may be other machines, on which the former addresses mean something else.
 		wait.Sleep(ctx, time.Until(former.deadline))
+	}
+	if behind && w.record.GetEpoch() == 0 && !w.cfg.Convening().Overridden { // The disks were empty, so the former coordinators may still have theirs.
+		w.outwait(ctx, &former)
 	}
 	p.renewed = w.lastRenewal(&former)
 	return p, ctx.Err()

@@ -66,14 +66,14 @@ func (w *Witness) Apply(ctx context.Context, batch []kv.Txn) ([]bool, int64, err
 func (w *Witness) keepChecking(ctx context.Context, s objects, own epoch) error {
 	var reminder wait.Reminder
 	return wait.Every(ctx, checkInterval, func() error {
-		doubts := w.doubts.Load()
+		doubts, asked := w.doubts.Load(), time.Now()
 		closed, err := s.has(ctx, object{epoch: own, kind: kindClosed})
 		switch {
 		case closed:
 			return w.yield(ctx)
 		case err == nil:
 			w.doubts.Add(-doubts)
-			w.storeHeard.note()
+			w.lease.extend(asked.Add(Lease))
 		case errors.Is(err, store.ErrForeign) && reminder.Due():
 			w.cfg.Log.Warn(wrongStore, "error", err)
 		}
@@ -99,14 +99,17 @@ type notice struct {
 	tell    func(ctx context.Context, address string, group uint64) (concerned bool, err error)
 	untold  *sync.Map // gets each predecessor that does not answer
 
+	closed   []epoch
 	calls    sync.WaitGroup
 	deadline time.Time   // by when the store will have told them all
 	mayRun   atomic.Bool // too few of them have said that they have left it
+	// mayAnswer is set if one of those has not even taken the call, and so may serve users until its lease ends.
+	mayAnswer atomic.Bool
 }
 
 // give begins to call the coordinators of an epoch that has just been closed.
 func (n *notice) give(ctx context.Context, closed epoch) {
-	n.deadline = time.Now().Add(noticeTime)
+	n.deadline, n.closed = time.Now().Add(noticeTime), append(n.closed, closed)
 	ctx, cancel := context.WithDeadline(ctx, n.deadline)
 	n.calls.Go(func() {
 		defer cancel()
@@ -114,6 +117,7 @@ func (n *notice) give(ctx context.Context, closed epoch) {
 		if len(claim.GetCoordinators()) == 0 { // Only the store can tell them.
 			if !errors.Is(err, store.ErrNotFound) { // Only a later epoch deletes a claim, and that has given them notice.
 				n.mayRun.Store(true)
+				n.mayAnswer.Store(true)
 			}
 			<-ctx.Done()
 		}
@@ -134,6 +138,9 @@ func (n *notice) give(ctx context.Context, closed epoch) {
 		calls.Wait()
 		if len(addresses) > 0 && !quorumEnded() {
 			n.mayRun.Store(true)
+			if slices.ContainsFunc(addresses, func(address string) bool { return n.isUntold(address, closed.group) }) {
+				n.mayAnswer.Store(true)
+			}
 		}
 	})
 }
@@ -146,8 +153,15 @@ func (n *notice) hasLeft(ctx context.Context, address string, group uint64) bool
 	}
 	if err != nil {
 		n.untold.Store(predecessor{address, group}, nil)
+	} else {
+		n.untold.Delete(predecessor{address, group})
 	}
 	return err == nil && !concerned
+}
+
+func (n *notice) isUntold(address string, group uint64) bool {
+	_, untold := n.untold.Load(predecessor{address, group})
+	return untold
 }
 
 // A predecessor is a coordinator of a closed epoch.

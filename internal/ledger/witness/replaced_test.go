@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -155,7 +154,11 @@ func TestASetThatIsCutFromTheStoreStopsOnceItsSuccessorsCanReachIt(t *testing.T)
 		h := old.submit()
 		old.cutStore()
 		old.network.cut.Store(true)
-		_ = old.replace(h.id) // Nothing can tell the old set yet.
+		next := old.another()
+		next.convening.FormerStopped = true // The operator is wrong, and nothing can tell the old set yet.
+		next.startAll()
+		next.awaitService()
+		must(next.members[0].Cancel(old.ctx, h.id))
 		time.Sleep(time.Minute)
 		old.network.cut.Store(false)
 		time.Sleep(time.Minute)
@@ -168,49 +171,79 @@ func TestASetThatIsCutFromTheStoreStopsOnceItsSuccessorsCanReachIt(t *testing.T)
 	})
 }
 
-func TestASetThatHasLostTheStoreAndAllWorkersAnswersNoUserUntilEitherIsBack(t *testing.T) {
-	for _, back := range []string{"the store", "a worker"} {
-		simulate(t, func(s *set) {
-			l := s.members[1]
-			renew := func() {
-				must(l.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
-			}
-			s.cutStore()
-			for range 60 {
-				if renew(); l.CheckContact() != nil {
-					t.Fatal("an outage of the store alone has stopped it")
+func TestASetAnswersUsersForTwoMinutesWithoutTheStore(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.cutStore()
+		cut := time.Now()
+		time.Sleep(time.Minute)
+		s.members[1].kill() // A restart neither ends the lease nor renews it.
+		s.startWith(1, func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
+		s.awaitService()
+		for ; time.Since(cut) < 3*time.Minute; time.Sleep(time.Second) {
+			must(s.members[0].Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
+			for i, m := range s.members {
+				if away, answers := time.Since(cut), m.CheckContact() == nil; answers && away > witness.Lease || !answers && away < witness.Lease-time.Second {
+					t.Fatalf("after %v, coordinator %d answers users: %v", away, i, answers)
+				} else if err := m.CheckHealth(s.ctx); err != nil {
+					t.Fatalf("after %v, coordinator %d is unhealthy: %v", away, i, err)
 				}
-				time.Sleep(time.Second)
 			}
-			if time.Sleep(20 * time.Second); l.CheckContact() == nil || l.CheckHealth(s.ctx) == nil {
-				t.Error("it still answers")
+		}
+		s.members[2].kill()
+		s.startWith(2, func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
+		if s.awaitService(); s.members[2].CheckContact() == nil {
+			t.Error("a restart has begun a new lease")
+		}
+		s.mendStore()
+		time.Sleep(2 * time.Second)
+		for i, m := range s.members {
+			if m.CheckContact() != nil {
+				t.Errorf("coordinator %d does not answer, although the store is back", i)
 			}
-			if back == "the store" {
-				s.mendStore()
-			} else {
-				renew()
-			}
-			if time.Sleep(2 * time.Second); l.CheckContact() != nil {
-				t.Errorf("it does not answer, although %s is back", back)
-			}
-		})
-	}
+		}
+	})
 }
 
 func TestASetThatWasReplacedWhileItKeptAWorkerShowsNothingStale(t *testing.T) {
 	simulate(t, func(old *set) {
-		h, l := old.submit(), old.members[0]
+		old.submit()
 		old.cutStore()
 		old.network.cut.Store(true)
-		_ = old.replace(h.id)
-		for range 60 {
-			time.Sleep(time.Second)
-			must(l.Renew(old.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
+		next := old.another()
+		next.startAll()
+		for began := time.Now(); !next.serves(); time.Sleep(100 * time.Millisecond) {
+			must(old.members[0].Renew(old.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
+			if time.Since(began) > witness.Lease+20*time.Second {
+				t.Fatal("the restore does not end")
+			}
 		}
-		var breach error
-		if c, err := l.Crawl(old.ctx, h.id); err == nil && l.CheckContact() == nil {
-			breach = fmt.Errorf("it shows a cancelled crawl as %s", c.Record.State)
+		for i, m := range old.members {
+			if m.CheckContact() == nil {
+				t.Errorf("the old coordinator %d still answers users", i)
+			}
 		}
-		knownbug.Shows(t, "111", breach)
+		if !next.logged.has("--old-stopped") {
+			t.Error("the log does not say how to end the wait")
+		}
 	})
+}
+
+func TestARestoreDoesNotWaitForCoordinatorsThatAreKnownToHaveStopped(t *testing.T) {
+	for _, known := range []string{"from the operator", "once they answer"} {
+		simulate(t, func(old *set) {
+			old.submit()
+			old.cutStore()
+			old.network.cut.Store(true)
+			next := old.another()
+			next.convening.FormerStopped = known == "from the operator"
+			next.startAll()
+			if time.Sleep(10 * time.Second); known == "once they answer" {
+				old.network.cut.Store(false)
+				time.Sleep(10 * time.Second)
+			}
+			if !next.serves() {
+				t.Errorf("%s: the restore still waits", known)
+			}
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -90,6 +91,7 @@ func TestASetThatSleptUntilItsEpochWasForgottenStaysReplaced(t *testing.T) {
 		old.network.cut.Store(true)
 		next := old.another()
 		next.startAll()
+		time.Sleep(witness.Lease + time.Minute)
 		for strings.HasPrefix(old.objects("")[0], folder) {
 			next.restartAllWith(nil)
 			time.Sleep(2 * time.Second)

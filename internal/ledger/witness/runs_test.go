@@ -1,14 +1,12 @@
 package witness_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -64,22 +62,5 @@ func TestARunThatHasWaitedForTheStoreGetsAnIDOfItsOwnTime(t *testing.T) {
 		if run := must(s.members[0].Schedule(s.ctx, id)).Runs.Crawl; run <= earlier {
 			s.Errorf("the run %q does not sort after %s", run, earlier)
 		}
-	})
-}
-
-func TestNoReadShowsAChangeThatARestoreUndoes(t *testing.T) {
-	simulate(t, func(s *set) {
-		h := s.submit()
-		s.saveMany(h, 3)
-		s.cutStore()
-		must(s.members[0].Cancel(s.ctx, h.id))
-		shown := must(s.members[0].Crawl(s.ctx, h.id)).Record.State
-		s.restart(ledgertest.Disk{})
-		s.awaitService()
-		var breach error
-		if must(s.members[0].Crawl(s.ctx, h.id)).Record.State != shown {
-			breach = errors.New("a cancellation that was not confirmed was shown, and is undone")
-		}
-		knownbug.Shows(t, "133", breach)
 	})
 }

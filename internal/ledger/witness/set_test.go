@@ -86,6 +86,13 @@ func (n *network) tell(ctx context.Context, address string, group uint64) (bool,
 	return w.(*witness.Witness).Doubt(group), nil
 }
 
+func (n *network) askLease(_ context.Context, address string, group uint64) time.Duration {
+	if w, ok := n.witnesses.Load(address); ok && !n.cut.Load() {
+		return w.(*witness.Witness).LeaseLeft(group)
+	}
+	return 0
+}
+
 type lockedBuffer struct {
 	mu   sync.Mutex
 	text strings.Builder
@@ -120,8 +127,8 @@ func (s *set) startWith(i int, faults storetest.Hook) {
 	}
 	convening := s.convening
 	w := witness.New(witness.Config{
-		KV: m.client, Store: view, CheckStore: func(context.Context) error { return nil },
-		Coordinators: s.addresses, Tell: s.network.tell, Convening: func() witness.Convening { return convening }, Log: log,
+		KV: m.client, Store: view, Baton: store.LedgerBaton(m.store, view), CheckStore: func(context.Context) error { return nil },
+		Coordinators: s.addresses, Tell: s.network.tell, AskLease: s.network.askLease, Convening: func() witness.Convening { return convening }, Log: log,
 	})
 	s.network.witnesses.Store(s.addresses[i], w)
 	s.tasks.Go(func() {
@@ -159,6 +166,11 @@ func (s *set) awaitService() {
 			}
 		}
 	}
+}
+
+// serves reports whether any coordinator does at this moment.
+func (s *set) serves() bool {
+	return slices.ContainsFunc(s.members[:], func(m *member) bool { return m.CheckHealth(s.ctx) == nil })
 }
 
 func (s *set) setStoreFault(fault storetest.Fault, members ...*member) {

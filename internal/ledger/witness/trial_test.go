@@ -1,13 +1,12 @@
 package witness_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestATrialRestoreOnACopyOfTheStoreLeavesTheLiveLedgerStoreAlone(t *testing.T) {
@@ -23,13 +22,17 @@ func TestATrialRestoreOnACopyOfTheStoreLeavesTheLiveLedgerStoreAlone(t *testing.
 				_ = store.Write(live.ctx, trial.bucket, o.Name, data) // It has no faults.
 			}
 		}
-		live.saveMany(live.submit(), 3)
+		h := live.submit()
+		must(0, store.LedgerBaton(live.bucket, live.wrap(live.bucket)).Renew(live.ctx))
 		trial.startAll()
-		time.Sleep(time.Minute)
-		var breach error
-		if trial.members[0].Sync(trial.ctx) == nil {
-			breach = errors.New("coordinators on an old copy of the store have taken the ledger over")
+		time.Sleep(10 * time.Minute)
+		live.saveMany(h, 3)
+		live.wantShown(h, crawl.Running, 3)
+		if trial.serves() || !trial.logged.has("--take-over") {
+			t.Fatal("coordinators on an old copy of the store have taken the ledger over, or do not say how to")
 		}
-		knownbug.Shows(t, "178", breach)
+		must(0, store.TakeOver(live.ctx, trial.bucket, store.AsLedgerStore))
+		trial.awaitService()
+		trial.wantShown(h, crawl.Running, 3)
 	})
 }

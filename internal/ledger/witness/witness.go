@@ -53,12 +53,18 @@ import (
 type Config struct {
 	KV    kv.KV
 	Store store.Store
+	// Baton is that of the ledger store, or nil if the copy lies in the main store.
+	Baton *store.Baton
 	// CheckStore returns nil if the store answers, and is this cluster's.
 	CheckStore func(context.Context) error
 	// Coordinators are the addresses at which successors can call this set's coordinators.
 	Coordinators []string
 	// Tell calls Doubt at the coordinator that has such an address.
 	Tell func(ctx context.Context, address string, group uint64) (concerned bool, err error)
+	// AskLease calls LeaseLeft there. It returns zero if there is no answer.
+	AskLease func(ctx context.Context, address string, group uint64) time.Duration
+	// Tried is called whenever this coordinator has opened its epoch, found it open, or failed to open it. It may be nil.
+	Tried func()
 	// Convening says how the attached group began. It may be nil.
 	Convening func() Convening
 	Log       *slog.Logger
@@ -69,6 +75,8 @@ type Convening struct {
 	QuorumEnded time.Time // by when this set's last group had lost its quorum for good; zero if that is not known
 	Overridden  bool      // fewer than most of the coordinators make a quorum
 	Doubtful    bool      // the ledger may lack its last writes, even if the store has none of them
+
+	FormerStopped bool // the operator has said that the coordinators which a restore replaces are stopped
 }
 
 // A Witness is a kv.KV that has caught up with the store, and that copies its
@@ -83,7 +91,9 @@ type Witness struct {
 	record     record // as of the last Snapshot
 	reminder   wait.Reminder
 
-	storeHeard, workersHeard contact
+	lease          lease
+	loaded         atomic.Bool // Snapshot has returned the ledger
+	formerLeaseEnd time.Time   // see outwait
 
 	doubts       atomic.Int64              // reports that it has been replaced, which the store has not denied
 	untold       sync.Map                  // see keepTelling
@@ -109,6 +119,9 @@ func (w *Witness) StoreHasFailed() bool { return w.failed.Load() }
 func New(cfg Config) *Witness {
 	if cfg.Convening == nil {
 		cfg.Convening = func() Convening { return Convening{} }
+	}
+	if cfg.Tried == nil {
+		cfg.Tried = func() {}
 	}
 	opening := repeats{lanes: 3, during: openerTimeout, hedges: true} // The whole cluster waits for it, and it starts over if a call fails.
 	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store, cfg.Coordinators, opening}}
@@ -147,7 +160,7 @@ func (w *Witness) isOwn(r record) bool { return r.WitnessRecord != nil && r.Grou
 func (w *Witness) Attach(ctx context.Context) (uint64, error) {
 	group, err := w.KV.Attach(ctx)
 	if err == nil && w.group.Swap(group) != group {
-		w.attachedAt = time.Now()
+		w.attachedAt, w.formerLeaseEnd = time.Now(), time.Time{}
 		w.doubts.Store(0)
 		w.failed.Store(false)
 		if w.objects.coordinators = w.cfg.Coordinators; w.cfg.Convening().Overridden {
@@ -160,13 +173,28 @@ func (w *Witness) Attach(ctx context.Context) (uint64, error) {
 // Snapshot returns the ledger once the attached group has opened its epoch. The first
 // coordinators to ask open it, which takes for as long as the store is away, wrong or full.
 func (w *Witness) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
+	var closedAt time.Time // when the epoch was last seen before anyone began to open it
 	for {
 		entries, revision, err := w.KV.Snapshot(ctx)
 		if err == nil {
 			w.record, err = findRecord(entries)
 		}
-		if err != nil || w.isOwn(w.record) && w.record.GetOpen() {
-			return entries, revision, err
+		if err != nil {
+			return nil, 0, err
+		}
+		if w.isOwn(w.record) && w.record.GetOpen() {
+			if !closedAt.IsZero() { // The opener has reached the store since.
+				w.lease.extend(closedAt.Add(Lease))
+			}
+			if w.lease.left() == 0 {
+				w.inheritLease(ctx)
+			}
+			w.loaded.Store(true)
+			w.cfg.Tried()
+			return entries, revision, nil
+		}
+		if !w.isOwn(w.record) {
+			closedAt = time.Now()
 		}
 		if w.isOwn(w.record) && w.othersAreWriting(ctx, revision) {
 			continue
@@ -174,6 +202,7 @@ func (w *Witness) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
 		err = w.open(ctx, entries, revision)
 		if err != nil && !errors.Is(err, errOvertaken) {
 			w.warn(ctx, whyWaiting(err), err)
+			w.cfg.Tried()
 			wait.Sleep(ctx, takeoverAfter)
 		}
 	}
@@ -185,6 +214,8 @@ func whyWaiting(err error) string {
 	switch {
 	case errors.Is(err, store.ErrFull):
 		return "ledger: the store is full, so the coordinators are waiting for room; add some, or start them all with --ledger-store"
+	case errors.Is(err, store.ErrNotOwner):
+		return "ledger: --store is a copy, so the coordinators leave the --ledger-store alone and wait"
 	case errors.Is(err, store.ErrForeign):
 		return wrongStore
 	}
@@ -195,14 +226,10 @@ func whyWaiting(err error) string {
 // if the epoch has been closed although its raft group is still at work.
 func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
 	r := newRecorder(w.KV, objects{w.cfg.Store, w.objects.coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, after)
-	w.storeHeard.note()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
 			r.note(entries)
-			if slices.ContainsFunc(entries, rules.IsRenewal) {
-				w.workersHeard.note()
-			}
 			if slices.ContainsFunc(entries, isRecord) { // Another coordinator may have found room.
 				w.full.Store(false)
 			}

@@ -366,6 +366,94 @@ func (x *DoubtReply) GetConcerned() bool {
 	return false
 }
 
+type LeaseLeftRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseLeftRequest) Reset() {
+	*x = LeaseLeftRequest{}
+	mi := &file_rpc_services_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseLeftRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseLeftRequest) ProtoMessage() {}
+
+func (x *LeaseLeftRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseLeftRequest.ProtoReflect.Descriptor instead.
+func (*LeaseLeftRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LeaseLeftRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+type LeaseLeftReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeftMs        int64                  `protobuf:"varint,1,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseLeftReply) Reset() {
+	*x = LeaseLeftReply{}
+	mi := &file_rpc_services_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseLeftReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseLeftReply) ProtoMessage() {}
+
+func (x *LeaseLeftReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseLeftReply.ProtoReflect.Descriptor instead.
+func (*LeaseLeftReply) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LeaseLeftReply) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
 type CollectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -374,7 +462,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_rpc_services_proto_msgTypes[8]
+	mi := &file_rpc_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +474,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[8]
+	mi := &file_rpc_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +487,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{8}
+	return file_rpc_services_proto_rawDescGZIP(), []int{10}
 }
 
 type CollectReply struct {
@@ -410,7 +498,7 @@ type CollectReply struct {
 
 func (x *CollectReply) Reset() {
 	*x = CollectReply{}
-	mi := &file_rpc_services_proto_msgTypes[9]
+	mi := &file_rpc_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +510,7 @@ func (x *CollectReply) String() string {
 func (*CollectReply) ProtoMessage() {}
 
 func (x *CollectReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[9]
+	mi := &file_rpc_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +523,7 @@ func (x *CollectReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectReply.ProtoReflect.Descriptor instead.
 func (*CollectReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{9}
+	return file_rpc_services_proto_rawDescGZIP(), []int{11}
 }
 
 type StandingsRequest struct {
@@ -446,7 +534,7 @@ type StandingsRequest struct {
 
 func (x *StandingsRequest) Reset() {
 	*x = StandingsRequest{}
-	mi := &file_rpc_services_proto_msgTypes[10]
+	mi := &file_rpc_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +546,7 @@ func (x *StandingsRequest) String() string {
 func (*StandingsRequest) ProtoMessage() {}
 
 func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[10]
+	mi := &file_rpc_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +559,7 @@ func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsRequest.ProtoReflect.Descriptor instead.
 func (*StandingsRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{10}
+	return file_rpc_services_proto_rawDescGZIP(), []int{12}
 }
 
 // StandingsReply is what the leader's last plan means for status and placement.
@@ -489,7 +577,7 @@ type StandingsReply struct {
 
 func (x *StandingsReply) Reset() {
 	*x = StandingsReply{}
-	mi := &file_rpc_services_proto_msgTypes[11]
+	mi := &file_rpc_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +589,7 @@ func (x *StandingsReply) String() string {
 func (*StandingsReply) ProtoMessage() {}
 
 func (x *StandingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[11]
+	mi := &file_rpc_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +602,7 @@ func (x *StandingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsReply.ProtoReflect.Descriptor instead.
 func (*StandingsReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{11}
+	return file_rpc_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StandingsReply) GetCrawls() map[string]*Standing {
@@ -573,7 +661,7 @@ type WorkerStanding struct {
 
 func (x *WorkerStanding) Reset() {
 	*x = WorkerStanding{}
-	mi := &file_rpc_services_proto_msgTypes[12]
+	mi := &file_rpc_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +673,7 @@ func (x *WorkerStanding) String() string {
 func (*WorkerStanding) ProtoMessage() {}
 
 func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[12]
+	mi := &file_rpc_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +686,7 @@ func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStanding.ProtoReflect.Descriptor instead.
 func (*WorkerStanding) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{12}
+	return file_rpc_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WorkerStanding) GetInUse() float64 {
@@ -648,7 +736,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_rpc_services_proto_msgTypes[13]
+	mi := &file_rpc_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +748,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[13]
+	mi := &file_rpc_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +761,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{13}
+	return file_rpc_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Start) GetCrawl() string {
@@ -711,7 +799,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_rpc_services_proto_msgTypes[14]
+	mi := &file_rpc_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +811,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[14]
+	mi := &file_rpc_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +824,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{14}
+	return file_rpc_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standing) GetDemand() float64 {
@@ -783,7 +871,7 @@ type QuietRequest struct {
 
 func (x *QuietRequest) Reset() {
 	*x = QuietRequest{}
-	mi := &file_rpc_services_proto_msgTypes[15]
+	mi := &file_rpc_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +883,7 @@ func (x *QuietRequest) String() string {
 func (*QuietRequest) ProtoMessage() {}
 
 func (x *QuietRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[15]
+	mi := &file_rpc_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +896,7 @@ func (x *QuietRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietRequest.ProtoReflect.Descriptor instead.
 func (*QuietRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{15}
+	return file_rpc_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QuietRequest) GetLeases() []string {
@@ -828,7 +916,7 @@ type QuietReply struct {
 
 func (x *QuietReply) Reset() {
 	*x = QuietReply{}
-	mi := &file_rpc_services_proto_msgTypes[16]
+	mi := &file_rpc_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +928,7 @@ func (x *QuietReply) String() string {
 func (*QuietReply) ProtoMessage() {}
 
 func (x *QuietReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[16]
+	mi := &file_rpc_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +941,7 @@ func (x *QuietReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietReply.ProtoReflect.Descriptor instead.
 func (*QuietReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{16}
+	return file_rpc_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QuietReply) GetQuietNs() []int64 {
@@ -882,7 +970,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_rpc_services_proto_msgTypes[17]
+	mi := &file_rpc_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +982,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[17]
+	mi := &file_rpc_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +995,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{17}
+	return file_rpc_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayRequest) GetMethod() string {
@@ -949,7 +1037,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_rpc_services_proto_msgTypes[18]
+	mi := &file_rpc_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1049,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[18]
+	mi := &file_rpc_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1062,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{18}
+	return file_rpc_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayReply) GetStatus() int32 {
@@ -1020,7 +1108,11 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\"*\n" +
 	"\n" +
 	"DoubtReply\x12\x1c\n" +
-	"\tconcerned\x18\x01 \x01(\bR\tconcerned\"\x10\n" +
+	"\tconcerned\x18\x01 \x01(\bR\tconcerned\"(\n" +
+	"\x10LeaseLeftRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\")\n" +
+	"\x0eLeaseLeftReply\x12\x17\n" +
+	"\aleft_ms\x18\x01 \x01(\x03R\x06leftMs\"\x10\n" +
 	"\x0eCollectRequest\"\x0e\n" +
 	"\fCollectReply\"\x12\n" +
 	"\x10StandingsRequest\"\x98\x05\n" +
@@ -1098,9 +1190,10 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x129\n" +
 	"\x06Locate\x12\x1a.fairshare.ManifestRequest\x1a\x13.fairshare.Manifest\x12O\n" +
 	"\x10LocateCollection\x12\x1c.fairshare.CollectionRequest\x1a\x1d.fairshare.CollectionManifest\x12=\n" +
-	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2\x80\x01\n" +
+	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2\xc1\x01\n" +
 	"\aWitness\x127\n" +
-	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x12<\n" +
+	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x12?\n" +
+	"\x05Lease\x12\x1b.fairshare.LeaseLeftRequest\x1a\x19.fairshare.LeaseLeftReply\x12<\n" +
 	"\x06Recall\x12\x18.fairshare.Recollections\x1a\x18.fairshare.Recollections2\xa4\x03\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
@@ -1137,7 +1230,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),       // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),         // 1: fairshare.AwaitVisitReply
@@ -1147,146 +1240,150 @@ var file_rpc_services_proto_goTypes = []any{
 	(*AwaitGateReply)(nil),          // 5: fairshare.AwaitGateReply
 	(*DoubtRequest)(nil),            // 6: fairshare.DoubtRequest
 	(*DoubtReply)(nil),              // 7: fairshare.DoubtReply
-	(*CollectRequest)(nil),          // 8: fairshare.CollectRequest
-	(*CollectReply)(nil),            // 9: fairshare.CollectReply
-	(*StandingsRequest)(nil),        // 10: fairshare.StandingsRequest
-	(*StandingsReply)(nil),          // 11: fairshare.StandingsReply
-	(*WorkerStanding)(nil),          // 12: fairshare.WorkerStanding
-	(*Start)(nil),                   // 13: fairshare.Start
-	(*Standing)(nil),                // 14: fairshare.Standing
-	(*QuietRequest)(nil),            // 15: fairshare.QuietRequest
-	(*QuietReply)(nil),              // 16: fairshare.QuietReply
-	(*RelayRequest)(nil),            // 17: fairshare.RelayRequest
-	(*RelayReply)(nil),              // 18: fairshare.RelayReply
-	nil,                             // 19: fairshare.StandingsReply.CrawlsEntry
-	nil,                             // 20: fairshare.StandingsReply.LoadsEntry
-	nil,                             // 21: fairshare.StandingsReply.StoreFullEntry
-	nil,                             // 22: fairshare.StandingsReply.WorkersEntry
-	nil,                             // 23: fairshare.RelayRequest.HeaderEntry
-	(*wire.RendererReport)(nil),     // 24: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),       // 25: fairshare.RenewRequest
-	(*wire.BeatRequest)(nil),        // 26: fairshare.BeatRequest
-	(*wire.LeaveRequest)(nil),       // 27: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),       // 28: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),      // 29: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),      // 30: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),        // 31: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),      // 32: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil),    // 33: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),        // 34: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil),    // 35: fairshare.ManifestRequest
-	(*wire.CollectionRequest)(nil),  // 36: fairshare.CollectionRequest
-	(*wire.Recollections)(nil),      // 37: fairshare.Recollections
-	(*wire.Usage)(nil),              // 38: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 39: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 40: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil),    // 41: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 42: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 43: fairshare.ReadCopyRequest
-	(*wire.RenderJob)(nil),          // 44: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 45: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 46: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 47: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 48: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 49: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 50: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 51: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),        // 52: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 53: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 54: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 55: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 56: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 57: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 58: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 59: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 60: fairshare.Grants
-	(*wire.GateReply)(nil),          // 61: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 62: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),      // 63: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 64: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 65: fairshare.ReadCopyReply
-	(*wire.RenderReply)(nil),        // 66: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 67: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 68: fairshare.PreviewReply
+	(*LeaseLeftRequest)(nil),        // 8: fairshare.LeaseLeftRequest
+	(*LeaseLeftReply)(nil),          // 9: fairshare.LeaseLeftReply
+	(*CollectRequest)(nil),          // 10: fairshare.CollectRequest
+	(*CollectReply)(nil),            // 11: fairshare.CollectReply
+	(*StandingsRequest)(nil),        // 12: fairshare.StandingsRequest
+	(*StandingsReply)(nil),          // 13: fairshare.StandingsReply
+	(*WorkerStanding)(nil),          // 14: fairshare.WorkerStanding
+	(*Start)(nil),                   // 15: fairshare.Start
+	(*Standing)(nil),                // 16: fairshare.Standing
+	(*QuietRequest)(nil),            // 17: fairshare.QuietRequest
+	(*QuietReply)(nil),              // 18: fairshare.QuietReply
+	(*RelayRequest)(nil),            // 19: fairshare.RelayRequest
+	(*RelayReply)(nil),              // 20: fairshare.RelayReply
+	nil,                             // 21: fairshare.StandingsReply.CrawlsEntry
+	nil,                             // 22: fairshare.StandingsReply.LoadsEntry
+	nil,                             // 23: fairshare.StandingsReply.StoreFullEntry
+	nil,                             // 24: fairshare.StandingsReply.WorkersEntry
+	nil,                             // 25: fairshare.RelayRequest.HeaderEntry
+	(*wire.RendererReport)(nil),     // 26: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),       // 27: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),        // 28: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),       // 29: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),       // 30: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),      // 31: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),      // 32: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 33: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 34: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 35: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 36: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 37: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 38: fairshare.CollectionRequest
+	(*wire.Recollections)(nil),      // 39: fairshare.Recollections
+	(*wire.Usage)(nil),              // 40: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 41: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 42: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil),    // 43: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 44: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 45: fairshare.ReadCopyRequest
+	(*wire.RenderJob)(nil),          // 46: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 47: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 48: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 49: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 50: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 51: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 52: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 53: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),        // 54: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 55: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 56: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 57: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 58: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 59: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 60: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 61: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 62: fairshare.Grants
+	(*wire.GateReply)(nil),          // 63: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 64: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),      // 65: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 66: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 67: fairshare.ReadCopyReply
+	(*wire.RenderReply)(nil),        // 68: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 69: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 70: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	19, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	20, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	21, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	22, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
-	13, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	24, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
-	23, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
-	14, // 7: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
-	12, // 8: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	25, // 9: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	26, // 10: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
-	15, // 11: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
-	27, // 12: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	28, // 13: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	29, // 14: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	30, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	31, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	32, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	33, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	34, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	24, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	35, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	36, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
-	8,  // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	21, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	22, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	23, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	24, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	15, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
+	26, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	25, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
+	16, // 7: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
+	14, // 8: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	27, // 9: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	28, // 10: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
+	17, // 11: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
+	29, // 12: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	30, // 13: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	31, // 14: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	32, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	33, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	34, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	35, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	36, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	26, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	37, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	38, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	10, // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
 	6,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	37, // 25: fairshare.Witness.Recall:input_type -> fairshare.Recollections
-	38, // 26: fairshare.Leader.Report:input_type -> fairshare.Usage
-	39, // 27: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 28: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	34, // 29: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	24, // 30: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	40, // 31: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	10, // 32: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	41, // 33: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 34: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 35: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	42, // 36: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	43, // 37: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	44, // 38: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	45, // 39: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	46, // 40: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	17, // 41: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	47, // 42: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	48, // 43: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	16, // 44: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	49, // 45: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	50, // 46: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	51, // 47: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	52, // 48: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	53, // 49: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	54, // 50: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	55, // 51: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	56, // 52: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	57, // 53: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	58, // 54: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	59, // 55: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	9,  // 56: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 57: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	37, // 58: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	60, // 59: fairshare.Leader.Report:output_type -> fairshare.Grants
-	61, // 60: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 61: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	56, // 62: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	57, // 63: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	62, // 64: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 65: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	63, // 66: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 67: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 68: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	64, // 69: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	65, // 70: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	66, // 71: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	67, // 72: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	68, // 73: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	18, // 74: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	42, // [42:75] is the sub-list for method output_type
-	9,  // [9:42] is the sub-list for method input_type
+	8,  // 25: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
+	39, // 26: fairshare.Witness.Recall:input_type -> fairshare.Recollections
+	40, // 27: fairshare.Leader.Report:input_type -> fairshare.Usage
+	41, // 28: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 29: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	36, // 30: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	26, // 31: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	42, // 32: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	12, // 33: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	43, // 34: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 35: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 36: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	44, // 37: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	45, // 38: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	46, // 39: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	47, // 40: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	48, // 41: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	19, // 42: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	49, // 43: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	50, // 44: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 45: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	51, // 46: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	52, // 47: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	53, // 48: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	54, // 49: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	55, // 50: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	56, // 51: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	57, // 52: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	58, // 53: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	59, // 54: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	60, // 55: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	61, // 56: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	11, // 57: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 58: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	9,  // 59: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	39, // 60: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	62, // 61: fairshare.Leader.Report:output_type -> fairshare.Grants
+	63, // 62: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 63: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	58, // 64: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	59, // 65: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	64, // 66: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	13, // 67: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	65, // 68: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 69: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 70: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	66, // 71: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	67, // 72: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	68, // 73: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	69, // 74: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	70, // 75: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	20, // 76: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	43, // [43:77] is the sub-list for method output_type
+	9,  // [9:43] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1303,7 +1400,7 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   7,
 		},

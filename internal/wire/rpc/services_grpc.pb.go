@@ -669,6 +669,7 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Witness_Doubt_FullMethodName  = "/fairshare.Witness/Doubt"
+	Witness_Lease_FullMethodName  = "/fairshare.Witness/Lease"
 	Witness_Recall_FullMethodName = "/fairshare.Witness/Recall"
 )
 
@@ -680,6 +681,8 @@ const (
 type WitnessClient interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtReply, error)
+	// Lease asks for how long a coordinator of a raft group may still answer users without the store.
+	Lease(ctx context.Context, in *LeaseLeftRequest, opts ...grpc.CallOption) (*LeaseLeftReply, error)
 	// Recall asks how some crawls were when the store last witnessed them. It is for a coordinator that has restarted since.
 	Recall(ctx context.Context, in *wire.Recollections, opts ...grpc.CallOption) (*wire.Recollections, error)
 }
@@ -696,6 +699,16 @@ func (c *witnessClient) Doubt(ctx context.Context, in *DoubtRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DoubtReply)
 	err := c.cc.Invoke(ctx, Witness_Doubt_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *witnessClient) Lease(ctx context.Context, in *LeaseLeftRequest, opts ...grpc.CallOption) (*LeaseLeftReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LeaseLeftReply)
+	err := c.cc.Invoke(ctx, Witness_Lease_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -720,6 +733,8 @@ func (c *witnessClient) Recall(ctx context.Context, in *wire.Recollections, opts
 type WitnessServer interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(context.Context, *DoubtRequest) (*DoubtReply, error)
+	// Lease asks for how long a coordinator of a raft group may still answer users without the store.
+	Lease(context.Context, *LeaseLeftRequest) (*LeaseLeftReply, error)
 	// Recall asks how some crawls were when the store last witnessed them. It is for a coordinator that has restarted since.
 	Recall(context.Context, *wire.Recollections) (*wire.Recollections, error)
 }
@@ -733,6 +748,9 @@ type UnimplementedWitnessServer struct{}
 
 func (UnimplementedWitnessServer) Doubt(context.Context, *DoubtRequest) (*DoubtReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Doubt not implemented")
+}
+func (UnimplementedWitnessServer) Lease(context.Context, *LeaseLeftRequest) (*LeaseLeftReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Lease not implemented")
 }
 func (UnimplementedWitnessServer) Recall(context.Context, *wire.Recollections) (*wire.Recollections, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recall not implemented")
@@ -775,6 +793,24 @@ func _Witness_Doubt_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Witness_Lease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LeaseLeftRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Lease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Lease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Lease(ctx, req.(*LeaseLeftRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Witness_Recall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.Recollections)
 	if err := dec(in); err != nil {
@@ -803,6 +839,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Doubt",
 			Handler:    _Witness_Doubt_Handler,
+		},
+		{
+			MethodName: "Lease",
+			Handler:    _Witness_Lease_Handler,
 		},
 		{
 			MethodName: "Recall",

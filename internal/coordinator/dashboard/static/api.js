@@ -25,6 +25,9 @@ export class Problem extends Error {
 
 const usualTimeoutMs = 15_000;
 
+// doubtful has the paths whose last answer showed a change that the store lacks.
+const doubtful = new Set();
+
 // call makes a request, and makes it again beside the first while that is silent: a balancer then asks another
 // coordinator. The first success counts. A failure waits for the others, since it may be due to one of them.
 export function call(method, path, { signal, ...options } = {}) {
@@ -38,8 +41,16 @@ export function call(method, path, { signal, ...options } = {}) {
   return new Promise((resolve, reject) => {
     (function begin() {
       if (++begun < most) timer = setTimeout(begin, silenceMs);
-      ask(method, path, { ...options, signal: ended }).then(resolve, (problem) => {
+      ask(method, path, { ...options, signal: ended }).then((answer) => {
+        if (method === "GET" && doubtful.has(path)) reportDoubt("");
+        resolve(answer);
+      }, (problem) => {
         clearTimeout(timer);
+        if (method === "GET" && problem.unconfirmed && problem.result) {
+          doubtful.add(path);
+          reportDoubt("This page shows a change that is in force, but not yet safe: the cluster’s store is away. Check later that it still holds, and tell the operator.");
+          return resolve(problem.result);
+        }
         if (problems.push(problem) === begun || (method === "GET" && !problem.passing)) reject(problems.sort((a, b) => weight(b) - weight(a))[0]);
       });
     })();
@@ -113,6 +124,7 @@ export async function order(method, path, options) {
 // reportDoubt shows what is unsure about the last order, until another is confirmed.
 function reportDoubt(text) {
   Object.assign(document.getElementById("doubt"), { textContent: text, hidden: !text });
+  if (!text) doubtful.clear();
 }
 
 // digest tells requests apart without keeping them, since they may hold secrets.

@@ -1,0 +1,39 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+)
+
+// A Read tells whether an answer shows a user's change that the store lacks. It is begun before the answer is put
+// together and confirmed afterwards, so that it covers every change that the answer can show.
+type Read struct {
+	ledger *Ledger
+	shown  rules.Shown
+	before rules.Mark
+}
+
+// BeginRead takes what the answer will show.
+func BeginRead(l *Ledger, shown rules.Shown) Read {
+	r := Read{ledger: l, shown: shown}
+	r.before = r.lastUnconfirmed()
+	return r
+}
+
+func (r Read) lastUnconfirmed() rules.Mark {
+	return view(r.ledger, func(s *rules.State) rules.Mark { return rules.LastUnconfirmed(s, r.shown) })
+}
+
+// Confirm returns nil once the store has every change that the answer shows. It waits as long as Ledger.Confirm does, and calls
+// beforeWaiting first. It fails with ErrConvened if the answer may come from a ledger that has since been restored.
+func (r Read) Confirm(ctx context.Context, beforeWaiting func()) error {
+	change := r.lastUnconfirmed()
+	if change.Group != r.before.Group {
+		return ErrConvened
+	} else if change.Revision == 0 {
+		return nil
+	}
+	beforeWaiting()
+	return r.ledger.awaitConfirmed(ctx, change)
+}
