@@ -68,14 +68,15 @@ type CrawlPatch struct {
 
 // ScopeRequest sets crawl.ScopeRules.
 type ScopeRequest struct {
-	Kind       *string       `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Which links are followed. Default host."`
-	Include    []string      `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
-	Exclude    []string      `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
-	MaxDepth   Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"The most links between a seed and a page. Null: no limit."`
-	Embeds     *bool         `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
-	SkipTraps  *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, the links of pages that bring nothing new, and URLs that differ only in a session id or in tracking parameters. Default true."`
-	TrySitemap *bool         `json:"try_sitemap,omitzero" doc:"Also ask each seed's site for /sitemap.xml, although nothing names it. Default false."`
-	WWW        *string       `json:"www,omitzero" enum:"together,apart" nullable:"false" doc:"Whether example.org and www.example.org are one site. Default together."`
+	Kind        *string       `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Which links are followed. Default host."`
+	Include     []string      `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
+	Exclude     []string      `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
+	MaxDepth    Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"The most links between a seed and a page. Null: no limit."`
+	Embeds      *bool         `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
+	SkipTraps   *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, the links of pages that bring nothing new, and URLs that differ only in a session id or in tracking parameters. Default true."`
+	TrySitemap  *bool         `json:"try_sitemap,omitzero" doc:"Also ask each seed's site for /sitemap.xml, although nothing names it. Default false."`
+	LinkedFiles *string       `json:"linked_files,omitzero" enum:"any_host,in_scope" nullable:"false" doc:"Where the documents, pictures, sounds and films that pages link to may lie. Their own links are not followed. It does not apply to the kind page. Default any_host."`
+	WWW         *string       `json:"www,omitzero" enum:"together,apart" nullable:"false" doc:"Whether example.org and www.example.org are one site. Default together."`
 }
 
 // ScopePatch is the part of a scope that can change.
@@ -99,6 +100,8 @@ type LimitsRequest struct {
 	MaxSeconds      Nullable[int64] `json:"max_seconds,omitzero" minimum:"1" maximum:"1000000000" doc:"Follow no further link after running this long. Null: no limit."`
 	MaxPagesPerHost Nullable[int64] `json:"max_pages_per_host,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each host, apart from embeds. Null: no limit."`
 	MaxBytesPerHost Nullable[int64] `json:"max_bytes_per_host,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link to a host that has this much of the archive. Null: no limit."`
+
+	MaxLinkedFiles Nullable[int64] `json:"max_linked_files,omitzero" minimum:"0" maximum:"1e15" doc:"Ask for at most this many linked files outside the scope. Null, the default: 10,000, or 100 for each seed if that is more."`
 
 	MaxPagesPerDomain Nullable[int64] `json:"max_pages_per_domain,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each registered domain, such as example.co.uk with all its subdomains, apart from embeds. Null: no limit."`
 	MaxBytesPerDomain Nullable[int64] `json:"max_bytes_per_domain,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link to a registered domain that has this much of the archive. Null: no limit."`
@@ -190,6 +193,7 @@ func (r CrawlRequest) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
 	overlay(&spec.Scope.TrySitemap, r.Scope.TrySitemap)
+	overlay(&spec.Scope.LinkedFiles, r.Scope.LinkedFiles)
 	overlay(&spec.Scope.WWW, r.Scope.WWW)
 	CrawlPatch{
 		Name: r.Name, Weight: r.Weight, Scope: ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth},
@@ -223,6 +227,7 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	p.Limits.MaxSeconds.applyTo(&spec.Limits.MaxSeconds)
 	p.Limits.MaxPagesPerHost.applyTo(&spec.Limits.MaxPagesPerHost)
 	p.Limits.MaxBytesPerHost.applyTo(&spec.Limits.MaxBytesPerHost)
+	p.Limits.MaxLinkedFiles.applyTo(&spec.Limits.MaxLinkedFiles)
 	p.Limits.MaxPagesPerDomain.applyTo(&spec.Limits.MaxPagesPerDomain)
 	p.Limits.MaxBytesPerDomain.applyTo(&spec.Limits.MaxBytesPerDomain)
 	overlay(&spec.Politeness.DelayMS, p.Politeness.DelayMS)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 )
 
 // Crawl is a crawl's request and what has become of it.
@@ -26,6 +27,7 @@ type Crawl struct {
 	Progress      crawl.Progress       `json:"progress"`
 	Skips         map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason."`
 	OutsideHosts  []OutsideHost        `json:"outside_hosts,omitzero" doc:"Up to 16 of the hosts out of scope that most pages link to, commonest first. Not in brief lists."`
+	LeftOut       []leftout.HostLinks  `json:"left_out,omitzero" doc:"The links that were not followed, by host and reason: up to 32 rows, the largest first. Not in brief lists."`
 	SeedSaved     bool                 `json:"seed_saved" doc:"Some seed, or the target of its redirects, is saved with a 2xx status."`
 	Warnings      []Warning            `json:"warnings" nullable:"false" doc:"What the archive lacks. There is at most one for each code."`
 	Standing      Standing             `json:"standing"`

@@ -65,7 +65,7 @@ func (m Manifest) Coverage() Coverage {
 		reach: m.Reach, CutEmbeds: end.GetDiscovered() > end.GetSaved()+end.GetFailed()+stopped,
 		outside: skipped(crawl.SkipScope) > 0, excluded: skipped(crawl.SkipExcluded) > 0, tooDeep: skipped(crawl.SkipDepth) > 0,
 	}
-	c.Cut = c.CutEmbeds || stopped+skipped(crawl.FailHostPages, crawl.FailHostBytes, crawl.FailDomainPages, crawl.FailDomainBytes, crawl.SkipBacklog) > 0
+	c.Cut = c.CutEmbeds || stopped+skipped(crawl.FailHostPages, crawl.FailHostBytes, crawl.FailDomainPages, crawl.FailDomainBytes, crawl.FailLinkedFiles, crawl.SkipBacklog) > 0
 	return c
 }
 

@@ -89,6 +89,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	optionalBool(flags, &r.Scope.Embeds, "embeds", "fetch images, styles and scripts from any host (default true)")
 	optionalBool(flags, &r.Scope.SkipTraps, "skip-traps", "leave out well-known traps, and stop where pages bring nothing new (default true)")
 	optionalBool(flags, &r.Scope.TrySitemap, "try-sitemap", "also ask each seed's site for /sitemap.xml")
+	flags.Var(optionalString(&r.Scope.LinkedFiles), "linked-files", "fetch the documents, pictures, sounds and films that pages link to from any_host, or only those in_scope (default any_host)")
 	flags.Var(optionalString(&r.Scope.WWW), "www", "together, the default, takes example.org and www.example.org for one site; apart does not")
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
 	flags.Var(optionalString(&r.Posts), "posts", "send scripts' POSTs that only read, all, which could change a site, or none: reads, all or none (default reads)")
@@ -106,6 +107,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	choices(cmd, "posts", crawl.PostsReads, crawl.PostsAll, crawl.PostsNone)
 	choices(cmd, "clicks", crawl.ClicksSafe, crawl.ClicksAll, crawl.ClicksNone)
 	choices(cmd, "cookies", crawl.CookiesSeed, crawl.CookiesAll)
+	choices(cmd, "linked-files", crawl.FilesAnyHost, crawl.FilesInScope)
 	choices(cmd, "render", crawl.RenderAuto, crawl.RenderAll, crawl.RenderOff)
 	choices(cmd, "scope", crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny)
 }
@@ -125,6 +127,7 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags.Var(sizeLimit(&limits.MaxBytesPerHost), "max-bytes-per-host", "follow no further link to a host that has this much of the archive, or none")
 	flags.Var(countLimit(&limits.MaxPagesPerDomain), "max-pages-per-domain", "save at most this many of each registered domain, apart from embeds, or none")
 	flags.Var(sizeLimit(&limits.MaxBytesPerDomain), "max-bytes-per-domain", "follow no further link to a registered domain that has this much of the archive, or none")
+	flags.Var(countLimit(&limits.MaxLinkedFiles), "max-linked-files", "ask for at most this many linked files outside the scope; none is the default: 10000, or 100 for each seed")
 	flags.Var(countLimit(&limits.MaxFrontier), "max-frontier", "pause when more URLs are pending, or none")
 	flags.Var(countLimit(&limits.MaxSlots), "max-slots", "requests open at once, or none")
 	flags.Var(millisLimit(&limits.FetchTimeoutMS), "fetch-timeout", "cut a fetch short after this long, or none: only when the site stalls")

@@ -138,6 +138,7 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		depth = fmt.Sprint("depth ", *limit)
 	}
 	row(w, "scope", fmt.Sprintf("%s, to %s, embeds %t", c.Scope.Kind, depth, c.Scope.Embeds))
+	row(w, "linked files", fmt.Sprintf("%s, at most %s outside the scope", c.Scope.LinkedFiles, orNone(c.Limits.MaxLinkedFiles)))
 	for _, pattern := range c.Scope.Include {
 		row(w, "include", pattern)
 	}

@@ -65,6 +65,13 @@ func showReport(w io.Writer, r export.Report) {
 			row(w, why, humanize.Comma(r.Skips[why]))
 		}
 	}
+	if len(r.LeftOut) > 0 {
+		row(w)
+		row(w, "LEFT OUT, BY HOST", "LINKS", "REASON")
+		for _, links := range r.LeftOut {
+			row(w, links.Host, humanize.Comma(links.Links), links.Reason)
+		}
+	}
 	if len(r.Errors) > 0 {
 		row(w)
 		row(w, "LATEST ERRORS")

@@ -62,6 +62,7 @@ const (
 	SkipHops      Skip = "trap_redirects_and_embeds"
 	SkipPageLinks Skip = "too_many_links_on_page"
 	SkipRetried   Skip = "in_retried_crawl"
+	SkipScheme    Skip = "unsupported_scheme"
 )
 
 // SkipCookieCheck counts the URLs through which a page has redirected back to itself. They are in no other count.
@@ -84,6 +85,7 @@ const (
 
 	FailDomainPages Skip = "max_pages_per_domain"
 	FailDomainBytes Skip = "max_bytes_per_domain"
+	FailLinkedFiles Skip = "max_linked_files"
 )
 
 // Links that were in the frontier when the whole crawl reached a limit, which is also its reason for

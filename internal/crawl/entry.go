@@ -11,11 +11,12 @@ import (
 // A Hop is the way from one URL to the next, in the letters of a crawl log.
 type Hop byte
 
-// The kinds of hop. Only a link adds depth.
+// The kinds of hop. Only a link adds depth, and a file is one.
 const (
 	HopLink     Hop = 'L'
 	HopEmbed    Hop = 'E'
 	HopRedirect Hop = 'R'
+	HopFile     Hop = 'F' // is only in paths, where it stands for a link to a linked file
 )
 
 // maxPathHops bounds Entry.Path. It exceeds the longest run of redirects and
@@ -41,7 +42,7 @@ func (e Entry) Child(url string, hop Hop) Entry {
 	if len(child.Path) > maxPathHops {
 		child.Path = child.Path[1:]
 	}
-	if hop == HopLink {
+	if hop == HopLink || hop == HopFile {
 		child.Depth++
 	}
 	return child
@@ -49,9 +50,13 @@ func (e Entry) Child(url string, hop Hop) Entry {
 
 // Follow returns the entry for one of e's links.
 func (e Entry) Follow(link Link) Entry {
-	child := e.Child(string(link.URL), link.Hop)
+	hop := link.Hop
+	if link.IsLinkedFile() {
+		hop = HopFile
+	}
+	child := e.Child(string(link.URL), hop)
 	if link.Details != "" {
-		child.Details = e.handDown(link.Details, link.Hop)
+		child.Details = e.handDown(link.Details.With(LinkedFile, "").With(CalledFile, ""), hop)
 	}
 	return child
 }

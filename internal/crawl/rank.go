@@ -66,6 +66,8 @@ func (e Entry) AtRank(r Rank) Entry {
 		last := HopLink
 		if !r.IsPage() {
 			last = HopEmbed
+		} else if e.IsLinkedFile() {
+			last = HopFile
 		}
 		e.Path = strings.Repeat(string(HopLink), int(min(e.Depth, 1))) + string(last)
 	}

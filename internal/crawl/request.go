@@ -85,6 +85,14 @@ func (d Details) With(field Detail, value string) Details {
 	return before + Details(head) + Details(value) + after
 }
 
+// WithJudgement returns the details with those that Scope.Admit has given a link.
+func (d Details) WithJudgement(admitted Details) Details {
+	for _, field := range []Detail{Listed, LinkedFile} {
+		d = d.With(field, admitted.Get(field))
+	}
+	return d
+}
+
 // split returns a field's value, and the fields on either side of it. Malformed bytes end the details.
 func (d Details) split(field Detail) (before Details, value string, after Details) {
 	at := 0

@@ -18,6 +18,7 @@ type Retry struct {
 	Seeds  []string `json:"seeds,omitempty" doc:"The first crawl's. They decide its scope, and where its headers go."`
 	Guests int64    `json:"guests" doc:"So many of its own seeds, the first, add nothing to its scope, as they were embeds or may have been let in by a pattern."`
 	Links  int64    `json:"links" doc:"So many more were links, so a site that they redirect to is not added to its scope."`
+	Files  int64    `json:"files,omitempty" doc:"So many of those links, the first, were linked files. The retry does not go on from them."`
 
 	Scope  []string    `json:"scope,omitempty" doc:"Further URLs that decide its scope: the old crawl's listed and added seeds, and where its seeds had moved. Of more than 256 KiB, it does not show all."`
 	Scoped int64       `json:"scoped,omitempty" doc:"The number of its own seeds. A retry that an earlier release made may lack it, and then each page also stands for its host or folder."`
@@ -156,6 +157,11 @@ func (r *Retry) IsGuest(e Entry) bool { return e.IsEmbed() || r.WasEmbed(e) }
 
 // WasEmbed reports whether a URL is one of the guests among the seeds, or was reached from one by redirects alone.
 func (r *Retry) WasEmbed(e Entry) bool { return e.IsSeed() && int64(e.Seed) < r.Guests }
+
+// WasLinkedFile is the same for the linked files among the seeds.
+func (r *Retry) WasLinkedFile(e Entry) bool {
+	return e.IsSeed() && r.Guests <= int64(e.Seed) && int64(e.Seed) < r.Guests+r.Files
+}
 
 // WasSeed reports whether a URL is a seed that a user gave, or was reached from one by redirects alone.
 // In a crawl that is no retry, that is so of all its seeds.

@@ -168,12 +168,17 @@ func (s *Scope) MatchingWith(m Matcher) *Scope {
 // Admit returns why a link of the page from is not to be followed. If it is, Admit returns "", and the link as it is to be passed on.
 // One that it refuses is unchecked if it lies beyond max_depth, and the crawl's lists may cover it.
 func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
+	if link.Hop == HopFile { // It is taken from a path, and has been judged a file before.
+		link.Hop, link.Details = HopLink, link.Details.With(CalledFile, "1")
+	}
 	url, hop := link.URL, link.Hop
 	switch {
 	case len(url) > MaxURLBytes: // First, so that no pattern runs over a huge URL.
 		return link, SkipLength
 	case s.matcher.Match(s.exclude, url):
 		return link, SkipExcluded
+	case hop == HopRedirect && s.IsLeaf(from):
+		return s.admitTargetOfFile(from, link)
 	case s.reaches(from, url, hop):
 		if skip := s.checkWay(from, link); skip != "" {
 			return link, skip
@@ -190,8 +195,7 @@ func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
 			return link, SkipScope
 		}
 	}
-	if s.TakesAsEmbed(hop) {
-		link.Hop = HopEmbed
+	if link, isFollowed := s.FromOutside(from, link); isFollowed {
 		return link, s.checkWay(from, link)
 	}
 	return link, SkipScope
@@ -201,10 +205,6 @@ func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
 func (s *Scope) mayBeListed(from Entry, url []byte, hop Hop) bool {
 	return s.listed && !from.embeds(hop) && len(weburl.HostBytes(url)) <= maxHostBytes
 }
-
-// TakesAsEmbed reports whether a URL that is out of scope is fetched as an embed if this hop leads
-// to it. A redirect's target is, because sites often keep their downloads on another host.
-func (s *Scope) TakesAsEmbed(hop Hop) bool { return hop == HopRedirect && s.rules.Embeds }
 
 // checkWay applies max_depth, and the rules for traps and actions.
 func (s *Scope) checkWay(from Entry, link Link) Skip {

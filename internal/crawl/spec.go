@@ -69,14 +69,15 @@ const MaxInlineSeeds = 1000
 
 // ScopeRules say which URLs belong to a crawl. Exclude wins over the rest.
 type ScopeRules struct {
-	Kind       string   `json:"kind"`
-	Include    []string `json:"include"`
-	Exclude    []string `json:"exclude"`
-	MaxDepth   *int     `json:"max_depth"`
-	Embeds     bool     `json:"embeds"`
-	SkipTraps  bool     `json:"skip_traps"`
-	TrySitemap bool     `json:"try_sitemap,omitempty"`
-	WWW        string   `json:"www,omitzero"`
+	Kind        string   `json:"kind"`
+	Include     []string `json:"include"`
+	Exclude     []string `json:"exclude"`
+	MaxDepth    *int     `json:"max_depth"`
+	Embeds      bool     `json:"embeds"`
+	SkipTraps   bool     `json:"skip_traps"`
+	TrySitemap  bool     `json:"try_sitemap,omitempty"`
+	WWW         string   `json:"www,omitzero"`
+	LinkedFiles string   `json:"linked_files,omitzero"`
 }
 
 // The values of ScopeRules.Kind.
@@ -97,6 +98,9 @@ type Limits struct {
 	MaxBodyBytes   int64  `json:"max_body_bytes"`
 	HostPatienceS  int64  `json:"host_patience_s,omitzero"`
 	EmbedWaitS     *int64 `json:"embed_wait_s"`
+
+	// MaxLinkedFiles is nil if the crawl has the default: see LinkedFiles.
+	MaxLinkedFiles *int64 `json:"max_linked_files,omitzero"`
 
 	// These stop further links. The embeds of saved pages are still fetched.
 	MaxBytes        *int64 `json:"max_bytes"`
@@ -169,7 +173,7 @@ const DefaultEmbedDelayMS = 30
 func DefaultSpec() Spec {
 	return Spec{
 		Weight:     1,
-		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, Embeds: true, SkipTraps: true, WWW: WWWTogether},
+		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, Embeds: true, SkipTraps: true, WWW: WWWTogether, LinkedFiles: FilesAnyHost},
 		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
 		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,

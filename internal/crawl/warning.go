@@ -41,6 +41,10 @@ const (
 	WarnDomainLimit      WarningCode = "domain_limit_reached"
 	WarnCrawlLimit       WarningCode = "crawl_limit_reached"
 	WarnDepthLimit       WarningCode = "depth_limit_reached"
+	WarnFilesLeftOut     WarningCode = "linked_files_left_out"
+	WarnFilesLimit       WarningCode = "linked_files_limit_reached"
+	WarnFileIsPage       WarningCode = "linked_file_is_page"
+	WarnScheme           WarningCode = "unsupported_scheme"
 	WarnFileBroken       WarningCode = "file_broken"
 	WarnFileMissing      WarningCode = "file_missing"
 	WarnDamaged          WarningCode = "damaged"
@@ -135,6 +139,18 @@ func (c WarningCode) Advice() string {
 		return "These links were left out because the crawl had reached max_bytes or max_seconds. The pages that it saved have their embeds."
 	case WarnDepthLimit:
 		return "These links were left out because they lie deeper than max_depth. If you need them, crawl again with a higher limit, or with none."
+	case WarnFilesLeftOut:
+		return "Pages link to documents, pictures, sounds or films that lie outside the scope, and these files were not fetched. The example is a page that has some, or one of the files. " +
+			"To get the files, crawl again with scope.linked_files set to any_host."
+	case WarnFilesLimit:
+		return "These files lie outside the scope, and were left out because the crawl had reached max_linked_files. " +
+			"The report lists their hosts. If you need the files, crawl again with a higher limit."
+	case WarnFileIsPage:
+		return "These links are named like files, but their sites answered with pages, such as previews. Each page is saved without its pictures and its links. " +
+			"If the file lies behind such a page, give the page as a seed, with max_depth set to 1."
+	case WarnScheme:
+		return "Pages link to files by ftp or another scheme that the crawler does not speak. The example is a page that has such links, and the report lists their hosts. " +
+			"No setting fetches them. If a host offers the same files by https, give those addresses as seeds."
 	case WarnFileBroken:
 		return "These files are kept as they came, but not all of each could be indexed. The import's list of files says where each is broken. If you have a sound copy, import that."
 	case WarnFileMissing:

@@ -113,6 +113,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	if n := c.frontier.OutOfScope; n > 0 {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
+	p.noteLeftOut(c.frontier.Refused, c.frontier.RefusedFile)
 	for _, seed := range c.frontier.DeadEnds {
 		p.warn(crawl.WarnSeedLeadsNowhere, 1, seed)
 	}
@@ -129,6 +130,8 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
 		Outside:       cloneEach(p.counts.Outside),
+		LeftOut:       cloneEach(p.counts.LeftOut),
+		LinkedFiles:   p.files.settled,
 		CountsLate:    c.frontier.Uncounted || discovered < p.listedURLs(),
 		Needs:         p.counts.Needs,
 		Shallower:     p.shallowerWays(),

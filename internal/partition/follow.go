@@ -31,7 +31,7 @@ func (p *Partition) noteUnfollowed(e crawl.Entry, result *wire.Result) {
 	}
 	p.rereads.Saved(e, result.Task, left)
 	// The sitemaps in a robots.txt are links of the best page at its origin.
-	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.obeysRobots() && !e.IsEmbed() && !e.IsPassed() {
+	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.obeysRobots() && e.WantsSitemaps() && !e.IsPassed() {
 		p.frontier.NoteFetched(e, weburl.Origin(e.URL)+robotsPath)
 	}
 }

@@ -35,7 +35,7 @@ type lookup struct {
 
 // wantsSitemaps reports whether the lookup is for a site that the crawl explores. It is not, if
 // the crawl came there for an embed. A nil lookup wants none.
-func (l *lookup) wantsSitemaps() bool { return l != nil && !l.page.IsEmbed() }
+func (l *lookup) wantsSitemaps() bool { return l != nil && l.page.WantsSitemaps() }
 
 func (p *Partition) obeysRobots() bool { return p.spec.Politeness.ReadsRobots() }
 

@@ -33,6 +33,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	p.counts.Saved++
 	p.countSkips(result.Skips)
 	p.counts.Outside = countOutside(p.counts.Outside, result.Outside)
+	p.noteLeftOut(result.LeftOut, t.item.URL)
 	if p.resumed {
 		p.resumed = false
 		p.cfg.RequestCommit() // recovery ends with this page's commit

@@ -100,6 +100,9 @@ func (p *Partition) warnOfUnfollowed(e crawl.Entry, result *wire.Result) {
 	if rules.Kind == crawl.ScopePage || rules.MaxDepth != nil && int(e.Depth) >= *rules.MaxDepth {
 		return
 	}
+	if n := result.Skips[string(crawl.SkipScheme)]; n > 0 {
+		p.warn(crawl.WarnScheme, n, e.URL)
+	}
 	switch withheld := result.Skips[string(crawl.SkipNofollow)] > 0; {
 	case withheld && isSeed:
 		p.warn(crawl.WarnSeedNofollow, 1, e.URL)

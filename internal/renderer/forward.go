@@ -61,7 +61,7 @@ func (j *round) hopOfForward(result browser.Result) crawl.Hop {
 		return crawl.HopRedirect
 	}
 	switch link, skip := j.judge(url, crawl.HopLink); {
-	case skip == "" && !link.Unchecked:
+	case skip == "" && !link.Unchecked && !link.IsLinkedFile():
 	case namesDownload(url) && !mayAct(url) && j.inScope(url, crawl.HopEmbed):
 		return crawl.HopEmbed
 	case skip != "" && j.mayMoveTo(url):

@@ -195,7 +195,7 @@ func (j *round) report(result browser.Result) {
 	j.Skips = map[string]int64{}
 	add := func(link browser.Link, details crawl.Details) (inScope bool) {
 		admitted, skip := j.judge(link.URL, link.Hop)
-		admitted.Details = details.With(crawl.Listed, admitted.Details.Get(crawl.Listed))
+		admitted.Details = details.WithJudgement(admitted.Details)
 		link.URL = crawl.Request{URL: link.URL, Details: details}.Key()
 		if skip == "" && !j.known[link] {
 			j.known[link], j.bytes = true, j.bytes+len(link.URL)+len(details)

@@ -552,6 +552,8 @@ type Position struct {
 	FrontierBytes int64             `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
 	EntryBytes    int64             `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
 	Outside       []*OutsideHost    `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
+	LeftOut       []*LeftOut        `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                                                                   // see package leftout
+	LinkedFiles   int64             `protobuf:"varint,178,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"`                                                      // that count against max_linked_files
 	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`                                                          // it may have links that are not counted in discovered
 	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                                                                      // archive.Needs
 	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                                                                     // some of its embeds may belong to pages of earlier crawls
@@ -736,6 +738,20 @@ func (x *Position) GetOutside() []*OutsideHost {
 		return x.Outside
 	}
 	return nil
+}
+
+func (x *Position) GetLeftOut() []*LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *Position) GetLinkedFiles() int64 {
+	if x != nil {
+		return x.LinkedFiles
+	}
+	return 0
 }
 
 func (x *Position) GetCountsLate() bool {
@@ -1465,6 +1481,75 @@ func (x *OutsideHost) GetExcess() int64 {
 	return 0
 }
 
+// LeftOut counts the links to one host that were not followed for one reason.
+type LeftOut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Links         int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`   // since it got its place in the list
+	Excess        int64                  `protobuf:"varint,4,opt,name=excess,proto3" json:"excess,omitempty"` // the most that there can have been before
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftOut) Reset() {
+	*x = LeftOut{}
+	mi := &file_head_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftOut) ProtoMessage() {}
+
+func (x *LeftOut) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
+func (*LeftOut) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LeftOut) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *LeftOut) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *LeftOut) GetLinks() int64 {
+	if x != nil {
+		return x.Links
+	}
+	return 0
+}
+
+func (x *LeftOut) GetExcess() int64 {
+	if x != nil {
+		return x.Excess
+	}
+	return 0
+}
+
 // SeedListRef is a list of seeds in the store, and its place among one crawl's seeds.
 type SeedListRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1478,7 +1563,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1575,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1588,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -1547,7 +1632,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1644,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1657,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Warning) GetCode() string {
@@ -1614,7 +1699,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1711,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1724,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -1677,7 +1762,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1774,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1787,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -1845,7 +1930,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1942,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1955,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -1953,7 +2038,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2050,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2063,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -2002,7 +2087,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2099,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2112,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -2088,7 +2173,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2185,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2198,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2176,7 +2261,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2273,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2286,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2243,7 +2328,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2340,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2353,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2395,7 +2480,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2492,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2505,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -2457,7 +2542,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2554,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2567,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -2531,7 +2616,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2628,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2641,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Cookie) GetName() string {
@@ -2635,7 +2720,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2732,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2745,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -2704,7 +2789,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2801,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2814,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Control) GetUrl() string {
@@ -2779,7 +2864,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2876,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2889,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -2904,7 +2989,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3001,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3014,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3061,7 +3146,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3158,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3171,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3137,7 +3222,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3234,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3247,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3219,7 +3304,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3316,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3329,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3364,7 +3449,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3461,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3474,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -3423,7 +3508,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3520,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3533,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -3469,7 +3554,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3566,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3579,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -3528,7 +3613,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3625,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3638,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -3628,7 +3713,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3725,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3738,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reach) GetKind() string {
@@ -3716,7 +3801,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3813,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3826,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Owner) GetTenant() string {
@@ -3773,7 +3858,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3870,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3883,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -3886,7 +3971,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xa1\t\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xf5\t\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -3913,7 +3998,9 @@ const file_head_proto_rawDesc = "" +
 	"\x0efrontier_bytes\x18* \x01(\x03R\rfrontierBytes\x12\x1f\n" +
 	"\ventry_bytes\x18+ \x01(\x03R\n" +
 	"entryBytes\x120\n" +
-	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x12\x1f\n" +
+	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x12.\n" +
+	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\"\n" +
+	"\flinked_files\x18\xb2\x01 \x01(\x03R\vlinkedFiles\x12\x1f\n" +
 	"\vcounts_late\x18G \x01(\bR\n" +
 	"countsLate\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +
@@ -3993,7 +4080,12 @@ const file_head_proto_rawDesc = "" +
 	"\vOutsideHost\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x03R\x05pages\x12\x16\n" +
-	"\x06excess\x18\x03 \x01(\x03R\x06excess\"e\n" +
+	"\x06excess\x18\x03 \x01(\x03R\x06excess\"c\n" +
+	"\aLeftOut\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x16\n" +
+	"\x06excess\x18\x04 \x01(\x03R\x06excess\"e\n" +
 	"\vSeedListRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x14\n" +
@@ -4239,7 +4331,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -4257,40 +4349,41 @@ var file_head_proto_goTypes = []any{
 	(*LastRequest)(nil),  // 13: fairshare.LastRequest
 	(*Added)(nil),        // 14: fairshare.Added
 	(*OutsideHost)(nil),  // 15: fairshare.OutsideHost
-	(*SeedListRef)(nil),  // 16: fairshare.SeedListRef
-	(*Warning)(nil),      // 17: fairshare.Warning
-	(*Log)(nil),          // 18: fairshare.Log
-	(*LogEntry)(nil),     // 19: fairshare.LogEntry
-	(*Sweep)(nil),        // 20: fairshare.Sweep
-	(*HeldLinks)(nil),    // 21: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 22: fairshare.HeldPage
-	(*Renders)(nil),      // 23: fairshare.Renders
-	(*SpilledPages)(nil), // 24: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 25: fairshare.RenderPage
-	(*Redirects)(nil),    // 26: fairshare.Redirects
-	(*SiteCookies)(nil),  // 27: fairshare.SiteCookies
-	(*Cookie)(nil),       // 28: fairshare.Cookie
-	(*HostHistory)(nil),  // 29: fairshare.HostHistory
-	(*Control)(nil),      // 30: fairshare.Control
-	(*Tries)(nil),        // 31: fairshare.Tries
-	(*Trouble)(nil),      // 32: fairshare.Trouble
-	(*Span)(nil),         // 33: fairshare.Span
-	(*RobotsRules)(nil),  // 34: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 35: fairshare.SealedFile
-	(*Layout)(nil),       // 36: fairshare.Layout
-	(*Volume)(nil),       // 37: fairshare.Volume
-	(*Digests)(nil),      // 38: fairshare.Digests
-	(*Manifest)(nil),     // 39: fairshare.Manifest
-	(*Reach)(nil),        // 40: fairshare.Reach
-	(*Owner)(nil),        // 41: fairshare.Owner
-	(*Shelf)(nil),        // 42: fairshare.Shelf
-	nil,                  // 43: fairshare.Conclusion.SkipsEntry
-	nil,                  // 44: fairshare.Position.SkipsEntry
-	nil,                  // 45: fairshare.Position.TriesEntry
-	nil,                  // 46: fairshare.Position.ShallowerEntry
-	nil,                  // 47: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 48: fairshare.HostHistory.TroublesEntry
-	nil,                  // 49: fairshare.HostHistory.TriesEntry
+	(*LeftOut)(nil),      // 16: fairshare.LeftOut
+	(*SeedListRef)(nil),  // 17: fairshare.SeedListRef
+	(*Warning)(nil),      // 18: fairshare.Warning
+	(*Log)(nil),          // 19: fairshare.Log
+	(*LogEntry)(nil),     // 20: fairshare.LogEntry
+	(*Sweep)(nil),        // 21: fairshare.Sweep
+	(*HeldLinks)(nil),    // 22: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 23: fairshare.HeldPage
+	(*Renders)(nil),      // 24: fairshare.Renders
+	(*SpilledPages)(nil), // 25: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 26: fairshare.RenderPage
+	(*Redirects)(nil),    // 27: fairshare.Redirects
+	(*SiteCookies)(nil),  // 28: fairshare.SiteCookies
+	(*Cookie)(nil),       // 29: fairshare.Cookie
+	(*HostHistory)(nil),  // 30: fairshare.HostHistory
+	(*Control)(nil),      // 31: fairshare.Control
+	(*Tries)(nil),        // 32: fairshare.Tries
+	(*Trouble)(nil),      // 33: fairshare.Trouble
+	(*Span)(nil),         // 34: fairshare.Span
+	(*RobotsRules)(nil),  // 35: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 36: fairshare.SealedFile
+	(*Layout)(nil),       // 37: fairshare.Layout
+	(*Volume)(nil),       // 38: fairshare.Volume
+	(*Digests)(nil),      // 39: fairshare.Digests
+	(*Manifest)(nil),     // 40: fairshare.Manifest
+	(*Reach)(nil),        // 41: fairshare.Reach
+	(*Owner)(nil),        // 42: fairshare.Owner
+	(*Shelf)(nil),        // 43: fairshare.Shelf
+	nil,                  // 44: fairshare.Conclusion.SkipsEntry
+	nil,                  // 45: fairshare.Position.SkipsEntry
+	nil,                  // 46: fairshare.Position.TriesEntry
+	nil,                  // 47: fairshare.Position.ShallowerEntry
+	nil,                  // 48: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 49: fairshare.HostHistory.TroublesEntry
+	nil,                  // 50: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	6,  // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -4298,69 +4391,70 @@ var file_head_proto_depIdxs = []int32{
 	4,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	3,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
 	2,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
-	43, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
-	17, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	44, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	44, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	18, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
+	45, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
 	14, // 9: fairshare.Position.added:type_name -> fairshare.Added
-	45, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	17, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
+	46, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	18, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
 	13, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	15, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	12, // 14: fairshare.Position.needs:type_name -> fairshare.Need
-	46, // 15: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
-	7,  // 16: fairshare.Position.import:type_name -> fairshare.Import
-	1,  // 17: fairshare.Import.list:type_name -> fairshare.Ref
-	9,  // 18: fairshare.Import.open:type_name -> fairshare.ImportFile
-	1,  // 19: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	9,  // 20: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	47, // 21: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	1,  // 22: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	11, // 23: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	10, // 24: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	11, // 25: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	11, // 26: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	19, // 27: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	42, // 28: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	33, // 29: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	34, // 30: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	33, // 31: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	33, // 32: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	42, // 33: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	29, // 34: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	27, // 35: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	26, // 36: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	23, // 37: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	21, // 38: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	20, // 39: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	22, // 40: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	25, // 41: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	24, // 42: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 43: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	28, // 44: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	48, // 45: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	49, // 46: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	30, // 47: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 48: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 49: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 50: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 51: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	38, // 52: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 53: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	36, // 54: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	1,  // 55: fairshare.Layout.spans:type_name -> fairshare.Ref
-	35, // 56: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 57: fairshare.Manifest.head:type_name -> fairshare.Head
-	35, // 58: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	40, // 59: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	1,  // 60: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	32, // 61: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	31, // 62: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	16, // 14: fairshare.Position.left_out:type_name -> fairshare.LeftOut
+	12, // 15: fairshare.Position.needs:type_name -> fairshare.Need
+	47, // 16: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	7,  // 17: fairshare.Position.import:type_name -> fairshare.Import
+	1,  // 18: fairshare.Import.list:type_name -> fairshare.Ref
+	9,  // 19: fairshare.Import.open:type_name -> fairshare.ImportFile
+	1,  // 20: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	9,  // 21: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	48, // 22: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	1,  // 23: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	11, // 24: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	10, // 25: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	11, // 26: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	11, // 27: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	20, // 28: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	43, // 29: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	34, // 30: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	35, // 31: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	34, // 32: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	34, // 33: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	43, // 34: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	30, // 35: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	28, // 36: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	27, // 37: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	24, // 38: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	22, // 39: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	21, // 40: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	23, // 41: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	26, // 42: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	25, // 43: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 44: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	29, // 45: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	49, // 46: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	50, // 47: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	31, // 48: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 49: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 50: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 51: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 52: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	39, // 53: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 54: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	37, // 55: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	1,  // 56: fairshare.Layout.spans:type_name -> fairshare.Ref
+	36, // 57: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 58: fairshare.Manifest.head:type_name -> fairshare.Head
+	36, // 59: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	41, // 60: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	1,  // 61: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	33, // 62: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	32, // 63: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4374,7 +4468,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

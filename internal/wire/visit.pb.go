@@ -808,6 +808,7 @@ type Result struct {
 	ForScripts     bool                   `protobuf:"varint,62,opt,name=for_scripts,json=forScripts,proto3" json:"for_scripts,omitempty"`       // by its type it is a script, or data for one
 	RecordBytes    int64                  `protobuf:"varint,40,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // what it adds to the archive
 	Outside        []string               `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`                                // origins of links that are out of scope, each once
+	LeftOut        []*LeftOut             `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                // a leftout.Tally of the links that are not followed
 	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                // that its style sheets inherit, unless that is UTF-8 or unknown
 	Warnings       []string               `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`                              // codes, of what the response leaves missing
 	Redirect       *Redirect              `protobuf:"bytes,91,opt,name=redirect,proto3" json:"redirect,omitempty"`
@@ -965,6 +966,13 @@ func (x *Result) GetRecordBytes() int64 {
 func (x *Result) GetOutside() []string {
 	if x != nil {
 		return x.Outside
+	}
+	return nil
+}
+
+func (x *Result) GetLeftOut() []*LeftOut {
+	if x != nil {
+		return x.LeftOut
 	}
 	return nil
 }
@@ -1624,7 +1632,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xf9\x06\n" +
+	"\aDROPPED\x10\x05\"\xa9\a\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1643,7 +1651,8 @@ const file_visit_proto_rawDesc = "" +
 	"\vfor_scripts\x18> \x01(\bR\n" +
 	"forScripts\x12!\n" +
 	"\frecord_bytes\x18( \x01(\x03R\vrecordBytes\x12\x18\n" +
-	"\aoutside\x18F \x03(\tR\aoutside\x12\x18\n" +
+	"\aoutside\x18F \x03(\tR\aoutside\x12.\n" +
+	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\x18\n" +
 	"\acharset\x18G \x01(\tR\acharset\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
 	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x12\x16\n" +
@@ -1755,8 +1764,9 @@ var file_visit_proto_goTypes = []any{
 	(*ExchangeReply)(nil),   // 14: fairshare.ExchangeReply
 	nil,                     // 15: fairshare.Result.SkipsEntry
 	(*Cookie)(nil),          // 16: fairshare.Cookie
-	(*Need)(nil),            // 17: fairshare.Need
-	(*Span)(nil),            // 18: fairshare.Span
+	(*LeftOut)(nil),         // 17: fairshare.LeftOut
+	(*Need)(nil),            // 18: fairshare.Need
+	(*Span)(nil),            // 19: fairshare.Span
 }
 var file_visit_proto_depIdxs = []int32{
 	4,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
@@ -1770,24 +1780,25 @@ var file_visit_proto_depIdxs = []int32{
 	1,  // 8: fairshare.Result.outcome:type_name -> fairshare.Outcome
 	15, // 9: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
 	16, // 10: fairshare.Result.cookies:type_name -> fairshare.Cookie
-	10, // 11: fairshare.Result.redirect:type_name -> fairshare.Redirect
-	17, // 12: fairshare.Result.needs:type_name -> fairshare.Need
-	9,  // 13: fairshare.Result.leftovers:type_name -> fairshare.Leftover
-	4,  // 14: fairshare.Leftover.page:type_name -> fairshare.Task
-	8,  // 15: fairshare.Leftover.found:type_name -> fairshare.Result
-	16, // 16: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	16, // 17: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
-	17, // 18: fairshare.Terms.needs:type_name -> fairshare.Need
-	5,  // 19: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	8,  // 20: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	18, // 21: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	12, // 22: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	3,  // 23: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 11: fairshare.Result.left_out:type_name -> fairshare.LeftOut
+	10, // 12: fairshare.Result.redirect:type_name -> fairshare.Redirect
+	18, // 13: fairshare.Result.needs:type_name -> fairshare.Need
+	9,  // 14: fairshare.Result.leftovers:type_name -> fairshare.Leftover
+	4,  // 15: fairshare.Leftover.page:type_name -> fairshare.Task
+	8,  // 16: fairshare.Leftover.found:type_name -> fairshare.Result
+	16, // 17: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	16, // 18: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
+	18, // 19: fairshare.Terms.needs:type_name -> fairshare.Need
+	5,  // 20: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	8,  // 21: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	19, // 22: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	12, // 23: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	3,  // 24: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }

@@ -185,7 +185,7 @@ func (k *Known) covers(ctx context.Context, c *Capture, depth uint32) (bool, err
 		coverage = m.Coverage()
 		cache.Put(key, coverage, int64(256+proto.Size(m.Reach)))
 	}
-	return coverage.Covers(uint32(strings.Count(c.Hops, string(crawl.HopLink))), k.reach, depth), nil
+	return coverage.Covers(crawl.DepthOf(c.Hops), k.reach, depth), nil
 }
 
 type damageKey struct {

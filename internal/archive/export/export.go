@@ -26,6 +26,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 )
@@ -47,6 +48,8 @@ type Crawl struct {
 	Created    time.Time
 	Seeds      []string
 	Skips      map[crawl.Skip]int64
+	LeftOut    []leftout.HostLinks
+	Ended      bool
 	URLs       int64          // saved or given up
 	Version    int64          // the length of its WARC
 	Source     archive.Source // gives that version or a later one

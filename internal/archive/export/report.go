@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 )
 
 // A Report is a crawl's totals.
@@ -28,6 +29,7 @@ type Report struct {
 type ReportHead struct {
 	Crawl       string               `json:"crawl"`
 	Skips       map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason, as of now or of as_of."`
+	LeftOut     []leftout.HostLinks  `json:"left_out,omitempty" doc:"The links that were not followed, by host and reason: up to 32 rows, the largest first. Without ?top=, only once the crawl has ended."`
 	Total       index.Counts         `json:"total" doc:"URLs excluded while queued leave no record, so they count as failed here and in no table."`
 	Version     int64                `json:"version" doc:"The length of the WARC that is reported on."`
 	ReadBytes   int64                `json:"read_bytes" doc:"How much of that is counted. It can be less only with ?top=, while an archive from an older release is being indexed."`
@@ -49,6 +51,10 @@ type SeedRow struct {
 	Redirect string `json:"redirect,omitempty"`
 }
 
+// endedWithLeftOut ends a Crawl.Now. A whole report must have the same bytes whenever it is asked for as of the same moment, and
+// LeftOut is too long to be spelt out here. So a whole report has LeftOut only once the crawl has ended.
+const endedWithLeftOut = ".ended"
+
 // Now describes what a report shows that the archive does not say, and that changes without a new version:
 // the number of seeds, and the skips. It is like "3.out_of_scope.40".
 func (c Crawl) Now() string {
@@ -56,17 +62,22 @@ func (c Crawl) Now() string {
 	for _, why := range slices.Sorted(maps.Keys(c.Skips)) {
 		text += fmt.Sprintf(".%s.%d", why, c.Skips[why])
 	}
+	if c.Ended && len(c.LeftOut) > 0 {
+		text += endedWithLeftOut
+	}
 	return text
 }
 
 // AsOf returns c as it was when one of its reports had this Output.AsOf. It reports false if that cannot have been.
 func (c Crawl) AsOf(text string) (_ Crawl, ok bool) {
+	text, ended := strings.CutSuffix(text, endedWithLeftOut)
 	fields := strings.Split(text, ".")
 	seeds, err := strconv.ParseUint(fields[0], 10, 31)
 	if err != nil || int(seeds) > len(c.Seeds) || len(fields)%2 == 0 {
 		return c, false
 	}
 	then := c
+	then.Ended = c.Ended && ended
 	then.Seeds, then.Skips = c.Seeds[:seeds], map[crawl.Skip]int64{}
 	for pair := range slices.Chunk(fields[1:], 2) {
 		n, err := strconv.ParseUint(pair[1], 10, 63)
@@ -143,6 +154,9 @@ func (j job) reportHead(ranking index.Ranking, top int) (head ReportHead, err er
 		Crawl: j.crawl.ID, Skips: j.crawl.Skips, Total: total, Version: j.view.Version, ReadBytes: j.view.Version,
 		Statuses: rowsOf(ranking.Top(index.Statuses, top)),
 	}
+	if j.crawl.Ended {
+		head.LeftOut = j.crawl.LeftOut
+	}
 	if head.Skips == nil {
 		head.Skips = map[crawl.Skip]int64{}
 	}
@@ -163,6 +177,7 @@ func (e *Exporter) Summary(ctx context.Context, c Crawl, top int, giveUp <-chan 
 		return r, err
 	}
 	r.ReportHead, err = j.reportHead(ranking, top)
+	r.LeftOut = j.crawl.LeftOut
 	r.Version = c.Version
 	for _, kept := range ranking {
 		r.Approximate = r.Approximate || len(kept) >= index.BusiestRows && !j.view.IsOneStretch()

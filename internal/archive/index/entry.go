@@ -31,7 +31,7 @@ type Entry struct {
 	MIME       string    `json:"mime,omitempty"`
 	Digest     string    `json:"digest,omitempty"`
 	Title      string    `json:"title,omitempty"`
-	Hops       string    `json:"hops,omitempty" doc:"From the seed: L link, E embed, R redirect, P robots.txt. I if it is imported."`
+	Hops       string    `json:"hops,omitempty" doc:"From the seed: L link, F link to a file outside the scope, E embed, R redirect, P robots.txt. I if it is imported."`
 	Via        string    `json:"via,omitempty"`
 	Truncated  string    `json:"truncated,omitempty"`
 	Failure    string    `json:"failure,omitempty"`
@@ -116,7 +116,7 @@ func (e *Entry) Way() crawl.Entry {
 	}
 	return crawl.Entry{
 		URL: strings.Clone(e.URL), Details: details,
-		Path: strings.Clone(e.Hops), Depth: uint32(strings.Count(e.Hops, string(crawl.HopLink))), Seed: uint32(e.Seed),
+		Path: strings.Clone(e.Hops), Depth: crawl.DepthOf(e.Hops), Seed: uint32(e.Seed),
 	}
 }
 
@@ -124,7 +124,7 @@ func (e *Entry) Way() crawl.Entry {
 // A record keeps the first way to its URL, so it does not say whether such a frame was linked later.
 func (e *Entry) IsPage() bool {
 	way := crawl.Entry{Path: e.Hops}
-	return e.Status/100 == 2 && !e.IsRobots() && !e.IsApart() && (e.Method == "" || !e.IsImported()) && (way.IsSeed() || e.IsHTML() && (!way.IsEmbed() || e.isOwnFrame()))
+	return e.Status/100 == 2 && !e.IsRobots() && !e.IsApart() && (e.Method == "" || !e.IsImported()) && (way.IsSeed() || e.IsHTML() && !way.IsLinkedFile() && (!way.IsEmbed() || e.isOwnFrame()))
 }
 
 // isOwnFrame is false of the page that a site serves in place of a missing picture or script.

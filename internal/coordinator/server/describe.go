@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
@@ -37,6 +38,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		Fixity:    s.fixityOf(c), // before the warnings, which a check leaves before it ends
 		Skips:     skipsOf(c), Warnings: append(warningsOf(c), s.damageWarning(c)...), Standing: s.cfg.Observer.Standing(c),
 	}
+	shown.Limits.MaxLinkedFiles, shown.LeftOut = new(c.Spec.Limits.LinkedFiles(c.SeedCount())), leftout.Rows(position.GetLeftOut())
 	for _, host := range position.GetOutside() {
 		shown.OutsideHosts = append(shown.OutsideHosts, api.OutsideHost{URL: host.Origin + "/", Pages: host.Pages})
 	}
@@ -49,6 +51,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Scope.Include, spec.Scope.Exclude = orEmpty(spec.Scope.Include), orEmpty(spec.Scope.Exclude)
 	spec.Scope.WWW = cmp.Or(spec.Scope.WWW, crawl.WWWApart)
+	spec.Scope.LinkedFiles = cmp.Or(spec.Scope.LinkedFiles, crawl.FilesInScope)
 	spec.Politeness.EmbedDelayMS = new(spec.Politeness.EmbedDelay().Milliseconds())
 	spec.Seeds = slices.Clone(spec.Seeds)
 	for i, seed := range spec.Seeds {

@@ -14,6 +14,8 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
@@ -101,6 +103,7 @@ func (s *Server) exportableOf(c ledger.Crawl, latest archive.Source) export.Craw
 	var asked atomic.Bool
 	return export.Crawl{
 		ID: c.ID, Tenant: c.Record.Tenant, Created: manifest.Created, Seeds: c.Spec.Seeds, Skips: skipsOf(c),
+		LeftOut: leftout.Rows(position.GetLeftOut()), Ended: crawl.State(c.Record.State).Ended(),
 		URLs: position.GetSaved() + position.GetFailed(), Version: manifest.Size(), Deduplicated: c.Spec.DedupAgainst != "",
 		Source: func(ctx context.Context) (archive.Manifest, error) {
 			if !asked.Swap(true) {

@@ -31,6 +31,7 @@ const (
 // The kinds of a retry's seeds, in their order. See crawl.Retry.
 const (
 	guestSeed = iota
+	fileSeed
 	linkSeed
 	givenSeed
 )
@@ -111,6 +112,9 @@ func (p *retryPlan) describeSeeds(spec *crawl.Spec) {
 		switch group.kind {
 		case guestSeed:
 			spec.Retry.Guests += p.counts[group]
+		case fileSeed:
+			spec.Retry.Files += p.counts[group]
+			fallthrough
 		case linkSeed:
 			spec.Retry.Links += p.counts[group]
 		}
@@ -257,6 +261,8 @@ func (p *retryPlan) groupOf(c ledger.Crawl, way crawl.Entry) seedGroup {
 		group.kind = givenSeed
 	case retry.IsGuest(way):
 		group.kind = guestSeed
+	case way.IsLinkedFile(), retry.WasLinkedFile(way):
+		group.kind = fileSeed
 	}
 	if limit := p.crawls[0].Spec.Scope.MaxDepth; limit != nil {
 		depth := way.Depth + c.Spec.Retry.DepthOf(way.Seed)

@@ -66,7 +66,7 @@ func (s *Server) search(ctx context.Context, caller Caller, query api.CrawlQuery
 		shown := s.describe(c)
 		if query.Brief {
 			shown.Seeds = shown.Seeds[:1]
-			shown.OutsideHosts, shown.Retry.Seeds, shown.Retry.Scope = nil, nil, nil
+			shown.OutsideHosts, shown.LeftOut, shown.Retry.Seeds, shown.Retry.Scope = nil, nil, nil, nil
 		}
 		page.Crawls = append(page.Crawls, shown)
 		size += textBytes(shown.Seeds, shown.Retries, shown.Retry.Seeds, shown.Retry.Scope, shown.Scope.Include, shown.Scope.Exclude)

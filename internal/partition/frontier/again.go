@@ -124,6 +124,9 @@ func (f *Frontier) Pass(entries []crawl.Entry) {
 
 // NoteFetched gives a page's rank to a URL that is fetched for it without being queued, as a robots.txt is. A better rank has that read again too.
 func (f *Frontier) NoteFetched(page crawl.Entry, url string) {
+	if page.IsLinkedFile() { // The crawl wants no more of its site than of an embed's.
+		page = page.AtRank(page.RankOf(crawl.HopEmbed))
+	}
 	var link crawl.LinksBuilder
 	link.Add([]byte(url), crawl.HopEmbed)
 	f.locked(func() { f.add(fetchedApart, page, link.Links()) })

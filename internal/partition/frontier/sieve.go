@@ -1,12 +1,15 @@
 package frontier
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // The sieve rests between batches, because a larger batch costs less per link.
@@ -234,7 +237,7 @@ func (s *sieve) judge(j *job, runs tree, probes []probe, found *findings, within
 	return err
 }
 
-// fitToScope reports whether a link may enter the crawl. One that is out of scope may as an embed: see crawl.Scope.TakesAsEmbed.
+// fitToScope reports whether a link may enter the crawl. One that is out of scope may in another form: see crawl.Scope.FromOutside.
 func (s *sieve) fitToScope(l *link, v verdict) bool {
 	if v&outOfScope == 0 {
 		return true
@@ -243,9 +246,9 @@ func (s *sieve) fitToScope(l *link, v verdict) bool {
 		l.Details = l.Details.With(crawl.Listed, "")
 		return true
 	}
-	takes := s.cfg.Scope.TakesAsEmbed(l.Hop)
-	l.Hop = crawl.HopEmbed
-	return takes
+	link, isFollowed := s.cfg.Scope.FromOutside(*l.from, l.Link)
+	l.Link = link
+	return isFollowed
 }
 
 // withinBatch judges sorted probes by the links before them in the batch. It returns those that are not covered.
@@ -280,7 +283,8 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 	var position int32
 	for _, b := range batch {
 		admissions = admissions[:0]
-		var refused int64
+		var refused leftout.Tally
+		var refusedFile string
 		var all verdict
 		var targets []Target
 		var deadEnds []string
@@ -297,7 +301,10 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 				admissions = append(admissions, readings(*l.from, found.ranks[position], found.mindDepth)...)
 			case !s.fitToScope(&l, v):
 				if l.kind != foundAgain && l.kind != tooDeep { // Those have been counted.
-					refused++
+					reason := s.cfg.Scope.ReasonToList(*l.from, l.Link, crawl.SkipScope)
+					if refused.Count(weburl.HostBytes(l.URL), reason, 1); reason == crawl.LeftOutFile {
+						refusedFile = string(l.URL)
+					}
 				}
 				if seed := s.deadEnds.Refused(l.Link); seed != "" {
 					deadEnds = append(deadEnds, seed)
@@ -319,7 +326,11 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 			if len(s.targets) < maxTargets {
 				s.targets = append(s.targets, targets...)
 			}
-			s.delta.outOfScope += refused
+			for _, row := range refused {
+				s.delta.outOfScope += row.Links
+				s.delta.refused.Count([]byte(row.Host), row.Reason, row.Links)
+			}
+			s.delta.refusedFile = cmp.Or(s.delta.refusedFile, refusedFile)
 			s.delta.deadEnds = append(s.delta.deadEnds, deadEnds...)
 			s.delta.leftOutside = s.delta.leftOutside || all&outOfScope != 0
 			if fromBacklog {

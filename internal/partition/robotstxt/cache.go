@@ -37,7 +37,9 @@ type Entry struct {
 }
 
 // Serves reports whether the entry has told the crawl all that it needs for a URL. A nil entry has not.
-func (e *Entry) Serves(page crawl.Entry) bool { return e != nil && (!e.ForEmbeds || page.IsEmbed()) }
+func (e *Entry) Serves(page crawl.Entry) bool {
+	return e != nil && (!e.ForEmbeds || !page.WantsSitemaps())
+}
 
 // Size is the memory that the entry takes, in bytes.
 func (e *Entry) Size() int {

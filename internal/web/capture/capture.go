@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
@@ -49,6 +50,7 @@ type Found struct {
 	Entry   index.Entry          // for the archive's index. Search finds its title and kind, and Record the rest
 
 	Outside  []string            // the origins of the first links to other hosts that are out of scope
+	LeftOut  leftout.Tally       // the links that are not followed
 	Warnings []crawl.WarningCode // of what this response leaves missing
 
 	NeedsBrowser bool        // scripts build all that the page shows
@@ -68,10 +70,17 @@ func (f *Found) Skip(why crawl.Skip, links int64) {
 	f.Skips[why] += links
 }
 
-// refuse counts a link of the page from that is not followed.
-func (f *Found) refuse(from crawl.Entry, link crawl.Link, why crawl.Skip) {
+// refuseScheme counts a link that no crawl can follow.
+func (f *Found) refuseScheme(host []byte) {
+	f.Skip(crawl.SkipScheme, 1)
+	f.LeftOut.Count(host, string(crawl.SkipScheme), 1)
+}
+
+// refuse counts a link of the page from that is not followed. The scope may be nil unless it has refused the link.
+func (f *Found) refuse(scope *crawl.Scope, from crawl.Entry, link crawl.Link, why crawl.Skip) {
 	url := link.URL
 	f.Skip(why, 1)
+	f.LeftOut.Count(weburl.HostBytes(url), scope.ReasonToList(from, link, why), 1)
 	if (why == crawl.SkipDepth || from.MayLose(link)) && len(f.TooDeep.Links()) < crawl.MaxTooDeepBytes {
 		f.TooDeep.AddLink(crawl.Link{URL: url, Hop: crawl.HopLink, Unchecked: link.Unchecked})
 	}
@@ -146,11 +155,23 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 		s.maxBytes = maxLinksBytes
 	}
 	var summary links.Summary
-	if target == "" {
+	isLeaf := scope.IsLeaf(from)
+	switch {
+	case target == "" && isLeaf && !leafHasParts(doc):
+		s.found.Warnings = warningsOfLeaf(x, doc)
+	case target == "":
 		summary = s.find(doc, scope)
-	} else if !from.Details.IsScripted() {
+		if x.Status/100 == 3 && scope.IsOwnPage(from) {
+			if host := links.UnsupportedHost([]byte(x.Header("Location"))); host != nil {
+				s.found.refuseScheme(host)
+			}
+		}
+	case !from.Details.IsScripted():
 		s.add([]byte(target), crawl.HopRedirect)
 		summary.Charset = p.Charset
+	}
+	if isLeaf {
+		summary.NeedsBrowser, summary.Scripts, summary.Names, summary.Withheld = false, 0, nil, 0
 	}
 	found := s.end()
 	if p.Redact != nil {
@@ -163,7 +184,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	} else if isFramedPage(from, doc, scope) {
 		found.Entry.Kind = index.KindFrame
 	}
-	if target == "" && scope.JudgesContent() {
+	if target == "" && scope.JudgesContent() && !isLeaf {
 		s.sketch(x, doc, from, &found)
 	}
 	if !from.IsEmbed() && s.isChallenge(x, doc, &found) { // A frame with a test may be a part of a form.
@@ -203,18 +224,20 @@ func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool
 		return found
 	}
 	scope = scope.At(from)
-	var kept crawl.LinksBuilder
+	var kept, files crawl.LinksBuilder
 	for link := range found.Links.Each() {
 		if !proceed() {
 			break
 		}
 		if link, skip := scope.Admit(from, link); skip != "" {
-			found.refuse(from, link, skip)
+			found.refuse(scope, from, link, skip)
+		} else if link.IsLinkedFile() {
+			files.AddLink(link)
 		} else {
 			kept.AddLink(link)
 		}
 	}
-	found.Links = kept.Links()
+	found.Links = append(kept.Links(), files.Links()...)
 	return found
 }
 
@@ -349,7 +372,7 @@ func Failure(w io.Writer, p Provenance, why crawl.Skip, detail string, at time.T
 
 // isFramedPage reports whether an embed of another site is a page to which the crawl's own links may lead later. Its record is then the only one.
 func isFramedPage(from crawl.Entry, doc links.Document, scope *crawl.Scope) bool {
-	if !from.IsEmbed() || !strings.Contains(strings.ToLower(doc.ContentType), "html") {
+	if !from.IsEmbed() || !saysHTML(doc) {
 		return false
 	}
 	return scope.HasFrame(from)

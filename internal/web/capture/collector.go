@@ -27,6 +27,7 @@ type collector struct {
 	redact   func(string) string // nil unless the crawl is signed in
 	maxBytes int
 	builder  crawl.LinksBuilder
+	files    crawl.LinksBuilder // They go last, so that a URL which the page also embeds is fetched as an embed.
 	found    Found
 
 	proceed func() bool
@@ -74,19 +75,27 @@ func (c *collector) addWith(url []byte, hop crawl.Hop, details crawl.Details) {
 	} else if c.scope != nil {
 		link, skip = c.scope.Admit(c.from, link)
 	}
-	if skip == "" && len(c.builder.Links())+len(url) > c.maxBytes-8 {
+	if skip == "" && len(c.builder.Links())+len(c.files.Links())+len(url) > c.maxBytes-8 {
 		skip, link.Unchecked = crawl.SkipPageLinks, false
 	}
-	if skip == "" {
-		*slot = hash
-		c.builder.AddLink(link)
+	switch {
+	case skip != "":
+		c.found.refuse(c.scope, c.from, link, skip)
 		return
+	case link.IsLinkedFile():
+		c.files.AddLink(link)
+	default:
+		c.builder.AddLink(link)
 	}
-	c.found.refuse(c.from, link, skip)
+	*slot = hash
 }
 
 func (c *collector) end() Found {
 	found := c.found
+	for link := range c.files.Links().Each() {
+		c.builder.AddLink(link)
+	}
+	c.files = crawl.LinksBuilder{}
 	found.Links = c.builder.Links()
 	switch {
 	case len(found.Links) == 0:

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/web/novelty"
@@ -21,7 +22,10 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 		s.sketcher.Begin(doc.URL)
 		doc.Reader = &s.sketcher
 	}
-	label := s.finder.Label
+	label, isLeaf, origin := s.finder.Label, scope.IsLeaf(s.from), weburl.Origin(doc.URL)
+	if scope.IsOwnPage(s.from) {
+		doc.Unsupported = s.found.refuseScheme
+	}
 	return s.finder.Find(doc, func(url []byte, hop crawl.Hop) {
 		if doc.Reader != nil {
 			s.sketcher.Link(url, hop)
@@ -29,12 +33,17 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 		switch {
 		case hop != crawl.HopLink:
 			s.add(url, hop)
+		case isLeaf:
 		case scope.SignsOut(url, label):
 			s.found.Skip(crawl.SkipAction, 1)
 		case s.finder.IsTranslation():
 			s.addWith(url, hop, scope.DetailsOfTranslation())
 		default:
-			s.addWith(url, hop, crawl.DetailsByLabel(url, label))
+			details := crawl.DetailsByLabel(url, label)
+			if crawl.SharedPrefix(url, origin) < len(origin) && s.finder.CallsItFile() { // Asking about every link would cost too much.
+				details = details.With(crawl.CalledFile, "1")
+			}
+			s.addWith(url, hop, details)
 		}
 	})
 }
@@ -45,7 +54,7 @@ const maxExportBytes = 16 << 10
 // sketch completes what find has begun. It leaves a file to Record, which computes its digest.
 func (s *searcher) sketch(x *fetch.Exchange, doc links.Document, from crawl.Entry, found *Found) {
 	kind := strings.ToLower(doc.ContentType)
-	isHTML := strings.Contains(kind, "html")
+	isHTML := saysHTML(doc)
 	outline := novelty.Outline{Body: doc.Body, Header: x.Header, Links: found.Links, IsHTML: isHTML, NeedsBrowser: found.NeedsBrowser, Request: from.Details}
 	switch wasRead := novelty.NeedsReading(from); {
 	case !isHTML && (from.IsEmbed() || !wasRead):

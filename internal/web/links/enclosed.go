@@ -18,7 +18,7 @@ func (f *Finder) findInEnclosed(markup []byte, hopOf func(crawl.Hop) crawl.Hop) 
 		f.enclosed = new(Finder)
 	}
 	f.enclosed.enclosures = f.enclosures + 1
-	doc := Document{URL: f.base, ContentType: "text/html; charset=utf-8", Body: markup[:min(len(markup), MaxBytes)], Unrendered: true, Proceed: func() bool { return f.proceed(stepsPerPause) }}
+	doc := Document{URL: f.base, ContentType: "text/html; charset=utf-8", Body: markup[:min(len(markup), MaxBytes)], Unrendered: true, Unsupported: f.doc.Unsupported, Proceed: func() bool { return f.proceed(stepsPerPause) }}
 	summary := f.enclosed.Find(doc, func(url []byte, hop crawl.Hop) { f.emit(url, hopOf(hop)) })
 	f.summary.CutShort = f.summary.CutShort || summary.CutShort
 }

@@ -64,6 +64,8 @@ type Document struct {
 	Unrendered bool
 	// Proceed, unless nil, is called now and then during slow work. If it reports false, the search is cut short.
 	Proceed func() bool
+	// Unsupported, unless nil, is given the UnsupportedHost of each link and embed that has one.
+	Unsupported func(host []byte)
 	// Reader, unless nil, is given the text of a document that is markup.
 	Reader TextReader
 }
@@ -345,6 +347,8 @@ func (f *Finder) report(ref []byte, hop crawl.Hop) {
 	}
 	if url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); ok {
 		f.emit(url, hop)
+	} else if host := UnsupportedHost(ref); host != nil && f.doc.Unsupported != nil {
+		f.doc.Unsupported(host)
 	}
 }
 

@@ -13,7 +13,7 @@ func warnIfItLeadsNowhere(spec *crawl.Spec, page crawl.Entry, result *wire.Resul
 		return
 	}
 	for why := range result.Skips {
-		if why != string(crawl.SkipScope) {
+		if why != string(crawl.SkipScope) && why != string(crawl.SkipScheme) {
 			return // It has links in scope, which something else has left out.
 		}
 	}

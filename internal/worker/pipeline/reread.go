@@ -111,7 +111,7 @@ func (r *rereader) list(ctx context.Context) error {
 func (r *rereader) taskOf(way crawl.Entry) *wire.Task {
 	task := partition.TaskOf(way)
 	task.Robots = r.job.Terms.IsRobotsFile(way.URL)
-	task.Sitemaps = task.Robots && !way.IsEmbed()
+	task.Sitemaps = task.Robots && way.WantsSitemaps()
 	return task
 }
 

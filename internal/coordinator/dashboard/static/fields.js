@@ -108,11 +108,11 @@ export function copyOf(crawl) {
 // Rows of fields, by the heading under which they are folded away.
 const groups = {
   "Scope and politeness": [["scope.exclude", "scope.include"], ["scope.max_depth", "politeness.embed_delay_ms"], ["politeness.robots", "politeness.nofollow"],
-    ["scope.try_sitemap"], ["scope.www"], ["scope.skip_traps"], ["scope.embeds"]],
+    ["scope.try_sitemap"], ["scope.www"], ["scope.skip_traps"], ["scope.embeds"], ["scope.linked_files"]],
   "Scripts and signing in": [["render"], ["clicks", "posts"], ["session", "headers"], ["verify_tls"], ["cookies", "user_agent"]],
   "Only what is new": [["only_new"], ["only_new.pages_s", "only_new.embeds_s"], ["dedup_against"]],
   "More limits": [["limits.max_bytes", "limits.max_seconds"], ["limits.max_pages_per_host", "limits.max_bytes_per_host"],
-    ["limits.max_pages_per_domain", "limits.max_bytes_per_domain"], ["limits.max_body_bytes", "limits.fetch_timeout_ms"],
+    ["limits.max_pages_per_domain", "limits.max_bytes_per_domain"], ["limits.max_linked_files"], ["limits.max_body_bytes", "limits.fetch_timeout_ms"],
     ["limits.host_patience_s", "limits.embed_wait_s"], ["weight", "limits.max_frontier", "limits.max_slots"]],
 };
 

@@ -122,9 +122,11 @@ function countTable(label, rows, extra) {
   ], rows, (row) => row.name);
 }
 
-export function skipCard({ skips }) {
+export function skipCard({ skips, left_out: byHost }) {
   const counts = Object.entries(skips).sort(([, a], [, b]) => b - a);
   return card("Left out", counts.length === 0
     ? h("p", { class: "hint" }, "Nothing was left out.")
-    : facts(...counts.map(([code, n]) => [format.skip(code), format.count(n)])));
+    : facts(...counts.map(([code, n]) => [format.skip(code), format.count(n)])),
+  byHost && h("details", {}, h("summary", {}, "By host"),
+    facts(...byHost.map(({ host, reason, links }) => [`${host}: ${format.skip(reason)}`, format.count(links)]))));
 }

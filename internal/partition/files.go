@@ -1,0 +1,68 @@
+package partition
+
+import (
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// linkedFiles counts the files that a crawl fetches from outside its scope, for max_linked_files.
+//
+// A file takes its place before it is first asked for, and keeps the place whatever comes of the request. The targets of its redirects
+// need none. Only the count of settled files is committed, together with their records. A new holder gives the other places out again.
+type linkedFiles struct {
+	settled int64
+	open    map[uint64]bool // those that have a place and no outcome yet, by the digests of their URLs
+}
+
+func needsPlace(e crawl.Entry) bool { return strings.HasSuffix(e.Path, string(crawl.HopFile)) }
+
+// admit reports whether a URL may be asked for. It gives a linked file a place, if it has none and one is left.
+func (f *linkedFiles) admit(e crawl.Entry, limits crawl.Limits, seeds int, lists []*wire.SeedListRef) bool {
+	if !needsPlace(e) || f.open[digest(e.URL)] {
+		return true
+	}
+	allSeeds := int64(seeds)
+	if len(lists) > 0 {
+		last := lists[len(lists)-1]
+		allSeeds = last.First + last.Seeds
+	}
+	if f.settled+int64(len(f.open)) >= limits.LinkedFiles(allSeeds) {
+		return false
+	}
+	if f.open == nil {
+		f.open = map[uint64]bool{}
+	}
+	f.open[digest(e.URL)] = true
+	return true
+}
+
+// settle takes any URL that has its outcome. A file may have been given a better way since it got its place.
+func (f *linkedFiles) settle(e crawl.Entry) {
+	if len(f.open) > 0 && f.open[digest(e.URL)] {
+		delete(f.open, digest(e.URL))
+		f.settled++
+	}
+}
+
+// dropFile gives up a file beyond max_linked_files. It leaves no record, since there may be millions.
+func (p *Partition) dropFile(t *task) {
+	p.settle(t)
+	p.spareAsEmbed(t.item.Entry)
+	p.counts.Failed++
+	p.counts.Skips[string(crawl.FailLinkedFiles)]++
+	p.warn(crawl.WarnFilesLimit, 1, t.item.URL)
+	var file leftout.Tally
+	file.Count([]byte(t.host.name), string(crawl.FailLinkedFiles), 1)
+	p.noteLeftOut(file, "")
+}
+
+// noteLeftOut lists links for the report, and warns of the files among them. The example is a page that has some.
+func (p *Partition) noteLeftOut(links leftout.Tally, example string) {
+	p.counts.LeftOut = leftout.Merge(p.counts.LeftOut, links)
+	if n := links.Sum(crawl.LeftOutFile); n > 0 {
+		p.warn(crawl.WarnFilesLeftOut, n, example)
+	}
+}

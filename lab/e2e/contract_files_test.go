@@ -1,0 +1,146 @@
+package e2e
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func TestContractOfFiles(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, program(t), t.TempDir(), newInternet(t), "--workers", "2")
+	together(t, d.operator, map[string]func(user){
+		"linked files": linkedFiles, "linked files and a seed list": linkedFilesOfAList, "files in scope only": filesInScopeOnly,
+		"the limit of linked files": limitOfLinkedFiles, "a file that is a page": fileThatIsAPage, "a retried file": retriedFile, "ftp": ftpLinks,
+	})
+}
+
+// linksLeftOut returns the left_out of a crawl's report, by "HOST REASON".
+func (j job) linksLeftOut() map[string]int {
+	report, rows := j.get("/report"), map[string]int{}
+	for i := range report.number("left_out.#") {
+		row := "left_out." + strconv.Itoa(i)
+		rows[report.text(row+".host")+" "+report.text(row+".reason")] = report.number(row + ".links")
+	}
+	return rows
+}
+
+// siteWithFiles returns a seed, and the URLs that a crawl of it saves by default.
+func siteWithFiles(u user, host string) (seed, saved string) {
+	store, other := "http://store-of-"+host, "http://other-than-"+host
+	file := typed("application/pdf", "%PDF-1.4\n1 0 obj <</S /URI /URI (http://"+host+"/named-in-a-file)>> endobj\n%%EOF\n")
+	u.web.site("store-of-"+host, routes{
+		"/robots.txt": respond(200, "User-agent: *\nDisallow: /private\nSitemap: http://"+host+"/sitemap.xml"),
+		"/moved.pdf":  redirect(other + "/blob"),
+		"/back.pdf":   redirect("http://" + host + "/only-by-redirect"),
+		"/film.m3u8":  typed("application/x-mpegURL", "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n1.ts\n#EXT-X-ENDLIST\n"),
+		"/1.ts":       typed("video/mp2t", "piece"),
+		"*":           file,
+	})
+	u.web.site("other-than-"+host, routes{"/blob": file, "/frame": html(`<a href=/advert.pdf></a>`)})
+	seed = u.web.site(host, routes{
+		"/": html(`<base href="` + store + `"><a href=/a.PDF></a> <a href=/moved.pdf></a> <a href=/back.pdf></a> <a href=/film.m3u8></a> <a href=/private.pdf></a>
+			<a href="/get?name=b.docx"></a> <a href=/api/7/download></a> <a download href=/k1></a> <a href=/k2>Minutes (PDF)</a>
+			<a href=/about>About</a> <a href="` + other + `/share?u=http://x.test/a.pdf"></a> <iframe src="` + other + `/frame"></iframe>`),
+		"/only-by-redirect": linksTo("/beyond"),
+	})
+	saved = "/ /only-by-redirect /beyond " + other + "/blob " + other + "/frame"
+	for path := range strings.FieldsSeq("/a.PDF /moved.pdf /back.pdf /film.m3u8 /1.ts /get?name=b.docx /api/7/download /k1 /k2") {
+		saved += " " + store + path
+	}
+	return seed, saved
+}
+
+const unrendered = `"render": "off"`
+
+func linkedFiles(u user) {
+	const host = "council.test"
+	seed, saved := siteWithFiles(u, host)
+	j := u.submit(seed, hasty, unrendered)
+	j.finishes(host, saved, 1)
+	j.get("").has(u.T, "scope.linked_files", "any_host", "limits.max_linked_files", 10000)
+	j.warns(map[string]string{"url_blocked": "1 http://store-of-council.test/private.pdf"})
+	same(u.T, "left out", j.linksLeftOut(), map[string]int{"store-of-council.test out_of_scope": 1, "other-than-council.test out_of_scope": 2})
+
+	u.submit(seed, hasty, unrendered, `"scope": {"exclude": ["store-of"]}`).finishes(host, "/ http://other-than-council.test/frame", 0)
+	single := u.submit(seed, hasty, unrendered, `"scope": {"kind": "page"}`)
+	single.finishes(host, "/ http://other-than-council.test/frame", 0)
+	single.warns(nil)
+}
+
+func linkedFilesOfAList(u user) {
+	const host = "parish.test"
+	seed, saved := siteWithFiles(u, host)
+	list := u.call(201, "POST", "/v1/seed-lists", seed, "Content-Type", "text/plain").text("id")
+	submit := func(scope string) job {
+		return job{u, u.call(201, "POST", "/v1/crawls", `{"seed_list": "`+list+`", "scope": `+scope+`, `+hasty+`, `+unrendered+`}`).text("id")}
+	}
+	submit(`{}`).finishes(host, saved, 1)
+	narrow := submit(`{"linked_files": "in_scope"}`)
+	narrow.finishes(host, "/ http://other-than-parish.test/frame", 0)
+	same(u.T, "files left out", narrow.linksLeftOut()["store-of-parish.test file_out_of_scope"], 9)
+}
+
+func filesInScopeOnly(u user) {
+	const host = "narrow.test"
+	u.web.site("bucket.test", routes{"*": typed("image/png", "picture")})
+	seed := u.web.site(host, routes{"/": linksTo("/a /moves"), "/a": linksTo("http://bucket.test/1.png http://bucket.test/2.png"), "/moves": redirect("http://bucket.test/3.png")})
+	narrow := u.submit(seed, hasty, `"scope": {"linked_files": "in_scope"}`)
+	narrow.finishes(host, "/ /a /moves http://bucket.test/3.png", 0)
+	narrow.warns(map[string]string{"linked_files_left_out": "2 http://narrow.test/a"})
+	narrow.get("").has(u.T, "skips.out_of_scope", 2)
+
+	advised := u.submit(seed, hasty, `"scope": {"linked_files": "any_host", "embeds": false}`)
+	advised.finishes(host, "/ /a /moves "+numbered("http://bucket.test/%d.png", 3), 0)
+	advised.warns(nil)
+}
+
+func limitOfLinkedFiles(u user) {
+	const host = "many.test"
+	u.web.site("shelf.test", routes{"*": typed("application/zip", "PK")})
+	files := numbered("http://shelf.test/%d.zip", 5)
+	seed := u.web.site(host, routes{"/": linksTo(files + " /again"), "/again": linksTo(files)})
+	cut := u.submit(seed, hasty, `"limits": {"max_linked_files": 3}`)
+	cut.finishes(host, "/ /again "+numbered("http://shelf.test/%d.zip", 3), 2)
+	cut.warns(map[string]string{"linked_files_limit_reached": "2 http://shelf.test/4.zip"})
+	same(u.T, "left out", cut.linksLeftOut(), map[string]int{"shelf.test max_linked_files": 2})
+
+	advised := u.submit(seed, hasty, `"limits": {"max_linked_files": 5}`)
+	advised.finishes(host, "/ /again "+files, 0)
+	advised.warns(nil)
+	u.submit(seed, hasty, `"limits": {"max_pages_per_host": 2}`).finishes(host, "/ /again "+numbered("http://shelf.test/%d.zip", 2), 3)
+}
+
+func fileThatIsAPage(u user) {
+	const preview = "http://previews.test/report.pdf"
+	u.web.site("previews.test", routes{"/report.pdf": html(`<img src=/logo><a href=/raw>Get it</a><script src=/app.js></script>`), "/raw": typed("application/pdf", "%PDF-")})
+	j := u.submit(u.web.site("shares.test", routes{"/": linksTo(preview)}), hasty)
+	j.finishes("shares.test", "/ "+preview, 0)
+	j.warns(map[string]string{"linked_file_is_page": "1 " + preview})
+	u.submit(preview, hasty, unrendered, `"scope": {"max_depth": 1}`).finishes("previews.test", "/report.pdf /logo /raw /app.js", 0)
+}
+
+func retriedFile(u user) {
+	var mended atomic.Bool
+	u.web.site("banning.test", routes{"/download/1": until(&mended, respond(http.StatusForbidden, ""), html(`<img src=/logo><a href=/2.pdf></a>`))})
+	j := u.submit(u.web.site("banned.test", routes{"/": linksTo("http://banning.test/download/1")}), hasty)
+	j.until("finished")
+	mended.Store(true)
+	job{u, u.call(201, "POST", "/v1/crawls/"+j.id+"/retry", "").text("id")}.finishes("banning.test", "/download/1", 0)
+}
+
+func ftpLinks(u user) {
+	const host = "tables.test"
+	seed := u.web.site(host, routes{
+		"/":      linksTo("mailto:a@tables.test tel:123 javascript:void(0) whatsapp://send /more"),
+		"/more":  linksTo("FTP://user:secret@ftp.tables.test:21/1.csv ftp://ftp.tables.test/2.csv rtsp://films.test/1 /3.csv"),
+		"/3.csv": redirect("ftp://ftp.tables.test/3.csv"),
+	})
+	j := u.submit(seed, hasty)
+	j.finishes(host, "/ /more /3.csv", 0)
+	j.warns(map[string]string{"unsupported_scheme": "4 http://tables.test/more"})
+	same(u.T, "left out", j.linksLeftOut(), map[string]int{"ftp.tables.test unsupported_scheme": 3, "films.test unsupported_scheme": 1})
+	u.submit("http://ftp.tables.test/1.csv", hasty).finishes("ftp.tables.test", "/1.csv", 0)
+}
