@@ -23,6 +23,12 @@ func typed(mime, body string) reply {
 // links has a seed that redirects to another host, where there is one of each kind of link and embed that the documents name.
 func (s *scene) links() {
 	outside := s.site(func(visit) reply { return reply{} })
+	minutes := s.site(func(v visit) reply {
+		if isRobots(v.URL) {
+			return reply{}
+		}
+		return typed("application/pdf", "%PDF-1.4\n1 0 obj <</S /URI /URI ("+outside+"/c.pdf)>> endobj\n")
+	}) + "/minutes.pdf" // a linked file, whose own link leads nowhere
 	var site string
 	known := map[string]reply{}
 	site = s.site(func(v visit) reply {
@@ -45,7 +51,7 @@ func (s *scene) links() {
 		<img src=/img srcset="/small 1x, /large 2x" data-src=/lazy><script type=module src=/app.js></script><iframe src=/frame></iframe>
 		<video src=/video><source src=/list.m3u8><track src=/track></video><audio src=/audio></audio><object data=/object></object>
 		<script>var looksLikeOne = "/never.html"</script>`,
-		"/refresh", "/meta-refresh", "/meta-nofollow", "/header-nofollow", "/secret", outside+"/a", outside+"/b",
+		"/refresh", "/meta-refresh", "/meta-nofollow", "/header-nofollow", "/secret", outside+"/a", outside+"/b", minutes, "ftp://ftp.test/table.csv", "mailto:a@b.test",
 		"/w?action=edit", "/post?replytocom=7", "/a/a/a/a/a", "/"+strings.Repeat("x", 2100))
 	home.headers += "Link: </header.css>; rel=stylesheet\r\n"
 	refresh, nofollow := page("soon"), page(`<img src=/kept2>`, "/never2")
@@ -63,7 +69,7 @@ func (s *scene) links() {
 		"/sitemaps.xml":  typed("text/xml", `<sitemapindex><sitemap><loc>`+site+`/sitemap1.xml</loc></sitemap></sitemapindex>`),
 		"/sitemap1.xml":  typed("text/xml", `<urlset><url><loc>`+site+`/orphan</loc></url></urlset>`),
 	})
-	due := []string{seed}
+	due := []string{seed, minutes}
 	for _, path := range slices.AppendSeq(strings.Fields(`/next /prev /icon /preload /og /twitter /area /followed /img /small /large /lazy /frame /video /track /audio /object
 		/header.css /refreshed /meta-refreshed /kept1 /kept2 /imported.css /background /set /a.js /b.js /c.js /d.png /app-icon /key /segment /feed.xsl /item /enclosure /orphan`), maps.Keys(known)) {
 		due = append(due, site+path)
@@ -90,7 +96,7 @@ func (s *scene) described(id, seed, outside string) {
 		} `json:"outside_hosts"`
 	}
 	json.Unmarshal(s.want(21, s.api("GET", "/v1/crawls/"+id, nil), 200).data, &c)
-	skips := map[string]int{"robots": 1, "out_of_scope": 2, "nofollow": 2, "known_trap": 2, "trap_repeated_segment": 1, "trap_url_length": 1}
+	skips := map[string]int{"robots": 1, "out_of_scope": 2, "nofollow": 2, "known_trap": 2, "trap_repeated_segment": 1, "trap_url_length": 1, "unsupported_scheme": 1}
 	s.check(104, maps.Equal(c.Skips, skips), "crawl %s has the skips %v, and not %v", id, c.Skips, skips)
 	s.check(104, c.SeedSaved, "crawl %s has saved its seed's target, and denies it", id)
 	s.check(104, len(c.Outside) == 1 && hostOf(c.Outside[0].URL) == hostOf(outside) && c.Outside[0].Pages == 1, "one page of crawl %s links to %s, and its outside_hosts are %v", id, outside, c.Outside)
