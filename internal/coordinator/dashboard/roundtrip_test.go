@@ -20,9 +20,9 @@ const (
 	everyElement = `{"description": "Two\r\nlines ", "subject": ["a\nb", " c"], "creator": "Ann", "rights": "CC0", "title": "T", "contributor": "B", "publisher": "P",
 		"coverage": "C", "date": "2001", "language": "de", "type": "t", "format": "f", "identifier": "i", "source": "s", "relation": "r"}`
 	everySetting = `{"name": " Gazette", "seeds": ["http://ann:hunter2hunter2@a.test/100000/1", "b.test/100000/1#/news"], "weight": 3,
-		"scope": {"kind": "prefix", "include": ["^x ", "a\\.b"], "exclude": ["(?i)y$", "z"], "max_depth": 70, "embeds": false, "skip_traps": false, "try_sitemap": true, "www": "apart"},
+		"scope": {"kind": "prefix", "include": ["^x ", "a\\.b"], "exclude": ["(?i)y$", "z"], "max_depth": 70, "embeds": false, "skip_traps": false, "try_sitemap": true, "www": "apart", "linked_files": "in_scope"},
 		"limits": {"max_pages": 5001, "max_frontier": 5002, "max_slots": 7, "fetch_timeout_ms": 12345, "max_body_bytes": 1000001, "host_patience_s": 1001, "embed_wait_s": 0,
-			"max_bytes": 1000000007, "max_seconds": 100003, "max_pages_per_host": 5003, "max_bytes_per_host": 100000007, "max_pages_per_domain": 5004, "max_bytes_per_domain": 200000007},
+			"max_bytes": 1000000007, "max_seconds": 100003, "max_pages_per_host": 5003, "max_bytes_per_host": 100000007, "max_pages_per_domain": 5004, "max_linked_files": 77, "max_bytes_per_domain": 200000007},
 		"politeness": {"delay_ms": 60001, "embed_delay_ms": 7, "connections": 2, "robots": "links", "nofollow": "ignore"},
 		"render": "off", "posts": "all", "clicks": "none", "cookies": "all", "user_agent": "Ours/1.0", "headers": {"X-Key": "0123456789abcdef"},
 		"session": {"cookies": [{"name": "sid", "value": "fedcba9876543210", "domain": "a.test", "path": "/"}]}, "verify_tls": false,

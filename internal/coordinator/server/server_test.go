@@ -106,9 +106,9 @@ func TestLeftOutFieldsGetTheContractsDefaults(t *testing.T) {
 	_, operator := start(t)
 	a := operator.want(201, "POST /v1/crawls", `{"seeds": ["HTTP://News.test:80/9/1#top"]}`)
 	a.has(t, `{"name": "", "seeds": ["HTTP://News.test:80/9/1#top"], "weight": 1, "tenant": "operator",
-		"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"},
+		"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together", "linked_files": "any_host"},
 		"limits": {"max_pages": null, "max_frontier": null, "max_slots": null, "fetch_timeout_ms": null, "max_body_bytes": 1073741824, "host_patience_s": 3600, "embed_wait_s": 600,
-			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null, "max_pages_per_domain": null, "max_bytes_per_domain": null},
+			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null, "max_pages_per_domain": null, "max_linked_files": 10000, "max_bytes_per_domain": null},
 		"politeness": {"delay_ms": 1000, "embed_delay_ms": 30, "connections": 1, "robots": "obey"},
 		"state": "running", "reason": null, "queue_position": null, "finished_at": null}`)
 	if _, noisy := a.json["$schema"]; noisy {
@@ -119,7 +119,7 @@ func TestLeftOutFieldsGetTheContractsDefaults(t *testing.T) {
 func TestZeroAndFalseAreNotMistakenForLeftOut(t *testing.T) {
 	_, operator := start(t)
 	operator.want(201, "POST /v1/crawls", `{"seeds": ["http://a.test/9/1"], "scope": {"max_depth": 0, "embeds": false, "skip_traps": false}, "politeness": {"delay_ms": 0}}`).
-		has(t, `{"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": 0, "embeds": false, "skip_traps": false, "www": "together"},
+		has(t, `{"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": 0, "embeds": false, "skip_traps": false, "www": "together", "linked_files": "any_host"},
 			"politeness": {"delay_ms": 0, "embed_delay_ms": 0, "connections": 1, "robots": "obey"}}`)
 }
 
@@ -129,12 +129,12 @@ func TestPatchChangesOnlyWhatItNames(t *testing.T) {
 		"limits": {"max_pages": 5000, "max_slots": 2}, "politeness": {"connections": 2}}`)
 	operator.want(200, "PATCH "+path, `{"limits": {"max_pages": null, "max_frontier": 1e6}, "politeness": {"delay_ms": 0}}`)
 	operator.want(200, "GET "+path, "").has(t, `{"weight": 3,
-		"scope": {"kind": "host", "include": [], "exclude": ["x"], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"},
+		"scope": {"kind": "host", "include": [], "exclude": ["x"], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together", "linked_files": "any_host"},
 		"limits": {"max_pages": null, "max_frontier": 1000000, "max_slots": 2, "fetch_timeout_ms": null, "max_body_bytes": 1073741824, "host_patience_s": 3600, "embed_wait_s": 600,
-			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null, "max_pages_per_domain": null, "max_bytes_per_domain": null},
+			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null, "max_pages_per_domain": null, "max_linked_files": 10000, "max_bytes_per_domain": null},
 		"politeness": {"delay_ms": 0, "embed_delay_ms": 0, "connections": 2, "robots": "obey"}}`)
 	operator.want(200, "PATCH "+path, `{"scope": {"exclude": []}}`).
-		has(t, `{"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"}}`)
+		has(t, `{"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together", "linked_files": "any_host"}}`)
 
 	operator.want(422, "PATCH "+path, `{"weight": 9, "scope": {"exclude": ["("]}}`)
 	operator.want(422, "PATCH "+path, `{"weight": 9, "scope": {"kind": "any"}}`)
