@@ -11,9 +11,11 @@ type Fixity struct {
 
 // Verification is what a check of one crawl has found.
 type Verification struct {
-	At         time.Time `json:"at" doc:"When it began."`
-	Objects    int64     `json:"objects" doc:"The objects in the store that it has checked."`
-	Damaged    int64     `json:"damaged" doc:"Those that are damaged or missing, and could not be restored."`
-	Restored   int64     `json:"restored"`
-	Replicated int64     `json:"replicated" doc:"Those of which the replica now has a sound copy."`
+	At             time.Time `json:"at" doc:"When it began."`
+	Objects        int64     `json:"objects" doc:"The objects in the store that it has checked."`
+	Damaged        int64     `json:"damaged" doc:"Those that are damaged or missing, and could not be restored."`
+	Restored       int64     `json:"restored"`
+	Replicated     int64     `json:"replicated" doc:"Those of which the replica now has a sound copy."`
+	Cold           int64     `json:"cold,omitzero" doc:"Those that the store lists with the right size, but does not give out, as in cold storage. Their bytes were not checked."`
+	ColdReplicated int64     `json:"cold_replicated,omitzero" doc:"Those of which the replica has such a copy."`
 }

@@ -3,6 +3,9 @@ package api
 // ProblemDamaged is the type of a problem that lasts until the operator has restored an object, so that it is no use to try again.
 const ProblemDamaged = "urn:fairshare:problem:damaged"
 
+// ProblemCold is the type of a problem that lasts until the operator has brought an object back from cold storage.
+const ProblemCold = "urn:fairshare:problem:cold"
+
 // ProblemUnconfirmed is the type of the 503 for a change that is in force, but that the store lacks, and for a read that shows one.
 // The problem's "result" is the body that success would have had, and its "instance" the path of what was made.
 const ProblemUnconfirmed = "urn:fairshare:problem:unconfirmed"

@@ -135,6 +135,8 @@ func explain(err error) *failure {
 		return &failure{err, exitInterrupted, "Do not run the command again."}
 	case errors.Is(err, context.Canceled):
 		return &failure{errors.New("interrupted"), exitInterrupted, ""}
+	case client.IsCold(err):
+		return &failure{err, exitTryLater, ""}
 	case client.IsDamage(err):
 		return &failure{err, exitFailure, "Until it is restored, 'fairshare download ID --skip-damaged' gets all the pages that are sound."}
 	case client.IsUnconfirmed(err):

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -177,11 +178,16 @@ func (s *s3) uploadToNewBucket(t try, name string, source *fence, parts []part) 
 	return err
 }
 
-// part is a range of an object, and its digest, which the store checks.
+// part is a range of an object, and its SHA-256. The store checks that and keeps it, and a bucket with Object Lock demands it.
 type part struct {
 	offset, size int64
-	digest       string // empty if the part is signed as it is sent
+	sum          []byte // nil if the part is signed as it is sent
 }
+
+const checksumHeader = "X-Amz-Checksum-Sha256"
+
+func (p part) digest() string   { return hex.EncodeToString(p.sum) }
+func (p part) checksum() string { return base64.StdEncoding.EncodeToString(p.sum) }
 
 func (s *s3) put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	if err := CheckName(name); err != nil {
@@ -210,7 +216,7 @@ func (s *s3) put(ctx context.Context, name string, data io.ReaderAt, size int64)
 
 // digest divides an object into parts, most often one, and hashes each.
 func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, error) {
-	if size > maxPrehashedBytes && size <= s.partBytes && !s.anyTLS {
+	if size > maxPrehashedBytes && size <= s.partBytes && !s.anyTLS && ctx.Value(checksumKey{}) == nil {
 		return []part{{size: size}}, nil
 	}
 	buffer := s.buffers.Get().(*[copyBytes]byte)
@@ -222,7 +228,7 @@ func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, 
 		if err := copyRange(ctx, hash, data, p.offset, p.size, buffer[:]); err != nil {
 			return nil, err
 		}
-		p.digest = hex.EncodeToString(hash.Sum(nil))
+		p.sum = hash.Sum(nil)
 		parts = append(parts, p)
 	}
 	return parts, nil
@@ -233,29 +239,33 @@ func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, 
 func (s *s3) upload(t try, name string, data io.ReaderAt, parts []part) (err error) {
 	body := func(p part) io.Reader { return progressReader{io.NewSectionReader(data, p.offset, p.size), t.progress} }
 	// The option only stops the library from hashing a second time.
-	options := minio.PutObjectOptions{DisableContentSha256: parts[0].digest != ""}
+	options := minio.PutObjectOptions{DisableContentSha256: parts[0].sum != nil}
 	if p := parts[0]; len(parts) == 1 {
-		_, err := t.client.PutObject(t.ctx, s.bucket, s.prefix+name, body(p), p.size, "", p.digest, options)
-		if p.digest == "" && errorCode(err) == minio.SignatureDoesNotMatch {
+		if p.sum != nil {
+			options.UserMetadata = map[string]string{checksumHeader: p.checksum()} // The library sends it as a header of that name.
+		}
+		_, err := t.client.PutObject(t.ctx, s.bucket, s.prefix+name, body(p), p.size, "", p.digest(), options)
+		if p.sum == nil && errorCode(err) == minio.SignatureDoesNotMatch {
 			return fmt.Errorf("a chunk was damaged on its way, or the keys are wrong: %v", err) // and so not final
 		}
 		return err
 	}
-	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, s.prefix+name, options)
+	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, s.prefix+name,
+		minio.PutObjectOptions{UserMetadata: map[string]string{"x-amz-checksum-algorithm": "SHA256"}})
 	if err != nil {
 		return err
 	}
 	var done []minio.CompletePart
 	for i, p := range parts {
 		sent, err := t.client.PutObjectPart(t.ctx, s.bucket, s.prefix+name, id, i+1, body(p), p.size,
-			minio.PutObjectPartOptions{Sha256Hex: p.digest, DisableContentSha256: true})
+			minio.PutObjectPartOptions{Sha256Hex: p.digest(), DisableContentSha256: true, CustomHeader: http.Header{checksumHeader: {p.checksum()}}})
 		if err != nil {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), openTimeout)
 			defer cancel()
 			_ = t.client.AbortMultipartUpload(ctx, s.bucket, s.prefix+name, id) // or the bucket's lifecycle rule must
 			return err
 		}
-		done = append(done, minio.CompletePart{PartNumber: i + 1, ETag: sent.ETag})
+		done = append(done, minio.CompletePart{PartNumber: i + 1, ETag: sent.ETag, ChecksumSHA256: p.checksum()})
 	}
 	_, err = t.client.CompleteMultipartUpload(t.ctx, s.bucket, s.prefix+name, id, done, options)
 	return err
@@ -380,7 +390,7 @@ func isFinal(err error) bool {
 	switch {
 	case !answered:
 		return err == errShort
-	case response.Code == "XAmzContentSHA256Mismatch", response.Code == "BadDigest", response.Code == "RequestTimeout":
+	case response.Code == "XAmzContentSHA256Mismatch", response.Code == "XAmzContentChecksumMismatch", response.Code == "BadDigest", response.Code == "RequestTimeout":
 		return false // damaged or delayed on its way
 	case response.StatusCode == http.StatusRequestTimeout, response.StatusCode == http.StatusTooManyRequests:
 		return false
@@ -398,6 +408,8 @@ func s3Error(op, name string, err error) error {
 		err = ErrNotFound
 	case isFull(response):
 		err = fmt.Errorf("%w: %s", ErrFull, response.Code)
+	case op == "get" && response.Code != "":
+		err = asWithheld(name, err)
 	case err == errShort:
 		err = io.ErrUnexpectedEOF
 	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):

@@ -27,7 +27,7 @@ type Store interface {
 	Put(ctx context.Context, name string, data io.ReaderAt, size int64) error
 
 	// Get opens length bytes from offset, or all the rest if length is negative.
-	// If the object is shorter, Get or the reader fails with io.ErrUnexpectedEOF.
+	// If the object is shorter, Get or the reader fails with io.ErrUnexpectedEOF. If the store refuses it, Get fails with a *Withheld.
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 
 	// List yields the objects whose names begin with prefix and sort above after,
@@ -83,3 +83,11 @@ func ToBeListed(ctx context.Context) context.Context {
 }
 
 type listedKey struct{}
+
+// Checksummed returns a context under which every upload to S3 has a checksum. Without it, a large one over plain HTTP has none,
+// so that its data is read only once.
+func Checksummed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, checksumKey{}, true)
+}
+
+type checksumKey struct{}

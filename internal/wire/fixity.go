@@ -5,6 +5,7 @@ func (f *Findings) Plus(g *Findings) *Findings {
 	return &Findings{
 		Objects: f.GetObjects() + g.GetObjects(), Damaged: f.GetDamaged() + g.GetDamaged(), Restored: f.GetRestored() + g.GetRestored(),
 		Mended: f.GetMended() + g.GetMended(), Replicated: f.GetReplicated() + g.GetReplicated(),
+		Cold: f.GetCold() + g.GetCold(), ColdReplicated: f.GetColdReplicated() + g.GetColdReplicated(),
 	}
 }
 

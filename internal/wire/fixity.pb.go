@@ -282,14 +282,16 @@ func (x *Check) GetFindings() *Findings {
 
 // Findings count objects.
 type Findings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Objects       int64                  `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
-	Damaged       int64                  `protobuf:"varint,2,opt,name=damaged,proto3" json:"damaged,omitempty"`       // in the store, and not restored
-	Restored      int64                  `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`     // in the store
-	Mended        int64                  `protobuf:"varint,4,opt,name=mended,proto3" json:"mended,omitempty"`         // in the replica
-	Replicated    int64                  `protobuf:"varint,5,opt,name=replicated,proto3" json:"replicated,omitempty"` // of which the replica has a sound copy now
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Objects        int64                  `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
+	Damaged        int64                  `protobuf:"varint,2,opt,name=damaged,proto3" json:"damaged,omitempty"`                                     // in the store, and not restored
+	Restored       int64                  `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`                                   // in the store
+	Mended         int64                  `protobuf:"varint,4,opt,name=mended,proto3" json:"mended,omitempty"`                                       // in the replica
+	Replicated     int64                  `protobuf:"varint,5,opt,name=replicated,proto3" json:"replicated,omitempty"`                               // of which the replica has a sound copy now
+	Cold           int64                  `protobuf:"varint,6,opt,name=cold,proto3" json:"cold,omitempty"`                                           // that the store withholds, and lists with their size
+	ColdReplicated int64                  `protobuf:"varint,7,opt,name=cold_replicated,json=coldReplicated,proto3" json:"cold_replicated,omitempty"` // likewise in the replica
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Findings) Reset() {
@@ -353,6 +355,20 @@ func (x *Findings) GetMended() int64 {
 func (x *Findings) GetReplicated() int64 {
 	if x != nil {
 		return x.Replicated
+	}
+	return 0
+}
+
+func (x *Findings) GetCold() int64 {
+	if x != nil {
+		return x.Cold
+	}
+	return 0
+}
+
+func (x *Findings) GetColdReplicated() int64 {
+	if x != nil {
+		return x.ColdReplicated
 	}
 	return 0
 }
@@ -525,7 +541,7 @@ const file_fixity_proto_rawDesc = "" +
 	"\x05Check\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12/\n" +
-	"\bfindings\x18\x03 \x01(\v2\x13.fairshare.FindingsR\bfindings\"\x92\x01\n" +
+	"\bfindings\x18\x03 \x01(\v2\x13.fairshare.FindingsR\bfindings\"\xcf\x01\n" +
 	"\bFindings\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x03R\aobjects\x12\x18\n" +
 	"\adamaged\x18\x02 \x01(\x03R\adamaged\x12\x1a\n" +
@@ -533,7 +549,9 @@ const file_fixity_proto_rawDesc = "" +
 	"\x06mended\x18\x04 \x01(\x03R\x06mended\x12\x1e\n" +
 	"\n" +
 	"replicated\x18\x05 \x01(\x03R\n" +
-	"replicated\"\xbc\x01\n" +
+	"replicated\x12\x12\n" +
+	"\x04cold\x18\x06 \x01(\x03R\x04cold\x12'\n" +
+	"\x0fcold_replicated\x18\a \x01(\x03R\x0ecoldReplicated\"\xbc\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x16\n" +
 	"\x06filled\x18\x02 \x01(\bR\x06filled\x12\x12\n" +

@@ -34,6 +34,12 @@ func IsDamage(err error) bool {
 	return ok && p.Type == api.ProblemDamaged
 }
 
+// IsCold reports whether a call failed because an object in the cluster's store is in cold storage.
+func IsCold(err error) bool {
+	p, ok := errors.AsType[*Problem](err)
+	return ok && p.Type == api.ProblemCold
+}
+
 // IsUnconfirmed reports whether a change is in force, although the cluster's store lacks it.
 func IsUnconfirmed(err error) bool {
 	p, ok := errors.AsType[*Problem](err)

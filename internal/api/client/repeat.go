@@ -25,7 +25,7 @@ const (
 )
 
 func worthRepeating(err error) bool {
-	if _, ok := errors.AsType[finalError](err); ok || IsDamage(err) {
+	if _, ok := errors.AsType[finalError](err); ok || IsDamage(err) || IsCold(err) {
 		return false
 	}
 	switch StatusOf(err) {

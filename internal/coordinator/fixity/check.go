@@ -70,10 +70,18 @@ func (k *keeper) reader(ctx context.Context) archive.PieceReader {
 		}
 		data, err := k.main.insist(ctx, p)
 		if pack.IsDamage(err) && p.Twin != nil {
-			return k.main.insist(ctx, archive.Piece{Ref: p.Twin})
+			data, err = k.main.insist(ctx, archive.Piece{Ref: p.Twin})
 		}
-		return data, err
+		return data, passable(err)
 	}
+}
+
+// passable lets a walk pass over a list that is withheld, as it does over a damaged one. Only confirm gives a crawl its warning.
+func passable(err error) error {
+	if store.IsWithheld(err) {
+		return errors.Join(err, pack.ErrDamaged)
+	}
+	return err
 }
 
 // counting has a reader count its failures. A walk passes over what a damaged list names, even if that damage soon passes.
@@ -151,6 +159,9 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 		replica = b.replica
 	} else {
 		doubt := b.main.scan(b.ctx, o, b.pace)
+		if doubt.withheld {
+			found.Cold = 1
+		}
 		written, lost, failure := b.repair(c, o, doubt, b.main, replica)
 		if written {
 			found.Restored = 1
@@ -159,7 +170,9 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 			if errors.Is(failure, store.ErrFull) {
 				b.refused.Store(true)
 			}
-			if damaged, err := b.confirm(c, slices.Concat(lost, doubt.suspects), failure); damaged || err != nil {
+			if damaged, err := b.confirm(c, slices.Concat(lost, doubt.suspects), failure); store.IsWithheld(err) {
+				found.Cold = 1
+			} else if damaged || err != nil {
 				found.Damaged = 1
 				return found, err
 			}
@@ -173,13 +186,17 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 	doubt := replica.scan(b.ctx, o, b.pace)
 	written, lost, failure := b.repair(c, o, doubt, replica, b.main)
 	switch {
+	case doubt.withheld:
+		found.ColdReplicated = 1
 	case failure == nil:
 		if found.Replicated = 1; written && !doubt.absent {
 			found.Mended = 1
 			b.Log.Warn("an object of the replica was damaged, and has been mended", "crawl", c.ID, "object", o.Name())
 		}
 	case b.copies:
-		if damaged, err := b.confirm(c, lost, failure); !damaged || err != nil {
+		if damaged, err := b.confirm(c, lost, failure); store.IsWithheld(err) { // The copy stays owed.
+			b.complain(b.ctx, "copy "+o.Name()+" to the replica", err)
+		} else if !damaged || err != nil {
 			return found, errors.Join(failure, err)
 		}
 	default:
@@ -199,8 +216,8 @@ func (b *batch) leaveUnchecked(id string) error {
 
 // repair writes an object again, unless a doubt proves unfounded. If it fails for lack of a piece, it returns that.
 func (b *batch) repair(c ledger.Crawl, o archive.Object, doubt doubt, to, from *side) (written bool, lost archive.Object, _ error) {
-	if len(doubt.suspects) == 0 && !doubt.long {
-		return false, nil, nil
+	if len(doubt.suspects) == 0 && !doubt.long || doubt.unknown != nil {
+		return false, nil, doubt.unknown
 	}
 	d := &draft{ctx: b.ctx, object: o, other: from, main: b.main}
 	if !doubt.absent || o[0].Shared { // The repair of another file may come first.
@@ -280,11 +297,14 @@ func (k *keeper) namesOf(ctx context.Context, c ledger.Crawl, chosen func(item) 
 	})
 }
 
-// confirm gives a crawl its warning if one of some pieces is damaged in the store.
-func (b *batch) confirm(c ledger.Crawl, suspects archive.Object, unrepaired error) (damaged bool, _ error) {
+// confirm gives a crawl its warning if one of some pieces is damaged in the store. Otherwise it fails if one is withheld.
+func (b *batch) confirm(c ledger.Crawl, suspects archive.Object, unrepaired error) (damaged bool, withheld error) {
 	for _, p := range suspects {
 		_, damage := b.main.insist(b.ctx, p)
 		if damage == nil {
+			continue
+		} else if store.IsWithheld(damage) {
+			withheld = damage
 			continue
 		} else if !pack.IsDamage(damage) {
 			return false, damage
@@ -294,7 +314,7 @@ func (b *batch) confirm(c ledger.Crawl, suspects archive.Object, unrepaired erro
 		b.Log.Warn("an object is damaged or missing", "crawl", c.ID, "object", p.Object, "offset", p.Offset, "error", errors.Join(damage, unrepaired))
 		return true, b.Ledger.NoteDamage(b.ctx, c.ID, p.Ref)
 	}
-	return false, nil
+	return false, withheld
 }
 
 // forgetDamage takes a sound object out of its crawl's warning. Upkeep would do so too, but later.

@@ -91,7 +91,7 @@ func (o *ownedReplica) Put(ctx context.Context, name string, data io.ReaderAt, s
 	if err := o.await(ctx); err != nil {
 		return err
 	}
-	return o.Store.Put(ctx, name, data, size)
+	return o.Store.Put(store.Checksummed(ctx), name, data, size) // for Object Lock
 }
 
 func (o *ownedReplica) Delete(ctx context.Context, name string) error {

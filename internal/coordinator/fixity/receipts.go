@@ -28,6 +28,8 @@ func (k *keeper) lacksReceipt(ctx context.Context, it item) (bool, error) {
 	text, err := store.Read(ctx, k.replica, receiptOf(it.Name()))
 	if errors.Is(err, store.ErrNotFound) {
 		return true, nil
+	} else if store.ColdObject(err) != "" {
+		return false, nil
 	} else if err != nil || string(text) == receiptText {
 		return false, err
 	}
@@ -68,7 +70,7 @@ func (k *keeper) copy(ctx context.Context, c ledger.Crawl, known []*wire.SealedF
 		if err := b.end(ctx, b.add(c, it)); err != nil {
 			return err
 		}
-		if isList := it.Bytes() == 0; b.unread > 0 || b.found.Replicated < b.found.Objects || isList && missed > 0 {
+		if isList := it.Bytes() == 0; b.unread > 0 || b.found.Replicated+b.found.ColdReplicated < b.found.Objects || isList && missed > 0 {
 			missed++
 			return nil
 		}

@@ -55,6 +55,8 @@ func (s *side) alone(ctx context.Context, name string, write func() error) error
 type doubt struct {
 	suspects     archive.Object // the pieces that it has not found sound, for whatever reason
 	absent, long bool
+	withheld     bool  // it cannot be read for now, as in cold storage, and is listed with its size
+	unknown      error // why it is not known whether a withheld object is listed
 }
 
 // scan reads an object with one request.
@@ -65,7 +67,13 @@ func (s *side) scan(ctx context.Context, o archive.Object, pace func(bytes int64
 		length = -1
 	}
 	body, err := s.Get(ctx, o.Name(), at, length)
-	if err != nil {
+	if store.IsWithheld(err) {
+		size, err := store.ListedSize(ctx, s, o.Name())
+		if err == nil && (size == o.End() || size > o.End() && length >= 0) {
+			return doubt{withheld: true}
+		}
+		return doubt{suspects: o, absent: errors.Is(err, store.ErrNotFound), unknown: unlessAbsent(err)}
+	} else if err != nil {
 		return doubt{suspects: o, absent: errors.Is(err, store.ErrNotFound)}
 	}
 	defer body.Close()
@@ -102,6 +110,13 @@ func (s *side) get(ctx context.Context, ref *wire.Ref) ([]byte, error) {
 	return data, err
 }
 
+func unlessAbsent(err error) error {
+	if errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
 func isLacking(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF)
 }
@@ -117,6 +132,8 @@ func (s *side) insist(ctx context.Context, p archive.Piece) ([]byte, error) {
 			return data, nil
 		case err == nil:
 			wrong[pack.Checksum(0, data)], err = true, errors.New("its checksum is wrong")
+		case store.IsWithheld(err):
+			return nil, s.judgeWithheld(ctx, p, err)
 		case !isLacking(err) && s.answers(ctx) != nil:
 			return nil, err
 		}
@@ -128,6 +145,17 @@ func (s *side) insist(ctx context.Context, p archive.Piece) ([]byte, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// judgeWithheld takes the refusal of a piece, and returns it unless the listing shows that the piece is lost.
+func (s *side) judgeWithheld(ctx context.Context, p archive.Piece, refusal error) error {
+	size, err := store.ListedSize(ctx, s, p.Object)
+	if unlessAbsent(err) != nil {
+		return err
+	} else if size < p.Offset+p.Length {
+		return &pack.Damage{Place: p.Ref, Cause: fmt.Errorf("%w: it is listed with %d bytes", pack.ErrDamaged, size)}
+	}
+	return refusal
 }
 
 // size returns that of an object, but no less than its pieces need.

@@ -101,6 +101,7 @@ func (k *keeper) sourcesOf(ctx context.Context, c ledger.Crawl) (sources []sourc
 		s := source{Crawl: found, lost: pack.IsDamage(err), retried: slices.Contains(c.Spec.Retry.Of, id)}
 		if s.ID = id; err == nil {
 			s.objects, s.lost, err = runs[id].Objects(ctx, k.Store, catalog.Manifest(found))
+			err = passable(err)
 			s.unlisted = pack.IsDamage(err)
 		}
 		if err != nil && !isOutOfReach(err) {
@@ -108,7 +109,7 @@ func (k *keeper) sourcesOf(ctx context.Context, c ledger.Crawl) (sources []sourc
 		}
 		sources = append(sources, s)
 	}
-	return sources, unread
+	return sources, passable(unread)
 }
 
 // isBorrowed reports whether a place in a crawl's warning is that of a source.

@@ -61,7 +61,7 @@ func (k *keeper) verify(ctx context.Context, tenant string, end time.Time) (bool
 			return false, err
 		}
 	}
-	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged == 0 && pack.AllSealed(c.Head) {
+	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged+check.Findings.Cold == 0 && pack.AllSealed(c.Head) {
 		k.complain(ctx, "clear a sound crawl", k.clear(ctx, id))
 	}
 	return true, k.Term.AdvanceCheck(ctx, id, tenant, check, ended)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 )
 
 // clientTimeout is how long a reader may take to send a body, or to take each piece of an answer.
@@ -119,6 +120,7 @@ var (
 	errBlocked     = &problem{status: http.StatusUnavailableForLegalReasons, Title: "Taken down", Detail: "The keepers of this collection have withdrawn this page from the public."}
 	errMethod      = &problem{status: http.StatusMethodNotAllowed, Title: "Not allowed", Detail: "An archive can only be read."}
 	errBusy        = &problem{status: http.StatusTooManyRequests, Title: "Too busy", Detail: "The archive has no time for this now. Ask again soon, or for less."}
+	errCold        = &problem{status: http.StatusServiceUnavailable, Title: "In cold storage", Detail: "This capture is kept in cold storage. Ask the keepers of this collection to have it brought back."}
 	errUnavailable = &problem{status: http.StatusServiceUnavailable, Title: "Not available", Detail: "The archive cannot be read now. Ask again soon."}
 )
 
@@ -134,6 +136,8 @@ func (r *request) problemFor(err error) *problem {
 	switch {
 	case errors.Is(err, ledger.ErrNotFound), errors.Is(err, archive.ErrThinned): // It has just been deleted.
 		return errNotArchived
+	case store.ColdObject(err) != "":
+		return errCold
 	case r.account.refused.Load():
 		return errBusy
 	case !errors.Is(err, ledger.ErrUnavailable) && !errors.Is(err, context.Canceled):

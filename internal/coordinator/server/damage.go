@@ -63,6 +63,13 @@ func explainDamage(p *huma.ErrorModel, err error) {
 	p.Type, p.Detail = api.ProblemDamaged, fmt.Sprintf("%s is damaged or missing; tell the operator", where)
 }
 
+// explainCold fills in the problem of a call that needs an object in cold storage.
+func explainCold(p *huma.ErrorModel, object string) {
+	p.Type = api.ProblemCold
+	p.Detail = fmt.Sprintf("the store's object %s is in cold storage, and nothing is lost; ask the operator to restore the objects under %s/ "+
+		"(at Amazon with `aws s3api restore-object`, which can take up to two days), and then try again", object, path.Dir(object))
+}
+
 // deliver has send write a download. If that fails at once the client gets a problem, and if it fails later, a transport error.
 func (s *Server) deliver(w http.ResponseWriter, r *http.Request, send func(http.ResponseWriter) error) {
 	held := &heldWriter{ResponseWriter: patientWriter{w}, status: http.StatusOK}

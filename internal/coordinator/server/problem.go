@@ -104,6 +104,8 @@ func (s *Server) problemFor(operation string, err error) *huma.ErrorModel {
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.location, Message: field.message}}
 	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete),
 		errors.Is(err, ledger.ErrReindexing), errors.Is(err, collection.ErrBehind):
+	case store.ColdObject(err) != "":
+		explainCold(p, store.ColdObject(err))
 	case errors.Is(err, collection.ErrRecordLost):
 		p.Type = api.ProblemDamaged
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, context.Canceled):

@@ -62,6 +62,7 @@ func (s *Server) fixityOf(c ledger.Crawl) api.Fixity {
 	if found := f.Last.GetFindings(); f.Last != nil {
 		shown.Verified = &api.Verification{
 			At: timeOf(f.Last.Began), Objects: found.GetObjects(), Damaged: found.GetDamaged(), Restored: found.GetRestored(), Replicated: found.GetReplicated(),
+			Cold: found.GetCold(), ColdReplicated: found.GetColdReplicated(),
 		}
 	}
 	return shown

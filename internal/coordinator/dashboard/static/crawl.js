@@ -225,7 +225,8 @@ function lastCheck({ checked_at: at, verifying, verified }) {
   if (verifying) return "They are being checked now";
   if (!at) return "Not yet";
   if (verified?.at !== at) return format.date(at);
-  return `${format.date(at)}: ${format.plural(verified.objects, "object")}, ${format.count(verified.damaged)} damaged, ${format.count(verified.restored)} restored`;
+  return `${format.date(at)}: ${format.plural(verified.objects, "object")}, ${format.count(verified.damaged)} damaged, ${format.count(verified.restored)} restored` +
+    (verified.cold ? `, ${format.count(verified.cold)} in cold storage` : "");
 }
 
 const aboutCard = (crawl, collection, me, can) => card("About",
