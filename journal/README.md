@@ -178,6 +178,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 117 | [The tests on real clocks, repeated](117-repeats-on-real-clocks.md) |
 | 123 | [Bugs are planted by failpoints, and little code was needless](123-failpoints-and-what-could-go.md) |
 | 150 | [When a page is done](150-when-a-page-is-done.md) |
+| 171 | [A lease from the store, and reads that wait](171-a-lease-from-the-store.md) |
+| 172 | [A copy of the cluster owns nothing](172-a-copy-owns-nothing.md) |
+| 173 | [Cold is not damaged](173-cold-is-not-damaged.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

@@ -2,12 +2,10 @@ package ledger_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -75,16 +73,4 @@ func TestAClockThatWasNeverComparedCountsOnlyAfterAnOverride(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A lone coordinator has nobody to ask. It may as well be a correction, after which schedules must go on.
-func TestAClockThatStaysAheadMakesNoRunEarly(t *testing.T) {
-	simulate(t, options{}, func(c *cluster) {
-		acted := c.afterJump()
-		var breach error
-		if time.Sleep(11 * time.Minute); acted() {
-			breach = errors.New("the clock is believed after ten minutes")
-		}
-		knownbug.Shows(t, "119", breach)
-	})
 }

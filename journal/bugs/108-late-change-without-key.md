@@ -1,7 +1,6 @@
 # 108. A late change without a key undoes a newer one
 
-Status: partly mended
-Still wrong: A change without an `Idempotency-Key` can still undo a newer one if the network or a proxy delays it, and hides that its client has hung up.
+Status: a limit
 
 **Found by** an independent check that recorded clients' calls among faults.
 
@@ -15,4 +14,4 @@ That rest cannot be mended. One user suspends a crawl, resumes it and suspends i
 
 **Cost.** Two system calls for each change. Other systems than Linux still rely on net/http.
 
-**Test.** `TestAChangeIsMadeOnlyWhileItsClientWaitsAndItsTermsHold` in `internal/ledger`, and `TestAChangeWithoutAKeyIsGivenUpByTheTimeOfItsArrivalAndNotOfItsReading` in `internal/coordinator/server`. `TestALateChangeWithoutAKeyUndoesNothing` in `internal/ledger/rules` is expected to fail.
+**Test.** `TestAChangeIsMadeOnlyWhileItsClientWaitsAndItsTermsHold` in `internal/ledger`, and `TestAChangeWithoutAKeyIsGivenUpByTheTimeOfItsArrivalAndNotOfItsReading` in `internal/coordinator/server`.

@@ -1,7 +1,6 @@
 # 111. Replaced coordinators go on answering
 
-Status: partly mended
-Still wrong: Coordinators that have been replaced, are cut from the store and their successors, and still have a worker, give old answers, also to tokens that have since been deleted. Without a worker they do so for 15 s.
+Status: mended
 
 **Found by** an independent check that recorded clients' calls among faults.
 
@@ -9,10 +8,8 @@ Still wrong: Coordinators that have been replaced, are cut from the store and th
 
 **Cause.** Coordinators that reach neither the store nor their successors learn nothing of them.
 
-**Fix.** The store fences their changes: none is confirmed. And a coordinator that has heard from neither the store nor any worker for 15 s answers users with 503, until one of them is back. One that has never had a worker goes on.
+**Fix.** A coordinator answers users only for two minutes after it last reached the store, and a restore waits for as long unless the old coordinators are known to be gone. See [171](../171-a-lease-from-the-store.md). This file used to say that no fix was possible, which assumed that the API must outlast any outage of the store.
 
-The rest cannot be mended. A set that still has a worker gets exactly the same messages as one in an outage of the store. That one has capacity, so the brief wants it to start new crawls. A lease from the store would break that in every long outage.
+**Cost.** After two minutes without the store, users can only suspend and cancel.
 
-**Cost.** The API closes while the store and all workers are away. Metrics are still served.
-
-**Test.** `TestNoChangeIsConfirmedUntilTheStoreHasIt` in `internal/coordinator/server`, and `TestASetThatHasLostTheStoreAndAllWorkersAnswersNoUserUntilEitherIsBack` in `internal/ledger/witness`. `TestASetThatWasReplacedWhileItKeptAWorkerShowsNothingStale` there is expected to fail.
+**Test.** `TestASetAnswersUsersForTwoMinutesWithoutTheStore` and `TestASetThatWasReplacedWhileItKeptAWorkerShowsNothingStale` in `internal/ledger/witness`.

@@ -1,7 +1,6 @@
 # 178. A trial restore takes the live cluster's ledger
 
-Status: open
-Still wrong: A second cluster that is restored from a copy of the store, and given the first one's `--ledger-store`, stops the first and changes its ledger.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -9,6 +8,8 @@ Still wrong: A second cluster that is restored from a copy of the store, and giv
 
 **Cause.** A restore takes over the ledger's copy wherever that lies. Nothing checks that `--store` is as recent as that copy.
 
-**Fix.** Not attempted. The ledger would have to name a recent mark, which a full store cannot take, although that is what `--ledger-store` is for.
+**Fix.** The ledger store names a baton that only its owner's store has. Coordinators check that before their first write. See [172](../172-a-copy-owns-nothing.md).
 
-**Test.** `TestATrialRestoreOnACopyOfTheStoreLeavesTheLiveLedgerStoreAlone` in `internal/ledger/witness` is expected to fail.
+**Cost.** Two more listings when coordinators with a `--ledger-store` convene.
+
+**Test.** `TestATrialRestoreOnACopyOfTheStoreLeavesTheLiveLedgerStoreAlone` in `internal/ledger/witness`.

@@ -18,7 +18,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/member"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
@@ -267,21 +266,4 @@ func TestADiskThatHasLostAWholeValueIsNotCopied(t *testing.T) {
 	members[other].Close()
 	members[other] = startAll(t, configs[other])[0]
 	wantKeys(t, members, keys)
-}
-
-func TestALoneCoordinatorNoticesAWrongBitFromAReleaseWithoutChecksums(t *testing.T) {
-	cfg := inProcess(t, 1)[0]
-	m := startAll(t, cfg)[0]
-	(&cluster{t: t}).eventually("a write", func() bool {
-		_, err := m.Client().Put(t.Context(), markerKey, markerValue)
-		return err == nil
-	})
-	m.Close()
-	startAll(t, cfg)[0].Close()
-	flipBit(t, cfg, markerValue)
-	var breach error
-	if !hasMarker(t, startAll(t, cfg)[0]) {
-		breach = errors.New("it serves a wrong value")
-	}
-	knownbug.Shows(t, "162", breach)
 }

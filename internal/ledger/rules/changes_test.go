@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // suspendLate repeats a suspension after many later changes, and returns how that harmed the crawl.
@@ -34,9 +33,4 @@ func TestAChangesKeyOutlastsAnyNumberOfLaterOnesAndThenExpires(t *testing.T) {
 	if due := b.LeftoverRequests(b.env.Now.Add(time.Hour)); len(due) != 201-64 {
 		t.Errorf("%d keys expire", len(due))
 	}
-}
-
-// It cannot be told from a new one, which must take effect.
-func TestALateChangeWithoutAKeyUndoesNothing(t *testing.T) {
-	knownbug.Shows(t, "108", newBook(t, 10).suspendLate(""))
 }

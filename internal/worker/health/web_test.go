@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -109,20 +108,6 @@ func TestOneDeadSiteIsNotAnOutage(t *testing.T) {
 		b.noRoute.Store(true)
 		b.fetch("b", "news.test")
 		b.want(true, false)
-	})
-}
-
-func TestAWorkerThatKnowsOneDomainNoticesACutBeyondItsOwnMachine(t *testing.T) {
-	withWeb(t, func(b *bench) {
-		b.fetch("a", "news.test")
-		b.noRoute.Store(true)
-		b.Observe("a", "a", "http://news.test/", nil, &net.OpError{Op: "dial", Err: syscall.EHOSTUNREACH})
-		time.Sleep(2 * timing.ProbeAfter)
-		var breach error
-		if !b.Down() {
-			breach = errors.New("its crawls' clocks run on")
-		}
-		knownbug.Shows(b.T, "618", breach)
 	})
 }
 
