@@ -232,12 +232,15 @@ func (j *round) report(result browser.Result) {
 			}
 		}
 	}
+	linksInScope := 0
 	for _, link := range result.Links {
 		details := crawl.Details("").With(crawl.SavedIn, j.savedIn[link])
 		if link.URL == result.Forward && link.Hop == crawl.HopLink {
 			link.Hop = j.hopOfForward(result)
 		}
-		add(link, details)
+		if add(link, details) {
+			linksInScope++
+		}
 	}
 	j.Links, j.TooDeep = fresh.Links(), tooDeep.Links()
 	j.Sought, j.Sketch = result.Sought, result.Sketch
@@ -253,9 +256,10 @@ func (j *round) report(result browser.Result) {
 			j.Routes, j.bytes = append(j.Routes, route), j.bytes+len(route)
 		}
 	}
-	j.Page.Rounds, j.Page.Uncaptured, j.Page.Earlier = j.Page.Rounds+1, len(result.Uncaptured) > 0, result.Earlier
+	counted := countRound(j.Page, result, linksInScope)
+	j.Page.Uncaptured, j.Page.Earlier = len(result.Uncaptured) > 0, result.Earlier
 	j.Withheld = result.Unclicked || slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
-	if len(missing) > 0 && j.Page.Rounds >= maxRounds {
+	if len(missing) > 0 && counted >= maxRounds {
 		j.Incomplete, missing = true, nil
 	}
 	j.await(missing)

@@ -123,6 +123,8 @@ type Result struct {
 	Earlier    []string       // for the next round: a few KiB of the URLs that were missed so far
 	Sought     crawl.Names    // the words of the selectors, class names and ids by which its scripts looked for elements
 	Sketch     novelty.Sketch // of the final DOM
+	Pictures   int            // and other leaves that it asked for
+	ShownBytes int            // of the markup that was searched for links
 	CPU        time.Duration
 }
 

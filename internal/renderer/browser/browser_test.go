@@ -186,14 +186,14 @@ func TestEndlessListsEnd(t *testing.T) {
 	for c := range maxVariants - 1 {
 		s.save(fmt.Sprint(home, "api?after=", c))
 	}
-	if got, rounds := s.crawl(t, b); rounds != 2 || !slices.Equal(got.Uncaptured, []string{fmt.Sprint("GET ", home, "api?after=", maxVariants)}) {
+	if got, rounds := s.crawl(t, b); rounds != 2 || !strings.HasSuffix(got.Cut, fmt.Sprint("GET ", home, "api?after=", maxVariants)) {
 		t.Errorf("a cursor: %v after %d rounds", got, rounds)
 	}
 
 	s = scripted(`let n = 0; const more = () => get('/api?page=' + n++).then(() => add('<p style="height:1700px">')); more(); onscroll = more`)
 	s.whole = true
-	if s.crawl(t, b); len(s.saved) != maxScreens+2 {
-		t.Errorf("scrolling: %d URLs, want the page, its first part and %d more", len(s.saved), maxScreens)
+	if got, _ := s.crawl(t, b); len(s.saved) > 2+maxVariants+maxScreens || len(s.saved) <= maxVariants || got.Cut == "" {
+		t.Errorf("scrolling: %d URLs, and it says %q; want %d parts, and up to %d more that the archive has", len(s.saved), got.Cut, maxVariants, maxScreens)
 	}
 }
 

@@ -182,22 +182,26 @@ func pageOf(url string) string {
 	return path(document) + path(route)
 }
 
-// scrollAfter brings into view what a click may have left waiting for that.
+// scrollAfter brings into view what a click may have left waiting for that, and goes through the boxes that it has opened.
 func (r *reader) scrollAfter(c *control, asked bool) (moved bool) {
 	if c.rank <= rankConsent {
-		r.evaluate("scrollTo({top: 0, behavior: 'instant'})", nil)
+		r.evaluate("__fairshare.scrollAnew()", nil)
 		r.run(stepTime)
 		r.scroll()
 		return true
 	}
-	for screens := 0; screens < maxScreens && (asked || screens < patience) && r.mayGoOn(); screens++ {
-		moved = false
-		if r.evaluateIn(c.frame.context, "__fairshare.reveal()", &moved); !moved {
-			return screens > 0
+	for screens := 0; (asked || screens < patience) && r.mayGoOn(); screens++ {
+		further := false
+		if r.evaluateIn(c.frame.context, "__fairshare.reveal()", &further); !further {
+			break
+		} else if screens == maxScreens {
+			r.requests.cut("a click has added more than %d screens", maxScreens)
+			break
 		}
+		moved = true
 		r.run(stepTime)
 	}
-	return moved
+	return r.scrollAll(false) || moved
 }
 
 func (r *reader) goBack(to string) {

@@ -194,10 +194,7 @@
   };
 
   // reveal scrolls by a screen if the last press has added something further down.
-  tools.reveal = () => {
-    const below = (e) => e.isConnected && e.getBoundingClientRect().bottom > innerHeight + 1;
-    return grown.some(below) && tools.scroll();
-  };
+  tools.reveal = () => tools.scrollToward(grown);
 
   tools.effect = () => {
     const isOuter = (e) => e.isConnected && !lineage(parent(e), 50).some((a) => changed.has(a));

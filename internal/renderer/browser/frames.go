@@ -20,6 +20,7 @@ const maxFrames, maxClickedFrames = 100, 20
 
 type frame struct {
 	context  runtime.ExecutionContextID // zero for the page's own
+	id       cdp.FrameID                // likewise
 	origin   string
 	controls map[int]*control
 	present  []int
@@ -37,6 +38,14 @@ func (t *tab) innerFrames() (frames []*frame) {
 	defer t.mu.Unlock()
 	frames, t.announced = t.announced, nil
 	return frames
+}
+
+// currentFrames is innerFrames, but asks the browser only when there may be new ones.
+func (t *tab) currentFrames() []*frame {
+	if navigations := t.navigations.Load(); navigations != t.innerAsOf {
+		t.inner, t.innerAsOf = t.innerFrames(), navigations
+	}
+	return t.inner
 }
 
 // harvest keeps the page as it now is. Each frame that its parent cannot read is asked itself.
@@ -95,7 +104,7 @@ func (t *tab) announce(event []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if c := created.Context; c.AuxData.FrameID != t.frame && len(t.announced) <= maxFrames {
-		t.announced = append(t.announced, &frame{context: c.ID, origin: c.Origin})
+		t.announced = append(t.announced, &frame{context: c.ID, id: c.AuxData.FrameID, origin: c.Origin})
 	}
 }
 

@@ -91,14 +91,6 @@
   });
   HTMLImageElement.prototype.decode = new Proxy(HTMLImageElement.prototype.decode, { apply: (decode, self) => ((listens = true), Reflect.apply(decode, self, [])) });
 
-  const scrollDown = (e) => {
-    const before = e.scrollTop;
-    e.scrollBy({ top: Math.min(e.clientHeight, innerHeight), behavior: "instant" });
-    return e.scrollTop > before && (dirty = true);
-  };
-  const hasMore = (e) => e.scrollHeight - e.clientHeight - e.scrollTop > 1;
-  const isPane = (e) => e.clientHeight > innerHeight / 2 && e.scrollHeight > e.clientHeight && /auto|scroll/.test(getComputedStyle(e).overflowY);
-
   // Styles that scripts inject name many images that nothing shows. Those in use were requested.
   const withoutStyles = (root, html) => {
     let [kept, from] = ["", 0];
@@ -116,7 +108,7 @@
     const [all, url, root] = [elements(doc), real(doc, "URL"), real(doc, "documentElement")];
     const own = {
       url: /^http/.test(url) ? url : real(doc, "baseURI"),
-      html: root ? markup(root) : "",
+      html: root ? markup(root) + (real(doc, "defaultView")?.__fairshare?.passed() ?? "") : "",
       charset: real(doc, "characterSet"),
       routes: [...new Set([url, ...all.filter((e) => e.localName === "a").map((a) => a.href)])].filter((url) => /^[^#]*#[!/]/.test(url)),
     };
@@ -175,9 +167,6 @@
 
   // What we call.
   Object.assign(tools, {
-    // Many applications keep the window still, and scroll a pane in it.
-    scroll: (onlyAsk, move = onlyAsk ? hasMore : scrollDown) =>
-      [real(document, "scrollingElement")].filter(Boolean).some(move) || elements(document).filter(isPane).filter(move).length > 0,
     markup,
     draw,
     touch: () => (dirty = true),

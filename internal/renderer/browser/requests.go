@@ -320,7 +320,8 @@ func (r *requests) load(ctx context.Context, res *resource, own string) (answer 
 	}
 	switch {
 	case errors.Is(err, ErrMissing) && res.surplus:
-		r.cannotCapture(cmp.Or(res.Details.Get(crawl.Method), "GET"), res.URL)
+		r.cut("it asks one path more than %d queries, such as %s %.200s", maxVariants, cmp.Or(res.Details.Get(crawl.Method), "GET"), res.URL)
+		r.locked(func() { r.lacks = true })
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()

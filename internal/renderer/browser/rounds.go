@@ -24,7 +24,7 @@ var numbers = regexp.MustCompile(`\b0\.\d{14,}|\d{10,}`)
 func (p Page) key(url string) string {
 	isNow := func(seconds float64) bool {
 		since := seconds - float64(p.Captured.Unix())
-		return 0 <= since && since < ((maxScreens*maxSteps+3*maxClicks)*stepTime).Seconds()
+		return 0 <= since && since < ((2*maxAllScreens+3*maxClicks)*stepTime).Seconds()
 	}
 	return numbers.ReplaceAllStringFunc(url, func(number string) string {
 		if n, _ := strconv.ParseFloat(number, 64); strings.HasPrefix(number, "0.") || isNow(n) || isNow(n/1000) {
@@ -83,6 +83,7 @@ func (r *requests) result() Result {
 		}
 	}
 	result := r.found
+	result.Pictures = r.leaves
 	result.Earlier = slices.Clone(r.page.Earlier)
 	for _, res := range r.order {
 		if res.forScripts {

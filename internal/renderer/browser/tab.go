@@ -27,7 +27,6 @@ import (
 )
 
 const (
-	maxScreens = 50
 	maxEvents  = 10_000 // requests and dialogs
 	maxWorkers = 24     // Each is a thread.
 	maxEnded   = 1000   // frames of earlier renders that are remembered
@@ -66,6 +65,9 @@ type tab struct {
 
 	documents   []*document
 	sought      string
+	screens     int          // that it has scrolled
+	inner       []*frame     // see currentFrames
+	innerAsOf   int64        // the navigations that inner has followed
 	replied     int          // the bytes of all that evaluate has returned
 	commands    atomic.Int64 // so far
 	dialogs     atomic.Int64
@@ -259,24 +261,6 @@ func (t *tab) runLoaded() {
 	t.await(t.idle)
 	t.run(stepTime, 2*stepTime, 8*stepTime)
 	t.scroll()
-}
-
-func (t *tab) scroll() {
-	screens := 0
-	for t.mayGoOn() {
-		moved := false
-		if t.evaluate(fmt.Sprintf("__fairshare.scroll(%t)", screens == maxScreens), &moved); !moved {
-			break
-		} else if screens == maxScreens {
-			t.requests.cut("it is longer than %d screens", maxScreens)
-			break
-		}
-		t.run(stepTime)
-		screens++
-	}
-	if screens > 0 {
-		t.run(4 * stepTime)
-	}
 }
 
 // hasUsed reports whether the page has had so much of its CPU, or all its time.

@@ -76,9 +76,9 @@ func (t *tab) prepare() {
 		t.advance(behind.Truncate(time.Second) + time.Second)
 	}
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
-	additions := ""
+	additions := scrollScript + ","
 	if t.page.isClicked() {
-		additions = controlsScript + ","
+		additions += controlsScript + ","
 	}
 	if t.page.isClicked() || t.page.Posts != "" || t.page.Receipts {
 		additions += decoyScript + "," + tripwireScript
@@ -89,7 +89,7 @@ func (t *tab) prepare() {
 
 // builtIns keep their meaning in our scripts, although a page may have its own Map, URL or stop.
 const builtIns = `Boolean, CSS, Element, Event, HTMLAnchorElement, HTMLElement, Map, MouseEvent, Number, Object, PointerEvent, Promise, Proxy, Reflect,
-	Set, String, URL, WeakMap, WeakSet, getComputedStyle, performance, removeEventListener, stop`
+	Math, Set, String, URL, WeakMap, WeakSet, getComputedStyle, performance, removeEventListener, stop`
 
 // forgetLastPage clears what belongs to a window, and not to its context.
 const forgetLastPage = `try { if (window === top && navigation.activation?.navigationType !== "reload") name = "", sessionStorage.clear() } catch {};`
