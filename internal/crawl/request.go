@@ -56,6 +56,7 @@ const (
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
 	Scout         Detail = 26 // it goes ahead of its host's other links: see package novelty
 	Apart         Detail = 84 // its ScriptHeaders may get another answer than a visitor would. It has another key than a link to its URL
+	Agrees        Detail = 86 // it lies BehindNotice, at the URL by which a visitor agrees. The cookies of its redirects are that consent
 	SavedIn       Detail = 95 // the crawl from which a retry reads it, in place of asking for it. It has another key. See package retried
 	SurveyFrom    Detail = 96 // it is no request, but stands for that crawl's pages from this offset on
 	Followed      Detail = 97 // that crawl has followed all of its links that it wanted

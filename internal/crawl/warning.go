@@ -19,6 +19,7 @@ const (
 	WarnNotRendered      WarningCode = "not_rendered"
 	WarnRenderIncomplete WarningCode = "render_incomplete"
 	WarnNotCaptured      WarningCode = "not_captured"
+	WarnConsentWall      WarningCode = "consent_wall"
 	WarnClickWithheld    WarningCode = "click_not_followed"
 	WarnURLFailed        WarningCode = "url_failed"
 	WarnURLBlocked       WarningCode = "url_blocked"
@@ -81,10 +82,15 @@ func (c WarningCode) Advice() string {
 	case WarnNotRendered:
 		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages first. Or they were passed over for being like others that loaded nothing: crawl again with render set to all."
 	case WarnRenderIncomplete:
-		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay. If a seed's script leaves for a site that you want, add that as a seed."
+		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay. " +
+			"No setting raises the browser's bounds. If a long list was cut short, give its missing items as seeds. If a seed's script leaves for a site that you want, add that as a seed."
 	case WarnNotCaptured:
-		return "These pages make requests that were not sent, such as WebSockets, or POSTs that might change something. What they would show from the answers is missing. " +
-			"If the site's owner says that its POSTs are harmless, crawl it again with posts set to all."
+		return "These pages make requests that were not sent, so what they would show from the answers is missing. " +
+			"If the site's owner says that its POSTs are harmless, crawl it again with posts set to all. That sends the POSTs of scripts, and the forms of pagers and of notices about cookies, to the seeds' hosts. " +
+			"No setting sends WebSockets or other forms."
+	case WarnConsentWall:
+		return "These URLs led only to a notice that asks for consent, and the pages behind the notice are missing. If a form or a POST answers the notice, crawl again with posts set to all. " +
+			"If the site keeps the answer in a session, also set cookies to all. " + ownConsentAdvice
 	case WarnClickWithheld:
 		return "These pages have buttons or other controls whose requests were not sent, since they might change something at the site, as a vote does. Or they have too many to try. " +
 			"Try the example's controls in replay. If content is missing and they are all harmless, crawl again with clicks set to all."
@@ -160,6 +166,21 @@ func (c WarningCode) Advice() string {
 			"Until then a download that needs them fails, but one with skip_damaged has all the other pages."
 	}
 	return ""
+}
+
+const ownConsentAdvice = "A crawl that is signed in agrees to nothing. For such a crawl, or if nothing else helps, agree in your own browser, save that session, and crawl with it."
+
+// AdviceUnder is Advice for a crawl with a setting of posts, and so does not recommend the one that the crawl has.
+func (c WarningCode) AdviceUnder(posts string) string {
+	switch {
+	case posts != PostsAll:
+	case c == WarnNotCaptured:
+		return "These pages make requests that were not sent, so what they would show from the answers is missing. If they are POSTs to another host, give a seed at that host. " +
+			"No setting sends WebSockets, POSTs of over 32 KiB, or other forms than those of pagers and of notices about cookies."
+	case c == WarnConsentWall:
+		return "These URLs led only to a notice that asks for consent, and the pages behind the notice are missing. If the site keeps the answer in a session, set cookies to all. " + ownConsentAdvice
+	}
+	return c.Advice()
 }
 
 // IsTrap reports whether a trap rule left the link out, rather than a choice of the user's.

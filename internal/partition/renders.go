@@ -27,6 +27,7 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // Each round reports them all.
 			p.counts.Skips[string(crawl.SkipInCollection)] += n
 		}
+		p.keepConsent(now, reply.GetConsent())
 		p.renders.Rendered(now, job, reply)
 		p.cfg.Wake()
 	}

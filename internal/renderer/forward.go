@@ -9,16 +9,17 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 )
 
 // load runs the page. A seed that leaves after a call has failed is run again without that error, which shows whether it is the cause.
-func (j *round) load(ctx context.Context, page browser.Page) (browser.Result, error) {
-	result, err := j.archive.load(ctx, page, j.archive)
+func (j *round) load(ctx context.Context, saved browser.Archive, page browser.Page) (browser.Result, error) {
+	result, err := j.archive.load(ctx, page, saved)
 	if err != nil || !result.Misled || !j.mayMoveTo(result.Forward) {
 		return result, err
 	}
-	moved, err := j.leavesAnyway(ctx, page, result.Forward)
+	moved, err := j.leavesAnyway(ctx, saved, page, result.Forward)
 	if errors.Is(err, browser.ErrPage) {
 		return result, nil
 	}
@@ -27,10 +28,10 @@ func (j *round) load(ctx context.Context, page browser.Page) (browser.Result, er
 }
 
 // leavesAnyway reports whether a page goes to a URL also if its calls succeed, and not because of what their answers lack.
-func (j *round) leavesAnyway(ctx context.Context, page browser.Page, goal string) (bool, error) {
+func (j *round) leavesAnyway(ctx context.Context, saved browser.Archive, page browser.Page, goal string) (bool, error) {
 	page.NoErrors, page.Clicks = true, ""
 	for _, page.Receipts = range []bool{true, false} { // One that has read its receipts must also leave without any answer.
-		got, err := j.archive.load(ctx, page, j.archive)
+		got, err := j.archive.load(ctx, page, saved)
 		if err != nil || got.Forward != goal {
 			return false, err
 		} else if !got.Misled {
@@ -42,7 +43,7 @@ func (j *round) leavesAnyway(ctx context.Context, page browser.Page, goal string
 
 // mayMoveTo reports whether the page is a seed whose script may give it a new home at a URL, as a redirect would.
 func (j *round) mayMoveTo(url string) bool {
-	return j.from.IsSeed() && j.Page.Url == j.from.URL && url != j.from.URL && !mayAct(url)
+	return j.from.IsSeed() && rendering.Address(j.Page) == j.from.URL && url != j.from.URL && !mayAct(url)
 }
 
 func (j *round) hasMoved(result browser.Result) bool {

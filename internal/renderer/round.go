@@ -42,6 +42,9 @@ type round struct {
 	bytes   int                     // of the URLs in the reply
 	known   map[browser.Link]bool   // to the crawl, or in this reply
 	savedIn map[browser.Link]string // their crawl.SavedIn
+
+	behindWall []crawl.Link // see passWall
+	wallAwaits string
 }
 
 // round renders a page, unless it should wait for more of the archive, or nothing has come of its waiting.
@@ -89,7 +92,11 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	if err := j.notePassing(ctx, old); err != nil {
 		return err
 	}
-	document, err := j.archive.record(ctx, j.from.URL)
+	name, err := j.documentName(ctx)
+	if err != nil {
+		return err
+	}
+	document, err := j.archive.record(ctx, name)
 	if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap.
 		j.Incomplete = true
 		return nil
@@ -108,9 +115,9 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 			return err
 		}
 	}
-	result, err := j.load(ctx, browser.Page{
-		Crawl: j.archive.job.Crawl, URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
-		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope,
+	result, err := j.load(ctx, pagesArchive{j.archive, j.from.URL, name}, browser.Page{
+		Crawl: j.archive.job.Crawl, URL: rendering.Address(j.Page), Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
+		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope, From: rendering.TurnedAway(j.Page), BehindNotice: name != j.from.URL,
 		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session, Texts: j.texts(ctx, terms.Session, scripts),
 		SignedOut: func(name string) bool { return terms.Session.SignsIn() && j.archive.isSignedOut(ctx, name) },
 	})
@@ -129,6 +136,9 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	}
 	known, unread := j.dropKnown(ctx, &result)
 	if unread != nil {
+		return unread
+	}
+	if j.behindWall, j.wallAwaits, unread = j.passWall(ctx, result.Consent); unread != nil {
 		return unread
 	}
 	if j.report(result); known > 0 {
@@ -231,6 +241,12 @@ func (j *round) report(result browser.Result) {
 				maxRounds = browser.MaxRoundsOfClicks
 			}
 		}
+	}
+	for _, link := range j.behindWall {
+		add(browser.Link{URL: string(link.URL), Hop: link.Hop}, link.Details)
+	}
+	if j.Walled = result.Walled && result.Consent == nil; j.wallAwaits != "" {
+		missing = append(missing, j.wallAwaits)
 	}
 	linksInScope := 0
 	for _, link := range result.Links {

@@ -38,6 +38,7 @@ func newScriptedWeb(t *testing.T, answer http.HandlerFunc) *scriptedWeb {
 	web := new(scriptedWeb)
 	sites := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
 		web.mu.Lock()
 		web.requests = append(web.requests, strings.TrimSpace(fmt.Sprintf("%s %s%s %s", r.Method, r.Host, r.RequestURI, body)))
 		web.mu.Unlock()

@@ -124,7 +124,7 @@ func (e *Entry) Way() crawl.Entry {
 // A record keeps the first way to its URL, so it does not say whether such a frame was linked later.
 func (e *Entry) IsPage() bool {
 	way := crawl.Entry{Path: e.Hops}
-	return e.Status/100 == 2 && !e.IsRobots() && !e.IsApart() && (e.Method == "" || !e.IsImported()) && (way.IsSeed() || e.IsHTML() && !way.IsLinkedFile() && (!way.IsEmbed() || e.isOwnFrame()))
+	return e.Status/100 == 2 && !e.IsRobots() && (!e.IsApart() || e.IsBehindNotice()) && (e.Method == "" || !e.IsImported()) && (way.IsSeed() || e.IsHTML() && !way.IsLinkedFile() && (!way.IsEmbed() || e.isOwnFrame()))
 }
 
 // isOwnFrame is false of the page that a site serves in place of a missing picture or script.

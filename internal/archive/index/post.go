@@ -34,6 +34,9 @@ func (e *Entry) SetRequest(d crawl.Details) {
 // Its BodyDigest is then its crawl.Apart. Replay tools find it by its URL, like a visitor's.
 func (e *Entry) IsApart() bool { return strings.HasPrefix(e.BodyDigest, crawl.ByScript) }
 
+// IsBehindNotice reports whether the entry is that of a page which was asked for again, with consent to its site's notice.
+func (e *Entry) IsBehindNotice() bool { return e.BodyDigest == crawl.BehindNotice }
+
 // Name tells the requests of a crawl apart, and is all that a lookup needs. That of a plain GET is its URL,
 // and every other begins with the URL and a space. It has at most a few KiB.
 func (e *Entry) Name() string {

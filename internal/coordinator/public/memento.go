@@ -120,7 +120,7 @@ func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time,
 		if mended, found, err := r.captures.Mended(ctx, &c, filter); err != nil || found {
 			return &mended, err
 		}
-		return &c, nil
+		return r.behindNotice(ctx, &c, filter)
 	}
 	return nil, cmp.Or[error](r.checkRecords(ctx, anyCrawl), errNotArchived)
 }

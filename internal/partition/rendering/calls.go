@@ -1,6 +1,7 @@
 package rendering
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -186,13 +187,16 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 		return
 	}
 	if reply.Incomplete {
-		q.crawl.Warn(crawl.WarnRenderIncomplete, 1, page.Url)
+		q.crawl.Warn(crawl.WarnRenderIncomplete, 1, Address(page))
 	}
 	if reply.Withheld {
-		q.crawl.Warn(crawl.WarnClickWithheld, 1, page.Url)
+		q.crawl.Warn(crawl.WarnClickWithheld, 1, Address(page))
+	}
+	if reply.Walled {
+		q.crawl.Warn(crawl.WarnConsentWall, 1, cmp.Or(TurnedAway(page), Address(page)))
 	}
 	if page.Uncaptured {
-		q.crawl.Warn(crawl.WarnNotCaptured, 1, page.Url)
+		q.crawl.Warn(crawl.WarnNotCaptured, 1, Address(page))
 	}
 	q.open, q.finished = slices.Delete(q.open, i, i+1), q.finished+1
 	q.stepAside(o)

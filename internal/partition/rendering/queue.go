@@ -134,6 +134,11 @@ func (q *Queue) renderers() (live []string, expected bool) {
 
 // Offer makes a page that is being saved await a render, if it should have one. So do these routes of it.
 func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
+	if mayBeWall(e, result) {
+		page := pageOf(e, result)
+		page.Scripts = max(page.Scripts, 1)
+		q.offer(page, q.enqueue)
+	}
 	if !q.isShown(result) || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
@@ -149,6 +154,9 @@ func (q *Queue) isShown(result *wire.Result) bool {
 }
 
 func pageOf(e crawl.Entry, result *wire.Result) *wire.RenderPage {
+	if e.Details.IsBehindNotice() {
+		e.URL += behindMark
+	}
 	return &wire.RenderPage{
 		Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Via: e.Via, Trail: []byte(e.Details.Get(crawl.Trail)),
 		Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names, OwnIds: []byte(e.Details.Get(crawl.OwnIDs)),

@@ -90,9 +90,11 @@ type Page struct {
 	NoErrors     bool     // It is run only for its Forward. A call that would fail gets no answer, so that no branch for errors is taken.
 	Receipts     bool     // Under NoErrors, a call that the crawl does not send seems to succeed.
 
-	Clicks string                               // as in crawl.Spec
-	Takes  func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to
-	Blank  bool                                 // Its scripts build all that it shows.
+	Clicks       string                               // as in crawl.Spec
+	Takes        func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to
+	From         string                               // the URL whose redirect has led to the page, if any
+	BehindNotice bool                                 // see crawl.BehindNotice
+	Blank        bool                                 // Its scripts build all that it shows.
 
 	Posts     string                 // as in crawl.Spec. If it is empty, requests have none of their scripts' headers either
 	AtSeeds   func(url string) bool  // whether a URL is at the host of a seed
@@ -120,6 +122,8 @@ type Result struct {
 	Uncaptured []string       // examples of what no crawl can save, such as "POST https://example.org/graphql"
 	Withheld   []string       // examples of what its controls asked for, and might change something
 	Unclicked  bool           // It had more controls than there was time for.
+	Consent    *Consent       // It is a wall, to which the browser has agreed.
+	Walled     bool           // It is a wall, which the crawl cannot or must not pass.
 	Earlier    []string       // for the next round: a few KiB of the URLs that were missed so far
 	Sought     crawl.Names    // the words of the selectors, class names and ids by which its scripts looked for elements
 	Sketch     novelty.Sketch // of the final DOM

@@ -252,6 +252,7 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
 		Forward:    home + "elsewhere", Misled: true,
+		Pictures: 1, ShownBytes: max(got.ShownBytes, 1),
 		Sketch: got.Sketch,
 		CPU:    max(got.CPU, 1),
 	}

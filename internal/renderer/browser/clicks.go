@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 )
 
 // The bounds of one render.
@@ -40,13 +41,16 @@ type reader struct {
 	reloads     int
 	decoys      int
 	awaitsChain bool
+	awaitsForm  bool
+	texts       map[uint32]bool // see hasNewText
+	loadedWith  cookies.List    // before the first click
 }
 
 // click works the controls of a page that has been loaded.
 func (t *tab) click() {
-	r := &reader{tab: t, tour: tour{bold: t.page.Clicks == crawl.ClicksAll}}
+	r := &reader{tab: t, tour: tour{bold: t.page.Clicks == crawl.ClicksAll}, texts: map[uint32]bool{}, loadedWith: t.cookies()}
 	r.begin()
-	for clicks := 0; t.ctx.Err() == nil; clicks++ {
+	for clicks := 0; t.ctx.Err() == nil && !r.awaitsForm; clicks++ {
 		c, reload := r.next(r.present)
 		switch {
 		case c == nil && !reload: // Some may have been out of reach.
@@ -108,11 +112,21 @@ func (r *reader) press(c *control) {
 	asked, events, dialogs, from, taken := r.requests.useful(), r.events.Load(), r.dialogs.Load(), r.url, false
 	r.requests.beginClick(c)
 	var effects effects
-	if r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.press(%d)", c.Number), &taken); taken {
+	notice, sendsForm := r.noticeBefore(c), r.page.sendsFormOf(c)
+	if sendsForm {
+		r.evaluateIn(c.frame.context, "__fairshare.expectForm()", nil)
+	}
+	r.byReader = c.rank == rankAssent
+	r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.press(%d)", c.Number), &taken)
+	if r.byReader = false; taken {
 		r.run(stepTime, 4*stepTime)
 		effects = r.effects(c)
 	}
+	if sendsForm && r.sendForm(c, notice, r.dialogs.Load() > dialogs) {
+		return
+	}
 	if !effects.changed && r.events.Load() == events && r.url == from {
+		r.judgeDeparture(c, notice, "")
 		r.passOver(c)
 		return
 	}
@@ -153,9 +167,10 @@ func (r *reader) press(c *control) {
 	if waits && c.stage() == rankRetreat {
 		_, r.awaitsChain = r.requests.awaits()
 	}
-	switch reloads := r.depart(c, p, from); {
-	case reloads && p == showsContent && r.reloads < maxReloads:
+	switch reloads := r.depart(c, p, from, notice); {
+	case reloads && (p == showsContent || p == unknown && notice.isAlone) && r.reloads < maxReloads:
 		r.reload()
+		r.judgeReload(c, notice)
 	case o.left:
 		r.goBack(from)
 	case r.decoys > decoys || p == changesSite:
@@ -218,15 +233,20 @@ func (r *reader) goBack(to string) {
 }
 
 // depart makes links of where a click has taken the page, or has tried to, and reports whether that is where it was.
-func (r *reader) depart(c *control, p purpose, from string) (reloads bool) {
+func (r *reader) depart(c *control, p purpose, from string, n notice) (reloads bool) {
 	if p != changesSite && pageOf(r.url) != pageOf(from) {
 		r.requests.follow(r.url)
 	}
 	here, _ := weburl.Normalize(from)
-	for _, url := range r.requests.takeDepartures() {
+	departures := r.requests.takeDepartures()
+	if len(departures) == 0 && p != changesSite {
+		r.judgeDeparture(c, n, "")
+	}
+	for _, url := range departures {
 		switch document, _ := crawl.SplitRoute(url); {
 		case document == here:
 			reloads = true
+		case p != changesSite && r.judgeDeparture(c, n, document):
 		case r.page.maySendAll(document) || c.leadsToPage(p, document):
 			r.requests.follow(url)
 		case r.page.Takes(document, crawl.HopLink):

@@ -9,6 +9,8 @@ type description struct {
 	Around      string // the names of the elements that it lies in
 	Notice      string // the text of the box that it lies in
 	Link        string
+	Script      string // that a link runs in place of an address
+	Fills       bool   // It submits a form that has fields to fill in.
 	Nofollow    bool
 	Peers       int  // the members of its family nearby, with itself
 	Opens       bool // Its role is to show a part of the page.
@@ -53,6 +55,8 @@ func (d description) judge() (purpose, rank) {
 	switch {
 	case d.Link != "" && names.has(change):
 		return changesSite, rankChange
+	case asksConsent && label.has(assent) && !label.has(retreat): // Its code may well speak of going back.
+		return showsContent, rankAssent
 	case d.Link != "" && !d.Opens && !own.has(onward):
 		if d.Pictured || (names | around).has(content) {
 			return showsContent, rankLink

@@ -59,12 +59,13 @@
     return all.filter((e) => found.has(e) && isUsable(e)).flatMap((e) => (e.localName === "select" ? [...e.options].filter((o) => !o.disabled) : e));
   };
   const isUsable = (e) => {
-    if (is(e, ":disabled,[aria-disabled=true]") || (e.type === "submit" && e.form && first(e.form, "textarea,input:read-write"))) return false;
+    if (is(e, ":disabled,[aria-disabled=true]")) return false;
     return address(e) || visible(e) || [...(e.labels ?? [])].some(visible); // A menu may show its links only under the mouse.
   };
 
   // A link that leads nowhere is a button.
   const address = (e) => (e instanceof HTMLAnchorElement && /^http/.test(e.href) && !/^(#(?![!/].)|$)/.test(e.getAttribute("href")) ? e.href : "");
+  const script = (e) => (e instanceof HTMLAnchorElement && e.protocol === "javascript:" ? e.href.slice(11, 200) : "");
   const label = (e) => e.ariaLabel || text(e.labels?.[0] ?? e, 80) || e.title || (e.type !== "range" && e.value) || text(e.getRootNode().host ?? e, 80);
   const state = /active|selected|current|open|checked|focus|hover|show|collapsed|loading|visible|^is-|^on$/i;
   const sort = (e) => (e.localName + "." + ([...e.classList].find((name) => !state.test(name)) ?? "")).replace(/\d+/g, "");
@@ -79,8 +80,13 @@
   const isLarge = (e) => e && e.getBoundingClientRect().width >= 60 && e.getBoundingClientRect().height >= 40;
   const picture = (e) => (is(e, "img") ? e : first(e, "img"));
 
+  const overlayOf = (e) => lineage(e, 12).findLast((a) => is(a, "dialog,[role$=dialog]") || getComputedStyle(a).position === "fixed");
+
+  const [FEW_LINKS, LITTLE_TEXT] = [10, 2000];
+  let smallPage = ""; // The text of a page that shows so little that all of it may be a notice.
+
   const describe = (e, peers) => {
-    const overlay = lineage(e, 12).findLast((a) => is(a, "dialog,[role$=dialog]") || getComputedStyle(a).position === "fixed");
+    const overlay = overlayOf(e);
     const group = lineage(e, 4).find((a) => peers.length > 1 && peers.every((peer) => a.contains(peer)));
     const asks = (a) => a.textContent.length < 400 && /[?？؟]/.test(peers.reduce((rest, peer) => rest.replace(peer.textContent, ""), a.textContent));
     const notice = overlay ?? (window === top ? lineage(e, 3).findLast((a) => a.textContent.length < 600) : body());
@@ -88,8 +94,10 @@
       label: String(label(e)).slice(0, 80),
       names: menu(e) ? names(menu(e)).replace(/submit/gi, "") : names(e),
       around: lineage(parent(menu(e) ?? e), 3).map(names).join(" "),
-      notice: notice ? names(notice) + " " + text(notice, 300) : "",
+      notice: (notice ? names(notice) + " " + text(notice, 300) : "") + (overlay ? "" : smallPage),
       link: address(e).slice(0, 4096),
+      script: script(e),
+      fills: e.type === "submit" && !!e.form && !!first(e.form, "textarea,input:read-write"),
       nofollow: /nofollow|none/i.test(e.rel + robots),
       peers: peers.length,
       opens: is(e, "summary,[role=tab],[role=treeitem],[aria-expanded],[aria-controls],[aria-haspopup],[aria-selected],[popovertarget],[commandfor],[role=tablist] *"),
@@ -141,9 +149,11 @@
     const fresh = [];
     const repeats = new Map();
     const all = find().map((e) => [e, family(e)]);
+    const shown = all.filter(([e]) => address(e)).length < FEW_LINKS ? body().innerText : "";
+    smallPage = shown.length < LITTLE_TEXT ? " " + shown : "";
     for (const [e, kin] of all) {
       const title = is(e, "[role=combobox],[aria-haspopup]:not(a)") ? "" : address(e) || label(e); // A menu's button names what was chosen last.
-      const name = [home, kin, title, picture(e)?.getAttribute("src")].join(" ").slice(0, 500);
+      const name = [home, kin, title, script(e), picture(e)?.getAttribute("src")].join(" ").slice(0, 500);
       const key = name + repeats.set(name, (repeats.get(name) ?? 0) + 1).get(name);
       if (!numbers.has(key)) {
         numbers.set(key, numbers.size + 1);
@@ -208,6 +218,14 @@
   tools.usedUp = (isChoice) => {
     const remains = () => (pressed.isConnected ? isUsable(pressed) : find().some((e) => family(e) === itsFamily && grown.some((part) => part.contains(e))));
     return !replacedContent && !(isChoice ? remains() : endsList);
+  };
+
+  // showsLittleBut reports whether the page has hardly any text or links beside the notice in which a control lies.
+  tools.showsLittleBut = (number) => {
+    const e = present.get(number);
+    const notice = e && (overlayOf(e) ?? lineage(e, 3).at(-1));
+    const links = elements(body()).filter((a) => address(a) && !notice?.contains(a));
+    return links.length < FEW_LINKS && body().innerText.length - (notice?.innerText?.length ?? 0) < LITTLE_TEXT;
   };
 
   // shows reports whether a reader can see an image or a frame with this URL.

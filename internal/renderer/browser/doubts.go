@@ -87,6 +87,8 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 		return ignored, true
 	case p == changesSite:
 		return "", false
+	case w.request.Request.Method == "POST" && c.rank == rankAssent && r.page.sendsFormOf(c):
+		return wasRead, true
 	case w.request.Request.Method == "POST":
 		careful := Page{URL: r.page.URL, Posts: crawl.PostsReads}
 		_, reads := careful.details(w.request, address)

@@ -148,7 +148,7 @@ func (r *reader) take(seen []sight, madeUp bool) {
 			s.frame.controls = map[int]*control{}
 		}
 		s.frame.controls[s.Number], c.frame = c, s.frame
-		if isNew && (madeUp || c.Link != "" && !r.mayPress(c)) {
+		if isNew && (madeUp || c.Fills && c.rank != rankAssent && !c.turnsPage() || c.Link != "" && !r.mayPress(c)) {
 			c.done = true
 		}
 	}

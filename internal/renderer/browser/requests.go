@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/fetch"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -140,7 +141,10 @@ type requests struct {
 	variants  map[string]int // by path
 	linked    map[Link]bool
 	routes    map[string]bool
-	tripped   map[string]bool // by the marks of the tripwires that were laid
+	tripped   map[string]bool           // by the marks of the tripwires that were laid
+	documents map[cdp.FrameID]*resource // the latest of each frame
+	posted    *posted
+	refusals  int // the requests and forms that no crawl of this kind sends
 	found     Result
 	sitesCookies
 	doubts
@@ -149,7 +153,7 @@ type requests struct {
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
 		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16), sitesCookies: page.sessionsCookies(),
-		resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
+		documents: map[cdp.FrameID]*resource{}, resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
 }
 
@@ -227,6 +231,11 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if form := r.posted; form != nil && q.FrameID == form.frame && q.ResourceType == "Document" {
+		delete(r.documents, q.FrameID)
+		r.posted = nil
+		return func() response { return form.answer }
+	}
 	if mainFrame && q.ResourceType == "Document" && q.RedirectedRequestID == "" {
 		if r.clicking {
 			r.departures = append(r.departures[:min(len(r.departures), maxVariants)], url+q.Request.URLFragment)
@@ -241,26 +250,12 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		}
 		r.navigated, r.ran = true, 0
 	}
-	key, asScript := r.page.keyOf(url, details), apart(url, details)
-	res, prompted := r.resources[identity{key, asScript.Get(crawl.Apart)}], r.isPrompted(q, url)
+	prompted := r.isPrompted(q, url)
+	res := r.resourceFor(ctx, q, url, details, prompted)
 	if res == nil {
-		if !r.takeRoom(q) {
-			return func() response { return response{toCome: true} }
-		}
-		res = &resource{Miss: Miss{URL: url, Details: details}, key: key, apart: asScript, doubtful: true}
-		own := res.Name()
-		if res.name = cmp.Or(r.earlier[key], own); details.Get(crawl.Method) == "" {
-			res.URL = res.name
-		}
-		if !q.isLeaf() {
-			r.variants[path(url)]++
-			res.surplus = r.variants[path(url)] > maxVariants
-		}
-		if !prompted && r.page.seemsToRead(q, url) {
-			res.wire = wireOf(url, details)
-		}
-		res.load = sync.OnceValue(func() response { return r.load(ctx, res, own) })
-		r.resources[identity{key, asScript.Get(crawl.Apart)}], r.asked[key], r.order = res, true, append(r.order, res)
+		return func() response { return response{toCome: true} }
+	} else if q.ResourceType == "Document" {
+		r.documents[q.FrameID] = res
 	}
 	routed := prompted && q.isCall() && r.pressed.isRouted(url) && (r.pressed.rank == rankLink || url != r.pressed.Link)
 	res.Again = res.Again || !q.isLeaf() && !routed && q.header().Get("Next-Router-Prefetch") == "" // That leads only to further prefetches, other ones on each page.
@@ -278,6 +273,30 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		return func() response { return r.loadPrompted(q, res, routed) }
 	}
 	return res.load
+}
+
+// resourceFor returns nil if the page has no room for another. It needs r.mu.
+func (r *requests) resourceFor(ctx context.Context, q request, url string, details crawl.Details, prompted bool) *resource {
+	key, asScript := r.page.keyOf(url, details), apart(url, details)
+	id := identity{key, asScript.Get(crawl.Apart)}
+	if res := r.resources[id]; res != nil || !r.takeRoom(q) {
+		return res
+	}
+	res := &resource{Miss: Miss{URL: url, Details: details}, key: key, apart: asScript, doubtful: true}
+	own := res.Name()
+	if res.name = cmp.Or(r.earlier[key], own); details.Get(crawl.Method) == "" {
+		res.URL = res.name
+	}
+	if !q.isLeaf() {
+		r.variants[path(url)]++
+		res.surplus = r.variants[path(url)] > maxVariants
+	}
+	if !prompted && r.page.seemsToRead(q, url) {
+		res.wire = wireOf(url, details)
+	}
+	res.load = sync.OnceValue(func() response { return r.load(ctx, res, own) })
+	r.resources[id], r.asked[key], r.order = res, true, append(r.order, res)
+	return res
 }
 
 // takeRoom counts leaves apart, so that a gallery leaves its scripts their data.
@@ -436,7 +455,7 @@ func (r *requests) cannotCapture(method, url string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.found.noteUncaptured(method, url)
-	r.lacks = true
+	r.lacks, r.refusals = true, r.refusals+1
 }
 
 // refuse is cannotCapture for a request that is to fail. A call is lacked only once it has.
@@ -444,7 +463,7 @@ func (r *requests) refuse(q request, url string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.found.noteUncaptured(q.Request.Method, url)
-	r.lacks = r.lacks || !q.isCall()
+	r.lacks, r.refusals = r.lacks || !q.isCall(), r.refusals+1
 }
 
 func (r *Result) noteUncaptured(method, url string) {

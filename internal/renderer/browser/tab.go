@@ -65,6 +65,7 @@ type tab struct {
 
 	documents   []*document
 	sought      string
+	byReader    bool         // Scripts run as if for a reader's click, without which a notice in a frame cannot take the window elsewhere.
 	screens     int          // that it has scrolled
 	inner       []*frame     // see currentFrames
 	innerAsOf   int64        // the navigations that inner has followed
@@ -284,7 +285,7 @@ func (t *tab) evaluate(script string, value any) { t.evaluateIn(0, script, value
 func (t *tab) evaluateIn(frame runtime.ExecutionContextID, script string, value any) {
 	var reply runtime.EvaluateResult
 	t.commands.Add(1)
-	err := t.tools.call(t.ctx, t.session, runtime.Evaluate.Method, runtime.EvaluateParams{Expression: script, ContextID: frame, ReturnByValue: new(true)}, &reply)
+	err := t.tools.call(t.ctx, t.session, runtime.Evaluate.Method, runtime.EvaluateParams{Expression: script, ContextID: frame, ReturnByValue: new(true), UserGesture: new(t.byReader)}, &reply)
 	if err != nil && frame == 0 {
 		t.die(err.Error())
 	}

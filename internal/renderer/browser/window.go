@@ -78,7 +78,7 @@ func (t *tab) prepare() {
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
 	additions := scrollScript + ","
 	if t.page.isClicked() {
-		additions += controlsScript + ","
+		additions += controlsScript + "," + formsScript + ","
 	}
 	if t.page.isClicked() || t.page.Posts != "" || t.page.Receipts {
 		additions += decoyScript + "," + tripwireScript

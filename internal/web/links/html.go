@@ -85,6 +85,7 @@ type htmlScanner struct {
 	hasSheet   bool
 	inNoscript bool
 	hasHandler bool // a script in an attribute
+	posts      bool // It has a form that may be a pager or a notice, which only a browser can tell.
 	hasScript  bool
 	hasContent bool
 	hasMount   bool     // an empty div with an id, which is where a script puts a map or an application
@@ -340,6 +341,7 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 		isLazy := hasPrefixFold(name, "data-")
 		if !isLazy {
 			t.set(name, value)
+			s.posts = s.posts || equalFold(name, "method") && equalFold(value.in(text), "post")
 			isLazy = hasPrefixFold(name, "on")
 			s.hasHandler = s.hasHandler || isLazy && hasWord(name, "onclick", "onchange", "oninput", "ontoggle", "onload")
 		} else if len(s.data) < maxDataSeen && len(value.in(text)) <= maxChoiceBytes {

@@ -1,0 +1,29 @@
+package crawl
+
+import (
+	"net/url"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// BehindNotice is the Apart of a page that is asked for again, by a visitor who has agreed to the site's notice.
+// It is another request than the one that got the notice, so the archive has both. Replay prefers this one.
+const BehindNotice = ByScript + "-consent"
+
+// IsBehindNotice reports whether the request's Apart is BehindNotice.
+func (d Details) IsBehindNotice() bool { return d.Get(Apart) == BehindNotice }
+
+// NamesWayBack reports whether a URL's query names the page that has led to it, as /consent?back=/news does for /news.
+func NamesWayBack(notice, page string) bool {
+	_, query, _ := strings.Cut(notice, "?")
+	for pair := range strings.SplitSeq(query, "&") {
+		_, value, _ := strings.Cut(pair, "=")
+		if value, _ = url.PathUnescape(value); strings.Contains(value, "/") {
+			if named, err := weburl.Resolve(page, value); err == nil && named == page {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,38 @@
+package partition
+
+// A visitor's consent to a site's notice is for the whole crawl, so its cookies go to all pages, even if they look like ids.
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// keepConsent takes the cookies that agreeing has set, in a browser or by the site's redirects.
+func (p *Partition) keepConsent(now time.Time, set cookies.List) {
+	if len(set) == 0 {
+		return
+	}
+	visitor, before := cookies.Consenting, p.cookies.Size()
+	if p.spec.SharesCookies() {
+		visitor = cookies.Everyone
+	}
+	for _, c := range set {
+		p.cookies.Add(now, visitor, c.Domain, cookies.List{c})
+	}
+	p.trimCookies(before)
+}
+
+// passWall returns the details for the target of a redirect, which lies behind a notice if the redirect does.
+func (p *Partition) passWall(now time.Time, from crawl.Entry, result *wire.Result, target crawl.Details) crawl.Details {
+	if !from.Details.IsBehindNotice() {
+		return target
+	}
+	agrees := from.Details.Get(crawl.Agrees)
+	if agrees != "" {
+		p.keepConsent(now, result.Cookies)
+	}
+	return target.With(crawl.Apart, crawl.BehindNotice).With(crawl.Agrees, agrees)
+}

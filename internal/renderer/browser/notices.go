@@ -1,0 +1,175 @@
+package browser
+
+// This file finds out whether a page is a wall: a notice that the site shows in place of a page until its visitor has agreed.
+//
+// The browser presses the notice's button as it does any other. Most notices then only hide, or the page reloads without
+// the notice, and the server has no part in that. The server has a part if the page goes elsewhere, or still shows the notice
+// after a reload. The crawl then gets the new cookies, and asks for the page again: see crawl.BehindNotice.
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/chromedp/cdproto/storage"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A Consent is what a visitor has, and where the visitor goes, after agreeing to a wall.
+type Consent struct {
+	Cookies cookies.List
+	Goal    string // normalised. It is the page itself if that only reloads
+	IsAlone bool   // The wall shows little but its notice.
+}
+
+// acceptsNotices is false for a crawl with secrets, which must not agree to anything in its user's name.
+func (p Page) acceptsNotices() bool { return p.Session == nil }
+
+// A notice is how the page stood before a control was pressed.
+type notice struct {
+	isAlone   bool // The page shows little else, or a redirect has led here that names the page to go back to.
+	resources int  // that the page had asked for
+	refusals  int  // of its requests and forms
+}
+
+func (r *reader) noticeBefore(c *control) (n notice) {
+	r.requests.locked(func() { n.resources, n.refusals = len(r.requests.order), r.requests.refusals })
+	if c.rank > rankConsent {
+		n.isAlone = !slices.ContainsFunc(r.all, func(c *control) bool { return c.Link != "" })
+	} else if c.frame.context == 0 {
+		r.evaluate(fmt.Sprintf("__fairshare.showsLittleBut(%d)", c.Number), &n.isAlone)
+	} else {
+		r.evaluate("__fairshare.showsLittleBut()", &n.isAlone)
+	}
+	n.isAlone = n.isAlone || crawl.NamesWayBack(r.page.URL, r.page.From)
+	return n
+}
+
+// judgeDeparture takes a click that has not reloaded the page, and reports whether it was the answer to a wall.
+// Any control may be that if it stores a cookie and leads back to the page that was turned away, as at a question of age.
+func (r *reader) judgeDeparture(c *control, n notice, goal string) bool {
+	if goal == "" && (n.isAlone && c.rank == rankAssent || c.Link == r.page.From) {
+		goal = c.Link
+	}
+	leadsBack := r.page.From != "" && (goal == r.page.From || goal == "" && c.rank == rankAssent)
+	switch {
+	case c.rank == rankChange:
+		return false
+	case c.rank == rankAssent && goal != "":
+	case leadsBack && n.isAlone && (r.awaitsAnswer(c, n) || len(r.newCookies()) > 0):
+		goal = r.page.From
+	default:
+		r.judgeRefusal(c, n)
+		return false
+	}
+	if !r.awaitsAnswer(c, n) {
+		r.agree(n, r.newCookies(), goal)
+	}
+	return true
+}
+
+// judgeReload takes a click after which the page has been loaded again, with all that it had stored.
+func (r *reader) judgeReload(c *control, n notice) {
+	if c.rank > rankConsent && (!n.isAlone || c.Selects) || !slices.Contains(r.present, c) || r.awaitsAnswer(c, n) {
+		return
+	}
+	if set := r.newCookies(); len(set) > 0 || n.isAlone && c.rank == rankAssent {
+		own, _ := crawl.SplitRoute(r.page.URL)
+		r.agree(n, set, own)
+	}
+}
+
+// judgeRefusal finds a wall that stays because the crawl does not send its answer.
+func (r *reader) judgeRefusal(c *control, n notice) {
+	r.requests.locked(func() {
+		if c.rank == rankAssent && n.isAlone && r.requests.refusals > n.refusals && slices.Contains(r.present, c) {
+			r.requests.found.Walled = true
+		}
+	})
+}
+
+// awaitsAnswer has the crawl send what a wall's script has told the site before it went on, since the answer may set the cookie.
+func (r *reader) awaitsAnswer(c *control, n notice) (awaits bool) {
+	if c.rank != rankAssent || !r.page.acceptsNotices() {
+		return false
+	}
+	r.requests.locked(func() {
+		for _, res := range r.requests.order[n.resources:] {
+			if res.missed && res.forScripts && res.Again && !res.surplus && weburl.Host(res.URL) == weburl.Host(r.page.URL) {
+				res.doubtful, res.refused, awaits = false, false, true
+			}
+		}
+	})
+	return awaits
+}
+
+// agreeByForm takes the form of a notice. The answer's cookies are the consent, and its redirect is the way on.
+func (r *reader) agreeByForm(c *control, n notice, f *form) {
+	r.clicked(c, outcome{spent: true})
+	if f.Method != "post" {
+		goal, _ := weburl.Normalize(f.link())
+		r.judgeDeparture(c, n, goal)
+		return
+	}
+	// A wall may lie on a host of its own, which only its own form is sent to.
+	url, answer := r.post(f, func(url string) bool {
+		return r.page.AtSeeds(url) && r.page.AtSeeds(f.Origin+"/") || r.page.From != "" && r.page.AtSeeds(r.page.From) && n.isAlone && weburl.Origin(url) == f.Origin
+	})
+	if answer.toCome {
+		return
+	} else if answer.status == 0 || answer.status >= http.StatusBadRequest {
+		r.requests.locked(func() { r.requests.found.Walled = r.requests.found.Walled || n.isAlone })
+		return
+	}
+	goal, _ := crawl.SplitRoute(r.page.URL)
+	if target, err := weburl.Resolve(url, answer.header.Get("Location")); answer.status/100 == 3 && err == nil {
+		goal = target
+	} else if r.page.From != "" {
+		goal = r.page.From
+	}
+	r.agree(n, r.newCookies().Merged(cookies.Parse(time.Now(), url, slices.Values(answer.header["Set-Cookie"]))), goal)
+}
+
+// agree keeps the first consent of a render. A page that was itself fetched with consent is a wall that has not given way.
+func (r *reader) agree(n notice, set cookies.List, goal string) {
+	r.requests.locked(func() {
+		switch found := &r.requests.found; {
+		case !r.page.acceptsNotices() || r.page.BehindNotice:
+			found.Walled = found.Walled || n.isAlone
+		case found.Consent == nil:
+			found.Consent = &Consent{set.Fitted(time.Now()), goal, n.isAlone}
+		}
+	})
+}
+
+// cookies returns the browser's, without their time limits, since the page's clock is not the crawl's.
+func (t *tab) cookies() (all cookies.List) {
+	for _, c := range do(t, "", storage.GetCookies, storage.GetCookiesParams{BrowserContextID: t.context}).Cookies {
+		host, isWide := strings.CutPrefix(c.Domain, ".")
+		field := c.Name + "=" + c.Value + "; Path=" + c.Path
+		if isWide {
+			field += "; Domain=" + host
+		}
+		all = append(all, cookies.Parse(time.Now(), "https://"+host+"/", slices.Values([]string{field}))...)
+		if c.Secure && len(all) > 0 && all[len(all)-1].Name == c.Name {
+			all[len(all)-1].Secure = true
+		}
+	}
+	return all
+}
+
+// newCookies returns those that clicks have set or changed.
+func (r *reader) newCookies() cookies.List {
+	type identity struct{ name, value, domain string }
+	old := map[identity]bool{}
+	for _, c := range r.loadedWith {
+		old[identity{c.Name, c.Value, c.Domain}] = true
+	}
+	return slices.DeleteFunc(r.cookies(), func(c *wire.Cookie) bool { return old[identity{c.Name, c.Value, c.Domain}] })
+}
