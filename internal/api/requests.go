@@ -25,7 +25,7 @@ type CrawlRequest struct {
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
 	Render     *string           `json:"render,omitzero" enum:"auto,all,off" nullable:"false" doc:"Which pages a browser runs, to find what their scripts load: those where it may find something, all that have scripts, or none. Default auto."`
-	Posts      *string           `json:"posts,omitzero" enum:"reads,all,none" nullable:"false" doc:"Which of scripts' POSTs are sent: those that plainly only read, also all others at the seeds' hosts, or none. Default reads."`
+	Posts      *string           `json:"posts,omitzero" enum:"reads,all,none" nullable:"false" doc:"Which of scripts' POSTs are sent: those that plainly only read, also all others at the seeds' hosts, or none. With all, the forms of pagers and of notices about cookies are sent too. Default reads."`
 	Clicks     *string           `json:"clicks,omitzero" enum:"safe,all,none" nullable:"false" doc:"Whose requests are fetched: those of controls that show content, also those of all others at the seeds' hosts, or none. Default safe."`
 	Cookies    *string           `json:"cookies,omitzero" enum:"seed,all" nullable:"false" doc:"Which cookies a URL gets: those that its seed and its own redirects set, or all that any response has set. Default seed."`
 	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`

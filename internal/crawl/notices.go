@@ -14,6 +14,9 @@ const BehindNotice = ByScript + "-consent"
 // IsBehindNotice reports whether the request's Apart is BehindNotice.
 func (d Details) IsBehindNotice() bool { return d.Get(Apart) == BehindNotice }
 
+// IsPassive reports whether a crawl or schedule is from before format 12. It keeps its behaviour, and so agrees to no wall and sends no form.
+func (s *Spec) IsPassive() bool { return s.Scope.LinkedFiles == "" }
+
 // NamesWayBack reports whether a URL's query names the page that has led to it, as /consent?back=/news does for /news.
 func NamesWayBack(notice, page string) bool {
 	_, query, _ := strings.Cut(notice, "?")

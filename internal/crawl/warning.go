@@ -170,10 +170,12 @@ func (c WarningCode) Advice() string {
 
 const ownConsentAdvice = "A crawl that is signed in agrees to nothing. For such a crawl, or if nothing else helps, agree in your own browser, save that session, and crawl with it."
 
-// AdviceUnder is Advice for a crawl with a setting of posts, and so does not recommend the one that the crawl has.
-func (c WarningCode) AdviceUnder(posts string) string {
+// AdviceUnder is Advice for a crawl with these settings, and so does not recommend what the crawl has already.
+func (c WarningCode) AdviceUnder(spec *Spec) string {
 	switch {
-	case posts != PostsAll:
+	case spec.IsPassive() && (c == WarnNotCaptured || c == WarnConsentWall):
+		return c.Advice() + " This crawl's settings are from an earlier release, and send no form or consent at all. So start a new crawl or schedule, and not a retry."
+	case spec.Posts != PostsAll:
 	case c == WarnNotCaptured:
 		return "These pages make requests that were not sent, so what they would show from the answers is missing. If they are POSTs to another host, give a seed at that host. " +
 			"No setting sends WebSockets, POSTs of over 32 KiB, or other forms than those of pagers and of notices about cookies."

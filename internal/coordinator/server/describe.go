@@ -78,7 +78,7 @@ func warningsOf(c ledger.Crawl) []api.Warning {
 	warnings := []api.Warning{}
 	for _, w := range catalog.Warnings(c) {
 		code := crawl.WarningCode(w.Code)
-		shown := api.Warning{Code: code, Count: w.Count, Example: w.Example, Advice: code.AdviceUnder(c.Spec.Posts)}
+		shown := api.Warning{Code: code, Count: w.Count, Example: w.Example, Advice: code.AdviceUnder(&c.Spec)}
 		if w.Exclude != "" {
 			shown.Exclude, shown.Advice = w.Exclude, crawl.TrapAdvice(w.Exclude)
 		}

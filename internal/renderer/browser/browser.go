@@ -93,6 +93,7 @@ type Page struct {
 	Clicks       string                               // as in crawl.Spec
 	Takes        func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to
 	From         string                               // the URL whose redirect has led to the page, if any
+	Passive      bool                                 // see crawl.Spec.IsPassive
 	BehindNotice bool                                 // see crawl.BehindNotice
 	Blank        bool                                 // Its scripts build all that it shows.
 

@@ -53,7 +53,7 @@ func (c *control) turnsPage() bool {
 
 // sendsFormOf reports whether the crawl would send a form that a control submits.
 func (p Page) sendsFormOf(c *control) bool {
-	return p.Posts == crawl.PostsAll && (c.turnsPage() || c.rank == rankAssent && p.acceptsNotices())
+	return p.Posts == crawl.PostsAll && !p.Passive && (c.turnsPage() || c.rank == rankAssent && p.acceptsNotices())
 }
 
 // sendForm reports whether a click has submitted a form. One that the page has first asked a question about is not sent.

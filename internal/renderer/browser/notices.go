@@ -29,7 +29,7 @@ type Consent struct {
 }
 
 // acceptsNotices is false for a crawl with secrets, which must not agree to anything in its user's name.
-func (p Page) acceptsNotices() bool { return p.Session == nil }
+func (p Page) acceptsNotices() bool { return p.Session == nil && !p.Passive }
 
 // A notice is how the page stood before a control was pressed.
 type notice struct {

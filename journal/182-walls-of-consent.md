@@ -1,0 +1,22 @@
+# 182. Walls of consent
+
+**Problem.** An independent check built a paper that redirects each new visitor to a notice. The crawl saved the notice and none of 10 stories. With `clicks: all`, as advised, it did not even warn.
+
+**What is a wall.** No list of words can tell a wall from a banner, so behaviour decides. The browser presses the button as before. If the page then goes elsewhere, or reloads and still shows the notice, the server has a part. A banner that the page's own script hides costs no request. Any control counts if it sets a cookie and leads back to the page that was turned away, which also passes a question of age.
+
+**How the page is asked for again.**
+- *Hold the first answer back until a render has judged it.* Every page would wait for a browser. Not built.
+- *Crawl the whole site again as another visitor.* That doubles all that was saved, and gives every capture another name. Not built.
+- *Ask only for the pages that were turned away, as requests of another kind.* Chosen. Scripts' requests already have such a kind, `Apart`, so records, indexes and imports need nothing new. No request is saved twice, and replay prefers the later kind.
+
+The cookies belong to a visitor of their own in the jar. They go to all pages even if they look like session ids, since a consent's value usually does. Only cookies that are new since the page loaded are taken, so the notice's own session is not shared.
+
+If many pages were sent to one notice that does not name the way back, the notice has only one render. It waits until the page behind it is saved, and then finds the others in the crawl's index.
+
+**Numbers.** `TestACrawlPassesAWallOrGivesAdviceThatDoes` has 18 kinds of wall. Each story is served once.
+
+**Wrong guesses.**
+- That a wall has a script. A form or a link is enough, so pages with a posted form are rendered, and so is the target of a redirect that names the way back.
+- That the button would be taken for assent. Its code said `?back=`, which made it a way back. The label now decides.
+
+**Left.** A notice that is served with an error such as 403 is not rendered. A notice on another host is not rendered if only inner pages lead there and it does not name the way back. A retry does not ask again for a page behind a notice that has failed.
