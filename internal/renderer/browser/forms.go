@@ -62,7 +62,7 @@ func (r *reader) sendForm(c *control, n notice, asked bool) bool {
 	switch r.evaluateIn(c.frame.context, "__fairshare.takeForm()", &f); {
 	case f == nil:
 		return false
-	case asked:
+	case asked || !r.mayGoTo(f):
 		r.requests.cannotCapture("FORM", r.page.Session.Hide(f.Action))
 		r.passOver(c)
 	case c.rank == rankAssent:
@@ -73,11 +73,17 @@ func (r *reader) sendForm(c *control, n notice, asked bool) bool {
 	return true
 }
 
-// post returns the saved answer to a form. Its status is zero if there is none, and toCome says whether the crawl will ask for it.
-func (r *reader) post(f *form, mayGoTo func(url string) bool) (url string, answer response) {
+// mayGoTo is false of a form whose address is named for a change, such as /subscribe. A page's own address may have any name.
+func (r *reader) mayGoTo(f *form) bool {
 	url, err := weburl.Normalize(f.Action)
-	if url = r.page.Session.Hide(url); err != nil || len(url) > crawl.MaxURLBytes || len(f.Fields) > post.MaxBodyBytes ||
-		!mayGoTo(url) || !r.page.Takes(url, crawl.HopEmbed) || r.page.isAction(url) {
+	own, _ := crawl.SplitRoute(r.page.URL)
+	return err == nil && len(url) <= crawl.MaxURLBytes && (path(url) == path(own) || !senseOfURL(url).has(change) && !r.page.isAction(url))
+}
+
+// post returns the saved answer to a form. Its status is zero if there is none, and toCome says whether the crawl will ask for it.
+func (r *reader) post(f *form, isAllowed func(url string) bool) (url string, answer response) {
+	url, _ = weburl.Normalize(f.Action) // mayGoTo has checked it.
+	if url = r.page.Session.Hide(url); len(f.Fields) > post.MaxBodyBytes || !isAllowed(url) || !r.page.Takes(url, crawl.HopEmbed) {
 		r.requests.cannotCapture("FORM", r.page.Session.Hide(f.Action))
 		return url, response{}
 	}
