@@ -169,6 +169,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | | Tests and the code |
 |---|---|
 | 22 | [Judging from outside, and faults on a simulated clock](22-how-we-test.md) |
+| 159 | [CI as two queues of single tests](159-ci-as-two-queues.md) |
 | 27 | [Folders that show the system, and one owner for each piece of state](27-the-layout.md) |
 | 28 | [A lab web like the real one](28-a-lab-web-like-the-real-one.md) |
 | 63 | [The changed tests, checked](63-changed-tests-checked.md) |

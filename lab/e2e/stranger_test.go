@@ -36,7 +36,12 @@ var build func() (string, error)
 func TestMain(m *testing.M) {
 	dir := must(os.MkdirTemp("", "e2e-program-"))
 	defer os.RemoveAll(dir)
-	build = sync.OnceValues(func() (string, error) { return lab.Build(context.Background(), dir) })
+	build = sync.OnceValues(func() (string, error) {
+		if built := os.Getenv("FAIRSHARE_TEST_BUILT"); built != "" { // CI gives each test a process of its own
+			return built, nil
+		}
+		return lab.Build(context.Background(), dir)
+	})
 	m.Run()
 }
 
