@@ -168,6 +168,14 @@ func (s *Scope) MatchingWith(m Matcher) *Scope {
 // Admit returns why a link of the page from is not to be followed. If it is, Admit returns "", and the link as it is to be passed on.
 // One that it refuses is unchecked if it lies beyond max_depth, and the crawl's lists may cover it.
 func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
+	link, skip := s.judge(from, link)
+	if skip == "" {
+		link = withExpiry(from, link)
+	}
+	return link, skip
+}
+
+func (s *Scope) judge(from Entry, link Link) (Link, Skip) {
 	if link.Hop == HopFile { // It is taken from a path, and has been judged a file before.
 		link.Hop, link.Details = HopLink, link.Details.With(CalledFile, "1")
 	}

@@ -45,6 +45,7 @@ const (
 	WarnFilesLeftOut     WarningCode = "linked_files_left_out"
 	WarnFilesLimit       WarningCode = "linked_files_limit_reached"
 	WarnFileIsPage       WarningCode = "linked_file_is_page"
+	WarnExpired          WarningCode = "link_expired"
 	WarnScheme           WarningCode = "unsupported_scheme"
 	WarnFileBroken       WarningCode = "file_broken"
 	WarnFileMissing      WarningCode = "file_missing"
@@ -154,6 +155,9 @@ func (c WarningCode) Advice() string {
 	case WarnFileIsPage:
 		return "These links are named like files, but their sites answered with pages, such as previews. Each page is saved without its pictures and its links. " +
 			"If the file lies behind such a page, give the page as a seed, with max_depth set to 1."
+	case WarnExpired:
+		return "These links state a time at which they expire, and their sites refused them. Retry the crawl, which asks for their pages again to get fresh links. " +
+			"If the fresh links are refused too, the site does not admit the crawler to these files, or its pages name links that have expired already."
 	case WarnScheme:
 		return "Pages link to files by ftp or another scheme that the crawler does not speak. The example is a page that has such links, and the report lists their hosts. " +
 			"No setting fetches them. If a host offers the same files by https, give those addresses as seeds."

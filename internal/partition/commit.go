@@ -110,10 +110,10 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.keep, c.changes.seeds = 0, slices.Clone(p.addedSeeds)
 	}
 	c.robots = p.robots.Take(c.keep == 0)
-	if n := c.frontier.OutOfScope; n > 0 {
+	if n := c.frontier.Refused.Count; n > 0 {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
-	p.noteLeftOut(c.frontier.Refused, c.frontier.RefusedFile)
+	p.noteLeftOut(c.frontier.Refused.ByHost, c.frontier.Refused.File)
 	for _, seed := range c.frontier.DeadEnds {
 		p.warn(crawl.WarnSeedLeadsNowhere, 1, seed)
 	}

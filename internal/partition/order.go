@@ -175,5 +175,7 @@ func (h *host) addPage(t *task) {
 	h.pages = slices.Insert(h.pages, at, t)
 }
 
-// goesFirst is true of embeds, and of the requests that a held redirect waits for.
-func (t *task) goesFirst() bool { return t.item.IsEmbed() || t.item.Details.Get(crawl.Chain) != "" }
+// goesFirst is true of embeds, of links that expire, and of the requests that a held redirect waits for.
+func (t *task) goesFirst() bool {
+	return t.item.IsEmbed() || t.item.Expires() || t.item.Details.Get(crawl.Chain) != ""
+}

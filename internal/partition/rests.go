@@ -6,16 +6,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // isPage reports whether the request must keep the delay after the last page.
-func (t *task) isPage() bool { return t.lookup == nil && !t.item.IsEmbed() }
+func (t *task) isPage() bool { return t.lookup == nil && keepsDelay(t.item.Entry) }
 
 // IsPage is the same for a task that is lent.
-func IsPage(t *wire.Task) bool { return !t.Robots && !EntryOf(t).IsEmbed() }
+func IsPage(t *wire.Task) bool { return !t.Robots && keepsDelay(EntryOf(t)) }
+
+func keepsDelay(e crawl.Entry) bool { return !e.IsEmbed() && !e.IsExpiringFile() }
 
 // maxEmbedsInHand bounds how far embedsNext looks. No turn has more.
 const maxEmbedsInHand = 32

@@ -61,6 +61,9 @@ func countOutside(hosts []*wire.OutsideHost, origins []string) []*wire.OutsideHo
 // the crawl goes on to its target.
 func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects bool) {
 	p.warnOfStatus(e, int(result.Status), redirects)
+	if crawl.MayHaveExpired(e.URL, int(result.Status)) && !p.spec.Retry.WasSeed(e) {
+		p.warn(crawl.WarnExpired, 1, e.URL)
+	}
 	if result.Truncated {
 		p.warn(crawl.WarnTruncated, 1, e.URL)
 	}

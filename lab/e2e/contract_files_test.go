@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestContractOfFiles(t *testing.T) {
@@ -14,6 +16,7 @@ func TestContractOfFiles(t *testing.T) {
 	together(t, d.operator, map[string]func(user){
 		"linked files": linkedFiles, "linked files and a seed list": linkedFilesOfAList, "files in scope only": filesInScopeOnly,
 		"the limit of linked files": limitOfLinkedFiles, "a file that is a page": fileThatIsAPage, "a retried file": retriedFile, "ftp": ftpLinks,
+		"links that have expired": expiredLinks,
 	})
 }
 
@@ -143,4 +146,42 @@ func ftpLinks(u user) {
 	j.warns(map[string]string{"unsupported_scheme": "4 http://tables.test/more"})
 	same(u.T, "left out", j.linksLeftOut(), map[string]int{"ftp.tables.test unsupported_scheme": 3, "films.test unsupported_scheme": 1})
 	u.submit("http://ftp.tables.test/1.csv", hasty).finishes("ftp.tables.test", "/1.csv", 0)
+}
+
+// expiredLinks has a site whose links are all stale until it is mended. One of them lies in a playlist, whose own link still worked.
+func expiredLinks(u user) {
+	var mended atomic.Bool
+	stale, fresh := time.Now().Add(-time.Minute).Unix(), time.Now().Add(time.Minute).Unix()
+	signed := func(answer func(query string) http.HandlerFunc) http.HandlerFunc {
+		return until(&mended, answer(fmt.Sprint("?md5=x&expires=", stale)), answer(fmt.Sprint("?md5=y&expires=", fresh)))
+	}
+	playlist := signed(func(query string) http.HandlerFunc {
+		return typed("application/x-mpegURL", "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n1.ts"+query+"\n#EXT-X-ENDLIST\n")
+	})
+	u.web.site("signed.test", routes{"*": func(w http.ResponseWriter, r *http.Request) {
+		switch isStale := r.URL.Query().Get("md5") == "x"; {
+		case isStale && (mended.Load() || r.URL.Path != "/film.m3u8"):
+			w.WriteHeader(http.StatusGone)
+		case r.URL.Path == "/film.m3u8":
+			playlist(w, r)
+		}
+	}})
+	j := u.submit(u.web.site("repository.test", routes{
+		"/":       linksTo("/record /moves /cinema /other"),
+		"/record": signed(func(query string) http.HandlerFunc { return linksTo("http://signed.test/a.pdf" + query) }),
+		"/moves":  signed(func(query string) http.HandlerFunc { return redirect("http://signed.test/b" + query) }),
+		"/cinema": signed(func(query string) http.HandlerFunc {
+			return html(`<video src="http://signed.test/film.m3u8` + query + `">`)
+		}),
+	}), hasty, unrendered)
+	j.until("finished").has(u.T, "warnings.#", 1, "warnings.0.code", "link_expired", "warnings.0.count", 3)
+
+	mended.Store(true)
+	saved := "/record /moves /cinema"
+	for name := range strings.FieldsSeq("a.pdf b film.m3u8 1.ts") {
+		saved += fmt.Sprintf(" http://signed.test/%s?md5=y&expires=%d", name, fresh)
+	}
+	retry := job{u, u.call(201, "POST", "/v1/crawls/"+j.id+"/retry", "").text("id")}
+	retry.finishes("repository.test", saved, 0)
+	retry.warns(nil)
 }

@@ -150,6 +150,15 @@ func (e *Exporter) EachSeed(ctx context.Context, c Crawl, see func(*index.Entry)
 	return e.each(ctx, c, func(e *index.Entry) bool { return crawl.Entry{Path: e.Hops}.IsSeed() }, see)
 }
 
+// EachThatLeadsOn calls see with the entry of each redirect, and of each response that may have had links.
+func (e *Exporter) EachThatLeadsOn(ctx context.Context, c Crawl, see func(*index.Entry) error) error {
+	return e.each(ctx, c, func(e *index.Entry) bool {
+		kind, _, _ := strings.Cut(e.MIME, "/")
+		isMedia := (kind == "image" || kind == "video" || kind == "audio") && !strings.Contains(strings.ToLower(e.MIME), "mpegurl")
+		return e.Status/100 == 3 || e.Status/100 == 2 && !isMedia
+	}, see)
+}
+
 // EachServed calls see with the entry of each plain GET that was answered whole, with 200. It leaves out robots.txt.
 func (e *Exporter) EachServed(ctx context.Context, c Crawl, see func(*index.Entry) error) error {
 	return e.each(ctx, c, func(e *index.Entry) bool {

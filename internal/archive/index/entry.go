@@ -137,7 +137,7 @@ func (e *Entry) NeedsRetry() bool {
 	if e.Detail == DetailLive || e.Failure == string(crawl.FailScheme) {
 		return false
 	}
-	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Worth() == Refused)
+	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Worth() == Refused || crawl.MayHaveExpired(e.URL, int(e.Status)))
 }
 
 // End is where the entry's record ends, with any that trail it.

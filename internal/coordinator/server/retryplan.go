@@ -11,7 +11,7 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -44,6 +44,7 @@ type seedGroup struct {
 
 type retryPlan struct {
 	server *Server
+	now    time.Time
 	crawls []ledger.Crawl // the old one, the one that that retries, and so on
 	asked  [][]uint64     // for each but the last, the sorted crawl.RetryKey of the seeds of which it has a record
 	short  *crawl.Scope   // nil unless the old scope is too large for the ledger. It is then the part that is there
@@ -55,7 +56,7 @@ type retryPlan struct {
 
 // planRetry returns the spec of a crawl's retry. It has no seeds if they are too many for the ledger.
 func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Spec, p *retryPlan, err error) {
-	spec, p = old.Spec, &retryPlan{server: s, counts: map[seedGroup]int64{}, seeds: map[seedGroup][]string{}}
+	spec, p = old.Spec, &retryPlan{server: s, now: time.Now(), counts: map[seedGroup]int64{}, seeds: map[seedGroup][]string{}}
 	spec.Retry, spec.SeedList, spec.Seeds = old.Spec.NextRetry(old.ID), "", nil
 	if err := p.findCrawls(ctx, old); err != nil {
 		return spec, nil, err
@@ -209,12 +210,15 @@ func (p *retryPlan) eachSeed(ctx context.Context, see func(url string, group see
 	knownRoutes := (&crawl.Spec{Retry: crawl.Retry{Seeds: p.crawls[0].Spec.GivenSeeds()}}).SeedRoutes()
 	pages := map[string]bool{}
 	for i, c := range p.crawls {
-		routes := c.Spec.SeedRoutes()
+		routes, expired := c.Spec.SeedRoutes(), &expiredLinks{exports: p.server.cfg.Exports, archive: p.archiveOf(c), now: p.now}
 		err := p.server.cfg.Exports.EachToRetry(ctx, p.archiveOf(c), func(e *index.Entry) error {
 			p.ways.note(&c.Spec, e)
 			way := e.Way()
-			if e.Scripted != "" { // Only its page can make that request again.
-				way = crawl.Entry{URL: strings.Clone(e.Via), Path: way.Path[:max(0, len(way.Path)-1)], Depth: way.Depth, Seed: way.Seed}
+			if e.Scripted != "" || expired.isDead(e) { // Only its page can make that request again.
+				var err error
+				if way, err = expired.pageOf(ctx, e); err != nil {
+					return err
+				}
 				if pages[way.URL] {
 					return nil
 				}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -40,10 +39,8 @@ type delta struct {
 	droppedBlocks  int      // which it held, and are now sieved
 	readSeeds      bool     // from the lists
 	leftOutside    bool
-	refused        leftout.Tally // the links that outOfScope counts
-	refusedFile    string        // one of them that leads to a file
 	widened        bool
-	outOfScope     int64    // unchecked links that no seed covered
+	refused        Refused
 	deadEnds       []string // seeds that have no other links
 }
 
@@ -51,21 +48,19 @@ func (f *Frontier) dirty() bool {
 	d := &f.delta
 	return d.needCheckpoint && (f.spilled || f.young.end() > 0) ||
 		f.young.end() > d.firstURL || len(d.done)+len(d.hosts)+d.droppedBlocks > 0 ||
-		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.outOfScope > 0 || len(d.deadEnds) > 0
+		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.refused.Count > 0 || len(d.deadEnds) > 0
 }
 
 // A PendingCommit holds exactly the Seed, Add and Done calls that were made before it.
 type PendingCommit struct {
-	Checkpoint  bool          // it replaces all earlier commits; may be true even if none was asked for
-	Discovered  int64         // URLs ever admitted
-	Uncounted   bool          // links have yet to be sieved, and wait for no seeds
-	SeedsRead   int64         // the number of the next seed to read from the lists
-	OutOfScope  int64         // unchecked links that no seed covered, since the last commit
-	DeadEnds    []string      // the seeds that have no other links
-	Refused     leftout.Tally // the same links
-	RefusedFile string        // one of them that leads to a file
-	LeftOutside bool          // there have been such links, if only among those of AddAgain or those taken as embeds
-	Widened     bool          // since then, a seed has added to the scope that the frontier keeps
+	Checkpoint  bool     // it replaces all earlier commits; may be true even if none was asked for
+	Discovered  int64    // URLs ever admitted
+	Uncounted   bool     // links have yet to be sieved, and wait for no seeds
+	SeedsRead   int64    // the number of the next seed to read from the lists
+	Refused     Refused  // since the last commit
+	DeadEnds    []string // the seeds that have no other links
+	LeftOutside bool     // there have been such links, if only among those of AddAgain or those taken as embeds
+	Widened     bool     // since then, a seed has added to the scope that the frontier keeps
 	Stored
 
 	f   *Frontier
@@ -114,8 +109,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	f.backlog.endBlock()
 	f.commits++
 	c := &PendingCommit{
-		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope,
-		Refused: f.delta.refused, RefusedFile: f.delta.refusedFile,
+		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, Refused: f.delta.refused,
 		DeadEnds: f.delta.deadEnds, LeftOutside: f.delta.leftOutside, Widened: f.delta.widened, Uncounted: f.unsieved() > 0 && f.lists.unread() == nil,
 		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, postponed: f.window.postponed, pending: f.pending, embeds: f.embeds, spilled: f.spilled, sweepPosition: f.sweep.position},
 	}

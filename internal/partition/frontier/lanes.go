@@ -16,7 +16,7 @@ type laneID uint8
 const (
 	linkLane   laneID = iota // also has seeds, what is to be read again, and all that was flushed before format 11
 	embedLane                // without the targets of their redirects
-	targetLane               // of redirects; also has scouts
+	targetLane               // of redirects; also has scouts, and links that expire
 	laneCount
 )
 
@@ -35,7 +35,7 @@ func laneOf(item *Item) laneID {
 	case item.Again != 0:
 	case strings.HasSuffix(item.Path, string(crawl.HopEmbed)):
 		return embedLane
-	case strings.HasSuffix(item.Path, string(crawl.HopRedirect)), item.IsScout():
+	case strings.HasSuffix(item.Path, string(crawl.HopRedirect)), item.IsScout(), item.Expires():
 		return targetLane
 	}
 	return linkLane

@@ -1,15 +1,12 @@
 package frontier
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/leftout"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // The sieve rests between batches, because a larger batch costs less per link.
@@ -283,8 +280,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 	var position int32
 	for _, b := range batch {
 		admissions = admissions[:0]
-		var refused leftout.Tally
-		var refusedFile string
+		var refused Refused
 		var all verdict
 		var targets []Target
 		var deadEnds []string
@@ -301,10 +297,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 				admissions = append(admissions, readings(*l.from, found.ranks[position], found.mindDepth)...)
 			case !s.fitToScope(&l, v):
 				if l.kind != foundAgain && l.kind != tooDeep { // Those have been counted.
-					reason := s.cfg.Scope.ReasonToList(*l.from, l.Link, crawl.SkipScope)
-					if refused.Count(weburl.HostBytes(l.URL), reason, 1); reason == crawl.LeftOutFile {
-						refusedFile = string(l.URL)
-					}
+					refused.note(s.cfg.Scope, l)
 				}
 				if seed := s.deadEnds.Refused(l.Link); seed != "" {
 					deadEnds = append(deadEnds, seed)
@@ -326,11 +319,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 			if len(s.targets) < maxTargets {
 				s.targets = append(s.targets, targets...)
 			}
-			for _, row := range refused {
-				s.delta.outOfScope += row.Links
-				s.delta.refused.Count([]byte(row.Host), row.Reason, row.Links)
-			}
-			s.delta.refusedFile = cmp.Or(s.delta.refusedFile, refusedFile)
+			s.delta.refused.add(refused)
 			s.delta.deadEnds = append(s.delta.deadEnds, deadEnds...)
 			s.delta.leftOutside = s.delta.leftOutside || all&outOfScope != 0
 			if fromBacklog {

@@ -128,6 +128,7 @@ const warnings = {
   click_not_followed: "Pages with buttons that might change something",
   linked_files_left_out: "Linked files outside the scope",
   linked_files_limit_reached: "Linked files beyond their limit",
+  link_expired: "Links that had expired",
   linked_file_is_page: "Linked files that turned out to be pages",
   unsupported_scheme: "Links by ftp or the like",
   file_broken: "Files that are broken",
