@@ -144,6 +144,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 146 | [Two visitors are compared](146-two-visitors-compared.md) |
 | 144 | [When an edition may go](144-when-an-edition-may-go.md) |
 | 168 | [`keep_days` takes only copies](168-keep-days-takes-only-copies.md) |
+| 169 | [The marks of pruned runs retire](169-marks-of-pruned-runs-retire.md) |
+| 170 | [Unknown means keep](170-unknown-means-keep.md) |
 | 109 | [Runs give way, schedules change, and events wait in the store](109-runs-give-way.md) |
 | 115 | [A late copy, and a new holder's quick probes](115-a-late-copy-and-quick-probes.md) |
 

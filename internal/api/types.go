@@ -189,7 +189,17 @@ type Tenant struct {
 type TenantUse struct {
 	Running int   `json:"running"`
 	Queued  int   `json:"queued"`
-	Bytes   int64 `json:"bytes" doc:"The archives of all its crawls that are not deleted."`
+	Bytes   int64 `json:"bytes" doc:"The archives of all its crawls, and what stays of deleted ones."`
+
+	Held []HeldCrawl `json:"held,omitzero" nullable:"false" doc:"The newest 100 of the crawls that have been deleted, and still take room."`
+}
+
+// HeldCrawl is a deleted crawl whose files stay, in whole or in part.
+type HeldCrawl struct {
+	Crawl  string `json:"crawl"`
+	Bytes  int64  `json:"bytes"`
+	Reason string `json:"reason" enum:"damage,retry,schedule,running_crawl,needed,unexamined"`
+	Advice string `json:"advice"`
 }
 
 // TenantList is every tenant.

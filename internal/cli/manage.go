@@ -247,7 +247,7 @@ func stateCommand(verb, short string, change func(*client.Client, context.Contex
 
 func deleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete ID", Short: "Delete a crawl that has ended, and its archive. Later crawls keep the pages that they need", Args: cobra.ExactArgs(1)}
-	discard := cmd.Flags().Bool("discard", false, "even if its record is damaged, and its own WARC files do not have all its pages")
+	discard := cmd.Flags().Bool("discard", false, "even if damage hides whether pages would be lost; also for a deleted crawl that damage holds")
 	return removing(cmd, func(c *client.Client, ctx context.Context, id string) error {
 		if *discard {
 			return c.DiscardCrawl(ctx, id)

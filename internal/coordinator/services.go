@@ -150,7 +150,6 @@ func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest
 	if err == nil && request.Damaged != nil {
 		manifest.Damaged(ctx, request.Damaged)
 	}
-	manifest.SignedIn = manifest.SignedIn || s.ledger.WasSignedIn(request.Crawl)
 	manifest.WarnsDamaged = len(s.ledger.Damage(request.Crawl)) > 0
 	return withStatus(manifest.Proto(), err)
 }
@@ -159,6 +158,9 @@ func (s ledgerService) LocateCollection(ctx context.Context, request *wire.Colle
 	c, err := s.ledger.Collection(ctx, cmp.Or(request.Tenant, api.OperatorTenant), request.Name) // To workers, its crawls have no tenant.
 	if err == nil && request.Crawl != "" && !s.ledger.IsIn(request.Crawl, c.Record.Id) {         // Its own may have been deleted, and the name used again.
 		err = ledger.ErrNotFound
+	}
+	if err == nil {
+		err = s.ledger.AwaitErasureCheck(ctx, c.Record.Id)
 	}
 	if err == nil {
 		manifest, err = s.ledger.LocateCollection(kv.Synced(ctx), c.Record, request.Damaged)

@@ -262,27 +262,50 @@ func TestACrawlLendsOriginalsToAnImportThatIsDamaged(t *testing.T) {
 		restore := n.loseUnseen("warc/" + revisits.ID)
 		n.delete(originals)
 		time.Sleep(15 * time.Minute)
-		restore()
-		var breach error
-		if n.storedBytes("warc/"+originals.ID) == 0 {
-			breach = fmt.Errorf("the originals are gone")
+		if restore(); n.storedBytes("warc/"+originals.ID) == 0 {
+			n.Error("the originals are gone")
 		}
-		knownbug.MayShow(n.T, "220", breach)
 	})
 }
 
 func TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite(t *testing.T) {
-	var breach error
-	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		old := n.crawl(n.open(smallOutlet()), `"name": "old"`)
-		n.submit(n.open(outlet{listed: 100, articles: 100}), onlyNew+`, "politeness": {"delay_ms": 20000}`)
+	bothRetentions(t, func(n *newsroom) {
+		old, other := n.crawl(n.open(smallOutlet()), `"name": "old"`), n.open(outlet{listed: 40, articles: 40})
+		running := n.submit(other, onlyNew+`, "politeness": {"delay_ms": 20000}`)
 		time.Sleep(time.Minute)
 		n.delete(old)
-		if time.Sleep(15 * time.Minute); n.storedBytes("warc/"+old.ID) > 0 {
-			breach = fmt.Errorf("%d bytes are still stored", n.storedBytes("warc/"+old.ID))
+		n.wantHeld(old.ID, "running_crawl")
+		if time.Sleep(2 * time.Minute); n.storedBytes("warc/"+old.ID) > 0 {
+			n.Errorf("%d bytes are still stored", n.storedBytes("warc/"+old.ID))
 		}
+		if n.call("GET /v1/crawls/"+running.ID, "", &running); running.State != crawl.Running {
+			n.Errorf("the other crawl is %s", running.State)
+		}
+		n.ended(running)
+		n.edit(func() {
+			for path, times := range other.asked {
+				if times > 1 && path != "/robots.txt" {
+					n.Errorf("%s was fetched %d times", path, times)
+				}
+			}
+		})
+		n.wantWhole(other, 1, 40)
 	})
-	knownbug.Shows(t, "222", breach)
+}
+
+func TestARunningCrawlKeepsTheEmbedsOfADeletedOneThatItHasFoundBeforeItYields(t *testing.T) {
+	bothRetentions(t, func(n *newsroom) {
+		o := n.open(outlet{listed: 30, articles: 2, shared: 3})
+		old := n.crawl(o, onlyNew)
+		n.edit(func() { o.articles = 30 })
+		running := n.submit(o, onlyNew+`, "politeness": {"delay_ms": 20000}`)
+		time.Sleep(2 * time.Minute)
+		n.delete(old)
+		time.Sleep(3 * time.Minute)
+		n.ended(running)
+		n.awaitThinned(old)
+		n.wantWhole(o, 3, 30)
+	})
 }
 
 func TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink(t *testing.T) {

@@ -1,14 +1,12 @@
 package faulttest
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // noteLedger returns what takes the ledger, and its copy in the store, back to now.
@@ -51,13 +49,10 @@ func TestADeletedCrawlThatComesBackWithoutItsFilesWarnsAndIsNotReliedOn(t *testi
 		n.delete(old)
 		n.await("its files have gone", func() bool { return n.storedBytes("warc/") == 0 })
 		takeBack()
-		if !strings.Contains(n.ask(&n.api, "GET /v1/crawls?warning=damaged", "").Body.String(), old.ID) {
-			knownbug.MayShow(n.T, "179", errors.New("the cluster serves while the crawl passes for whole"))
+		if next := n.crawl(o, onlyNew); next.Progress.Saved < old.Progress.Saved {
+			n.Errorf("a run that starts at once saves %d of %d pages", next.Progress.Saved, old.Progress.Saved)
 		}
 		n.awaitDamaged(old.ID)
-		if next := n.crawl(o, onlyNew); next.Progress.Saved < old.Progress.Saved {
-			n.Errorf("the next run saves %d of %d pages", next.Progress.Saved, old.Progress.Saved)
-		}
 		n.await("the note has gone", func() bool { return n.storedBytes("erasing/") == 0 })
 	})
 }

@@ -33,8 +33,13 @@ func (l *Ledger) IsUnlisted(id string) bool {
 }
 
 // LeavesCaptures is rules.State.LeavesCaptures.
-func (l *Ledger) LeavesCaptures(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.LeavesCaptures(id) })
+func (l *Ledger) LeavesCaptures(c Crawl) bool {
+	return view(l, func(s *rules.State) bool { return s.LeavesCaptures(c) })
+}
+
+// IsGuestOf is rules.State.IsGuestOf.
+func (l *Ledger) IsGuestOf(collection, id string) bool {
+	return view(l, func(s *rules.State) bool { return s.IsGuestOf(collection, id) })
 }
 
 // IsReliable is rules.State.IsReliable.
@@ -107,6 +112,11 @@ func (l *Ledger) NoteMatched(ctx context.Context, id string, read *wire.Guest, l
 // RestartReaders is rules.Tx.RestartReaders.
 func (term *Term) RestartReaders(ctx context.Context) error {
 	return term.update(ctx, (*rules.Tx).RestartReaders)
+}
+
+// AskReadersToYield is rules.Tx.AskReadersToYield.
+func (term *Term) AskReadersToYield(ctx context.Context) error {
+	return term.update(ctx, (*rules.Tx).AskReadersToYield)
 }
 
 // Borrowed is rules.State.Borrowed.

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"context"
+	"time"
+
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -15,9 +18,19 @@ func (l *Ledger) IsDiscarded(id string) bool {
 	return view(l, func(s *rules.State) bool { return s.IsDiscarded(id) })
 }
 
+// IsPrunedRun is rules.State.IsPrunedRun.
+func (l *Ledger) IsPrunedRun(c Crawl) bool {
+	return view(l, func(s *rules.State) bool { return s.IsPrunedRun(c) })
+}
+
 // IsInCare is rules.State.IsInCare.
-func (l *Ledger) IsInCare(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.IsInCare(id) })
+func (l *Ledger) IsInCare(c Crawl) bool {
+	return view(l, func(s *rules.State) bool { return s.IsInCare(c) })
+}
+
+// HidesFiles is rules.State.HidesFiles.
+func (l *Ledger) HidesFiles(tenant, id string) bool {
+	return view(l, func(s *rules.State) bool { return s.HidesFiles(tenant, id) })
 }
 
 // Discards is rules.State.Discards.
@@ -28,4 +41,24 @@ func (l *Ledger) Discards(tenant string) (*wire.Catalog, []string) {
 // Unfiled is rules.State.Unfiled.
 func (l *Ledger) Unfiled(tenant string) []string {
 	return view(l, func(s *rules.State) []string { return s.Unfiled(tenant) })
+}
+
+// RetirableMarks is rules.State.RetirableMarks.
+func (l *Ledger) RetirableMarks(r rules.Retention, limit int) map[string]*wire.KeptCrawl {
+	return view(l, func(s *rules.State) map[string]*wire.KeptCrawl { return s.RetirableMarks(time.Now(), r, limit) })
+}
+
+// LastCollectionDeletion is rules.State.LastCollectionDeletion.
+func (l *Ledger) LastCollectionDeletion() int64 {
+	return view(l, (*rules.State).LastCollectionDeletion)
+}
+
+// ReturnMarks is rules.Tx.ReturnMark for each of a few hundred crawls. Any coordinator may call it.
+func (l *Ledger) ReturnMarks(ctx context.Context, marks map[string]*wire.KeptCrawl) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		for id, mark := range marks {
+			t.ReturnMark(id, mark)
+		}
+		return nil
+	})
 }

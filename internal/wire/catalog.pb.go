@@ -426,7 +426,7 @@ type CatalogEntry struct {
 	Charged       int64                  `protobuf:"varint,4,opt,name=charged,proto3" json:"charged,omitempty"` // to its tenant
 	Parent        string                 `protobuf:"bytes,5,opt,name=parent,proto3" json:"parent,omitempty"`    // its base or, if that is gone, the nearest crawl before it in its chain
 	Secret        bool                   `protobuf:"varint,6,opt,name=secret,proto3" json:"secret,omitempty"`   // its spec has some
-	Hidden        bool                   `protobuf:"varint,7,opt,name=hidden,proto3" json:"hidden,omitempty"`   // it has been deleted, and has nothing below but the name, start and files of a pruned run
+	Hidden        bool                   `protobuf:"varint,7,opt,name=hidden,proto3" json:"hidden,omitempty"`   // it has been deleted, and has nothing below but its start, its files, and the name of a pruned run
 	Tags          []string               `protobuf:"bytes,8,rep,name=tags,proto3" json:"tags,omitempty"`        // its state and its warnings
 	Name          string                 `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	Schedule      string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
@@ -436,6 +436,8 @@ type CatalogEntry struct {
 	HasImported   bool                   `protobuf:"varint,14,opt,name=has_imported,json=hasImported,proto3" json:"has_imported,omitempty"` // files has those of an import that were not indexed whole, as it has not before format 9
 	Unlisted      bool                   `protobuf:"varint,13,opt,name=unlisted,proto3" json:"unlisted,omitempty"`                          // its files are not here, since their list could not be read
 	Collection    string                 `protobuf:"bytes,20,opt,name=collection,proto3" json:"collection,omitempty"`                       // as in CrawlRecord
+	Discarded     bool                   `protobuf:"varint,40,opt,name=discarded,proto3" json:"discarded,omitempty"`                        // it is hidden and no pruned run, so its files are listed only for the operator
+	Kept          *KeptCrawl             `protobuf:"bytes,41,opt,name=kept,proto3" json:"kept,omitempty"`                                   // the mark of a pruned run, if that has left the ledger
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +584,20 @@ func (x *CatalogEntry) GetCollection() string {
 	return ""
 }
 
+func (x *CatalogEntry) GetDiscarded() bool {
+	if x != nil {
+		return x.Discarded
+	}
+	return false
+}
+
+func (x *CatalogEntry) GetKept() *KeptCrawl {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // CatalogFile is what WASAPI shows of a SealedFile.
 type CatalogFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +680,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xc2\x01\n" +
+	"head.proto\x1a\rrecords.proto\"\xc2\x01\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12%\n" +
 	"\x05index\x18\x02 \x03(\v2\x0f.fairshare.TreeR\x05index\x12-\n" +
@@ -692,7 +708,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\tR\x04last\x12\x14\n" +
 	"\x05child\x18\a \x01(\tR\x05child\x12\x14\n" +
 	"\x05count\x18\b \x01(\x03R\x05count\x12\x14\n" +
-	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\xe0\x03\n" +
+	"\x05bytes\x18\t \x01(\x03R\x05bytes\"\xa8\x04\n" +
 	"\fCatalogEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\tR\asegment\x12!\n" +
@@ -712,7 +728,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\bunlisted\x18\r \x01(\bR\bunlisted\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x14 \x01(\tR\n" +
-	"collection\"|\n" +
+	"collection\x12\x1c\n" +
+	"\tdiscarded\x18( \x01(\bR\tdiscarded\x12(\n" +
+	"\x04kept\x18) \x01(\v2\x14.fairshare.KeptCrawlR\x04kept\"|\n" +
 	"\vCatalogFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1f\n" +
@@ -751,6 +769,7 @@ var file_catalog_proto_goTypes = []any{
 	(*CatalogEntry)(nil), // 6: fairshare.CatalogEntry
 	(*CatalogFile)(nil),  // 7: fairshare.CatalogFile
 	(*Need)(nil),         // 8: fairshare.Need
+	(*KeptCrawl)(nil),    // 9: fairshare.KeptCrawl
 }
 var file_catalog_proto_depIdxs = []int32{
 	3, // 0: fairshare.Catalog.index:type_name -> fairshare.Tree
@@ -760,11 +779,12 @@ var file_catalog_proto_depIdxs = []int32{
 	5, // 4: fairshare.TreeNode.rows:type_name -> fairshare.TreeRow
 	7, // 5: fairshare.CatalogEntry.files:type_name -> fairshare.CatalogFile
 	8, // 6: fairshare.CatalogEntry.needs:type_name -> fairshare.Need
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 7: fairshare.CatalogEntry.kept:type_name -> fairshare.KeptCrawl
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -773,6 +793,7 @@ func file_catalog_proto_init() {
 		return
 	}
 	file_head_proto_init()
+	file_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

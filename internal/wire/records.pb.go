@@ -40,11 +40,13 @@ type CrawlRecord struct {
 	Info      []byte                 `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"` // further fields of its warcinfo records. They fix its records' offsets, so they never change
 	// The seeds that lie in the store, in order. Adding a list drops those that the crawl has read.
 	Lists         []*SeedListRef `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`
-	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`                    // that made it, if any
-	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                             // the time of that run
-	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of a token; empty before format 8
-	Collection    string         `protobuf:"bytes,70,opt,name=collection,proto3" json:"collection,omitempty"`                // the id of the one that its spec names, which may have been deleted
-	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`               // its holder is to stop and count its links, and its release then cancels it
+	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`                         // that made it, if any
+	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                                  // the time of that run
+	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`      // the name of a token; empty before format 8
+	Collection    string         `protobuf:"bytes,70,opt,name=collection,proto3" json:"collection,omitempty"`                     // the id of the one that its spec names, which may have been deleted
+	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`                    // its holder is to stop and count its links, and its release then cancels it
+	YieldToken    int64          `protobuf:"varint,168,opt,name=yield_token,json=yieldToken,proto3" json:"yield_token,omitempty"` // the holder with this token is to release it, so that deleted crawls need not wait for it
+	YieldAsked    int64          `protobuf:"varint,169,opt,name=yield_asked,json=yieldAsked,proto3" json:"yield_asked,omitempty"` // when that was asked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,20 @@ func (x *CrawlRecord) GetCancelling() bool {
 		return x.Cancelling
 	}
 	return false
+}
+
+func (x *CrawlRecord) GetYieldToken() int64 {
+	if x != nil {
+		return x.YieldToken
+	}
+	return 0
+}
+
+func (x *CrawlRecord) GetYieldAsked() int64 {
+	if x != nil {
+		return x.YieldAsked
+	}
+	return 0
 }
 
 // Suspicion counts the deaths of workers whose evidence pointed at a crawl.
@@ -1634,22 +1650,25 @@ func (x *RetiredRetry) GetOf() []string {
 
 // KeptCrawl marks a crawl that has been deleted, but whose pages another crawl may need.
 type KeptCrawl struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                 // that its tenant is charged for it, once it has retired
-	Hidden        bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`               // the catalog has it in no list of crawls
-	Needed        bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"`               // by a later crawl of its chain that users have
-	Thinned       bool                   `protobuf:"varint,5,opt,name=thinned,proto3" json:"thinned,omitempty"`             // its files have only the records that were needed
-	At            int64                  `protobuf:"varint,20,opt,name=at,proto3" json:"at,omitempty"`                      // when it was deleted
-	Collection    string                 `protobuf:"bytes,21,opt,name=collection,proto3" json:"collection,omitempty"`       // that it was in then
-	Member        *Member                `protobuf:"bytes,22,opt,name=member,proto3" json:"member,omitempty"`               // what that still has of it, if anything
-	Settled       bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`            // it has pages that stay for as long as the collection, and is in no chain
-	Secret        bool                   `protobuf:"varint,24,opt,name=secret,proto3" json:"secret,omitempty"`              // as in Member. Its record no longer says
-	Pruned        bool                   `protobuf:"varint,25,opt,name=pruned,proto3" json:"pruned,omitempty"`              // keep_days has deleted it. Format 8 said that only in its member
-	Filed         bool                   `protobuf:"varint,26,opt,name=filed,proto3" json:"filed,omitempty"`                // the catalog lists the files that it has left
-	LastOf        string                 `protobuf:"bytes,27,opt,name=last_of,json=lastOf,proto3" json:"last_of,omitempty"` // its schedule, if it was pruned before a later run had ended, and none has been pruned since
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Tenant           string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Bytes            int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                                                  // that its tenant is charged for it, once it has retired
+	Hidden           bool                   `protobuf:"varint,3,opt,name=hidden,proto3" json:"hidden,omitempty"`                                                // the catalog has it in no list of crawls
+	Needed           bool                   `protobuf:"varint,4,opt,name=needed,proto3" json:"needed,omitempty"`                                                // by a later crawl of its chain that users have
+	Thinned          bool                   `protobuf:"varint,5,opt,name=thinned,proto3" json:"thinned,omitempty"`                                              // its files have only the records that were needed
+	At               int64                  `protobuf:"varint,20,opt,name=at,proto3" json:"at,omitempty"`                                                       // when it was deleted
+	Collection       string                 `protobuf:"bytes,21,opt,name=collection,proto3" json:"collection,omitempty"`                                        // that it was in then
+	Member           *Member                `protobuf:"bytes,22,opt,name=member,proto3" json:"member,omitempty"`                                                // what that still has of it, if anything
+	Settled          bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`                                             // it has pages that stay for as long as the collection, and is in no chain
+	Secret           bool                   `protobuf:"varint,24,opt,name=secret,proto3" json:"secret,omitempty"`                                               // as in Member. Its record no longer says
+	Pruned           bool                   `protobuf:"varint,25,opt,name=pruned,proto3" json:"pruned,omitempty"`                                               // keep_days has deleted it. Format 8 said that only in its member
+	Filed            bool                   `protobuf:"varint,26,opt,name=filed,proto3" json:"filed,omitempty"`                                                 // the catalog lists the files that it has left
+	LastOf           string                 `protobuf:"bytes,27,opt,name=last_of,json=lastOf,proto3" json:"last_of,omitempty"`                                  // its schedule, if it was pruned before a later run had ended, and none has been pruned since
+	FiledForOperator bool                   `protobuf:"varint,28,opt,name=filed_for_operator,json=filedForOperator,proto3" json:"filed_for_operator,omitempty"` // the catalog lists those files for the operator, as it did only for pruned runs before format 12
+	Discard          bool                   `protobuf:"varint,29,opt,name=discard,proto3" json:"discard,omitempty"`                                             // its user wants it gone even if damage hides that an import needs it
+	Unreadable       bool                   `protobuf:"varint,30,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                                       // damage has kept the last try from finding out what others need of it
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *KeptCrawl) Reset() {
@@ -1773,6 +1792,80 @@ func (x *KeptCrawl) GetLastOf() string {
 	return ""
 }
 
+func (x *KeptCrawl) GetFiledForOperator() bool {
+	if x != nil {
+		return x.FiledForOperator
+	}
+	return false
+}
+
+func (x *KeptCrawl) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
+func (x *KeptCrawl) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
+}
+
+// ErasureCheck says which collections may have a crawl that a restore has brought back without its files.
+type ErasureCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`            // of the ledger. Nothing is known of any other
+	Collections   []string               `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"` // their ids, in order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureCheck) Reset() {
+	*x = ErasureCheck{}
+	mi := &file_records_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureCheck) ProtoMessage() {}
+
+func (x *ErasureCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureCheck.ProtoReflect.Descriptor instead.
+func (*ErasureCheck) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ErasureCheck) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ErasureCheck) GetCollections() []string {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
 // RetiredBytes is the size of the archives of one tenant's crawls whose records have moved to the store.
 type RetiredBytes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1783,7 +1876,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1888,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1901,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1831,7 +1924,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1936,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1949,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -1894,13 +1987,14 @@ type RetiredCrawl struct {
 	Seeds         []string               `protobuf:"bytes,2,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	Head          *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	Files         []*SealedFile          `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	Kept          *KeptCrawl             `protobuf:"bytes,5,opt,name=kept,proto3" json:"kept,omitempty"` // as in its CatalogEntry
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2006,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2019,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -1956,6 +2050,13 @@ func (x *RetiredCrawl) GetFiles() []*SealedFile {
 	return nil
 }
 
+func (x *RetiredCrawl) GetKept() *KeptCrawl {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // ScheduleRecord is what a user asked for.
 type ScheduleRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1975,7 +2076,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2088,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2101,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -2093,7 +2194,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2206,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2219,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -2201,7 +2302,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2314,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2327,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -2249,7 +2350,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2362,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2375,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Webhook) GetId() string {
@@ -2323,7 +2424,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2436,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2449,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2382,7 +2483,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2495,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2508,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2478,7 +2579,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2591,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2604,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EventBatch) GetTenant() string {
@@ -2536,7 +2637,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2649,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2662,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -2576,7 +2677,7 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\xb4\x04\n" +
+	"head.proto\x1a\fledger.proto\"\xf8\x04\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2603,7 +2704,11 @@ const file_records_proto_rawDesc = "" +
 	"collection\x12\x1e\n" +
 	"\n" +
 	"cancelling\x18Z \x01(\bR\n" +
-	"cancelling\"n\n" +
+	"cancelling\x12 \n" +
+	"\vyield_token\x18\xa8\x01 \x01(\x03R\n" +
+	"yieldToken\x12 \n" +
+	"\vyield_asked\x18\xa9\x01 \x01(\x03R\n" +
+	"yieldAsked\"n\n" +
 	"\tSuspicion\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\x05R\astrikes\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -2732,7 +2837,7 @@ const file_records_proto_rawDesc = "" +
 	"\acounted\x18\x05 \x01(\bR\acountedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02of\x18\x02 \x03(\tR\x02of\"\xd7\x02\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"\xbf\x03\n" +
 	"\tKeptCrawl\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
@@ -2748,19 +2853,28 @@ const file_records_proto_rawDesc = "" +
 	"\x06secret\x18\x18 \x01(\bR\x06secret\x12\x16\n" +
 	"\x06pruned\x18\x19 \x01(\bR\x06pruned\x12\x14\n" +
 	"\x05filed\x18\x1a \x01(\bR\x05filed\x12\x17\n" +
-	"\alast_of\x18\x1b \x01(\tR\x06lastOf\"$\n" +
+	"\alast_of\x18\x1b \x01(\tR\x06lastOf\x12,\n" +
+	"\x12filed_for_operator\x18\x1c \x01(\bR\x10filedForOperator\x12\x18\n" +
+	"\adiscard\x18\x1d \x01(\bR\adiscard\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x1e \x01(\bR\n" +
+	"unreadable\"F\n" +
+	"\fErasureCheck\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12 \n" +
+	"\vcollections\x18\x02 \x03(\tR\vcollections\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"d\n" +
 	"\bDeletion\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
-	"\x06pruned\x18\x04 \x01(\bR\x06pruned\"\xa6\x01\n" +
+	"\x06pruned\x18\x04 \x01(\bR\x06pruned\"\xd0\x01\n" +
 	"\fRetiredCrawl\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.fairshare.CrawlRecordR\x06record\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
 	"\x04head\x18\x03 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
-	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\"\x8d\x02\n" +
+	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\x12(\n" +
+	"\x04kept\x18\x05 \x01(\v2\x14.fairshare.KeptCrawlR\x04kept\"\x8d\x02\n" +
 	"\x0eScheduleRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cron\x18\x02 \x01(\tR\x04cron\x12\x1a\n" +
@@ -2825,7 +2939,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2849,51 +2963,53 @@ var file_records_proto_goTypes = []any{
 	(*Retirement)(nil),     // 19: fairshare.Retirement
 	(*RetiredRetry)(nil),   // 20: fairshare.RetiredRetry
 	(*KeptCrawl)(nil),      // 21: fairshare.KeptCrawl
-	(*RetiredBytes)(nil),   // 22: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 23: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 24: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 25: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 26: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 27: fairshare.Webhooks
-	(*Webhook)(nil),        // 28: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 29: fairshare.WebhookStatus
-	(*Event)(nil),          // 30: fairshare.Event
-	(*EventBatch)(nil),     // 31: fairshare.EventBatch
-	(*Events)(nil),         // 32: fairshare.Events
-	nil,                    // 33: fairshare.HostNote.RefusalsEntry
-	nil,                    // 34: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 35: fairshare.SeedListRef
-	(*Lease)(nil),          // 36: fairshare.Lease
-	(*RobotsRules)(nil),    // 37: fairshare.RobotsRules
-	(*Member)(nil),         // 38: fairshare.Member
-	(*Head)(nil),           // 39: fairshare.Head
-	(*SealedFile)(nil),     // 40: fairshare.SealedFile
-	(*Ref)(nil),            // 41: fairshare.Ref
+	(*ErasureCheck)(nil),   // 22: fairshare.ErasureCheck
+	(*RetiredBytes)(nil),   // 23: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 24: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 25: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 26: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 27: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 28: fairshare.Webhooks
+	(*Webhook)(nil),        // 29: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 30: fairshare.WebhookStatus
+	(*Event)(nil),          // 31: fairshare.Event
+	(*EventBatch)(nil),     // 32: fairshare.EventBatch
+	(*Events)(nil),         // 33: fairshare.Events
+	nil,                    // 34: fairshare.HostNote.RefusalsEntry
+	nil,                    // 35: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 36: fairshare.SeedListRef
+	(*Lease)(nil),          // 37: fairshare.Lease
+	(*RobotsRules)(nil),    // 38: fairshare.RobotsRules
+	(*Member)(nil),         // 39: fairshare.Member
+	(*Head)(nil),           // 40: fairshare.Head
+	(*SealedFile)(nil),     // 41: fairshare.SealedFile
+	(*Ref)(nil),            // 42: fairshare.Ref
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	35, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	36, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	7,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	36, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	37, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	13, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
 	17, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	33, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	34, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	34, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	35, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
 	18, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	37, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	38, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	38, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	39, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
 	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	39, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	40, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	28, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	41, // 15: fairshare.EventBatch.ref:type_name -> fairshare.Ref
-	41, // 16: fairshare.EventBatch.twin:type_name -> fairshare.Ref
-	30, // 17: fairshare.Events.events:type_name -> fairshare.Event
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	40, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	41, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	21, // 14: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
+	29, // 15: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	42, // 16: fairshare.EventBatch.ref:type_name -> fairshare.Ref
+	42, // 17: fairshare.EventBatch.twin:type_name -> fairshare.Ref
+	31, // 18: fairshare.Events.events:type_name -> fairshare.Event
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2911,7 +3027,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,7 @@
 # 173. Millions of crawls meet two bounds
 
-Status: open
-Still wrong: Once `keep_days` has kept pages of two million runs, their tenant gets 429 for new crawls. The operator's WASAPI search for a part of a file's name takes 20 s with 10 million crawls.
+Status: partly mended
+Still wrong: The operator's WASAPI search for a part of a file's name takes 20 s with 10 million crawls.
 
 **Found by** reading, and a benchmark of the catalog before format 9, which was not run again.
 
@@ -9,6 +9,8 @@ Still wrong: Once `keep_days` has kept pages of two million runs, their tenant g
 
 **Cause.** Each kept run counts 128 bytes against its tenant's 256 MiB of the ledger. A part of a name can be anywhere, so all names are read.
 
-**Fix.** None was attempted.
+**Fix.** [The marks of pruned runs retire](../169-marks-of-pruned-runs-retire.md) to the catalog. The search is as it was. A name with a whole id is found at once, and any other part would need an index of its own.
 
-**Test.** `TestRunsThatKeepDaysHasKeptLeaveTheirTenantRoomForNewCrawls` in `internal/ledger/rules` is expected to fail. No test times the search.
+**Cost.** A run that is in a chain, or keeps only the originals of later revisits, still has its mark in the ledger.
+
+**Test.** Those in `marks_test.go` of `internal/faulttest`, and `TestTheMarksOfRunsThatFormat11HasPrunedRetire` in `lab/e2e`. No test times the search.

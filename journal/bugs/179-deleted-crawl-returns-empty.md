@@ -1,7 +1,6 @@
 # 179. A deleted crawl returns without files, and later runs rely on it
 
-Status: partly mended
-Still wrong: If the ledger is taken back to before a crawl's deletion, a run with `only_new` that starts before that crawl has been checked, within seconds as a rule, skips its pages without a warning. The next run fetches them.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -9,8 +8,8 @@ Still wrong: If the ledger is taken back to before a crawl's deletion, a run wit
 
 **Cause.** A user's deletion erases files before a snapshot of the ledger has it. A ledger that gives up its latest changes then has the crawl again, and nothing looked at its files before the next round of checks.
 
-**Fix.** Before it erases, the leader names the crawls in a note under `erasing/`, which stays until a snapshot has their deletion. A new leader has those verified that are alive (`upkeep/erasures.go`). So they warn `damaged`, and no later run relies on them. To hold runs back until then was not attempted. To wait for the snapshot instead would free each deleted crawl's room up to five minutes later. A full store takes no note, which is a part of [133](133-reads-show-unconfirmed-changes.md).
+**Fix.** Before it erases, the leader names the crawls in a note under `erasing/`, which stays until a snapshot has their deletion. A new leader has those verified that are alive (`upkeep/erasures.go`). So they warn `damaged`, and no later run relies on them. [Until then no crawl reads their collections](../170-unknown-means-keep.md). To wait for the snapshot instead would free each deleted crawl's room up to five minutes later. A full store takes no note, which is a part of [133](133-reads-show-unconfirmed-changes.md).
 
 **Cost.** One small object for up to 256 deletions at a time, and one listing in each term.
 
-**Test.** `TestADeletedCrawlThatComesBackWithoutItsFilesWarnsAndIsNotReliedOn` in `internal/faulttest`, which is expected to fail for the time before the check.
+**Test.** `TestADeletedCrawlThatComesBackWithoutItsFilesWarnsAndIsNotReliedOn` in `internal/faulttest`.

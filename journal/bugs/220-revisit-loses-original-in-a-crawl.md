@@ -1,7 +1,6 @@
 # 220. An imported revisit loses an original that lies in a crawl
 
-Status: partly mended
-Still wrong: An import's revisits lose originals that lie in an ordinary crawl if that is deleted, or they are parted, while either is damaged.
+Status: mended
 
 **Found by** an independent check of schedules and collections.
 
@@ -11,6 +10,6 @@ Still wrong: An import's revisits lose originals that lie in an ordinary crawl i
 
 **Fix.** Any crawl that leaves is matched with the collection's imports, and an import that leaves with its crawls. An import that has not ended counts with the revisits that it has so far. A guest can now have both listed embeds and unlisted originals. In place of a deleted collection, its imports are read, and then its other crawls one by one, for as long as an original is lacking. `keep_days` leaves an edition of which an import has a revisit.
 
-**Cost.** A crawl that lends an original stays whole until the import goes. Moving or deleting a crawl reads its index, and the revisits of its collection's imports. Looking each of those up made a deletion take 1.5 s beside 300,000. So a coordinator caches hashes of what each 1,024 rows of an import want, and reads only the rows that fit. A crawl that shares a logo with all of them still has them all read, so its deletion takes a second. Damage to either does not hold that up, so it can hide a loan. No fix of that was attempted: to wait would keep every deleted crawl of a collection for as long as one import there is damaged. An import that leaves a deleted collection with a revisit whose original is nowhere has the index of each crawl there read, in the background.
+**Cost.** A crawl that lends an original stays whole until the import goes. Moving or deleting a crawl reads its index, and the revisits of its collection's imports. Looking each of those up made a deletion take 1.5 s beside 300,000. So a coordinator caches hashes of what each 1,024 rows of an import want, and reads only the rows that fit. A crawl that shares a logo with all of them still has them all read, so its deletion takes a second. While damage to either hides a loan, [the deleted crawl stays](../170-unknown-means-keep.md). An import that leaves a deleted collection with a revisit whose original is nowhere has the index of each crawl there read, in the background.
 
-**Test.** `TestAnImportedRevisitKeepsItsOriginalInACrawl`, `TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas` and `TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted` in `internal/faulttest`. Also `TestACrawlLendsOriginalsAfterItsCollectionIsDeleted`. There `TestACrawlLendsOriginalsToAnImportThatIsDamaged` is expected to fail.
+**Test.** `TestAnImportedRevisitKeepsItsOriginalInACrawl`, `TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas` and `TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted` in `internal/faulttest`. Also `TestACrawlLendsOriginalsAfterItsCollectionIsDeleted`. Those in `held_test.go` there are of damage.

@@ -1,7 +1,6 @@
 # 222. A long crawl holds the room of all that are deleted in its collection
 
-Status: open
-Still wrong: A deleted crawl's room is not freed while a crawl with `only_new` or `"dedup_against": "collection"` that began earlier runs in its collection, even on another site. Suspending that for a moment frees it.
+Status: mended
 
 **Found by** an independent check of schedules and collections.
 
@@ -9,6 +8,8 @@ Still wrong: A deleted crawl's room is not freed while a crawl with `only_new` o
 
 **Cause.** A running crawl may have found a record that it has not committed yet, and no commit says since when its holder has looked only at a later state of the collection. So `mayHaveRead` holds until the holder changes.
 
-**Fix.** None was attempted. A bound in time would lose the embeds of a holder that stalls for longer. Restarting the readers, as on a full store, would disturb them at each pruned run. It needs a mark in each commit.
+**Fix.** The leader asks the holder to yield: to commit what it has and release the crawl, which stays running (`Tx.AskReadersToYield`). That is what a moment's suspension did. A bound in time would lose the embeds of a holder that stalls for longer. A mark in each commit would disturb nothing, but would have to follow every visit, borrower and render that is under way.
 
-**Test.** `TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite` in `internal/faulttest` is expected to fail.
+**Cost.** The running crawl opens again, at most once in ten minutes. A pruned run waits six hours before it asks that, since a watch prunes all day.
+
+**Test.** `TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite` and `TestARunningCrawlKeepsTheEmbedsOfADeletedOneThatItHasFoundBeforeItYields` in `internal/faulttest`.

@@ -1,7 +1,6 @@
 # 374. What `keep_days` keeps is out of reach of the operator's tools
 
-Status: partly mended
-Still wrong: WASAPI does not list a run that format 8 has pruned down to the originals of later revisits. Its filter `collection` finds no run that format 8 has pruned.
+Status: mended
 
 **Found by** an independent check of the operator's tools.
 
@@ -17,6 +16,6 @@ An independent check of this fix found that a repeated import of the list double
 
 **Cost.** A backup that compares names fetches a thinned file beside the one that it has.
 
-**What cannot be mended.** Format 8 erased what the rest would need. It blanked a pruned run's name in its record, and the WARC has only the id. The schedule's present name would be a guess, since either can be renamed. And it marked a run as pruned only in its membership, which goes with its last listed page. A run that keeps only originals is then the same as one that a user has taken down, and listing those would hand out deleted pages. The changelog tells backups how to get both.
+**What cannot be mended.** Format 8 erased what the rest would need. It blanked a pruned run's name in its record, and the WARC has only the id. The schedule's present name would be a guess, since either can be renamed. And it marked a run as pruned only in its membership, which goes with its last listed page. A run that keeps only originals is then the same as one that a user has taken down, and listing those would hand a tenant's users deleted pages. So [the operator's list has every file that is still kept](../170-unknown-means-keep.md), and `docs/limits.md` has the rest.
 
-**Test.** Those in `prunedfiles_test.go` of `internal/faulttest`, and `TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas` there. The last step of `TestWASAPIListsARunThatFormat8HasPruned` in `lab/e2e` is expected to fail.
+**Test.** Those in `prunedfiles_test.go` of `internal/faulttest`, and `TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas` there. Also `TestTheOperatorsBackupHasEveryFileThatIsStillKept`, and `TestWASAPIListsARunThatFormat8HasPruned` in `lab/e2e`.

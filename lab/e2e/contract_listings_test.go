@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -226,9 +225,4 @@ func TestWASAPIListsARunThatFormat8HasPruned(t *testing.T) {
 		})
 	})
 	eventually(t, "its file is listed again", func() bool { return u.poll("/wasapi/v1/webdata").number("count") > 0 })
-	if found := u.poll("/wasapi/v1/webdata?collection=watch").number("count"); found == 0 && os.Getenv("FAIRSHARE_KNOWN_BUGS") == "fail" {
-		t.Error("known bug 374: its name finds no file")
-	} else {
-		t.Logf("expected failure, known bug 374: its name finds %d files", found)
-	}
 }

@@ -104,7 +104,7 @@ func (c *Client) DeleteCrawl(ctx context.Context, id string) error {
 	return c.remove(ctx, crawlPath(id))
 }
 
-// DiscardCrawl is DeleteCrawl even for a crawl whose record is damaged, and whose own files do not have all its pages.
+// DiscardCrawl is DeleteCrawl even if damage hides whether pages would be lost. It also works on a deleted crawl that damage holds.
 func (c *Client) DiscardCrawl(ctx context.Context, id string) error {
 	return c.remove(ctx, crawlPath(id)+"?discard=true")
 }

@@ -11,6 +11,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -74,7 +75,7 @@ func crawlOf(id string, retired *wire.RetiredCrawl) (ledger.Crawl, error) {
 		return ledger.Crawl{}, errDamaged(id)
 	}
 	spec.Seeds = retired.Seeds
-	return ledger.Crawl{ID: id, Record: retired.Record, Spec: spec, Head: retired.Head, Files: retired.Files, Token: retired.Head.Token}, nil
+	return ledger.Crawl{ID: id, Record: retired.Record, Spec: spec, Head: retired.Head, Files: retired.Files, Token: retired.Head.Token, Kept: retired.Kept}, nil
 }
 
 // An index is one version of what the store has.
@@ -172,7 +173,7 @@ func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
 // CrawlOf is Crawl for one tenant, or for all if that is empty. Another tenant's crawl is not found, even if it is damaged.
 func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Needed(ctx, tenant, id)
-	if c.Ledger.IsGone(id) {
+	if c.Ledger.IsGone(id) || found.Kept != nil {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return found, err
@@ -182,6 +183,15 @@ func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, 
 func (c Catalog) Remaining(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Needed(ctx, tenant, id)
 	if c.Ledger.IsDiscarded(id) {
+		return ledger.Crawl{}, ledger.ErrNoCrawl
+	}
+	return found, err
+}
+
+// Filed is CrawlOf for a crawl whose files a list has. The operator's list has those of every crawl that is still kept.
+func (c Catalog) Filed(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
+	found, err := c.Needed(ctx, tenant, id)
+	if c.Ledger.HidesFiles(tenant, id) {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return found, err
@@ -201,6 +211,7 @@ func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, e
 			err = ledger.ErrNoCrawl
 		}
 		if found.Relabelled = absent.Relabelled; err == nil {
+			found.Kept = cmp.Or(absent.Kept, found.Kept)
 			found = c.Ledger.Labelled(found, absent.Label)
 		}
 	}

@@ -44,11 +44,19 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 // Delete forgets a crawl that has ended.
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 	defer c.settleAround(doomed)
+	discard := doomed.Discard
 	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error {
+		doomed.Discard = discard
 		doomed.LendsNothing = c.lendsNothing(ctx, doomed)
 		doomed.MayLend = !doomed.LendsNothing
 		return c.delete(ctx, doomed, c.Ledger.Delete)
 	})
+}
+
+// Discard has a crawl that is deleted already stop waiting for damage to be mended.
+func (c Catalog) Discard(ctx context.Context, id string) error {
+	defer c.settleAround(ledger.Crawl{ID: id})
+	return c.Ledger.AskToDiscard(ctx, id)
 }
 
 // Prune is Delete for a run that is older than its schedule keeps them.
@@ -71,7 +79,7 @@ func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(co
 }
 
 // DeleteDamaged is Delete for a crawl of which CrawlOf says that it is damaged. It belongs to one of the tenants.
-func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string) error {
+func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string, discard bool) error {
 	relabelled := c.Ledger.Catalog().GetRelabelled()
 	entries, _, err := c.stored(ctx, []string{id}, nil)
 	e := entries[id]
@@ -83,12 +91,15 @@ func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string)
 	}
 	doomed := ledger.Crawl{ID: id, Record: &wire.CrawlRecord{Tenant: e.Tenant, Schedule: e.Schedule}, Head: &wire.Head{Position: &wire.Position{ArchiveBytes: e.Charged}}}
 	doomed.Record.Collection, doomed.Relabelled = e.Collection, relabelled
-	doomed.Head.Position.Needs = e.Needs
-	if slices.Contains(e.Tags, importTag) {
+	doomed.Head.Position.Needs, doomed.Kept = e.Needs, e.Kept
+	if doomed.Discard = discard; slices.Contains(e.Tags, importTag) {
 		doomed.Spec.Import.From, doomed.LendsNothing = crawl.FromUpload, true // beyond these loans, since it could not be matched later
 		if err := c.lendBlindly(ctx, doomed); err != nil {
 			return err
 		}
+	} else if !discard {
+		borrowers, err := c.matchOf(doomed).possibleBorrowers(ctx)
+		doomed.MayLend = len(borrowers) > 0 || err != nil
 	}
 	return c.delete(ctx, doomed, c.Ledger.Delete)
 }

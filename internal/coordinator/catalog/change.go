@@ -66,7 +66,7 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 		found := crawls[i]
 		e := &wire.CatalogEntry{
 			Tenant: found.Record.Tenant, Charged: rules.ChargedBytes(found.Head), Parent: found.Spec.Base(),
-			Tags: tagsOf(found), Schedule: found.Record.Schedule,
+			Tags: tagsOf(found), Schedule: found.Record.Schedule, Kept: found.Kept,
 		}
 		ids[i], entries[i], e.HasImported = found.ID, e, found.Spec.IsImport()
 		return c.file(ctx, e, found)
@@ -78,7 +78,7 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 		if old := c.after[ids[i]]; old != nil {
 			entries[i].Parent = old.Parent
 		}
-		if c.after[ids[i]] = entries[i]; c.Ledger.IsKept(ids[i]) {
+		if c.after[ids[i]] = entries[i]; c.Ledger.IsKept(ids[i]) || entries[i].Kept != nil {
 			c.hide(ids[i])
 		}
 		err = c.putRecord(crawls[i])
@@ -96,18 +96,23 @@ func (c *change) file(ctx context.Context, e *wire.CatalogEntry, found ledger.Cr
 	return err
 }
 
-// hide takes a crawl that has been deleted out of all lists, but leaves a pruned run in those of files.
+// hide takes a crawl that has been deleted out of the lists of crawls. Its files stay in the operator's list, and those of a pruned run in its tenant's too.
 func (c *change) hide(id string) {
 	e := c.after[id]
-	c.after[id] = &wire.CatalogEntry{Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Needs: e.Needs, Collection: e.Collection, Hidden: true}
-	if c.applied.Filed[id] = c.Ledger.IsPruned(id); c.applied.Filed[id] {
-		left := c.after[id]
-		left.Name, left.StartedUnix, left.Files = e.Name, e.StartedUnix, e.Files
-		left.Unlisted = e.Unlisted || e.Hidden && len(e.Files) == 0 // until its record has been read
+	left := &wire.CatalogEntry{
+		Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Needs: e.Needs, Collection: e.Collection, Hidden: true,
+		StartedUnix: e.StartedUnix, Files: e.Files, Unlisted: e.Unlisted || e.Hidden && len(e.Files) == 0, // until its record has been read
 	}
+	if !c.Ledger.IsKept(id) {
+		left.Kept = e.Kept
+	}
+	if left.Discarded = left.Kept == nil && !c.Ledger.IsPruned(id); !left.Discarded {
+		left.Name = e.Name
+	}
+	c.after[id], c.applied.Filed[id] = left, !left.Discarded
 }
 
-// putRecord stores a crawl's record with its secrets under the present key. A hidden one loses those and its metadata, and its name with its files.
+// putRecord stores a crawl's record with its secrets under the present key. A hidden one loses those and its metadata, and its name unless it is a pruned run.
 func (c *change) putRecord(found ledger.Crawl) error {
 	e, spec := c.after[found.ID], c.Ledger.Cipher().EncryptSpec(found.Spec)
 	if e.Hidden {
@@ -115,7 +120,7 @@ func (c *change) putRecord(found ledger.Crawl) error {
 			c.applied.SignedIn = append(c.applied.SignedIn, found.ID)
 		}
 		spec.Metadata, spec.Headers, spec.Session, spec.Encrypted = nil, nil, nil, ""
-		if !c.applied.Filed[found.ID] {
+		if e.Discarded {
 			spec.Name = ""
 		}
 	}
@@ -125,7 +130,7 @@ func (c *change) putRecord(found ledger.Crawl) error {
 	if e.Hidden || spec.Encrypted != found.Spec.Encrypted {
 		record = rules.WithSpec(record, spec)
 	}
-	data, err := proto.Marshal(&wire.RetiredCrawl{Record: record, Seeds: spec.Seeds, Head: found.Head, Files: found.Files})
+	data, err := proto.Marshal(&wire.RetiredCrawl{Record: record, Seeds: spec.Seeds, Head: found.Head, Files: found.Files, Kept: e.Kept})
 	c.records[found.ID], e.RecordBytes, e.Secret = data, int64(len(data)), spec.Encrypted != ""
 	if c.before[found.ID] != nil || c.mending {
 		err = errors.Join(err, c.putAmendment(found.ID, spec, found.Files))
@@ -150,7 +155,7 @@ func (c *change) rewrite(ctx context.Context, ids []string) error {
 
 // refile is putRecord for a crawl whose entry may not have the files that its record has.
 func (c *change) refile(ctx context.Context, found ledger.Crawl) (err error) {
-	if c.applied.Filed[found.ID] {
+	if c.after[found.ID].Hidden {
 		err = c.file(ctx, c.after[found.ID], found)
 	}
 	return errors.Join(err, c.putRecord(found))

@@ -7,12 +7,14 @@ import (
 	"context"
 	"maps"
 
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
-// borrowFromDisbanded takes the offsets of the revisits that lack an original.
+// borrowFromDisbanded takes the offsets of the revisits that lack an original. It fails if one of those may lie in a damaged crawl.
 func (m *match) borrowFromDisbanded(ctx context.Context, collections []string, lacking map[int64]bool) error {
+	var damage error
 	unlent := maps.Clone(lacking)
 	for _, id := range collections {
 		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), true; more && len(lacking) > 0; more = query.Before != "" {
@@ -21,24 +23,33 @@ func (m *match) borrowFromDisbanded(ctx context.Context, collections []string, l
 				return err
 			}
 			for _, c := range page.Crawls {
+				if c.Record == nil {
+					damage = errDamaged(c.ID)
+				}
 				if len(lacking) == 0 || c.Spec.IsImport() || c.Head.GetPosition().GetSaved() == 0 {
 					continue
 				}
-				if err := unlessGone(m.borrowFrom(ctx, c, lacking, unlent)); err != nil && !pack.IsDamage(err) {
+				if err := unlessGone(m.borrowFrom(ctx, c, lacking, unlent)); pack.IsDamage(err) {
+					damage = err
+				} else if err != nil {
 					return err
 				}
 			}
 			query.Before = page.Next
 		}
 	}
-	return nil
+	if len(unlent) == 0 {
+		return nil
+	}
+	return damage
 }
 
 // borrowFrom takes out of both sets the revisits whose originals a crawl has. One that is withheld is only the last resort, so its revisit stays among the lacking.
 func (m *match) borrowFrom(ctx context.Context, c ledger.Crawl, lacking, unlent map[int64]bool) error {
 	lender := *m
 	lender.crawl = c
-	originals := m.capturesOf(c).Originals(nil)
+	own := m.capturesOf(c)
+	originals := own.Originals(nil)
 	for revisit, err := range m.revisitsWith(ctx, m.crawl.ID, lender.ownClues(ctx)) {
 		if err != nil {
 			return err
@@ -53,6 +64,9 @@ func (m *match) borrowFrom(ctx context.Context, c ledger.Crawl, lacking, unlent 
 				delete(lacking, revisit.Offset)
 			}
 		}
+	}
+	if own.HasPassedOver() {
+		return collection.ErrPassedOver
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
 		l.keys.From = max(l.keys.From, fileKey(after.SealedUnix, after.Name)+"\x00")
 	}
 	if id := cmp.Or(query.Crawl, idIn(query.Pattern)); id != "" {
-		found, err := c.Remaining(ctx, query.Tenant, id)
+		found, err := c.Filed(ctx, query.Tenant, id)
 		if err != nil && (query.Crawl == "" || errors.Is(err, ledger.ErrNoCrawl)) {
 			err = l.noteUnread(id, err)
 		} else if err == nil {
@@ -142,7 +142,7 @@ func (q FileQuery) judge() tree.Judge {
 
 // matching returns the wanted files of a crawl.
 func (l *listing) matching(id string, e *wire.CatalogEntry) (files []File) {
-	if l.Tenant != "" && l.Tenant != e.Tenant || len(l.Names) > 0 && !slices.Contains(l.Names, e.Name) {
+	if l.Tenant != "" && (l.Tenant != e.Tenant || e.Discarded) || len(l.Names) > 0 && !slices.Contains(l.Names, e.Name) {
 		return nil
 	}
 	for _, file := range e.Files {
@@ -192,7 +192,7 @@ func AwaitsSealing(c ledger.Crawl) bool {
 
 // gather adds the files of a crawl that is at hand.
 func (l *listing) gather(ctx context.Context, c ledger.Crawl) (err error) {
-	if _, seen := l.seen[c.ID]; seen || l.Ledger.IsDiscarded(c.ID) {
+	if _, seen := l.seen[c.ID]; seen || l.Ledger.HidesFiles(l.Tenant, c.ID) {
 		return nil
 	}
 	if c.UnshownSince != 0 && time.Since(time.Unix(c.UnshownSince, 0)) > maxUnshown {
@@ -260,7 +260,7 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 			return nil
 		})
 		for i := 0; err == nil && i < len(some); i++ {
-			if l.Ledger.IsDiscarded(some[i]) {
+			if l.Ledger.HidesFiles(l.Tenant, some[i]) {
 				continue
 			} else if err = l.noteUnread(some[i], errs[i]); errs[i] == nil {
 				err = l.gather(ctx, l.Ledger.Labelled(found[i], l.labels[some[i]]))

@@ -27,15 +27,18 @@ type match struct {
 	crawl   ledger.Crawl
 	left    []string // collections
 	loans   rules.Loans
+	discard bool // Otherwise damage leaves the loans unknown, and a deleted crawl stays until that is mended.
 }
 
 // Match records the loans of a crawl whose record says that they are not known, and reports whether there are any.
 func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes *archive.Index) (found bool, err error) {
-	m := &match{Catalog: c, indexes: indexes, left: read.Unmatched, loans: rules.Loans{}}
+	m := &match{Catalog: c, indexes: indexes, left: read.Unmatched, loans: rules.Loans{}, discard: c.Ledger.WantsDiscard(id)}
 	switch m.crawl, err = c.Needed(ctx, "", id); {
+	case IsRecordDamaged(err) && c.Ledger.IsUnlisted(id):
+		err = m.checkUnread(ctx, id, read.Tenant)
 	case err != nil:
 	case m.crawl.Spec.IsImport():
-		err = errors.Join(unlessGone(m.lendOriginals(ctx, true)), unlessGone(m.borrowOriginals(ctx)))
+		err = errors.Join(m.lendOriginals(ctx, true), unlessGone(m.borrowOriginals(ctx)))
 	default:
 		if err = m.matchEmbeds(ctx); err == nil && read.Narrows {
 			err = m.narrow(ctx, read)
@@ -43,35 +46,77 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes
 		if read.Matched && c.Ledger.IsUnlisted(id) { // It borrows nothing, and the embeds that it lends are known.
 			err = unlessDamage(err)
 		}
-		err = errors.Join(unlessGone(err), m.lendOriginals(ctx, true))
+		err = errors.Join(m.unlessIgnored(err), m.lendOriginals(ctx, true))
 	}
-	if pack.IsDamage(err) && len(m.loans) > 0 && !m.crawl.Spec.IsImport() { // Those embeds are listed meanwhile, and it stays unmatched.
-		return true, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.Guest{Tenant: read.Tenant}, m.loans))
+	if pack.IsDamage(err) { // What has been found is listed meanwhile, and the crawl stays unmatched.
+		return len(m.loans) > 0, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.Guest{Tenant: read.Tenant}, m.loans), c.Ledger.NoteUnreadable(ctx, id))
 	} else if unlessGone(err) != nil {
 		return false, err
 	}
 	return len(m.loans) > 0, c.Ledger.NoteMatched(ctx, id, read, m.loans)
 }
 
+// checkUnread is for a deleted crawl whose record is damaged. It fails for as long as another crawl may have borrowed from it.
+func (m *match) checkUnread(ctx context.Context, id, tenant string) error {
+	if m.discard {
+		return nil
+	}
+	entries, _, err := m.stored(ctx, []string{id}, nil)
+	if err != nil {
+		return err
+	}
+	m.crawl = ledger.Crawl{ID: id, Record: &wire.CrawlRecord{Tenant: tenant}}
+	borrowers, err := m.possibleBorrowers(ctx)
+	if err == nil && (len(borrowers) > 0 || slices.ContainsFunc(entries[id].GetNeeds(), (*wire.Need).GetMends)) {
+		return errDamaged(id)
+	}
+	return err
+}
+
+// possibleBorrowers returns the imports beside the crawl that have a revisit, or are damaged.
+func (m *match) possibleBorrowers(ctx context.Context) (ids []string, _ error) {
+	imports, err := m.neighbours(ctx)
+	for _, peer := range imports {
+		for range m.revisits(ctx, peer.ID) { // An error counts too.
+			ids = append(ids, peer.ID)
+			break
+		}
+	}
+	return ids, err
+}
+
+// neighbours returns the other imports that are in a collection which the crawl has left, or are just leaving that too.
+// Of a crawl whose record is damaged it gives only the id.
+func (m *match) neighbours(ctx context.Context) ([]ledger.Crawl, error) {
+	peers, err := m.peers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	leaving, err := m.leaving(ctx)
+	return slices.DeleteFunc(append(peers, leaving...), func(c ledger.Crawl) bool {
+		return c.ID == m.crawl.ID || m.Ledger.IsUnlisted(c.ID) || c.Record != nil && !c.Spec.IsImport()
+	}), err
+}
+
+// matchOf returns the search for what a crawl would lend if it were deleted now.
+func (c Catalog) matchOf(doomed ledger.Crawl) *match {
+	return &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes), crawl: doomed, left: []string{doomed.Record.Collection}, loans: rules.Loans{}}
+}
+
 // lendsNothing lets most crawls go at once. It counts on no other copy of an original, since that may be deleted at the same time.
 func (c Catalog) lendsNothing(ctx context.Context, doomed ledger.Crawl) bool {
 	ctx, cancel := context.WithTimeout(ctx, settlePatience/2)
 	defer cancel()
-	m := &match{c, archive.NewIndex(c.Store, matchedIndexBytes), doomed, []string{doomed.Record.Collection}, rules.Loans{}}
+	m := c.matchOf(doomed)
 	return m.lendOriginals(ctx, false) == nil && len(m.loans) == 0
 }
 
-// lendBlindly has an import whose record is damaged lend to each in its collection that has a revisit, or is damaged too.
+// lendBlindly has an import whose record is damaged lend to each of its possible borrowers.
 func (c Catalog) lendBlindly(ctx context.Context, doomed ledger.Crawl) error {
-	m := &match{c, archive.NewIndex(c.Store, matchedIndexBytes), doomed, []string{doomed.Record.Collection}, rules.Loans{}}
-	peers, err := m.peers(ctx)
-	for _, peer := range peers {
-		for range m.revisits(ctx, peer.ID) { // An error counts too.
-			if peer.ID != doomed.ID {
-				m.loans.Add(doomed.ID, peer.ID, nil)
-			}
-			break
-		}
+	m := c.matchOf(doomed)
+	borrowers, err := m.possibleBorrowers(ctx)
+	for _, id := range borrowers {
+		m.loans.Add(doomed.ID, id, nil)
 	}
 	if err != nil || len(m.loans) == 0 {
 		return err
@@ -156,52 +201,77 @@ func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
 	return err
 }
 
-// lendOriginals looks for imports with a revisit whose original the crawl has.
-func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) error {
-	peers, err := m.peers(ctx)
+// lendOriginals looks for imports with a revisit whose original the crawl has. A damaged import keeps no other from borrowing.
+func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) (damage error) {
+	imports, err := m.neighbours(ctx)
 	if err != nil {
-		return m.unlessFutile(err)
+		return m.unlessIgnored(err)
 	}
-	leaving, err := m.leaving(ctx)
-	err = m.unlessFutile(err)
 	own := m.capturesOf(m.crawl)
-	originals, mayLend := own.Originals(nil), m.ownClues(ctx)
-	for _, peer := range append(peers, leaving...) {
-		if err != nil || peer.ID == m.crawl.ID || m.Ledger.IsUnlisted(peer.ID) || peer.Record != nil && !peer.Spec.IsImport() {
-			continue
-		} else if peer.Record == nil {
-			err = m.unlessFutile(errDamaged(peer.ID))
-			continue
+	lender := lender{m, own, own.Originals(nil), m.ownClues(ctx), unlessReplaced}
+	for _, peer := range imports {
+		needed, err := lender.isNeededBy(ctx, peer)
+		if needed {
+			m.loans.Add(m.crawl.ID, peer.ID, nil)
 		}
-		home := m.originalsAtHome(peer)
-		for revisit, unread := range m.revisitsWith(ctx, peer.ID, mayLend) {
-			var needed bool
-			if err = unread; err == nil {
-				_, needed, err = originals.Of(ctx, revisit)
-				needed = needed || m.crawl.Spec.IsImport() && own.HasPassedOver() // It may yet be restored.
-			}
-			if needed && unlessReplaced {
-				needed, err = lacksOriginal(ctx, home, revisit)
-			}
-			if needed {
-				m.loans.Add(m.crawl.ID, peer.ID, nil)
-			}
-			if needed || err != nil {
-				break
-			}
+		if err = m.unlessIgnored(err); pack.IsDamage(err) {
+			damage = err
+		} else if err != nil {
+			return err
 		}
-		err = m.unlessFutile(err)
 	}
-	if err == nil && unlessReplaced && own.HasPassedOver() { // That has a replica restore it, or else warns its borrowers.
+	if unlessReplaced && own.HasPassedOver() && !m.hasAskedLately() { // That has a replica restore it, or else warns its borrowers.
 		_ = m.Ledger.AskToVerify(ctx, m.crawl.ID, m.crawl.Record.Tenant) // or the patrol will
 	}
-	return err
+	return damage
 }
 
-// unlessFutile is unlessGone, but lets no damage hold up a crawl that is no import. Few of those lend originals, and their embeds would wait too.
-func (m *match) unlessFutile(err error) error {
-	if !m.crawl.Spec.IsImport() && pack.IsDamage(err) {
-		return nil
+// hasAskedLately keeps a match that is repeated until damage is mended from having the whole crawl read each time.
+func (m *match) hasAskedLately() bool {
+	f := m.Ledger.Fixity(m.crawl.ID)
+	return f.Verifying || f.Last != nil && m.Ledger.HasOwnDamage(m.crawl.ID)
+}
+
+// A lender is the crawl of a match, opened for the search for originals.
+type lender struct {
+	*match
+	own            *collection.Reader
+	originals      *collection.Originals
+	mayHave        func(clue) bool
+	unlessReplaced bool // An original is not needed if the import's collection has another.
+}
+
+// isNeededBy fails with damage if it cannot tell.
+func (l lender) isNeededBy(ctx context.Context, peer ledger.Crawl) (bool, error) {
+	if peer.Record == nil {
+		return false, errDamaged(peer.ID)
+	}
+	home := l.originalsAtHome(peer)
+	for revisit, err := range l.revisitsWith(ctx, peer.ID, l.mayHave) {
+		var found bool
+		if err == nil {
+			_, found, err = l.originals.Of(ctx, revisit)
+		}
+		needed := found || l.own.HasPassedOver() // It may yet be restored.
+		if err == nil && needed && l.unlessReplaced {
+			needed, err = lacksOriginal(ctx, home, revisit)
+		}
+		switch {
+		case err != nil:
+			return false, err
+		case needed && !found && !l.crawl.Spec.IsImport():
+			return false, collection.ErrPassedOver
+		case needed: // An import that cannot be read is taken to have the original.
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// unlessIgnored is unlessGone, but also passes over damage if the crawl is to be discarded.
+func (m *match) unlessIgnored(err error) error {
+	if m.discard {
+		err = unlessDamage(err)
 	}
 	return unlessGone(err)
 }
@@ -214,6 +284,8 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 	leaving, err := m.leaving(ctx)
 	if err != nil {
 		return err
+	} else if i := slices.IndexFunc(leaving, func(c ledger.Crawl) bool { return c.Record == nil }); i >= 0 {
+		return errDamaged(leaving[i].ID)
 	}
 	deleted := slices.DeleteFunc(slices.Clone(m.left), func(id string) bool { _, err := m.Ledger.Index(id); return err == nil || id == "" })
 	formerHomes, err := m.formerNeighbours(ctx, deleted)
@@ -313,12 +385,14 @@ func (m *match) peers(ctx context.Context) (imports []ledger.Crawl, _ error) {
 	return slices.DeleteFunc(imports, func(c ledger.Crawl) bool { return c.Record != nil && c.Head.GetPosition().GetSaved() == 0 }), nil
 }
 
-// leaving returns the other ended crawls that have left those collections, and have not been matched yet.
+// leaving returns the other ended crawls that have left those collections, and have not been matched yet. Of one whose record is damaged it gives only the id.
 func (m *match) leaving(ctx context.Context) (others []ledger.Crawl, _ error) {
 	for id, g := range m.Ledger.Unmatched() {
 		if id == m.crawl.ID || !slices.ContainsFunc(g.Unmatched, func(left string) bool { return left != "" && slices.Contains(m.left, left) }) {
 			continue
-		} else if c, err := m.Needed(ctx, "", id); unlessGone(err) != nil {
+		} else if c, err := m.Needed(ctx, "", id); IsRecordDamaged(err) {
+			others = append(others, ledger.Crawl{ID: id})
+		} else if unlessGone(err) != nil {
 			return nil, err
 		} else if crawl.State(c.Record.GetState()).Ended() {
 			others = append(others, c)

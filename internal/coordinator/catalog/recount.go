@@ -23,6 +23,9 @@ func (e *Editor) Recount(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if entry.Kept != nil {
+			entry.Charged = entry.Kept.Bytes
+		}
 		if bytes, excepted := count.Except[lastPart(row.Key)]; excepted {
 			entry.Charged = bytes
 		}

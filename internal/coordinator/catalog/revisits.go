@@ -87,7 +87,7 @@ func (m *match) revisits(ctx context.Context, id string) iter.Seq2[*collection.C
 // revisitsWith yields at least those that have a clue which fits.
 func (m *match) revisitsWith(ctx context.Context, id string, fits func(clue) bool) iter.Seq2[*collection.Capture, error] {
 	return func(yield func(*collection.Capture, error) bool) {
-		view, err := m.indexes.Latest(ctx, m.ArchiveOf(id))
+		view, err := m.indexes.Latest(ctx, m.reporting(id))
 		room := int64(maxCachedClueBytes)
 		for from := archiveindex.ByOffset; err == nil && from != ""; {
 			key := stretchKey{id, view.Version, from}

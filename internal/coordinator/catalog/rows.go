@@ -8,6 +8,7 @@ package catalog
 //	c/GROUP/INVERTED-ID  its name in lower case, tagged with its state and warnings
 //	f/GROUP/SEALED/NAME  one of its files, numbered with the crawl's start
 //	u/GROUP/ID           in place of those, if its files could not be listed
+//	k/COLLECTION/ID      if it is a pruned run whose mark has retired: see marks.go
 //	v/ID                 if its segment is not known: see vanished.go
 //
 // Beside those, r/ID may have an amendment of its record: see amendments.go.
@@ -103,6 +104,9 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 	if e.Segment == unknownSegment {
 		rows = append(rows, &tree.Row{Key: vanishedPrefix + id})
 	}
+	if e.Kept != nil {
+		rows = append(rows, &tree.Row{Key: marksPrefix + e.Kept.Collection + "/" + id})
+	}
 	if e.Parent != "" {
 		rows = append(rows, &tree.Row{Key: childrenPrefix(e.Parent) + id})
 	}
@@ -118,7 +122,11 @@ func rowsOf(id string, e *wire.CatalogEntry) ([]*tree.Row, error) {
 	if e.Hidden {
 		schedules = nil
 	}
-	for _, tenant := range slices.Compact([]string{"", e.Tenant}) {
+	tenants := slices.Compact([]string{"", e.Tenant})
+	if e.Discarded {
+		tenants = tenants[:1]
+	}
+	for _, tenant := range tenants {
 		for _, schedule := range schedules {
 			rows = append(rows, &tree.Row{Key: crawlsPrefix(tenant, schedule) + inverted, Value: name, Tags: e.Tags})
 		}

@@ -126,8 +126,8 @@ func (s *search) wants(c ledger.Crawl) bool {
 	return s.Filter == Filter{} || s.matches(new(labelOf(c)))
 }
 
-func (s *search) shows(id string) bool {
-	return !s.Ledger.IsGone(id) || s.damaged[id] && s.Ledger.IsPruned(id)
+func (s *search) shows(c ledger.Crawl) bool {
+	return !s.Ledger.IsGone(c.ID) && c.Kept == nil || s.damaged[c.ID] && s.Ledger.IsPrunedRun(c)
 }
 
 func (s *search) mayWant(l *wire.Label) bool {
@@ -256,7 +256,7 @@ func (s *search) read(ctx context.Context) (Page, error) {
 			return Page{}, err
 		}
 		for i, c := range some {
-			if c.ID != "" && s.shows(c.ID) && (c.Record == nil || s.wants(c)) {
+			if c.ID != "" && s.shows(c) && (c.Record == nil || s.wants(c)) {
 				page.Crawls, size = append(page.Crawls, c), size+sizes[i]
 			}
 			if size > maxPageBytes && i+1 < len(ids) {

@@ -256,8 +256,12 @@ func (b *batch) repair(c ledger.Crawl, o archive.Object, doubt doubt, to, from *
 
 // needs is false if a crawl has been deleted or thinned since it was read, and has lost an object for good.
 func (b *batch) needs(ctx context.Context, c ledger.Crawl, object string) (bool, error) {
-	if err := b.Ledger.Sync(ctx); err != nil || time.Since(b.began) < freshFor && !b.Ledger.IsKept(c.ID) && !b.Ledger.IsDeleted(c.ID) {
+	if err := b.Ledger.Sync(ctx); err != nil {
 		return true, err
+	}
+	mayBePruned := c.Record.GetSchedule() != "" && !b.Ledger.HasCrawl(c.ID) // Its mark may have retired.
+	if time.Since(b.began) < freshFor && !b.Ledger.IsGone(c.ID) && !mayBePruned {
+		return true, nil
 	}
 	now, err := b.catalog.Needed(ctx, "", c.ID)
 	if err == nil && slices.EqualFunc(now.Files, c.Files, func(a, b *wire.SealedFile) bool { return proto.Equal(a, b) }) {

@@ -281,7 +281,7 @@ func (r *replicator) update(ctx context.Context, id string, deleted bool, end ti
 	r.mu.Lock()
 	r.copied[id] = rules.CopyablesOf(c.Head, c.Files)
 	r.mu.Unlock()
-	if r.Ledger.IsKept(id) && !r.Ledger.HasCrawl(id) && len(r.Ledger.Damage(id)) == 0 { // Its old files may have what the new ones have lost.
+	if (r.Ledger.IsKept(id) || c.Kept != nil) && !r.Ledger.HasCrawl(id) && len(r.Ledger.Damage(id)) == 0 { // Its old files may have what the new ones have lost.
 		return r.prune(ctx, id)
 	}
 	return nil

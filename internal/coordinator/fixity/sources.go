@@ -213,12 +213,14 @@ func (s *spreader) passOn(ctx context.Context, id string, places []*wire.Ref, ha
 
 // forgetThinned takes from a deleted crawl's places those that it no longer keeps. No list would show why the alert goes on.
 func (s *spreader) forgetThinned(ctx context.Context, id string, places []*wire.Ref) error {
-	if !s.Ledger.IsKept(id) || s.Ledger.HasCrawl(id) {
+	if s.Ledger.HasCrawl(id) {
 		return nil
 	}
 	c, err := s.catalog.Needed(ctx, "", id)
 	var kept map[string]bool
-	if err == nil {
+	if err == nil && c.Kept == nil {
+		return nil
+	} else if err == nil {
 		kept, err = s.namesOf(ctx, c, func(item) bool { return true })
 	}
 	for _, place := range places {

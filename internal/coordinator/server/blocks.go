@@ -174,8 +174,10 @@ func (s *Server) deleteBlock(ctx context.Context, caller Caller, in *idPath) (*s
 func (s *Server) setReleased(released bool) func(context.Context, Caller, *CrawlPath) (*reply[api.Crawl], error) {
 	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.Crawl], error) {
 		c, err := s.owned(ctx, caller, in.ID)
-		if errors.Is(err, ledger.ErrNoCrawl) && s.cfg.Ledger.LeavesCaptures(in.ID) {
-			c, err = s.cfg.Catalog.Needed(ctx, caller.listsFor(""), in.ID)
+		if errors.Is(err, ledger.ErrNoCrawl) {
+			if c, err = s.cfg.Catalog.Needed(ctx, caller.listsFor(""), in.ID); err == nil && !s.cfg.Ledger.LeavesCaptures(c) {
+				err = ledger.ErrNoCrawl
+			}
 		}
 		if err == nil {
 			ledger.OnCrawlOf(ctx, c.Record.Tenant)

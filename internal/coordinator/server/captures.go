@@ -57,12 +57,13 @@ func (s *Server) lookUpInCollection(ctx context.Context, caller Caller, in *coll
 	if err != nil {
 		return nil, err
 	}
-	captures := s.Captures(c)
+	captures, home := s.Captures(c), c.Record.Id
 	lookUp := func(ctx context.Context, query cdx.Query) ([]byte, *cdx.Query, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		lines, rest, err := captures.Lookup(ctx, query, nil, func(c *collection.Capture) string {
-			return export.CDXJLine(c.Key, &c.Entry, s.filename(c.Crawl, &c.Entry))
+			isPruned := c.Deleted && !s.cfg.Ledger.IsGuestOf(home, c.Crawl)
+			return export.CDXJLine(c.Key, &c.Entry, s.filename(c.Crawl, &c.Entry, isPruned))
 		})
 		s.limiters.of(caller.Tenant, reads).charge(callsPerLookup + len(lines)/bytesPerCall)
 		return lines, rest, err

@@ -42,7 +42,7 @@ func (s *Server) lookUp(ctx context.Context, caller Caller, in *cdxInput) (*huma
 	if err != nil {
 		return nil, err
 	}
-	name := s.filename
+	name := s.ownersNames(ctx, c.ID)
 	if caller.readsOnly {
 		name = s.readersNames(c.ID)
 	}

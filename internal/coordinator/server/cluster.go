@@ -35,7 +35,7 @@ func (s *Server) whoAmI(ctx context.Context, caller Caller, _ *struct{}) (*reply
 		return replyWith(me, nil)
 	}
 	tenant, err := s.cfg.Ledger.Tenant(ctx, caller.Tenant)
-	me.Limits, me.Use = publicLimits(tenant.Record.GetLimits()), new(useOf(tenant))
+	me.Limits, me.Use = publicLimits(tenant.Record.GetLimits()), new(s.useOf(tenant))
 	return replyWith(me, err)
 }
 

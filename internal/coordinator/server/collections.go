@@ -157,5 +157,5 @@ func (s *Server) DeleteCollection(ctx context.Context, caller Caller, path Colle
 	if err != nil {
 		return err
 	}
-	return s.cfg.Ledger.DeleteCollection(ctx, c.Record)
+	return s.cfg.Catalog.DeleteCollection(ctx, c.Record)
 }

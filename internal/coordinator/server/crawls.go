@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
-	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
 func (s *Server) addCrawlRoutes() {
@@ -69,6 +69,9 @@ func (s *Server) owned(ctx context.Context, caller Caller, id string) (ledger.Cr
 // Crawl returns one of the caller's crawls.
 func (s *Server) Crawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
 	c, err := s.ownedOrInCare(ctx, caller, id)
+	if hold, held := s.ownedHold(caller, id); held && errors.Is(err, ledger.ErrNoCrawl) {
+		return api.Crawl{}, fmt.Errorf("%w: it has been deleted, but up to %d of its bytes still count against max_bytes. %s", err, hold.Bytes, holdAdvice(hold.Reason))
+	}
 	s.confirmShown(ctx, c)
 	return s.answer(c, err)
 }
@@ -172,47 +175,6 @@ func (s *Server) recordIsDamaged(c ledger.Crawl) bool {
 		s.cfg.Log.Warn("a list lacks an ended crawl, as its record in the store is damaged", "crawl", c.ID)
 	}
 	return c.Record == nil
-}
-
-type deleteCrawlInput struct {
-	CrawlPath
-	Discard bool `query:"discard" doc:"Delete a crawl whose record is damaged even if its own WARC files do not have all its pages."`
-}
-
-func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *deleteCrawlInput) (*struct{}, error) {
-	if _, err := s.ownedOrInCare(ctx, caller, in.ID); errors.Is(err, pack.ErrDamaged) && !in.Discard {
-		if err := s.cfg.Catalog.CheckRescuable(ctx, in.ID); err != nil {
-			return nil, err
-		}
-	}
-	return nil, s.DeleteCrawl(ctx, caller, in.ID)
-}
-
-// DeleteCrawl forgets a crawl that has ended, and its archive.
-func (s *Server) DeleteCrawl(ctx context.Context, caller Caller, id string) error {
-	ctx = ledger.Unshown(ctx)
-	c, err := s.ownedOrInCare(ctx, caller, id)
-	if errors.Is(err, pack.ErrDamaged) {
-		return s.deleteDamaged(ctx, caller, id)
-	} else if err != nil {
-		return err
-	}
-	return s.cfg.Catalog.Delete(ctx, c)
-}
-
-// deleteDamaged deletes a crawl whose record cannot be read, and so does not say whose it is.
-func (s *Server) deleteDamaged(ctx context.Context, caller Caller, id string) error {
-	owners := []string{caller.Tenant}
-	if caller.Operator {
-		tenants, err := s.cfg.Ledger.Tenants(ctx)
-		if err != nil {
-			return err
-		}
-		for _, tenant := range tenants {
-			owners = append(owners, tenant.Name)
-		}
-	}
-	return s.cfg.Catalog.DeleteDamaged(ctx, id, owners)
 }
 
 func (s *Server) listPartitions(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.PartitionList], error) {

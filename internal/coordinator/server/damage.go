@@ -41,7 +41,7 @@ func (s *Server) damageWarning(c ledger.Crawl) []api.Warning {
 			w.Count, w.Example = w.Count+1, place.Object
 		}
 	}
-	if s.cfg.Ledger.IsPruned(c.ID) {
+	if s.cfg.Ledger.IsPrunedRun(c) {
 		w.Advice = "keep_days has deleted this run, and some of what it keeps is damaged or missing. Ask the operator to restore that. WASAPI has its other files. Deleting the run takes all its pages out of its collection."
 	}
 	if w.Count == 0 {

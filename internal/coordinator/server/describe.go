@@ -26,7 +26,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 	record, position := c.Record, c.Head.Position
 	shown := api.Crawl{
 		ID: c.ID, Tenant: record.Tenant, Spec: shownSpec(c.Spec), SeedCount: int(c.SeedCount()),
-		Schedule: record.Schedule, ScheduledFor: optionalTime(record.Due), Retries: s.cfg.Ledger.Retries(c.ID), Pruned: s.cfg.Ledger.IsPruned(c.ID),
+		Schedule: record.Schedule, ScheduledFor: optionalTime(record.Due), Retries: s.cfg.Ledger.Retries(c.ID), Pruned: s.cfg.Ledger.IsPrunedRun(c),
 		State: crawl.State(record.State), Reason: optional(record.Reason), QueuePosition: optional(c.QueuePosition),
 		CreatedBy: cmp.Or(record.CreatedBy, record.Tenant), CreatedAt: timeOf(record.Created), StartedAt: optionalTime(record.Started), FinishedAt: optionalTime(record.Finished),
 		Progress: crawl.Progress{

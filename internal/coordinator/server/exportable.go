@@ -151,6 +151,7 @@ func (s *Server) ManifestForWorker(ctx context.Context, id string) (archive.Mani
 		err = errGrowing
 	}
 	m := s.readable(c)
+	m.SignedIn = m.SignedIn || c.Kept.GetSecret() || s.cfg.Ledger.WasSignedIn(id)
 	m.Reach = archive.ReachOf(&c.Spec)
 	return m, err
 }

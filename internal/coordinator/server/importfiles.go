@@ -40,12 +40,17 @@ func (s *Server) importPage(ctx context.Context, caller Caller, id string, page 
 	if c, err = s.ownedImport(ctx, caller, id); err != nil {
 		return c, nil, err
 	}
+	files, err = s.readImportPage(ctx, caller, c, page)
+	return c, files, err
+}
+
+func (s *Server) readImportPage(ctx context.Context, caller Caller, c ledger.Crawl, page int64) (files []*wire.ImportFile, _ error) {
 	list, err := imported.ReadList(ctx, s.cfg.Store, c.Head.Position.GetImport())
 	if err == nil {
 		files, err = list.Page(ctx, page)
 	}
 	s.limiters.of(caller.Tenant, reads).charge(callsPerLookup)
-	return c, files, s.damageReporter(id).Check(ctx, err)
+	return files, s.damageReporter(c.ID).Check(ctx, err)
 }
 
 type importFilesInput struct {
@@ -87,10 +92,24 @@ type ImportFilePath struct {
 
 func (s *Server) storedFile(ctx context.Context, caller Caller, in ImportFilePath) (ledger.Crawl, *wire.ImportFile, error) {
 	c, files, err := s.importPage(ctx, caller, in.ID, in.Number/imported.PageFiles)
-	if i := int(in.Number % imported.PageFiles); i < len(files) && files[i].Pieces != nil {
-		return c, files[i], nil
+	file, missing := storedAmong(files, in.Number)
+	return c, file, cmp.Or(err, missing)
+}
+
+// storedFileOf is storedFile for an import that has been found already.
+func (s *Server) storedFileOf(ctx context.Context, caller Caller, c ledger.Crawl, number int64) (*wire.ImportFile, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	files, err := s.readImportPage(ctx, caller, c, number/imported.PageFiles)
+	file, missing := storedAmong(files, number)
+	return file, cmp.Or(err, missing)
+}
+
+func storedAmong(page []*wire.ImportFile, number int64) (*wire.ImportFile, error) {
+	if i := int(number % imported.PageFiles); i < len(page) && page[i].Pieces != nil {
+		return page[i], nil
 	}
-	return c, nil, cmp.Or(err, fmt.Errorf("stored file %w", ledger.ErrNotFound))
+	return nil, fmt.Errorf("stored file %w", ledger.ErrNotFound)
 }
 
 type importFileInput struct {
@@ -121,12 +140,12 @@ func asSealed(file *wire.ImportFile) *wire.SealedFile {
 }
 
 // openImported opens a file by its number and its name in WASAPI.
-func (s *Server) openImported(ctx context.Context, caller Caller, in ImportFilePath, name string) (sha1 []byte, _ *archive.Reader, _ error) {
-	_, file, err := s.storedFile(ctx, caller, in)
-	if err != nil || catalog.ImportedName(in.ID, file) != name {
+func (s *Server) openImported(ctx context.Context, caller Caller, c ledger.Crawl, number int64, name string) (sha1 []byte, _ *archive.Reader, _ error) {
+	file, err := s.storedFileOf(ctx, caller, c, number)
+	if err != nil || catalog.ImportedName(c.ID, file) != name {
 		return nil, nil, cmp.Or(err, fmt.Errorf("file %w", ledger.ErrNotFound))
 	}
-	content, err := archive.OpenFile(ctx, s.cfg.Store, asSealed(file), s.damageReporter(in.ID))
+	content, err := archive.OpenFile(ctx, s.cfg.Store, asSealed(file), s.damageReporter(c.ID))
 	return asSealed(file).Sha1, content, err
 }
 

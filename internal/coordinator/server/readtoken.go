@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
 const readTokenPrefix, readTokenPath = "fairshare-read-", "the archive of "
@@ -59,11 +60,23 @@ func (s *Server) readersNames(id string) export.Namer {
 func rangeOf(e *index.Entry) string { return fmt.Sprintf("bytes=%d-%d", e.Offset, e.Offset+e.Length-1) }
 
 // filename names the records in all other lookups. Of a crawl that has been deleted, a name likewise opens only its own record.
-func (s *Server) filename(id string, e *index.Entry) string {
-	if s.cfg.Ledger.IsKept(id) {
+func (s *Server) filename(id string, e *index.Entry, deleted bool) string {
+	if deleted || s.cfg.Ledger.IsKept(id) {
 		return s.recordName("", id, rangeOf(e))
 	}
 	return export.WARCName(id, e)
+}
+
+// ownersNames is filename for a lookup in one crawl. A crawl that cannot be read counts as deleted, since such a name opens its record in either case.
+func (s *Server) ownersNames(ctx context.Context, id string) export.Namer {
+	deleted := map[string]bool{id: false}
+	return func(other string, e *index.Entry) string {
+		if _, known := deleted[other]; !known {
+			c, err := s.cfg.Catalog.Needed(kv.Synced(ctx), "", other)
+			deleted[strings.Clone(other)] = err != nil || c.Kept != nil
+		}
+		return s.filename(other, e, deleted[other])
+	}
 }
 
 // namesRecord reports whether a download asks for no more than the record of its name.

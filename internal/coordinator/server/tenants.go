@@ -59,7 +59,7 @@ func (s *Server) listTenants(ctx context.Context, _ Caller, _ *struct{}) (*reply
 	all, err := s.cfg.Ledger.Tenants(ctx)
 	list := api.TenantList{Tenants: make([]api.Tenant, len(all))}
 	for i, tenant := range all {
-		list.Tenants[i] = describeTenant(tenant)
+		list.Tenants[i] = s.describeTenant(tenant)
 	}
 	return replyWith(list, err)
 }
@@ -69,7 +69,7 @@ func (s *Server) getTenant(ctx context.Context, _ Caller, in *TenantPath) (*repl
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(describeTenant(tenant), nil)
+	return replyWith(s.describeTenant(tenant), nil)
 }
 
 type updateTenantInput struct {
@@ -106,15 +106,15 @@ func (s *Server) account(ctx context.Context, tenant string) (ledger.Tenant, err
 	return s.cfg.Ledger.Tenant(ctx, tenant)
 }
 
-func describeTenant(t ledger.Tenant) api.Tenant {
+func (s *Server) describeTenant(t ledger.Tenant) api.Tenant {
 	return api.Tenant{
 		Name: t.Name, TenantLimits: publicLimits(t.Record.Limits), Revoked: len(t.Record.TokenSha256) == 0,
-		TenantUse: useOf(t), CreatedAt: timeOf(t.Record.Created),
+		TenantUse: s.useOf(t), CreatedAt: timeOf(t.Record.Created),
 	}
 }
 
-func useOf(t ledger.Tenant) api.TenantUse {
-	return api.TenantUse{Running: t.Running, Queued: t.Queued, Bytes: t.Bytes}
+func (s *Server) useOf(t ledger.Tenant) api.TenantUse {
+	return api.TenantUse{Running: t.Running, Queued: t.Queued, Bytes: t.Bytes, Held: s.heldOf(t.Name)}
 }
 
 func publicLimits(l *wire.TenantLimits) api.TenantLimits {

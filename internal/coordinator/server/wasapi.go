@@ -216,12 +216,11 @@ func (s *Server) downloadWebdata(ctx context.Context, caller Caller, in *webdata
 }
 
 func (s *Server) openFile(ctx context.Context, caller Caller, id, filename string) (sha1 []byte, _ *archive.Reader, _ error) {
-	if number, ok := catalog.ImportedNumber(id, filename); ok {
-		return s.openImported(ctx, caller, ImportFilePath{CrawlPath{ID: id}, number}, filename)
-	}
-	c, err := s.ownedOrPruned(ctx, caller, id)
+	c, err := s.ownedFiles(ctx, caller, id)
 	if err != nil {
 		return nil, nil, err
+	} else if number, ok := catalog.ImportedNumber(id, filename); ok && c.Spec.IsImport() {
+		return s.openImported(ctx, caller, c, number, filename)
 	}
 	m := catalog.Manifest(c)
 	m.Damaged = s.damageReporter(id)
@@ -232,7 +231,7 @@ func (s *Server) openFile(ctx context.Context, caller Caller, id, filename strin
 	return offer.Sha1, content, nil
 }
 
-var errReplaced = fmt.Errorf("%w: keep_days has just replaced a file of this page; ask for it again", errIncomplete)
+var errReplaced = fmt.Errorf("%w: a file of this page has just been replaced by a thinner one; ask for it again", errIncomplete)
 
 // addChecksums gives them to a page's files that were sealed without. It returns the names of those that are damaged, or have just been deleted.
 func (s *Server) addChecksums(ctx context.Context, caller Caller, page *catalog.FilePage) (unreadable map[string]bool, _ error) {
@@ -256,13 +255,18 @@ func (s *Server) addChecksums(ctx context.Context, caller Caller, page *catalog.
 	_ = reads.Wait() // see errs
 	unreadable = map[string]bool{}
 	for i, f := range page.Files {
+		isKept := s.cfg.Ledger.IsKept(f.Crawl) && !s.cfg.Ledger.HidesFiles(caller.listsFor(""), f.Crawl)
 		if errs[i] == nil {
 			continue
-		} else if s.cfg.Ledger.IsPruned(f.Crawl) && (errors.Is(errs[i], archive.ErrThinned) || errors.Is(errs[i], ledger.ErrNotFound)) {
+		} else if isKept && (errors.Is(errs[i], archive.ErrThinned) || errors.Is(errs[i], ledger.ErrNotFound)) {
 			return nil, errReplaced
 		}
 		unreadable[f.Name] = true
-		if err := s.unlessDeleted(ctx, caller, &CrawlPath{ID: f.Crawl}, errs[i]); pack.IsDamage(err) {
+		err := errs[i]
+		if !isKept {
+			err = s.unlessDeleted(ctx, caller, &CrawlPath{ID: f.Crawl}, err)
+		}
+		if pack.IsDamage(err) {
 			page.Damaged = append(slices.DeleteFunc(page.Damaged, func(id string) bool { return id == f.Crawl }), f.Crawl)
 		} else if !errors.Is(err, ledger.ErrNotFound) {
 			return nil, err

@@ -173,7 +173,7 @@ func TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted(t *testing.
 					w.Errorf("lost: %t: the list of tenant %q has %v as damaged", lost, tenant, got)
 				}
 			}
-			check(w.catalog.DeleteDamaged(w.ctx, h.id, []string{"neighbour", "library"}))
+			check(w.catalog.DeleteDamaged(w.ctx, h.id, []string{"neighbour", "library"}, false))
 			time.Sleep(2 * time.Hour)
 			files, _ := w.objects("warc/")
 			if _, err := w.catalog.CrawlOf(w.ctx, "library", h.id); !errors.Is(err, ledger.ErrNoCrawl) || len(files)+len(w.unreadable("library")) > 0 || w.ledger.SealedBytes() != 0 {

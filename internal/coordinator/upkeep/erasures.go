@@ -2,19 +2,23 @@ package upkeep
 
 // A crawl that a user has deleted loses its files at once, although a ledger that is taken back to its last snapshot still has it.
 // So until a snapshot has the deletion, a note in the store names the crawl, and a leader that finds it alive has it verified.
+// Until then no running crawl reads its collection: see rules/erasures.go.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -22,13 +26,15 @@ const (
 	// erasuresInNote is well below the checks that a tenant can await.
 	erasuresInNote = 256
 	notePatience   = 5 * time.Second
+	// returnInterval is short, since crawls wait for the first check.
+	returnInterval = 250 * time.Millisecond
 )
 
 // erasures keeps those notes, for one term. It is not safe for concurrent use.
 type erasures struct {
 	catalog.Catalog
 	listed    bool
-	notes     map[string]bool // by name: whether it is this term's, or its crawls have been looked at
+	notes     map[string]bool // a set of names
 	probation ledger.Probation
 }
 
@@ -46,61 +52,91 @@ func (e *erasures) note(ctx context.Context, ids []string) {
 	}
 }
 
-// review looks at the notes of earlier terms, and deletes those that no restore can need.
-func (e *erasures) review(ctx context.Context) (failure error) {
-	if err := e.list(ctx); err != nil {
-		return err
-	}
-	var seen []string
-	for _, name := range slices.Sorted(maps.Keys(e.notes)) {
-		if !e.notes[name] && failure == nil {
-			failure = e.verifyReturned(ctx, name)
-			e.notes[name] = failure == nil
+// deleteOld deletes the notes that no restore can need. The crawls of earlier terms' notes must have been verified.
+func (e *erasures) deleteOld(ctx context.Context) error {
+	if !e.listed {
+		for object, err := range e.Store.List(ctx, erasuresPrefix, "") {
+			if err != nil {
+				return err
+			}
+			e.notes[object.Name] = true
 		}
-		if e.notes[name] {
-			seen = append(seen, name)
-		}
+		e.listed = true
 	}
-	for name := range e.probation.Passed(e.Ledger, seen) {
+	for name := range e.probation.Passed(e.Ledger, slices.Collect(maps.Keys(e.notes))) {
 		if err := e.Store.Delete(ctx, name); err != nil {
 			return err
 		}
 		delete(e.notes, name)
 	}
-	return failure
+	return nil
 }
 
-func (e *erasures) list(ctx context.Context) error {
-	if e.listed {
-		return nil
-	}
-	for object, err := range e.Store.List(ctx, erasuresPrefix, "") {
+// A returnCheck has the crawls verified that notes name, although they are alive. It is for one term, and only isDone may be called from another goroutine.
+type returnCheck struct {
+	catalog.Catalog
+	term *ledger.Term
+
+	epoch    int64                     // in which the notes were read
+	returned map[string]*returnedCrawl // that have yet to be verified; nil until then
+	done     atomic.Bool
+}
+
+type returnedCrawl struct {
+	tenant, collection string
+	asked              bool
+}
+
+func (r *returnCheck) isDone() bool { return r.done.Load() }
+
+func (r *returnCheck) step(ctx context.Context) (failure error) {
+	if epoch := r.Ledger.Epoch(); r.returned == nil || r.epoch != epoch {
+		r.done.Store(false)
+		returned, err := r.readNotes(ctx)
 		if err != nil {
 			return err
-		} else if !e.notes[object.Name] {
-			e.notes[object.Name] = false
 		}
+		r.epoch, r.returned = epoch, returned
+	} else if r.isDone() {
+		return nil
 	}
-	e.listed = true
-	return nil
-}
-
-func (e *erasures) verifyReturned(ctx context.Context, note string) error {
-	text, err := store.Read(ctx, e.Store, note)
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		return err
-	}
-	for id := range strings.FieldsSeq(string(text)) {
-		if e.Ledger.IsDeleted(id) {
+	waiting := map[string]bool{}
+	for id, c := range r.returned {
+		if r.Ledger.IsDeleted(id) || c.asked && !r.Ledger.Fixity(id).Verifying {
+			delete(r.returned, id)
 			continue
 		}
-		c, err := e.Needed(ctx, "", id)
-		if err == nil {
-			err = e.Ledger.AskToVerify(ctx, id, c.Record.Tenant)
-		}
-		if err != nil && !errors.Is(err, ledger.ErrNoCrawl) && !catalog.IsRecordDamaged(err) {
-			return err
+		if waiting[c.collection] = true; !c.asked {
+			err := r.Ledger.AskToVerify(ctx, id, c.tenant)
+			c.asked, failure = err == nil, cmp.Or(failure, err)
 		}
 	}
-	return nil
+	err := r.term.SetErasureCheck(ctx, &wire.ErasureCheck{Epoch: r.epoch, Collections: slices.Sorted(maps.Keys(waiting))})
+	r.done.Store(err == nil && len(r.returned) == 0)
+	return errors.Join(failure, err)
+}
+
+func (r *returnCheck) readNotes(ctx context.Context) (map[string]*returnedCrawl, error) {
+	returned := map[string]*returnedCrawl{}
+	for note, err := range r.Store.List(ctx, erasuresPrefix, "") {
+		var text []byte
+		if err == nil {
+			text, err = store.Read(ctx, r.Store, note.Name)
+		}
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return nil, err
+		}
+		for id := range strings.FieldsSeq(string(text)) {
+			if r.Ledger.IsDeleted(id) {
+				continue
+			}
+			c, err := r.Needed(ctx, "", id)
+			if err == nil {
+				returned[id] = &returnedCrawl{tenant: c.Record.Tenant, collection: c.Record.Collection}
+			} else if !errors.Is(err, ledger.ErrNoCrawl) && !catalog.IsRecordDamaged(err) {
+				return nil, err
+			}
+		}
+	}
+	return returned, nil
 }

@@ -12,14 +12,21 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// filesByID is the model of WASAPI's list: each crawl's files, read by its id.
+// filesByID is the model of WASAPI's list: each crawl's files, read by its id. Those of deleted crawls are for the operator alone.
 func (w *world) filesByID(holders []*holder) (files []catalog.File) {
+	var crawls []ledger.Crawl
 	for _, h := range holders {
-		c := must(w.catalog.Crawl(w.ctx, h.id))
+		crawls = append(crawls, must(w.catalog.Crawl(w.ctx, h.id)))
+	}
+	for _, held := range slices.Concat(w.ledger.Holds("library", 1000), w.ledger.Holds("museum", 1000)) {
+		crawls = append(crawls, must(w.catalog.Needed(w.ctx, "", held.Crawl)))
+	}
+	for _, c := range crawls {
 		for _, f := range must(archive.Files(w.ctx, w.store, c.Files, func(*wire.SealedFile) bool { return true })) {
 			file := &wire.CatalogFile{Name: path.Base(f.Object), SealedUnix: f.SealedUnix, Size: f.HeaderBytes + f.Length, Md5: f.Md5, Sha1: f.Sha1}
 			files = append(files, catalog.File{CatalogFile: file, Crawl: c.ID, Tenant: c.Record.Tenant, CrawlName: c.Spec.Name, StartedUnix: c.Record.Started / 1e9})
@@ -58,7 +65,7 @@ func (w *world) checkFiles(c catalog.Catalog, all []catalog.File) {
 	want := slices.DeleteFunc(slices.Clone(all), func(f catalog.File) bool {
 		named := must(path.Match(q.Pattern, f.Name)) || strings.Contains(f.Name, q.Pattern)
 		passed := q.After != nil && cmp.Or(cmp.Compare(f.SealedUnix, some.SealedUnix), strings.Compare(f.Name, some.Name)) <= 0
-		return !named || passed || !strings.HasPrefix(f.Tenant, q.Tenant) || q.Names != nil && !slices.Contains(q.Names, f.CrawlName) ||
+		return !named || passed || q.Tenant != "" && w.ledger.IsGone(f.Crawl) || !strings.HasPrefix(f.Tenant, q.Tenant) || q.Names != nil && !slices.Contains(q.Names, f.CrawlName) ||
 			!within(f.SealedUnix, q.Sealed) || !within(f.StartedUnix, q.Started)
 	})
 	page, wanted := must(c.Files(w.ctx, q)), describe(want[min(q.Skip, len(want)):min(q.Skip+q.Limit, len(want))])

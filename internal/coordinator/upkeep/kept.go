@@ -75,10 +75,10 @@ func (e *examiner) start(ctx context.Context) error {
 	return nil
 }
 
-// unblock keeps running crawls from holding on to the deleted ones for whose room they wait.
+// unblock keeps running crawls from holding on to the deleted ones for as long as they run.
 func (e *examiner) unblock(ctx context.Context) error {
 	if e.cfg.StoreIsFull == nil || !e.cfg.StoreIsFull() {
-		return nil
+		return e.cfg.Term.AskReadersToYield(ctx)
 	}
 	return e.cfg.Term.RestartReaders(ctx)
 }
@@ -93,6 +93,9 @@ func (e *examiner) examineAll(ctx context.Context, kept ledger.Kept, tenant stri
 		needs, err := e.examine(ctx, kept, id)
 		for id := range needs {
 			decided[id] = true
+		}
+		if isDamage(err) {
+			err = errors.Join(err, e.cfg.Ledger.NoteUnreadable(ctx, id))
 		}
 		e.note(ctx, id, err)
 	}

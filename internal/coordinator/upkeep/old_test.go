@@ -214,7 +214,7 @@ func TestAnOlderReleasesCrawlWhoseRecordIsMissingIsNamedUntilItIsRestoredOrDelet
 			if w.catalog.CheckRescuable(w.ctx, id) == nil {
 				w.Error("a crawl without an entry is taken to need no other")
 			}
-			check(w.catalog.DeleteDamaged(w.ctx, id, []string{"library", "neighbour", "museum"}))
+			check(w.catalog.DeleteDamaged(w.ctx, id, []string{"library", "neighbour", "museum"}, false))
 		}
 		time.Sleep(2 * time.Hour)
 		if got := w.listAll(ledger.Query{Limit: 2}); !slices.Equal(got, []string{want[0], want[4]}) || len(w.oldObjects()) > 0 {

@@ -51,6 +51,9 @@ type retirer struct {
 	purged    map[string]purged    // deleted crawls whose objects this term has removed; belongs to purge
 	deleted   ledger.Probation     // of deleted crawls; belongs to purge
 	erasures  erasures             // likewise
+	returns   *returnCheck
+
+	marksRetired time.Time // when none was left that was due; goes with the editor
 }
 
 // purged says when this term first removed a deleted crawl's objects, and when it last began to.
@@ -68,6 +71,7 @@ func newRetirer(cfg Config, jobs *jobs) *retirer {
 	}
 	return &retirer{
 		erasures: erasures{Catalog: editor.Catalog, notes: map[string]bool{}},
+		returns:  &returnCheck{Catalog: editor.Catalog, term: cfg.Term},
 		cfg:      cfg, jobs: jobs, editor: editor, editing: semaphore.NewWeighted(1), began: time.Now(), rechecks: map[string]time.Time{}, purged: map[string]purged{},
 	}
 }
@@ -119,7 +123,7 @@ func (r *retirer) changeCatalog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	errs := []error{r.editor.Tidy(ctx), r.editor.ApplyDeletions(ctx), r.editor.ApplyLabels(ctx)}
-	for _, step := range []func(context.Context) (bool, error){r.editor.MoveOld, r.editor.ListImported, r.encryptCatalog} {
+	for _, step := range []func(context.Context) (bool, error){r.editor.MoveOld, r.editor.ListImported, r.encryptCatalog, r.retireMarks} {
 		for began, more := time.Now(), true; more && time.Since(began) < longWork; {
 			var err error
 			more, err = step(ctx)
@@ -221,7 +225,10 @@ func (r *retirer) purge(ctx context.Context) error {
 			forget = append(forget, id)
 		}
 	}
-	return errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget), r.erasures.review(ctx))
+	if err = errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget)); !r.returns.isDone() {
+		return err
+	}
+	return errors.Join(err, r.erasures.deleteOld(ctx))
 }
 
 // prepareErasing is what must come before the files of some crawls go, of which a snapshot has the firm ones' deletions.

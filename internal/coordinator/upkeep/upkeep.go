@@ -48,7 +48,7 @@ type Policy struct {
 	// Grace is how long after an object was named a commit may still name it.
 	Grace time.Duration
 
-	// An ended crawl's record leaves the ledger at either of these.
+	// An ended crawl's record leaves the ledger at either of these, and so does the mark of a pruned run.
 	KeepEnded time.Duration
 	MaxEnded  int
 	// Each coordinator then caches it, until newer ones take this much memory.
@@ -136,10 +136,19 @@ func (k *Keeper) Run(ctx context.Context) error {
 	go func() { _ = k.repeat(ctx, "restore lost records", retireInterval, retirer.fallBack) }()
 	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })
+	loops.Go(func() error {
+		return k.repeat(ctx, "check the crawls that a restore has brought back", returnInterval, retirer.returns.step)
+	})
+	marks := &markReturner{catalog: retirer.editor.Catalog}
+	loops.Go(func() error {
+		return k.repeat(ctx, "find the pruned runs of deleted collections", retireInterval, marks.step)
+	})
 	examiner := newExaminer(k.cfg, retirer)
 	defer examiner.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "examine deleted crawls", examineInterval, examiner.start) })
-	loops.Go(func() error { return k.repeat(ctx, "make room in a full store", retireInterval, examiner.unblock) })
+	loops.Go(func() error {
+		return k.repeat(ctx, "free the deleted crawls that running ones hold", retireInterval, examiner.unblock)
+	})
 	loops.Go(func() error { return k.repeat(ctx, "look at damaged objects again", healInterval, k.forgetHealed) })
 	indexer := newIndexer(k.cfg, retirer.editor.Catalog)
 	defer indexer.running.Wait()

@@ -173,6 +173,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.wakeForCounters()
 	case keyUnconfirmed:
 		s.changeNotes.apply(c)
+	case keyErasures:
+		s.erasures = as[wire.ErasureCheck](c)
 	case keyWatched:
 		s.watched = as[wire.Watched](c)
 	case keyGenerations:

@@ -62,6 +62,9 @@ func (s *State) setCollection(path string, record *wire.CollectionRecord) {
 		s.editIndex(record.Id, func(*indexState) {})
 	}
 	if old.GetId() != record.GetId() {
+		if old != nil {
+			s.catalog.collectionDeleted = s.revision
+		}
 		for _, id := range slices.Concat(s.catalog.prunedIn[old.GetId()], s.catalog.prunedIn[record.GetId()]) {
 			s.indexUnapplied(id)
 		}

@@ -62,7 +62,7 @@ func (t *Tx) doubtGuest(id string) bool {
 // asGuest returns a member that adds nothing to its collection's bytes or dates.
 func (s *State) asGuest(c Crawl, embeds []int64, originals bool) *wire.Member {
 	m := ownMember(c)
-	return &wire.Member{Crawl: c.ID, Urls: m.Urls, Finished: m.Finished, Secret: m.Secret || s.catalog.kept[c.ID].GetSecret(), Deleted: true, Embeds: embeds, Originals: originals}
+	return &wire.Member{Crawl: c.ID, Urls: m.Urls, Finished: m.Finished, Secret: m.Secret || s.markOf(c).GetSecret(), Deleted: true, Embeds: embeds, Originals: originals}
 }
 
 // reliedOn returns the crawls that may be guests for the sake of one. The leader's reviews find any that are too many for a transaction.
@@ -172,14 +172,20 @@ func (s *State) IsUnlisted(id string) bool {
 }
 
 // LeavesCaptures reports whether a crawl has been deleted, but some collection still lists a part of it.
-func (s *State) LeavesCaptures(id string) bool {
-	return s.IsKept(id) && (s.catalog.kept[id].Member != nil || len(s.collections.guests[id].GetMembers()) > 0)
+func (s *State) LeavesCaptures(c Crawl) bool {
+	mark := s.markOf(c)
+	return mark != nil && (mark.Member != nil || len(s.collections.guests[c.ID].GetMembers()) > 0)
+}
+
+// IsGuestOf reports whether a collection lists records of a crawl that is not in it.
+func (s *State) IsGuestOf(collection, id string) bool {
+	return s.collections.guests[id].GetMembers()[collection] != nil
 }
 
 // IsReliable reports whether a collection can count on a capture of a crawl, with its payload in that or another.
 // It cannot if either is known to be damaged, or if the crawl is a guest, which leaves with those that need it.
 func (s *State) IsReliable(collection, id, original string) bool {
-	return len(s.Damage(id))+len(s.Damage(original)) == 0 && s.collections.guests[id].GetMembers()[collection] == nil && !s.IsUnlisted(id)
+	return len(s.Damage(id))+len(s.Damage(original)) == 0 && !s.IsGuestOf(collection, id) && !s.IsUnlisted(id)
 }
 
 // Needers returns what the pages of the crawls in the ledger need of one, by their collections.

@@ -26,6 +26,9 @@ type catalogState struct {
 	doubted    map[string]*wire.KeptCrawl // those that are not known to be needed
 	unapplied  map[string]bool            // deleted crawls that the catalog may list wrongly
 	overlisted map[string]bool            // see HasOverlisted
+	settled    map[string]bool            // the pruned runs whose marks may come to retire
+
+	collectionDeleted int64 // the revision at which one last was
 }
 
 func newCatalogState() catalogState {
@@ -33,6 +36,7 @@ func newCatalogState() catalogState {
 		keptOf: sortedSets[string]{}, keptIn: sortedSets[string]{}, prunedIn: sortedSets[string]{}, lastOf: sortedSets[string]{},
 		needers: sortedSets[string]{}, readers: sortedSets[string]{},
 		kept: map[string]*wire.KeptCrawl{}, doubted: map[string]*wire.KeptCrawl{}, unapplied: map[string]bool{}, overlisted: map[string]bool{},
+		settled: map[string]bool{},
 	}
 }
 
@@ -48,6 +52,9 @@ func (s *State) setKept(id string, kept *wire.KeptCrawl) {
 	}
 	if delete(s.catalog.overlisted, id); kept.GetMember() != nil && !kept.Member.Pruned {
 		s.catalog.overlisted[id] = true
+	}
+	if delete(s.catalog.settled, id); kept.GetSettled() {
+		s.catalog.settled[id] = true
 	}
 	s.indexUnapplied(id)
 }
@@ -72,12 +79,12 @@ func (s *State) indexKept(id string, kept *wire.KeptCrawl, edit func(*sortedSet,
 
 func (s *State) indexUnapplied(id string) {
 	delete(s.catalog.unapplied, id)
-	if kept, deletion := s.catalog.kept[id], s.deleted[id]; kept != nil && (!kept.Hidden || kept.Filed != s.IsPruned(id)) || deletion != nil && !deletion.Removed {
+	if kept, deletion := s.catalog.kept[id], s.deleted[id]; kept != nil && (!kept.Hidden || kept.Filed != s.IsPruned(id) || !kept.Filed && !kept.FiledForOperator) || deletion != nil && !deletion.Removed {
 		s.catalog.unapplied[id] = true
 	}
 }
 
-// IsKept reports whether a crawl has been deleted, and exists only for others.
+// IsKept reports whether a crawl has been deleted, and exists only for others. It is false of a pruned run whose mark has retired: see Crawl.Kept.
 func (s *State) IsKept(id string) bool { return s.catalog.kept[id] != nil }
 
 // WasSignedIn is for a kept crawl, whose record no longer says.
@@ -211,7 +218,7 @@ func (t *Tx) EraseKept(ids []string) {
 // NoteNeeded ends the doubt about a crawl, unless another has come since it was examined.
 func (t *Tx) NoteNeeded(id string, examined Kept) {
 	if kept := examined.Doubted[id]; kept != nil && !kept.Needed && kept == t.catalog.kept[id] {
-		t.editKept(id, func(kept *wire.KeptCrawl) { kept.Needed = true })
+		t.editKept(id, func(kept *wire.KeptCrawl) { kept.Needed, kept.Unreadable = true, false })
 	}
 }
 
@@ -228,9 +235,10 @@ type Applied struct {
 	Labels          map[string]*wire.Label
 	Removed, Hidden []string
 	SignedIn        []string        // kept crawls whose records no longer say so, nor their marks yet
-	Filed           map[string]bool // for each that it has hidden or thinned: whether it lists its files
+	Filed           map[string]bool // for each that it has hidden or thinned: whether it lists its files for its tenant
 	Doubted         []string        // the parents of those that it has removed, and the crawls that are needed less
 	Thinned         map[string]Thinned
+	Marks           map[string]*wire.KeptCrawl // that it has taken over
 }
 
 // Thinned is what is left of a kept crawl.
@@ -246,6 +254,7 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 	}
 	t.put(keyCatalog, next)
 	t.dropLabels(applied.Labels)
+	t.dropMarks(applied.Marks)
 	t.oweReplica(true, slices.Sorted(maps.Keys(applied.Thinned))...)
 	for _, id := range applied.Removed {
 		if t.isDeleted(id) {
@@ -256,7 +265,7 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Concat(applied.Hidden, applied.Doubted, applied.SignedIn), maps.Keys(applied.Thinned))))) {
 		t.editKept(id, func(kept *wire.KeptCrawl) {
 			if filed, said := applied.Filed[id]; said {
-				kept.Filed, kept.Pruned = filed, kept.Pruned || kept.Member.GetPruned()
+				kept.Filed, kept.FiledForOperator, kept.Pruned = filed, true, kept.Pruned || kept.Member.GetPruned()
 			}
 			if left, thinned := applied.Thinned[id]; thinned {
 				t.doubtGuest(id)

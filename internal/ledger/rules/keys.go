@@ -70,6 +70,7 @@ const (
 	keyKeyring     = "keyring/"     // wire.Keyring
 	keyRetired     = "retired/"     // wire.Retirement
 	keyWatched     = "watched/"     // wire.Watched
+	keyErasures    = "erasures/"    // wire.ErasureCheck
 
 	WitnessKey = "witness/" // wire.WitnessRecord; package witness writes it
 
@@ -221,6 +222,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.LeaderRecord)
 	case WitnessKey:
 		return new(wire.WitnessRecord)
+	case keyErasures:
+		return new(wire.ErasureCheck)
 	case keyWatched:
 		return new(wire.Watched)
 	case keyGenerations:

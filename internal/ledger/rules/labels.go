@@ -83,7 +83,7 @@ func (t *Tx) Relabel(ended Crawl, retries []Crawl, key string, edit func(*crawl.
 	if key != "" {
 		request = olderChange(ended.ID, changeKeyDigest(key))
 	}
-	if t.isGone(ended.ID) {
+	if t.isGone(ended.ID) || ended.Kept != nil {
 		return ErrNoCrawl
 	} else if ended.HasChangeKey(key) || t.earlierRequest(request) != "" {
 		return nil

@@ -145,7 +145,7 @@ func (s *State) Assignments(request *wire.WatchRequest, now time.Time) (reply *w
 		bytes += proto.Size(c.record) + proto.Size(c.head) + SeedBytes(c.seeds)
 		specs = append(specs, s.boundSpec(c))
 		reply.Changed = append(reply.Changed, &wire.Assignment{
-			Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running && !c.record.Cancelling, Head: c.head, Owner: s.owner(c), Lists: c.record.Lists,
+			Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running && !c.record.Cancelling && !c.mustYield(), Head: c.head, Owner: s.owner(c), Lists: c.record.Lists,
 			Epoch: s.epoch(), Inherited: s.hasInheritedToken(c.head), StandbyAddress: s.standbyAddress(c.head),
 			TrialMs:      max(trialEnd(c.record.Suspicion).Sub(now), time.Duration(c.head.Losses.GetTrialNs())).Milliseconds(),
 			QuarantineMs: time.Duration(c.head.Losses.GetQuarantineNs()).Milliseconds(),

@@ -104,6 +104,9 @@ func (t *Tx) NoteLoans(lender, tenant string, loans map[string]*wire.Need) {
 
 // NoteMatched follows NoteLoans for all that a match has found. It does nothing if the crawl may have left another collection since its record was read.
 func (t *Tx) NoteMatched(id string, read *wire.Guest) {
+	if len(read.Unmatched) > 0 {
+		t.SetUnreadable(id, false)
+	}
 	t.editGuest(id, read.Tenant, func(g *wire.Guest) {
 		if g.Left > read.Left || !slices.Equal(g.Unmatched, read.Unmatched) {
 			return

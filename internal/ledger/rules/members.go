@@ -58,8 +58,8 @@ func (s *State) endIsShown(id string) bool { return s.crawls[id] == nil || !s.hi
 
 // memberOf returns what its collection has of an ended crawl, or nil.
 func (s *State) memberOf(c Crawl) *wire.Member {
-	if s.IsKept(c.ID) || s.IsDeleted(c.ID) {
-		return s.catalog.kept[c.ID].GetMember()
+	if mark := s.markOf(c); mark != nil || s.IsDeleted(c.ID) {
+		return mark.GetMember()
 	}
 	return ownMember(c)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -16,6 +18,8 @@ const (
 	readersGrace = 10 * time.Minute
 	// clockSlack is far more than two coordinators' clocks differ.
 	clockSlack = time.Minute
+	// A reader yields at most once in yieldRest. It does so for a pruned run only after prunedPatience, since a watch prunes all day.
+	yieldRest, prunedPatience = 10 * time.Minute, 6 * time.Hour
 )
 
 func (s *State) indexNeeds(id string, old, head *wire.Head) {
@@ -66,21 +70,51 @@ func (c *crawlState) mayHaveRead(kept *wire.KeptCrawl, now time.Time) bool {
 		(c.record.Collection == kept.Collection || now.UnixNano() < kept.At+int64(readersGrace))
 }
 
-// RestartReaders has some of the crawls that alone keep a deleted one begin again from their heads. It is for a store that
-// is full, where they can neither commit what they may need of that, nor end, until it has made room.
-func (t *Tx) RestartReaders() {
-	restarted := map[string]bool{}
-	for id, kept := range t.catalog.doubted {
-		if t.env.Now.UnixNano() < kept.At+int64(clockSlack+time.Second) || t.mayHaveRetries(id) || t.awaitsRetirement(id) {
+// blockingReaders returns the crawls that alone keep a deleted one from being examined, and that a new holder would free of that.
+func (s *State) blockingReaders(now time.Time, minds func(*wire.KeptCrawl, *crawlState) bool) map[string]*crawlState {
+	readers := map[string]*crawlState{}
+	for id, kept := range s.catalog.doubted {
+		if now.UnixNano() < kept.At+int64(clockSlack+time.Second) || s.mayHaveRetries(id) || s.awaitsRetirement(id) {
 			continue
 		}
-		for _, reader := range t.catalog.readers[kept.Tenant] {
-			if c := t.crawls[reader]; !restarted[reader] && !t.Full() && t.leases[c.head.Holder] != nil && c.mayHaveRead(kept, t.env.Now) {
-				head := copyHead(t.crawl(reader).head)
-				t.handOver(head, t.leases[head.Holder])
-				t.put(keyHead+reader, head)
-				restarted[reader] = true
+		for _, reader := range s.catalog.readers[kept.Tenant] {
+			if c := s.crawls[reader]; s.leases[c.head.Holder] != nil && c.mayHaveRead(kept, now) && minds(kept, c) {
+				readers[reader] = c
 			}
 		}
 	}
+	return readers
+}
+
+// RestartReaders has some of the crawls that alone keep a deleted one begin again from their heads. It is for a store that
+// is full, where they can neither commit what they may need of that, nor end, until it has made room.
+func (t *Tx) RestartReaders() {
+	for id := range t.blockingReaders(t.env.Now, func(*wire.KeptCrawl, *crawlState) bool { return true }) {
+		if !t.Full() {
+			head := copyHead(t.crawl(id).head)
+			t.handOver(head, t.leases[head.Holder])
+			t.put(keyHead+id, head)
+		}
+	}
+}
+
+// AskReadersToYield is RestartReaders for a store that has room. Each holder commits all that it has, and releases its crawl
+// as for a suspension. The crawl stays running, and its next holder knows nothing of the deleted crawl.
+func (t *Tx) AskReadersToYield() {
+	now := t.env.Now
+	minds := func(kept *wire.KeptCrawl, c *crawlState) bool {
+		hasWaited := !t.staysPruned(kept) || now.UnixNano() > kept.At+int64(prunedPatience)
+		return hasWaited && !kept.Thinned && c.record.Collection == kept.Collection
+	}
+	for id, c := range t.blockingReaders(now, minds) {
+		if !t.Full() && c.state() == crawl.Running && !c.mustYield() && now.UnixNano() > c.record.YieldAsked+int64(yieldRest) {
+			record := proto.CloneOf(t.crawl(id).record)
+			record.YieldToken, record.YieldAsked = c.head.Token, now.UnixNano()
+			t.putCrawl(id, record, c.head)
+		}
+	}
+}
+
+func (c *crawlState) mustYield() bool {
+	return c.record.YieldAsked != 0 && c.record.YieldToken == c.head.Token
 }

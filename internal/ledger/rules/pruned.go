@@ -10,8 +10,11 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// IsPruned reports whether a crawl is such a run. That never becomes true again once it has ended.
+// IsPruned reports whether a crawl is such a run, and has its mark in the ledger. Whoever has the crawl's record should ask IsPrunedRun.
 func (s *State) IsPruned(id string) bool { return s.staysPruned(s.catalog.kept[id]) }
+
+// IsPrunedRun is IsPruned, but is also true of a run whose mark has retired.
+func (s *State) IsPrunedRun(c Crawl) bool { return s.staysPruned(s.markOf(c)) }
 
 func (s *State) staysPruned(kept *wire.KeptCrawl) bool {
 	return (kept.GetPruned() || kept.GetMember().GetPruned()) && (kept.Collection == "" || s.collections.byID[kept.Collection] != nil)
@@ -23,19 +26,27 @@ func (s *State) IsDiscarded(id string) bool {
 }
 
 // IsInCare reports whether a pruned run is damaged, or somebody has had it checked since it was pruned.
-func (s *State) IsInCare(id string) bool {
-	f := s.Fixity(id)
-	return s.IsPruned(id) && (len(s.Damage(id)) > 0 || f.Verifying || f.Last.GetBegan() >= s.catalog.kept[id].At)
+func (s *State) IsInCare(c Crawl) bool {
+	f := s.Fixity(c.ID)
+	return s.IsPrunedRun(c) && (len(s.Damage(c.ID)) > 0 || f.Verifying || f.Last.GetBegan() >= s.markOf(c).At)
 }
 
-// Discards returns the catalog, and the discarded crawls whose files it may still list, of a tenant or of all.
+// HidesFiles reports whether a tenant's list of files must leave a crawl out. The operator's list, whose tenant is "", has every file that is still kept.
+func (s *State) HidesFiles(tenant, id string) bool {
+	return s.IsDeleted(id) || tenant != "" && s.IsDiscarded(id)
+}
+
+// Discards returns the catalog, and the crawls that it may still have in a list of files which must leave them out.
 func (s *State) Discards(tenant string) (*wire.Catalog, []string) {
-	return s.catalog.root, s.unappliedOf(tenant, s.IsDiscarded)
+	return s.catalog.root, s.unappliedOf(tenant, func(id string) bool { return s.HidesFiles(tenant, id) })
 }
 
-// Unfiled returns the pruned runs whose files the catalog lacks, as those of format 8 do, of a tenant or of all.
+// Unfiled returns the kept crawls whose files belong in a list, but which an earlier format has taken out of the catalog.
 func (s *State) Unfiled(tenant string) []string {
-	return s.unappliedOf(tenant, func(id string) bool { return s.IsPruned(id) && !s.catalog.kept[id].Pruned })
+	return s.unappliedOf(tenant, func(id string) bool {
+		kept := s.catalog.kept[id]
+		return !s.HidesFiles(tenant, id) && kept.GetHidden() && !kept.Filed && !kept.FiledForOperator
+	})
 }
 
 func (s *State) unappliedOf(tenant string, wanted func(id string) bool) (ids []string) {
@@ -48,11 +59,12 @@ func (s *State) unappliedOf(tenant string, wanted func(id string) bool) (ids []s
 }
 
 // discard is Delete for a pruned run.
-func (t *Tx) discard(run Crawl) {
-	kept := proto.CloneOf(t.catalog.kept[run.ID])
+func (t *Tx) discard(run Crawl, mark *wire.KeptCrawl) {
+	kept := proto.CloneOf(mark)
 	t.leaveCollection(run, kept, true)
 	t.setMember(kept.Collection, run.ID, kept.Member, nil)
 	kept.Member, kept.Pruned, kept.Needed, kept.Settled = nil, false, false, false
+	kept.Discard = run.Discard
 	t.put(keyKept+run.ID, kept)
 }
 

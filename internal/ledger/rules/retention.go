@@ -47,7 +47,7 @@ func (s *State) noteLeaving(id string) {
 // absent describes a crawl that the ledger does not hold.
 func (s *State) absent(id string) (Crawl, error) {
 	if s.deleted[id] == nil {
-		return Crawl{ID: id, Label: s.collections.labels[id], Relabelled: s.catalog.root.GetRelabelled()}, ErrRetired
+		return Crawl{ID: id, Label: s.collections.labels[id], Relabelled: s.catalog.root.GetRelabelled(), Kept: s.catalog.kept[id]}, ErrRetired
 	}
 	return Crawl{}, ErrNoCrawl
 }
@@ -219,18 +219,23 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	}
 	if t.isGone(id) {
 		if !pruned && t.IsPruned(id) {
-			t.discard(doomed)
+			t.discard(doomed, t.catalog.kept[id])
 		}
 		return nil
 	}
 	current, err := t.current(doomed)
 	if err != nil {
 		return err
+	} else if doomed.Kept != nil { // It is a pruned run, whose mark has retired.
+		if !pruned {
+			t.discard(doomed, doomed.Kept)
+		}
+		return nil
 	}
 	t.depend(keyDependents + record.Tenant)
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
-	kept.Secret, kept.Pruned = current.Spec.IsSignedIn(), pruned
+	kept.Secret, kept.Pruned, kept.Discard = current.Spec.IsSignedIn(), pruned, doomed.Discard
 	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id) || mayLend(current) || len(t.Lent(id)) > 0 || t.isWhollyLent(id)
 	if t.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)

@@ -52,6 +52,7 @@ type State struct {
 	leader      *wire.LeaderRecord
 	generations *wire.Generations
 	watched     *wire.Watched
+	erasures    *wire.ErasureCheck
 	retired     *wire.Retirement
 	deleted     map[string]*wire.Deletion
 	damage      map[string]*wire.Damage

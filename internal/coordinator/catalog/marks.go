@@ -1,0 +1,119 @@
+package catalog
+
+// This file moves the marks of pruned runs from the ledger to the catalog, and back. See rules/marks.go.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const marksPrefix = "k/"
+
+// RetireMarks writes some of the marks that are due into their runs' entries and records, and reports whether there may be more.
+// A mark stays in the ledger while its run's record is damaged.
+func (e *Editor) RetireMarks(ctx context.Context, r rules.Retention) (more bool, _ error) {
+	due := e.Ledger.RetirableMarks(r, deletedAtOnce)
+	if len(due) == 0 {
+		return false, nil
+	}
+	_, readable, err := e.stored(ctx, slices.Collect(maps.Keys(due)), nil)
+	if err != nil || len(readable) == 0 {
+		return false, err
+	}
+	err = e.edit(ctx, func(c *change) error {
+		// Whoever has read one of these runs without its mark must read it again before deciding anything.
+		c.next.Relabelled, c.applied.Marks = c.next.Version, map[string]*wire.KeptCrawl{}
+		if err := c.load(ctx, slices.Collect(maps.Keys(readable))...); err != nil {
+			return err
+		}
+		records, err := c.index().records(ctx, c.after)
+		for id, data := range records {
+			if found, damage := decode(id, data); err == nil && damage == nil {
+				c.after[id].Kept, c.applied.Marks[id] = due[id], due[id]
+				err = c.putRecord(found)
+			}
+		}
+		return err
+	})
+	return err == nil && len(due) == deletedAtOnce, err
+}
+
+// DeleteCollection also takes the collection's pruned runs out of its tenant's list of files, as many as it can in a moment. The leader sees to the rest.
+func (c Catalog) DeleteCollection(ctx context.Context, record *wire.CollectionRecord) error {
+	if err := c.Ledger.DeleteCollection(ctx, record); err != nil {
+		return err
+	}
+	patience, cancel := context.WithTimeout(context.Background(), settlePatience) // It is no part of the caller's change.
+	defer cancel()
+	for range rules.MaxReturnedMarks / deletedAtOnce {
+		if found, err := c.returnMarksOf(patience, record.Id); !found || err != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// ReturnMarks gives the ledger some retired marks of each collection that has been deleted. It reports whether it has found any that the ledger lacked.
+func (c Catalog) ReturnMarks(ctx context.Context) (found bool, _ error) {
+	collections, err := c.markedCollections(ctx)
+	for _, id := range collections {
+		if _, missing := c.Ledger.Index(id); missing != nil {
+			some, failure := c.returnMarksOf(ctx, id)
+			found, err = found || some, errors.Join(err, failure)
+		}
+	}
+	return found, err
+}
+
+// markedCollections returns the ids of those that have retired marks. It reads one row of each.
+func (c Catalog) markedCollections(ctx context.Context) (ids []string, _ error) {
+	err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+		ids = nil
+		for rest, more := tree.Prefixed(marksPrefix), true; more; {
+			more = false
+			for row, err := range x.Scan(ctx, rest, nil) {
+				if err != nil {
+					return err
+				}
+				id, _, _ := strings.Cut(row.Key[len(marksPrefix):], "/")
+				ids, rest.From, more = append(ids, id), tree.Prefixed(marksPrefix+id+"/").Before, true
+				break
+			}
+		}
+		return nil
+	})
+	return ids, err
+}
+
+// returnMarksOf passes over the marks that the ledger has again, since a full store cannot take them out of the catalog.
+func (c Catalog) returnMarksOf(ctx context.Context, collection string) (found bool, _ error) {
+	marks := map[string]*wire.KeptCrawl{}
+	err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+		var ids []string
+		for row, err := range x.Scan(ctx, tree.Prefixed(marksPrefix+collection+"/"), nil) {
+			if err != nil {
+				return err
+			} else if len(ids) == deletedAtOnce {
+				break
+			} else if id := lastPart(row.Key); !c.Ledger.IsGone(id) {
+				ids = append(ids, id)
+			}
+		}
+		entries, err := x.entries(ctx, ids...)
+		for id, e := range entries {
+			marks[id] = e.Kept
+		}
+		return err
+	})
+	if err != nil || len(marks) == 0 {
+		return false, err
+	}
+	return true, c.Ledger.ReturnMarks(ctx, marks)
+}

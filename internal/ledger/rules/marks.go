@@ -1,0 +1,67 @@
+package rules
+
+// A crawl that is deleted but kept has a mark (kept.go). Most runs of a watch keep a page for as long as their collection
+// exists, so their marks would fill the ledger. Such a mark therefore retires to the catalog, as the run's record did before it.
+//
+// The transaction that gives the catalog a mark also deletes its key. To the ledger the run is then like any other retired
+// crawl whose captures are in its collection, and only whoever reads its record sees the mark, as Crawl.Kept.
+// A mark in the ledger overrides one in the catalog, and returns there when the run or its collection is deleted.
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// MaxReturnedMarks bounds the marks of one deleted collection that wait in the ledger to be examined.
+const MaxReturnedMarks = 4096
+
+// markOf returns nil for a crawl that is not kept.
+func (s *State) markOf(c Crawl) *wire.KeptCrawl {
+	if s.IsKept(c.ID) || s.IsDeleted(c.ID) {
+		return s.catalog.kept[c.ID]
+	}
+	return c.Kept
+}
+
+// isFinal reports whether only a deletion can change a run's mark.
+func (s *State) isFinal(id string) bool {
+	kept := s.catalog.kept[id]
+	return s.catalog.settled[id] && kept.Needed && kept.LastOf == "" && kept.Member.GetPruned() && s.IsPruned(id) && !s.catalog.unapplied[id] &&
+		s.collections.guests[id] == nil && s.collections.labels[id] == nil && !s.isInUse(id)
+}
+
+// RetirableMarks returns up to limit of the marks that are due, by crawl. The retention counts from the time of pruning.
+func (s *State) RetirableMarks(now time.Time, r Retention, limit int) map[string]*wire.KeptCrawl {
+	due, tooMany := map[string]*wire.KeptCrawl{}, len(s.catalog.settled) > r.Crawls
+	for id := range s.catalog.settled {
+		if kept := s.catalog.kept[id]; (tooMany || kept.At < now.Add(-r.Age).UnixNano()) && s.isFinal(id) {
+			if due[id] = kept; len(due) == limit {
+				break
+			}
+		}
+	}
+	return due
+}
+
+// dropMarks is for those that the catalog has now. A mark stays if it has changed meanwhile, or if its collection has gone.
+func (t *Tx) dropMarks(taken map[string]*wire.KeptCrawl) {
+	for id, mark := range taken {
+		t.depend(keyKept + id)
+		if proto.Equal(mark, t.catalog.kept[id]) && t.isFinal(id) && t.stillHas(t.collections.byID[mark.Collection]) {
+			t.delete(keyKept + id)
+		}
+	}
+}
+
+// LastCollectionDeletion changes whenever a collection may have been deleted.
+func (s *State) LastCollectionDeletion() int64 { return max(s.loaded, s.catalog.collectionDeleted) }
+
+// ReturnMark takes the retired mark of a run whose collection has been deleted back into the ledger, if there is room. It needs none in the store.
+func (t *Tx) ReturnMark(id string, mark *wire.KeptCrawl) {
+	if !t.isGone(id) && t.collections.byID[mark.Collection] == nil && len(t.catalog.keptIn[mark.Collection]) < MaxReturnedMarks {
+		t.put(keyKept+id, mark)
+	}
+}
