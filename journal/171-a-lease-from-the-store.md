@@ -36,7 +36,7 @@ A poll costs two looks at its own tenant's notes, of which there are usually non
 A change of a tenant's limits holds up the reads of that tenant's crawls, since their settings are shown within those limits. A download is checked before it opens, because an open stream cannot be dropped.
 
 ## Tests that were replaced
-- `TestASetThatHasLostTheStoreAndAllWorkersAnswersNoUserUntilEitherIsBack` became `TestASetAnswersUsersForTwoMinutesWithoutTheStore`.
+- `TestASetThatHasLostTheStoreAndAllWorkersAnswersNoUserUntilEitherIsBack` became `TestASetAnswersUsersForTwoMinutesWithoutTheStore`. Its twin for public pages in `faulttest` now waits two minutes, and keeps its workers.
 - `TestNoReadShowsAChangeThatARestoreUndoes`, an expected failure, became `reads_test.go` in `server`.
 - Three tests of `witness` replace a set that nothing can reach. Two now wait for the lease, and one says that the old set has stopped.
 - `TestNoChangeIsConfirmedUntilTheStoreHasIt` and `storeAway` in `lab/e2e` now demand the 503, and find the same answer in its result.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -99,6 +100,10 @@ A cluster on a copy of the store uses no --replica or --ledger-store until it is
 			if err != nil {
 				return err
 			}
+			slow := time.AfterFunc(10*time.Second, func() {
+				fmt.Fprintln(os.Stderr, "Still waiting. If the old coordinators do not answer, this takes 130 s. If they are stopped, run it again with --old-stopped.")
+			})
+			defer slow.Stop()
 			if err := member.Restore(cmd.Context(), secret, args[0], order); err != nil {
 				return err
 			}

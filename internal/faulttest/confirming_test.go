@@ -95,7 +95,7 @@ func TestAConfirmedCancelHasTheFinalCounts(t *testing.T) {
 }
 
 // They may have been replaced, and their successors may have taken pages down.
-func TestCoordinatorsThatHaveLostTheStoreAndAllWorkersShowThePublicNothing(t *testing.T) {
+func TestCoordinatorsThatHaveLostTheStoreForTwoMinutesShowThePublicNothing(t *testing.T) {
 	forSeeds(t, 1, func(r *run) { r.users = nil }, func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		p := r.process(r.coordinators[0])
@@ -111,11 +111,7 @@ func TestCoordinatorsThatHaveLostTheStoreAndAllWorkersShowThePublicNothing(t *te
 		want(200)
 		r.troubled = append(r.troubled, interval{r.now(), never})
 		defer r.impose(failStore(everyone))()
-		for _, node := range r.workers {
-			r.process(node).kill()
-			defer r.start(node)
-		}
-		r.sleep(30 * second)
+		r.sleep(121 * second)
 		want(503)
 	})
 }

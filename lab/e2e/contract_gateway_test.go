@@ -27,11 +27,41 @@ func TestContractOfGateways(t *testing.T) {
 	need(t, os.Getenv("FAIRSHARE_TEST_S3") != "", "Ceph, at FAIRSHARE_TEST_S3")
 	t.Parallel()
 	binary := program(t)
-	clauses := map[string]func(shell){"a full store": fullStore}
+	clauses := map[string]func(shell){"a full store": fullStore, "cold storage": coldStorage}
 	for name, v := range vices() {
 		clauses["a gateway "+name] = func(s shell) { badGateway(s, v) }
 	}
 	together(t, func(t *testing.T) shell { return shell{t, binary, newInternet(t), t.TempDir()} }, clauses)
+}
+
+// coldStorage answers for a crawl's sealed files as Amazon does for objects in Glacier.
+func coldStorage(s shell) {
+	var cold atomic.Bool
+	url := s.gateways(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if !cold.Load() || r.Method != "GET" || !strings.HasSuffix(r.URL.Path, ".warc.gz") {
+			store.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("X-Amz-Request-Id", "1")
+		w.WriteHeader(http.StatusForbidden)
+		io.WriteString(w, "<Error><Code>InvalidObjectState</Code></Error>")
+	})
+	u := s.eager("--keep-ended", "1s", "--store", url)
+	j := u.submit(s.web.site("cold.test", routes{"/": linksTo(numbered("/%d", 3)), "*": noise(1000)}), hasty)
+	j.until("finished")
+	eventually(s.T, "all is sealed", func() bool { return j.poll("/wasapi/v1/webdata?crawl="+j.id).number("files.#") > 0 })
+	cold.Store(true)
+	for _, output := range []string{"/warc", "/wacz", "/warc?skip_damaged=true"} {
+		refusal := j.call(503, "GET", "/v1/crawls/"+j.id+output, "")
+		refusal.has(s.T, "type", "urn:fairshare:problem:cold")
+		same(s.T, "it names the folder to restore: "+refusal.text("detail"), strings.Contains(refusal.text("detail"), "under warc/"+j.id+"/"), true)
+	}
+	j.do("verify")
+	eventually(s.T, "the check has ended", func() bool { return j.progress().number("fixity.verified.cold") > 0 })
+	j.get("").has(s.T, "fixity.verified.damaged", 0, "warnings.#", 0)
+	cold.Store(false)
+	urls, _ := readWARC(s.T, j.get("/warc").body)
+	same(s.T, "the pages that come back", len(urls), 4)
 }
 
 // A vice is what a gateway does in place of passing a request to the store.

@@ -27,7 +27,7 @@ func TestContractOfOperating(t *testing.T) {
 	binary := program(t)
 	together(t, func(t *testing.T) *installation { return plan(t, binary) }, map[string]func(*installation){
 		"a coordinator moves": coordinatorMoves, "override": override, "the operator's token": tokenChanges,
-		"old disks": oldDisks, "backup": backup, "takeover": takeover,
+		"old disks": oldDisks, "backup": backup, "takeover": takeover, "a trial restore": trialRestore,
 		"upgrade in turn": upgradeInTurn, "upgrade at once": upgradeAtOnce,
 		"TLS for the API": apiOverTLS, "TLS between nodes": nodesOverTLS,
 		"another cluster's store": anothersStore, "metrics": metrics, "exit codes": exitCodes,
@@ -278,6 +278,44 @@ func takeover(old *installation) {
 		})
 	}
 	in.call(200, "GET", "/v1/crawls", "").has(in.T, "crawls.#", 1)
+}
+
+// trialRestore gives a copy of a cluster's store the first cluster's replica and ledger store.
+func trialRestore(live *installation) {
+	live.coordinatorFlags = []string{"--replica", "file://" + live.path("replica"), "--ledger-store", "file://" + live.path("apart")}
+	live.open()
+	first := live.submit("http://first.test/", hasty)
+	first.finishes("first.test", "/", 0)
+	copies := func() []string {
+		names, _ := filepath.Glob(live.path("replica/warc/" + first.id + "/*.warc.gz"))
+		return names
+	}
+	eventually(live.T, "the replica has the crawl", func() bool { return len(copies()) > 0 })
+	in := plan(live.T, live.binary)
+	in.token, in.Token, in.coordinatorFlags = live.token, live.Token, live.coordinatorFlags
+	live.signal(everything, syscall.SIGTERM)
+	noError(in.T, os.CopyFS(in.path("store"), os.DirFS(live.path("store"))))
+	live.open()
+	in.start(coordinators)
+	eventually(in.T, "the restore is refused", func() bool {
+		output, code := in.cli("ledger", "restore", in.address["c1"])
+		return code != 0 && strings.Contains(output, "--take-over")
+	})
+	live.call(201, "POST", "/v1/collections", `{"name": "later"}`)
+
+	live.signal(everything, syscall.SIGTERM)
+	eventually(in.T, "the take-over succeeds", func() bool {
+		_, code := in.cli("ledger", "restore", in.address["c1"], "--take-over", "--old-stopped")
+		return code == 0
+	})
+	in.awaitHealth()
+	in.poll("/v1/collections/later")
+	in.call(204, "DELETE", "/v1/crawls/"+first.id, "")
+	eventually(in.T, "its deletion reaches the replica", func() bool { return len(copies()) == 0 })
+
+	live.start(coordinators) // They have their disks, and so need no restore.
+	eventually(in.T, "the first cluster says what it waits for", func() bool { return strings.Contains(live.log("c1"), "--take-over") })
+	in.call(201, "POST", "/v1/collections", `{"name": "last"}`)
 }
 
 // survives checks that a tenant, a crawl that has ended and one that is running all outlast a loss of disks.

@@ -94,8 +94,8 @@ func (m *Member) allowRestore(ctx context.Context, order RestoreOrder) error {
 		if status.ID == 0 && status.Disk.Epoch == 0 {
 			continue
 		}
-		if takesOver := order.TakeOver && m.cfg.TakeOver != nil; m.Status().Serving && (takesOver || order.FormerStopped) {
-			m.update(func(*Status) { m.convening.FormerStopped = order.FormerStopped }) // A restore may be waiting for that.
+		if takesOver := order.TakeOver && m.cfg.TakeOver != nil; m.Status().Restoring || m.Status().Serving && (takesOver || order.FormerStopped) {
+			m.update(func(*Status) { m.convening.FormerStopped = m.convening.FormerStopped || order.FormerStopped }) // A restore may be waiting.
 			if takesOver {
 				return m.cfg.TakeOver(ctx)
 			}
