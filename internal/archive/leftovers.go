@@ -79,3 +79,15 @@ func mayPass(e *index.Entry) bool {
 	forbidden := e.Failure == string(crawl.FailRefused) || e.Failure == string(crawl.FailRobots) && e.Detail == ""
 	return (e.NeedsRetry() || e.IsError()) && !forbidden && e.Name() == e.URL
 }
+
+// IsWorthAnotherTry reports whether a watch asks again for what an entry stands for: it has gone wrong, or the site has
+// answered with a redirect that may change, or with a notice in place of a page.
+func IsWorthAnotherTry(e *index.Entry) bool {
+	switch e.Worth() {
+	case index.Diverted:
+		return !e.IsEmbed() || crawl.IsNamedLikeAFile(e.URL)
+	case index.Doubtful:
+		return !e.IsEmbed() || mayPass(e)
+	}
+	return mayPass(e)
+}

@@ -95,6 +95,15 @@ func (v *View) Logged(ctx context.Context, e *index.Entry) (logged index.Entry, 
 	return logged, false, nil
 }
 
+// FindLogged returns the latest entry of exactly this URL, as Logged has it.
+func (v *View) FindLogged(ctx context.Context, url string) (index.Entry, bool, error) {
+	e, found, err := v.latest(ctx, url)
+	if !found || err != nil {
+		return e, false, err
+	}
+	return v.Logged(ctx, &e)
+}
+
 // Latest returns a view for lookups. It passes over gaps, whose records cannot be read.
 func (x *Index) Latest(ctx context.Context, source Source) (*View, error) {
 	v := &View{index: x, source: source, skipGaps: true}

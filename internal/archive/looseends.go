@@ -1,6 +1,7 @@
 package archive
 
-// Leftovers make an earlier crawl's own pages whole. Loose ends are the ways from those to pages that the collection may still lack.
+// Loose ends are the ways from an ended crawl to URLs that its collection may still lack, as far as the crawl's index shows them.
+// A watch needs their feeds in each run. It needs the others only of a crawl that its backlog does not have.
 
 import (
 	"context"
@@ -23,19 +24,14 @@ type LooseEnds struct {
 
 	files  uint64 // the digest of their indexes, which changes when the crawl is thinned
 	bySeed map[int64]*Ends
-	failed map[uint64]bool // by the digests of URLs
 }
 
 // Ends are the loose ends under one seed, as encoded entries, the last first.
 type Ends struct {
-	Pages   []string // whose links a cut may have left pending
-	Detours []string // redirects that may change, and notices in place of pages
-	Strays  []string // links that went wrong, and whose referrer the crawl has not fetched
-	Lists   []string // feeds and sitemaps that an inner page names, with the URL and the way of that link
+	Pages  []string // whose links a cut may have left pending
+	Failed []string // that are worth another try
+	Lists  []string // feeds and sitemaps that an inner page names, with the URL and the way of that link
 }
-
-// HasGivenUp reports whether a URL has failed without a response.
-func (l *LooseEnds) HasGivenUp(url string) bool { return l.failed[digestOf(url)] }
 
 type looseEndsKey string
 
@@ -56,7 +52,7 @@ func (x *Index) LooseEnds(ctx context.Context, id string, source Source, pace fu
 	if known && l.files == files {
 		return l, nil
 	}
-	l = &LooseEnds{files: files, Coverage: m.Coverage(), Crawl: m.Crawl, Created: m.Created, bySeed: map[int64]*Ends{}, failed: map[uint64]bool{}}
+	l = &LooseEnds{files: files, Coverage: m.Coverage(), Crawl: m.Crawl, Created: m.Created, bySeed: map[int64]*Ends{}}
 	for _, need := range m.Head.GetPosition().GetNeeds() {
 		if need.Mends {
 			l.Mended = append(l.Mended, need.Crawl)
@@ -75,7 +71,7 @@ func (x *Index) LooseEnds(ctx context.Context, id string, source Source, pace fu
 			break
 		}
 	}
-	x.cache.Put(looseEndsKey(l.Crawl), l, s.bytes+int64(1024+64*len(l.Mended)+32*len(l.failed)+160*len(l.bySeed)))
+	x.cache.Put(looseEndsKey(l.Crawl), l, s.bytes+int64(1024+64*len(l.Mended)+160*len(l.bySeed)))
 	return l, nil
 }
 
@@ -89,9 +85,9 @@ func (x *Index) latestWithManifest(ctx context.Context, source Source) (v *View,
 
 type endsSearch struct {
 	*LooseEnds
-	view                          *View
-	pages, detours, strays, lists int
-	bytes                         int64
+	view                 *View
+	pages, failed, lists int
+	bytes                int64
 }
 
 func (s *endsSearch) add(ctx context.Context, row string) error {
@@ -113,28 +109,14 @@ func (s *endsSearch) add(ctx context.Context, row string) error {
 			delete(s.bySeed, e.Seed)
 		}
 	}()
-	if e.Failure != "" && len(s.failed) < maxCutPages {
-		s.failed[digestOf(e.URL)] = true
-	}
 	if s.Cut && !e.IsError() && (!e.IsEmbed() || e.IsHTML()) {
 		keep(&ends.Pages, &s.pages, maxCutPages, row)
 	}
-	switch worth := e.Worth(); {
+	switch {
 	case isSeed:
-	case worth == index.Diverted && (!e.IsEmbed() || crawl.IsNamedLikeAFile(e.URL)), worth == index.Doubtful && !e.IsEmbed():
-		if _, isOwn, err := s.view.latest(ctx, e.Via); err != nil {
-			return err
-		} else if isOwn {
-			keep(&ends.Detours, &s.detours, maxLeftovers, row)
-		} else if !e.IsEmbed() {
-			keep(&ends.Strays, &s.strays, maxLeftovers, row)
-		}
+	case IsWorthAnotherTry(&e):
+		keep(&ends.Failed, &s.failed, maxCutPages, row)
 	case e.IsEmbed():
-	case mayPass(&e):
-		if _, isOwn, err := s.view.latest(ctx, e.Via); err != nil || isOwn {
-			return err
-		}
-		keep(&ends.Strays, &s.strays, maxLeftovers, row)
 	case e.Kind == index.KindList && s.lists < maxLeftovers:
 		link, isInner, err := s.view.innerLink(ctx, e)
 		if err != nil || !isInner {
@@ -146,7 +128,7 @@ func (s *endsSearch) add(ctx context.Context, row string) error {
 	return nil
 }
 
-func (e *Ends) isEmpty() bool { return len(e.Pages)+len(e.Detours)+len(e.Strays)+len(e.Lists) == 0 }
+func (e *Ends) isEmpty() bool { return len(e.Pages)+len(e.Failed)+len(e.Lists) == 0 }
 
 // innerLink follows an entry's redirects back to the link, and reports whether that stands on a page which later runs skip.
 func (v *View) innerLink(ctx context.Context, e index.Entry) (_ index.Entry, isInner bool, _ error) {
@@ -180,20 +162,4 @@ func (x *Index) Under(ctx context.Context, l *LooseEnds, source Source, seed str
 		return Ends{}, err
 	}
 	return *l.bySeed[number], nil
-}
-
-// Untried returns the entries for whose URLs a crawl is known not to have asked. A thinned one no longer tells.
-func (x *Index) Untried(ctx context.Context, source Source, entries []string) (untried []string, _ error) {
-	v, m, err := x.latestWithManifest(ctx, source)
-	if err != nil || hasListing(m.Files) {
-		return nil, err
-	}
-	for _, row := range entries {
-		if _, has, err := v.latest(ctx, index.Decode(row).URL); err != nil {
-			return nil, err
-		} else if !has {
-			untried = append(untried, row)
-		}
-	}
-	return untried, nil
 }

@@ -49,6 +49,7 @@ type Coverage struct {
 	// Cut says that a limit or a cancel has kept it from URLs, of which its index has no entry. CutEmbeds says that those may be embeds.
 	Cut, CutEmbeds             bool
 	outside, excluded, tooDeep bool
+	unlisted                   bool // no backlog has what has gone wrong in it
 }
 
 // Coverage needs a manifest that has a Reach.
@@ -64,13 +65,14 @@ func (m Manifest) Coverage() Coverage {
 	c := Coverage{
 		reach: m.Reach, CutEmbeds: end.GetDiscovered() > end.GetSaved()+end.GetFailed()+stopped,
 		outside: skipped(crawl.SkipScope) > 0, excluded: skipped(crawl.SkipExcluded) > 0, tooDeep: skipped(crawl.SkipDepth) > 0,
+		unlisted: m.Head.GetBacklogMark() == "",
 	}
 	c.Cut = c.CutEmbeds || stopped+skipped(crawl.FailHostPages, crawl.FailHostBytes, crawl.FailDomainPages, crawl.FailDomainBytes, crawl.FailLinkedFiles, crawl.SkipBacklog) > 0
 	return c
 }
 
 // Covers reports whether the crawl has followed as much from a page at one depth as a later crawl would at another.
-// What a cut has left is found from the seeds, so it does not count against a crawl that has the same.
+// What it has left unsaved is found from the seeds, so it does not count against a crawl that has the same.
 func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) bool {
 	own := c.reach
 	lacksAny := func(all, some []uint64) bool {
@@ -79,7 +81,7 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 	kinds := []string{crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny}
 	otherSeeds, further := own.GetSeeds() != later.Seeds, later.MaxDepth-int64(laterDepth)
 	switch {
-	case later.Embeds && !own.GetEmbeds(), c.excluded && lacksAny(later.Exclude, own.GetExclude()), c.Cut && otherSeeds:
+	case later.Embeds && !own.GetEmbeds(), c.excluded && lacksAny(later.Exclude, own.GetExclude()), (c.Cut || c.unlisted) && otherSeeds:
 		return false
 	case further <= 0:
 		return true
@@ -92,6 +94,6 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 
 // Precedes reports whether the crawl has taken up all that a later one would of the crawls before it.
 func (c Coverage) Precedes(later *wire.Reach) bool {
-	c.Cut, c.outside, c.excluded, c.tooDeep = false, true, true, true // Its skips leave out those crawls' pages.
+	c.Cut, c.unlisted, c.outside, c.excluded, c.tooDeep = false, false, true, true, true // Its skips leave out those crawls' pages.
 	return c.reach.GetOnlyNew() && c.Covers(0, later, 0)
 }

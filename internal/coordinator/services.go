@@ -162,7 +162,9 @@ func (s ledgerService) LocateCollection(ctx context.Context, request *wire.Colle
 	if err == nil {
 		err = s.ledger.AwaitErasureCheck(ctx, c.Record.Id)
 	}
-	if err == nil {
+	if err == nil && request.Backlog {
+		manifest, err = s.ledger.LocateBacklog(request.Crawl)
+	} else if err == nil {
 		manifest, err = s.ledger.LocateCollection(kv.Synced(ctx), c.Record, request.Damaged)
 	}
 	if errors.Is(err, ledger.ErrNotFound) {

@@ -26,7 +26,7 @@ func (o OnlyNew) Since(made time.Time, embed bool) time.Time {
 // SkipInCollection counts the links that OnlyNew leaves out.
 const SkipInCollection Skip = "in_collection"
 
-// SkipBacklog counts the pages of earlier runs whose pending links a run has left to the next.
+// SkipBacklog counts the URLs of its backlog that a run has left to the next.
 const SkipBacklog Skip = "left_to_next_run"
 
 // Backlog marks a link that an earlier run has left undone. It waits until what is new has been fetched.

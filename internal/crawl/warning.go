@@ -47,6 +47,7 @@ const (
 	WarnFileIsPage       WarningCode = "linked_file_is_page"
 	WarnExpired          WarningCode = "link_expired"
 	WarnScheme           WarningCode = "unsupported_scheme"
+	WarnBacklogFull      WarningCode = "backlog_full"
 	WarnFileBroken       WarningCode = "file_broken"
 	WarnFileMissing      WarningCode = "file_missing"
 	WarnDamaged          WarningCode = "damaged"
@@ -161,6 +162,8 @@ func (c WarningCode) Advice() string {
 	case WarnScheme:
 		return "Pages link to files by ftp or another scheme that the crawler does not speak. The example is a page that has such links, and the report lists their hosts. " +
 			"No setting fetches them. If a host offers the same files by https, give those addresses as seeds."
+	case WarnBacklogFull:
+		return "The collection's backlog had no room for these unsaved URLs, so its watches will not fetch them. To get them, crawl the seeds once without only_new and without limits."
 	case WarnFileBroken:
 		return "These files are kept as they came, but not all of each could be indexed. The import's list of files says where each is broken. If you have a sound copy, import that."
 	case WarnFileMissing:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestAPageThatHasFailedDoesNotWaitBehindWhatIsNew(t *testing.T) {
@@ -177,11 +176,9 @@ func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
 		n.slow.Store(true)
 		n.crawl(o, onlyNew+`, "limits": {"max_seconds": 70}`)
 		n.slow.Store(false)
-		var breach error
 		if n.timesAsked(o, "/story/340") == 0 {
-			breach = fmt.Errorf("a run of 70 s has not come to the last of 40 new pages")
+			n.Errorf("a run of 70 s has not come to the last of 40 new pages")
 		}
-		knownbug.MayShow(n.T, "256", breach)
 	})
 }
 
@@ -196,11 +193,9 @@ func TestRedirectsThatAreTriedAgainDoNotHoldUpABacklog(t *testing.T) {
 		for range 8 {
 			n.crawl(o, onlyNew+`, "limits": {"max_pages": 20}`)
 		}
-		var breach error
 		if len(n.captures(o.url("/story/1"))) == 0 {
-			breach = fmt.Errorf("eight runs of 20 pages have not come to the link after 40 redirects")
+			n.Errorf("eight runs of 20 pages have not come to the link after 40 redirects")
 		}
-		knownbug.MayShow(n.T, "268", breach)
 	})
 }
 
@@ -215,11 +210,9 @@ func TestARunWhoseLimitIsRaisedFillsItFromItsBacklog(t *testing.T) {
 		c := n.submit(o, onlyNew+`, "politeness": {"delay_ms": 1000}, "limits": {"max_pages": 50}`)
 		n.await("it has begun its backlog", func() bool { return n.timesAsked(o, "/story/9") > 0 })
 		n.call("PATCH /v1/crawls/"+c.ID, `{"politeness": {"delay_ms": 0}, "limits": {"max_pages": 700}}`, nil)
-		var breach error
 		if c = n.ended(c); c.Progress.Saved != 700 {
-			breach = fmt.Errorf("a run whose max_pages was raised to 700 has saved %d", c.Progress.Saved)
+			n.Errorf("a run whose max_pages was raised to 700 has saved %d", c.Progress.Saved)
 		}
-		knownbug.MayShow(n.T, "256", breach)
 	})
 }
 
@@ -241,10 +234,8 @@ func TestLinksThatFailAtTheHeadOfABacklogDoNotHoldUpTheRest(t *testing.T) {
 		for range 8 {
 			n.crawl(o, watch+`, "limits": {"max_pages_per_host": 20, "max_seconds": 20}`)
 		}
-		var breach error
 		if missing := slices.DeleteFunc(urls[12:], func(url string) bool { return len(n.captures(url)) > 0 }); len(missing) > 0 {
-			breach = fmt.Errorf("eight runs of 20 pages have left %d of the 60 pages behind 12 links that answer 500", len(missing))
+			n.Errorf("eight runs of 20 pages have left %d of the 60 pages behind 12 links that answer 500", len(missing))
 		}
-		knownbug.MayShow(n.T, "256", breach)
 	})
 }

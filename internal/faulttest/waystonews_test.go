@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestAWatchFollowsItsSeedsScriptToItsHomeInEachRun(t *testing.T) {
@@ -69,10 +68,8 @@ func TestAWatchTriesAFailureAgainAfterItsRunIsPruned(t *testing.T) {
 		n.awaitCaptures(o.url("/story/2"), 1)
 		n.edit(func() { delete(o.broken, "/story/1") })
 		n.await("a fourth run has begun", func() bool { return n.timesAsked(o, "/") >= 4 })
-		var breach error
 		if len(n.captures(o.url("/story/1"))) == 0 {
-			breach = fmt.Errorf("the article was asked for %d times, and is not saved", n.timesAsked(o, "/story/1"))
+			n.Errorf("the article was asked for %d times, and is not saved", n.timesAsked(o, "/story/1"))
 		}
-		knownbug.MayShow(n.T, "263", breach)
 	})
 }

@@ -30,7 +30,8 @@ type PendingCommit struct {
 	cookies   []*wire.SiteCookies
 	robots    []*wire.RobotsRules
 	novelty   []byte
-	arrears   *wire.HeldLinks
+	held      *wire.HeldLinks
+	notes     *wire.BacklogNotes
 	renders   *rendering.Commit
 	store     store.Store
 	sweep     *wire.Sweep
@@ -72,7 +73,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.commit.Successor = p.successor
 		if c.commit.Ending == wire.Ending_FINISH {
 			c.commit.Conclusion = p.conclude()
-			p.concludeArrears(c.commit.Conclusion)
+			p.concludeBacklog(c.commit.Conclusion)
 		} else {
 			p.failOpenPosts(now)
 		}
@@ -120,7 +121,8 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	c.redirects = p.redirects.commit(c.keep == 0)
 	c.hosts, c.cookies = p.history.take(c.keep == 0), append(p.cookies.Take(c.keep == 0), p.innerCookies.Take(c.keep == 0)...)
 	c.renders, c.sweep = p.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.takeSweep(c.frontier)
-	c.novelty, c.arrears = p.content.tracker.Take(c.keep == 0), p.arrears.take(c.keep == 0)
+	c.novelty, c.held = p.content.tracker.Take(c.keep == 0), p.backlog.take(c.keep == 0)
+	c.notes = p.backlog.notes.take(c.keep == 0)
 	discovered := max(p.discovered(c.frontier.Discovered), known)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
@@ -136,6 +138,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Needs:         p.counts.Needs,
 		Shallower:     p.shallowerWays(),
 		Mends:         p.counts.Mends,
+		Unsaved:       p.backlog.notes.unsaved,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
 		LastRequest:   p.lastRequest(now),
@@ -224,7 +227,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled), ObjectShelves: c.frontier.Shelves,
-		Novelty: c.novelty, Held: c.arrears,
+		Novelty: c.novelty, Held: c.held, BacklogNotes: c.notes,
 		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
 	}
 	if c.keep == 0 {

@@ -33,7 +33,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && !p.awaitsRereads(stats) && (p.arrears.bytes == 0 || p.limits.reached != ""):
+	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && !p.awaitsRereads(stats) && !p.awaitsBacklog():
 		return wire.Ending_FINISH, p.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
@@ -49,7 +49,7 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 	if p.closed {
 		return false
 	}
-	p.reviewArrears(now)
+	p.reviewWatchBacklog(now)
 	p.reviewRedirects(now)
 	p.reviewHandOver(now)
 	ending, _ := p.ending()

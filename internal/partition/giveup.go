@@ -84,7 +84,7 @@ func (p *Partition) concludeOverdue(now time.Time, h *host) bool {
 	case now.Before(q.troubledAt.Add(timing.WebDownWithin)), !reachedSince(h.trouble.FailedAt()):
 		return false
 	default:
-		p.leaveArrears(h.name, h.trouble.HasFailedAt)
+		p.leaveBacklog(h.name, h.trouble.HasFailedAt)
 		p.giveUp(now, h, crawl.FailHost)
 	}
 	return true
@@ -110,6 +110,7 @@ func (p *Partition) abandonURLs(now time.Time, h *host) (abandoned int) {
 				return false
 			}
 			abandoned++
+			p.backlog.rounds.close(weburl.Origin(t.item.URL))
 			p.fail(now, t, h.trouble.GivenUp(), h.trouble.LatestFailure())
 			return true
 		})

@@ -110,6 +110,7 @@ func (p *Partition) applyLimits(now time.Time) {
 		p.limits.example, p.redirects.due = "", true
 	}
 	p.queue.window.terms = 0
+	clear(p.backlog.rounds.full)
 	p.frontier.SetLists(p.lists, p.limits.reached != "")
 	for _, h := range p.queue.hosts {
 		p.hostChanged(now, h)
@@ -261,7 +262,8 @@ func (p *Partition) dropLink(t *task, why crawl.Skip) {
 	}
 	p.counts.Skips[string(why)]++
 	p.spareAsEmbed(t.item.Entry)
-	p.stopArrears(t.host.name, why) // A large frontier forgets what a host without work has used.
+	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")
+	p.stopBacklog(t.host.name, why) // A large frontier forgets what a host without work has used.
 	switch why {
 	case crawl.FailDomainPages, crawl.FailDomainBytes:
 		p.counts.Failed++

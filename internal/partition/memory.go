@@ -13,7 +13,7 @@ const (
 // renders and the cache of robots.txt charge for themselves. Whatever else can grow must be in this sum.
 func (p *Partition) chargeState() {
 	bytes := crawlBytes + p.logBytes + p.content.size() + int64(len(p.signing)*signingSiteBytes)
-	bytes += int64(p.cookies.Size() + p.innerCookies.Size() + p.redirects.size() + p.arrears.bytes)
+	bytes += int64(p.cookies.Size() + p.innerCookies.Size() + p.redirects.size() + p.backlog.size())
 	bytes += int64(seedsCopies*(p.specBytes+p.addedSeedBytes) + taskBytes*p.queue.tasks + p.history.size())
 	p.state.Resize(bytes)
 }

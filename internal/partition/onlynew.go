@@ -18,11 +18,13 @@ func (p *Partition) noteNeeds(more []*wire.Need) {
 
 // takeFromCollection takes the part of a result that comes from the crawl's collection.
 func (p *Partition) takeFromCollection(result *wire.Result) {
-	p.noteNeeds(result.Needs)
+	if p.noteNeeds(result.Needs); result.SearchesOn {
+		p.backlog.notes.miss()
+	}
 	for _, left := range result.Leftovers {
 		page := EntryOf(left.Page).InCharset(left.Found.Charset)
 		p.counts.Mends = p.counts.Mends || left.Found.Scripts != 0 || hasEmbed(page, left.Found.Links)
-		p.addLinks(page, p.holdArrears(page, left.Found.Links))
+		p.addLinks(page, p.holdBacklog(page, left.Found.Links))
 		p.renders.OfferAgain(page, left.Found, nil, true)
 	}
 }

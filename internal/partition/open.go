@@ -69,7 +69,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.renders = rendering.Open(&renderedCrawl{Partition: p}, cfg.Memory, position, stored.Entries)
 	p.rereads = reread.Open(p.frontier, p.spec.Scope, position, stored.Entries)
 	p.reviewScope(p.terms.Scope.Listed())
-	p.restoreArrears(stored.Entries)
+	p.restoreBacklog(stored.Entries)
 	p.logBytes = p.log.size()
 	p.chargeState()
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)

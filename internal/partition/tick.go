@@ -18,6 +18,7 @@ type TickResult struct {
 	Visits    int               // running, here or elsewhere
 	Renders   []*wire.RenderJob // to send to renderers, each of which must end in Rendered
 	Reread    *Rereading        // to carry out, unless it is nil
+	Round     *BacklogRound     // likewise
 }
 
 // Tick does what time and background work have made due. After an error the
@@ -46,7 +47,8 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 			}
 		}
 	}
-	if len(p.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 || p.arrears.bytes > 0 {
+	result.Round = p.beginRound()
+	if len(p.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 || p.awaitsBacklog() {
 		result.Next = wait.Earliest(result.Next, now.Add(reviewEvery))
 	}
 	if p.wanted {

@@ -22,18 +22,20 @@ const (
 )
 
 type CollectionRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // by which crawls name it, so that a later collection of the same name has none of them
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Title         string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
-	Access        string                 `protobuf:"bytes,5,opt,name=access,proto3" json:"access,omitempty"`
-	Metadata      []byte                 `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"` // crawl.Metadata as JSON
-	Created       int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
-	ReindexBelow  string                 `protobuf:"bytes,8,opt,name=reindex_below,json=reindexBelow,proto3" json:"reindex_below,omitempty"` // while its index is made again: the crawls below this id are yet to be entered
-	Before        *MemberTotals          `protobuf:"bytes,9,opt,name=before,proto3" json:"before,omitempty"`                                 // meanwhile: what it held when that began
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // by which crawls name it, so that a later collection of the same name has none of them
+	Tenant          string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name            string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Title           string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
+	Access          string                 `protobuf:"bytes,5,opt,name=access,proto3" json:"access,omitempty"`
+	Metadata        []byte                 `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"` // crawl.Metadata as JSON
+	Created         int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	ReindexBelow    string                 `protobuf:"bytes,8,opt,name=reindex_below,json=reindexBelow,proto3" json:"reindex_below,omitempty"` // while its index is made again: the crawls below this id are yet to be entered
+	Before          *MemberTotals          `protobuf:"bytes,9,opt,name=before,proto3" json:"before,omitempty"`                                 // meanwhile: what it held when that began
+	Backlog         *Backlog               `protobuf:"bytes,30,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	SignedInBacklog *Backlog               `protobuf:"bytes,31,opt,name=signed_in_backlog,json=signedInBacklog,proto3" json:"signed_in_backlog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CollectionRecord) Reset() {
@@ -129,6 +131,206 @@ func (x *CollectionRecord) GetBefore() *MemberTotals {
 	return nil
 }
 
+func (x *CollectionRecord) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+func (x *CollectionRecord) GetSignedInBacklog() *Backlog {
+	if x != nil {
+		return x.SignedInBacklog
+	}
+	return nil
+}
+
+// Backlog says where a list of unsaved URLs lies. See package archive/backlogs.
+type Backlog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`      // absent while it is empty
+	Losses        int64                  `protobuf:"varint,2,opt,name=losses,proto3" json:"losses,omitempty"` // how often the list was found damaged, and begun again
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_collection_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_collection_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_collection_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Backlog) GetList() *Ref {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *Backlog) GetLosses() int64 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
+// BacklogEntry is a URL that a crawl has not saved, with the way to it as in a Task.
+type BacklogEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Via           string                 `protobuf:"bytes,2,opt,name=via,proto3" json:"via,omitempty"`
+	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Depth         uint32                 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
+	Seed          uint32                 `protobuf:"varint,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	Charset       string                 `protobuf:"bytes,6,opt,name=charset,proto3" json:"charset,omitempty"`
+	Page          string                 `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`           // the page that led to it, if via is only an embed or a redirect of that page
+	Seeds         uint64                 `protobuf:"fixed64,8,opt,name=seeds,proto3" json:"seeds,omitempty"`       // of the crawl that listed it, as in Reach
+	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`        // when that crawl was made. The ages in only_new count from then
+	Crawls        []string               `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`      // whose pages lack it, if it is an embed
+	Failures      int32                  `protobuf:"varint,11,opt,name=failures,proto3" json:"failures,omitempty"` // the crawls in which it has gone wrong
+	Rest          int32                  `protobuf:"varint,12,opt,name=rest,proto3" json:"rest,omitempty"`         // how many runs pass before its next try
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogEntry) Reset() {
+	*x = BacklogEntry{}
+	mi := &file_collection_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogEntry) ProtoMessage() {}
+
+func (x *BacklogEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_collection_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogEntry.ProtoReflect.Descriptor instead.
+func (*BacklogEntry) Descriptor() ([]byte, []int) {
+	return file_collection_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BacklogEntry) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *BacklogEntry) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
+func (x *BacklogEntry) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *BacklogEntry) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *BacklogEntry) GetSeed() uint32 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *BacklogEntry) GetCharset() string {
+	if x != nil {
+		return x.Charset
+	}
+	return ""
+}
+
+func (x *BacklogEntry) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+func (x *BacklogEntry) GetSeeds() uint64 {
+	if x != nil {
+		return x.Seeds
+	}
+	return 0
+}
+
+func (x *BacklogEntry) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *BacklogEntry) GetCrawls() []string {
+	if x != nil {
+		return x.Crawls
+	}
+	return nil
+}
+
+func (x *BacklogEntry) GetFailures() int32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *BacklogEntry) GetRest() int32 {
+	if x != nil {
+		return x.Rest
+	}
+	return 0
+}
+
 // Member is an ended crawl as a collection has it.
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -150,7 +352,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_collection_proto_msgTypes[1]
+	mi := &file_collection_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +364,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[1]
+	mi := &file_collection_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +377,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{1}
+	return file_collection_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetCrawl() string {
@@ -281,7 +483,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +495,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +508,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{2}
+	return file_collection_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Guest) GetTenant() string {
@@ -391,7 +593,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +605,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +618,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{3}
+	return file_collection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetNow() *Member {
@@ -454,7 +656,7 @@ type MemberTotals struct {
 
 func (x *MemberTotals) Reset() {
 	*x = MemberTotals{}
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +668,7 @@ func (x *MemberTotals) String() string {
 func (*MemberTotals) ProtoMessage() {}
 
 func (x *MemberTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +681,7 @@ func (x *MemberTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTotals.ProtoReflect.Descriptor instead.
 func (*MemberTotals) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{4}
+	return file_collection_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberTotals) GetCrawls() int64 {
@@ -536,7 +738,7 @@ type CollectionTable struct {
 
 func (x *CollectionTable) Reset() {
 	*x = CollectionTable{}
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +750,7 @@ func (x *CollectionTable) String() string {
 func (*CollectionTable) ProtoMessage() {}
 
 func (x *CollectionTable) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +763,7 @@ func (x *CollectionTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionTable.ProtoReflect.Descriptor instead.
 func (*CollectionTable) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{5}
+	return file_collection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectionTable) GetName() string {
@@ -636,16 +838,20 @@ func (x *CollectionTable) GetByTime() bool {
 
 // CollectionManifest says where a collection's captures are found.
 type CollectionManifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*CollectionTable     `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
-	Memberships   []*Membership          `protobuf:"bytes,2,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tables      []*CollectionTable     `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Memberships []*Membership          `protobuf:"bytes,2,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	// These answer a request for the backlog, in place of the others.
+	Backlog       *Ref     `protobuf:"bytes,30,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	BacklogMark   string   `protobuf:"bytes,31,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"` // as in Head
+	BacklogDue    []string `protobuf:"bytes,32,rep,name=backlog_due,json=backlogDue,proto3" json:"backlog_due,omitempty"`    // ended crawls that it does not have yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectionManifest) Reset() {
 	*x = CollectionManifest{}
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +863,7 @@ func (x *CollectionManifest) String() string {
 func (*CollectionManifest) ProtoMessage() {}
 
 func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +876,7 @@ func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionManifest.ProtoReflect.Descriptor instead.
 func (*CollectionManifest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{6}
+	return file_collection_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectionManifest) GetTables() []*CollectionTable {
@@ -687,19 +893,41 @@ func (x *CollectionManifest) GetMemberships() []*Membership {
 	return nil
 }
 
+func (x *CollectionManifest) GetBacklog() *Ref {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+func (x *CollectionManifest) GetBacklogMark() string {
+	if x != nil {
+		return x.BacklogMark
+	}
+	return ""
+}
+
+func (x *CollectionManifest) GetBacklogDue() []string {
+	if x != nil {
+		return x.BacklogDue
+	}
+	return nil
+}
+
 type CollectionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Damaged       string                 `protobuf:"bytes,3,opt,name=damaged,proto3" json:"damaged,omitempty"` // a table that the caller has found damaged
-	Crawl         string                 `protobuf:"bytes,4,opt,name=crawl,proto3" json:"crawl,omitempty"`     // that asks, and must be in it
+	Damaged       string                 `protobuf:"bytes,3,opt,name=damaged,proto3" json:"damaged,omitempty"`   // a table that the caller has found damaged
+	Crawl         string                 `protobuf:"bytes,4,opt,name=crawl,proto3" json:"crawl,omitempty"`       // that asks, and must be in it
+	Backlog       bool                   `protobuf:"varint,30,opt,name=backlog,proto3" json:"backlog,omitempty"` // it wants the backlog of that crawl's kind, and not the index
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +939,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +952,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{7}
+	return file_collection_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CollectionRequest) GetTenant() string {
@@ -755,6 +983,13 @@ func (x *CollectionRequest) GetCrawl() string {
 	return ""
 }
 
+func (x *CollectionRequest) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
+}
+
 // Label replaces the labels of an ended crawl, until the catalog has them.
 type Label struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -767,7 +1002,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_collection_proto_msgTypes[8]
+	mi := &file_collection_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1014,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[8]
+	mi := &file_collection_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1027,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{8}
+	return file_collection_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Label) GetTenant() string {
@@ -821,7 +1056,7 @@ var File_collection_proto protoreflect.FileDescriptor
 const file_collection_proto_rawDesc = "" +
 	"\n" +
 	"\x10collection.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\x88\x02\n" +
+	"head.proto\"\xf6\x02\n" +
 	"\x10CollectionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -831,7 +1066,26 @@ const file_collection_proto_rawDesc = "" +
 	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12#\n" +
 	"\rreindex_below\x18\b \x01(\tR\freindexBelow\x12/\n" +
-	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\"\xac\x02\n" +
+	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\x12,\n" +
+	"\abacklog\x18\x1e \x01(\v2\x12.fairshare.BacklogR\abacklog\x12>\n" +
+	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\"E\n" +
+	"\aBacklog\x12\"\n" +
+	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x16\n" +
+	"\x06losses\x18\x02 \x01(\x03R\x06losses\"\x92\x02\n" +
+	"\fBacklogEntry\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
+	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x14\n" +
+	"\x05depth\x18\x04 \x01(\rR\x05depth\x12\x12\n" +
+	"\x04seed\x18\x05 \x01(\rR\x04seed\x12\x18\n" +
+	"\acharset\x18\x06 \x01(\tR\acharset\x12\x12\n" +
+	"\x04page\x18\a \x01(\tR\x04page\x12\x14\n" +
+	"\x05seeds\x18\b \x01(\x06R\x05seeds\x12\x14\n" +
+	"\x05since\x18\t \x01(\x03R\x05since\x12\x16\n" +
+	"\x06crawls\x18\n" +
+	" \x03(\tR\x06crawls\x12\x1a\n" +
+	"\bfailures\x18\v \x01(\x05R\bfailures\x12\x12\n" +
+	"\x04rest\x18\f \x01(\x05R\x04rest\"\xac\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -885,15 +1139,20 @@ const file_collection_proto_rawDesc = "" +
 	"\x06struck\x18\a \x01(\fR\x06struck\x12\x1b\n" +
 	"\tstruck_at\x18\b \x01(\x03R\bstruckAt\x12/\n" +
 	"\x06totals\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06totals\x12\x17\n" +
-	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\x81\x01\n" +
+	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\xef\x01\n" +
 	"\x12CollectionManifest\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.fairshare.CollectionTableR\x06tables\x127\n" +
-	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\"o\n" +
+	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\x12(\n" +
+	"\abacklog\x18\x1e \x01(\v2\x0e.fairshare.RefR\abacklog\x12!\n" +
+	"\fbacklog_mark\x18\x1f \x01(\tR\vbacklogMark\x12\x1f\n" +
+	"\vbacklog_due\x18  \x03(\tR\n" +
+	"backlogDue\"\x89\x01\n" +
 	"\x11CollectionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\adamaged\x18\x03 \x01(\tR\adamaged\x12\x14\n" +
-	"\x05crawl\x18\x04 \x01(\tR\x05crawl\"W\n" +
+	"\x05crawl\x18\x04 \x01(\tR\x05crawl\x12\x18\n" +
+	"\abacklog\x18\x1e \x01(\bR\abacklog\"W\n" +
 	"\x05Label\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x1e\n" +
@@ -913,39 +1172,45 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_collection_proto_goTypes = []any{
 	(*CollectionRecord)(nil),   // 0: fairshare.CollectionRecord
-	(*Member)(nil),             // 1: fairshare.Member
-	(*Guest)(nil),              // 2: fairshare.Guest
-	(*Membership)(nil),         // 3: fairshare.Membership
-	(*MemberTotals)(nil),       // 4: fairshare.MemberTotals
-	(*CollectionTable)(nil),    // 5: fairshare.CollectionTable
-	(*CollectionManifest)(nil), // 6: fairshare.CollectionManifest
-	(*CollectionRequest)(nil),  // 7: fairshare.CollectionRequest
-	(*Label)(nil),              // 8: fairshare.Label
-	nil,                        // 9: fairshare.Guest.MembersEntry
-	nil,                        // 10: fairshare.Guest.LoansEntry
-	(*Ref)(nil),                // 11: fairshare.Ref
-	(*Need)(nil),               // 12: fairshare.Need
+	(*Backlog)(nil),            // 1: fairshare.Backlog
+	(*BacklogEntry)(nil),       // 2: fairshare.BacklogEntry
+	(*Member)(nil),             // 3: fairshare.Member
+	(*Guest)(nil),              // 4: fairshare.Guest
+	(*Membership)(nil),         // 5: fairshare.Membership
+	(*MemberTotals)(nil),       // 6: fairshare.MemberTotals
+	(*CollectionTable)(nil),    // 7: fairshare.CollectionTable
+	(*CollectionManifest)(nil), // 8: fairshare.CollectionManifest
+	(*CollectionRequest)(nil),  // 9: fairshare.CollectionRequest
+	(*Label)(nil),              // 10: fairshare.Label
+	nil,                        // 11: fairshare.Guest.MembersEntry
+	nil,                        // 12: fairshare.Guest.LoansEntry
+	(*Ref)(nil),                // 13: fairshare.Ref
+	(*Need)(nil),               // 14: fairshare.Need
 }
 var file_collection_proto_depIdxs = []int32{
-	4,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
-	9,  // 1: fairshare.Guest.members:type_name -> fairshare.Guest.MembersEntry
-	10, // 2: fairshare.Guest.loans:type_name -> fairshare.Guest.LoansEntry
-	1,  // 3: fairshare.Membership.now:type_name -> fairshare.Member
-	1,  // 4: fairshare.Membership.indexed:type_name -> fairshare.Member
-	11, // 5: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	4,  // 6: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	5,  // 7: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	3,  // 8: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	1,  // 9: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
-	12, // 10: fairshare.Guest.LoansEntry.value:type_name -> fairshare.Need
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
+	1,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
+	1,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
+	13, // 3: fairshare.Backlog.list:type_name -> fairshare.Ref
+	11, // 4: fairshare.Guest.members:type_name -> fairshare.Guest.MembersEntry
+	12, // 5: fairshare.Guest.loans:type_name -> fairshare.Guest.LoansEntry
+	3,  // 6: fairshare.Membership.now:type_name -> fairshare.Member
+	3,  // 7: fairshare.Membership.indexed:type_name -> fairshare.Member
+	13, // 8: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	6,  // 9: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	7,  // 10: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	5,  // 11: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	13, // 12: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
+	3,  // 13: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
+	14, // 14: fairshare.Guest.LoansEntry.value:type_name -> fairshare.Need
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -960,7 +1225,7 @@ func file_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

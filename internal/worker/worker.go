@@ -171,6 +171,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		WorkerBytes: cfg.MemoryBytes, Memory: tree, Spill: bytes < cfg.MemoryBytes,
 		Patterns: crawl.NewPatternCache(mostCacheBytes(tree)),
 		Index:    w.index, Archives: coordinators.Archive, Collections: coordinators.Collection,
+		Store: parts.Store, Backlogs: coordinators.Backlog,
 		CheckDenial: w.health.Web.CheckDenial, Observe: w.health.Web.Observe, RetryAfter: coordinators.RetryAfter, DiskFailed: w.health.DiskFailed,
 	})
 	w.imports = importer.New(importer.Config{

@@ -3,7 +3,6 @@ package collection
 import (
 	"cmp"
 	"context"
-	"math/bits"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
@@ -27,8 +26,10 @@ const (
 	knownLife = 15 * time.Second
 	// maxLookedAt bounds the captures of one URL that a crawl looks at, and maxOriginals those that it may choose an original from.
 	maxLookedAt, maxOriginals = 1000, 64
-	// What a crawl has left undone is tried by the next eagerRuns with the same seed, and then ever more rarely until the lastRun.
-	eagerRuns, lastRun = 8, 128
+	// maxNotices is how often a URL may bring a notice before that counts as its page.
+	maxNotices = 8
+	// lastRun is the last run after a crawl that tries again what has failed in it.
+	lastRun = 128
 )
 
 // Known is what one running crawl knows of its collection. It is safe for concurrent use.
@@ -142,12 +143,6 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 	return found, err
 }
 
-// Latest returns the last capture of a request since a time, however bad. Its Crawl is empty if there is none.
-func (k *Known) Latest(ctx context.Context, name string, since time.Time) (found Capture, err error) {
-	err = k.back(ctx, name, since, func(c *Capture) bool { found = *c; return false })
-	return found, err
-}
-
 // Reach returns that of the running crawl. Nobody may change it.
 func (k *Known) Reach() *wire.Reach { return k.reach }
 
@@ -245,7 +240,7 @@ func mayBeData(c *Capture) bool {
 // A notice counts once its URL has brought so many that it is most likely the page itself, as one for signing in may be.
 func (c *Capture) isGood(notices int) bool {
 	worth := c.Worth()
-	return c.Finished && !c.IsRobots() && (worth == index.Whole || worth == index.Moved || worth == index.Doubtful && c.Truncated == "" && notices > eagerRuns)
+	return c.Finished && !c.IsRobots() && (worth == index.Whole || worth == index.Moved || worth == index.Doubtful && c.Truncated == "" && notices > maxNotices)
 }
 
 // Original returns the capture that a response is most likely a repeat of: the latest of its size, or else of its status.
@@ -262,22 +257,19 @@ func (k *Known) Original(ctx context.Context, name string, status int, size int6
 	return found, err
 }
 
-// EarlierRuns returns a seed's captures in the crawls whose leftovers this one should take up.
+// EarlierRuns returns a seed's last captures by crawls of the running one's kind, the latest first.
 // A pruned one counts only if it is the latest, since the few that stay would keep their places for ever.
-func (k *Known) EarlierRuns(ctx context.Context, seed string) (runs []Capture, err error) {
-	var n uint
+func (k *Known) EarlierRuns(ctx context.Context, seed string, most int) (runs []Capture, err error) {
 	err = k.back(ctx, seed, time.Time{}, func(c *Capture) bool {
-		if (crawl.Entry{Path: c.Hops}).IsSeed() && c.Status < http.StatusBadRequest && (!c.Deleted || n == 0) && c.Secret == k.spec.IsSignedIn() {
-			if n++; n <= eagerRuns || bits.OnesCount(n) == 1 {
-				runs = append(runs, *c)
-			}
+		if (crawl.Entry{Path: c.Hops}).IsSeed() && c.Status < http.StatusBadRequest && (!c.Deleted || len(runs) == 0) && c.Secret == k.spec.IsSignedIn() {
+			runs = append(runs, *c)
 		}
-		return n < lastRun
+		return len(runs) < most
 	})
 	return runs, err
 }
 
-// LaterRuns returns the crawls that may have had the one with a seed's capture among their EarlierRuns.
+// LaterRuns returns the crawls that may have taken up what the one with a seed's capture has left undone.
 func (r *Reader) LaterRuns(ctx context.Context, seed *index.Entry) (ids []string, _ error) {
 	for c, err := range r.Scan(ctx, seed.URLKey(), spanOf(seed.ReplayURL()).until, false) {
 		if err != nil || len(ids) > lastRun {

@@ -24,11 +24,12 @@ const (
 	tableSweepAfter, tableSweepEvery = 2 * time.Minute, 6 * time.Hour
 )
 
-// A tableKeeper names the tables of collections, and deletes those that no index has. Only the term that
+// A tableKeeper names the tables and the backlogs of collections, and deletes those that no index has. Only the term that
 // has named a table can add it to an index, so one of an earlier term that is in none now will never be.
 type tableKeeper struct {
 	cfg       Config
 	probation ledger.Probation // belongs to collect
+	backlogs  []string         // the objects of all backlogs at the last pass; belongs to collect
 
 	mu      sync.Mutex
 	making  map[string]bool      // tables
@@ -80,10 +81,21 @@ func (k *tableKeeper) suspect(tables []*wire.CollectionTable) {
 	}
 }
 
+// noteDroppedBacklogs finds those of deleted collections.
+func (k *tableKeeper) noteDroppedBacklogs() {
+	before := k.backlogs
+	k.backlogs = k.cfg.Ledger.BacklogObjects()
+	k.note(slices.DeleteFunc(before, func(object string) bool {
+		_, stays := slices.BinarySearch(k.backlogs, object)
+		return stays
+	})...)
+}
+
 // collect deletes tables once the readers that may still have them have had their grace.
 func (k *tableKeeper) collect(ctx context.Context) error {
 	dropped, failure := k.cfg.Term.DropIndexes(ctx)
 	k.suspect(dropped)
+	k.noteDroppedBacklogs()
 	failure = errors.Join(failure, k.sweep(ctx))
 	k.mu.Lock()
 	due := maps.Clone(k.unused)

@@ -154,6 +154,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 	defer indexer.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "merge the indexes of collections", indexInterval, indexer.start) })
 	loops.Go(func() error { return k.repeat(ctx, "delete merged tables", retireInterval, indexer.tables.collect) })
+	watches := newBacklogKeeper(k.cfg, indexer)
+	defer watches.running.Wait()
+	loops.Go(func() error { return k.repeat(ctx, "keep the backlogs of collections", backlogInterval, watches.start) })
 	guests := &guestKeeper{k.cfg, retirer.editor.Catalog, map[string]time.Time{}}
 	loops.Go(func() error { return k.repeat(ctx, "list the embeds of moved crawls", guestInterval, guests.settle) })
 	matcher := newMatcher(k.cfg, retirer.editor.Catalog)

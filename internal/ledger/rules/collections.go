@@ -49,6 +49,7 @@ func (s *State) setCollection(path string, record *wire.CollectionRecord) {
 		s.collections.paths.edit("", path, edit)
 		s.collections.paths.edit(record.Tenant, path, edit)
 		s.footprints[record.Tenant] += sign * (bytesPerCrawl + proto.Size(record))
+		s.addStored(record.Tenant, int64(sign)*backlogBytes(record))
 	}
 	old := s.collections.byPath[path]
 	if old != nil {

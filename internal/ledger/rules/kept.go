@@ -107,7 +107,7 @@ func (t *Tx) editKept(id string, edit func(*wire.KeptCrawl)) {
 }
 
 func (s *State) isInUse(id string) bool {
-	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.guests[id].GetLeft() != 0 || s.isWhollyLent(id)
+	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.guests[id].GetLeft() != 0 || s.isWhollyLent(id) || s.awaitsBacklog(id)
 }
 
 // awaitsRetirement reports whether a kept crawl cannot be examined until some have left the ledger.

@@ -152,10 +152,10 @@ func (s *State) Roots() []Root {
 	return roots
 }
 
-// DropLog lets go of a crawl's log and frontier, if it has ended, and is wholly sealed and counted.
+// DropLog lets go of a crawl's log and frontier, if it has ended, and is wholly sealed and counted, and its collection's backlog has it.
 func (t *Tx) DropLog(id string) {
 	c := t.crawl(id)
-	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) || c.wantsHolder() || c.head.Holder != "" {
+	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) || c.wantsHolder() || c.head.Holder != "" || t.lacksInBacklog(c) {
 		return
 	}
 	head := copyHead(c.head)

@@ -245,7 +245,7 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 		t.leaveCollection(current, kept, needed)
 	}
 	t.setMember(kept.Collection, id, t.memberOf(current), kept.Member)
-	if needed || kept.Member != nil || t.isBase(doomed) || t.mayHaveRetries(id) {
+	if needed || kept.Member != nil || t.isBase(doomed) || t.mayHaveRetries(id) || t.awaitsBacklog(id) {
 		t.put(keyKept+id, kept)
 	} else {
 		t.addRetiredBytes(kept.Tenant, -t.erase(id, kept))

@@ -22,9 +22,9 @@ func (s *State) ChangedIndexes(after int64) (changed []*wire.CollectionRecord, u
 	return changed, min(s.revision, s.witness.revision()) // A finish is shown only once it is witnessed.
 }
 
-// HasTable reports whether the collection with an id has a table.
+// HasTable reports whether the collection with an id has a table, or a backlog that is stored under such a name.
 func (s *State) HasTable(collection, name string) bool {
-	return s.stamps[keyTable+collection+"/"+name].version > 0
+	return s.stamps[keyTable+collection+"/"+name].version > 0 || slices.Contains(backlogObjects(s.collections.byID[collection]), BacklogObject(name))
 }
 
 // An IndexChange replaces some of a collection's tables.

@@ -93,6 +93,9 @@ func (j *job) read(buffer []byte, o *object, extents ...extent) ([]byte, error) 
 	first, last := extents[0], extents[len(extents)-1]
 	length := int(last.offset + last.length - first.offset)
 	buffer = slices.Grow(buffer[:0], length)[:length]
+	if j.pool.cache == nil {
+		return buffer, j.readStore(buffer, o, extents)
+	}
 
 	file, err := j.open(span{o, first.offset, first.offset + int64(length)})
 	if err != nil {

@@ -66,6 +66,11 @@ func NewPool(dir string, mostBytes int64, yield func()) (*Pool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("frontier cache: %w", err)
 	}
+	return poolWithCache(cache, mostBytes, yield)
+}
+
+// poolWithCache takes a nil cache for frontiers that are only read, straight from the store.
+func poolWithCache(cache *cache, mostBytes int64, yield func()) (*Pool, error) {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 		zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(256<<10))
 	if err != nil {

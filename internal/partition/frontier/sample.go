@@ -1,10 +1,8 @@
 package frontier
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -104,7 +102,12 @@ func (f *Frontier) sampleFlushed(j *job, s *Sample) (err error) {
 			return err
 		}
 	}
-	s.Flushed, err = f.stillPending(j, items)
+	items, err = f.newHostRecords(j).stillPending(items)
+	for _, item := range items {
+		if item.host != putOffQueue {
+			s.Flushed = append(s.Flushed, item.URL)
+		}
+	}
 	return err
 }
 
@@ -119,7 +122,7 @@ func appendBlockItems(items []Item, c *cursor, block int) (_ []Item, err error) 
 		d := decoder{rest: c.value}
 		entry, reason := d.entry(&crawl.Entry{})
 		item := Item{Entry: entry, host: c.key.hi, lane: c.key.lane(), number: c.key.number()}
-		if reason == 0 && !c.key.less(c.floor) {
+		if (reason == 0 || Reason(reason) == putOff) && !c.key.less(c.floor) {
 			items = append(items, item)
 		}
 		if err = c.check(&d); err != nil || len(c.rest) == 0 {
@@ -127,24 +130,4 @@ func appendBlockItems(items []Item, c *cursor, block int) (_ []Item, err error) 
 		}
 	}
 	return items, err
-}
-
-func (f *Frontier) stillPending(j *job, items []Item) (urls []string, err error) {
-	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Compare(a.host, b.host) })
-	stored := j.newCursors(hostsTree, f.trees[hostsTree])
-	var r record
-	for i, item := range items {
-		if i == 0 || item.host != items[i-1].host {
-			if r, err = stored.record(item.host); err != nil {
-				return nil, err
-			}
-			if h := f.hosts[item.host]; h != nil {
-				r = r.then(h.record)
-			}
-		}
-		if r.pending(queueKey(item.host, item.lane, item.number)) {
-			urls = append(urls, item.URL)
-		}
-	}
-	return urls, nil
 }

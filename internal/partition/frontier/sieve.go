@@ -352,11 +352,11 @@ func (s *sieve) admitAll(j *job, admissions []admission, passed func()) error {
 }
 
 // visit reads a block from wherever it now lies.
-func (s *sieve) visit(j *job, b *block, visit func(link)) error {
+func (f *Frontier) visit(j *job, b *block, visit func(link)) error {
 	j.pace()
-	s.mu.Lock()
+	f.mu.Lock()
 	plain, o, e := b.plain, b.object, b.extent
-	s.mu.Unlock()
+	f.mu.Unlock()
 	if plain == nil {
 		stored, err := j.read(nil, o, e)
 		if err != nil {
@@ -365,7 +365,7 @@ func (s *sieve) visit(j *job, b *block, visit func(link)) error {
 		buffer := spareBlocks.Get().(*[]byte)
 		defer spareBlocks.Put(buffer)
 		if *buffer, err = expandBlock(*buffer, stored); err != nil {
-			return s.unreadable(o, err)
+			return f.unreadable(o, err)
 		}
 		plain = *buffer
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -34,6 +35,8 @@ const (
 	lookupBatch, lookupCost = 16, 50 * time.Microsecond
 	// firstPatience is how long a read of the collection may take. Each further try has that much more.
 	firstPatience = 10 * time.Second
+	// recentRuns is how many crawls with its seed a run looks into for leftovers.
+	recentRuns = 8
 )
 
 func (p *Pipeline) collection(spec *crawl.Spec) *collection.Known {
@@ -239,38 +242,76 @@ func (s *sifter) addLeftover(page crawl.Entry, found *wire.Result) {
 	}
 }
 
-// takeUpLeftovers adds what earlier crawls with this seed have left undone. No link may lead there any more, or only through a page that is dropped.
+// takeUpLeftovers adds what the recent crawls with this seed have left undone, and no backlog lists: pages whose scripts are yet to
+// be run, and the feeds of skipped pages. No link may lead there any more, or only through a page that is dropped.
 func (s *sifter) takeUpLeftovers(seed crawl.Entry, links crawl.Links) {
-	var runs []collection.Capture
-	s.persist(func(ctx context.Context) (err error) {
-		runs, err = s.has.EarlierRuns(ctx, seed.URL)
-		return err
-	})
-	left := make([][]index.Entry, len(runs))
+	runs := s.earlierRuns(seed, recentRuns)
+	left, ends := make([][]index.Entry, len(runs)), make([]*earlierRun, len(runs))
 	s.inParallel(len(runs), func(i int) {
 		s.persist(func(ctx context.Context) (err error) {
 			left[i], err = s.shared.cfg.Index.Leftovers(ctx, runs[i].Crawl, s.shared.cfg.Archives(runs[i].Crawl), &runs[i].Entry, s.pace)
 			return err
 		})
+		ends[i] = s.open(seed, runs[i].Crawl)
 	})
 	for i, run := range runs {
-		s.mending(run.Crawl, run.Time, func() {
+		s.mending([]string{run.Crawl}, run.Time, func() {
 			for _, e := range left[i] {
-				switch way := wayUnder(seed, &e); {
-				case e.NeedsRetry(), e.IsError() && i == 0: // A 404 gets one more try.
-					s.tryAgain(way, e.Charset, asNews)
-				case e.IsPage():
-					if found := s.search(run.Crawl, &e, way); found != nil {
-						s.addLeftover(way, &wire.Result{
-							Links: embedsAmong(found.Links), Charset: found.Charset,
-							Status: found.Status, Scripts: found.Scripts, NeedsBrowser: found.NeedsBrowser, Names: found.Names,
-						})
-					}
+				if way := wayUnder(seed, &e); !e.IsPage() || e.NeedsRetry() {
+					continue
+				} else if found := s.search(run.Crawl, &e, way); found != nil {
+					s.addLeftover(way, &wire.Result{
+						Links: embedsAmong(found.Links), Charset: found.Charset,
+						Status: found.Status, Scripts: found.Scripts, NeedsBrowser: found.NeedsBrowser, Names: found.Names,
+					})
 				}
 			}
 		})
 	}
-	s.takeUpLooseEnds(seed, links, runs)
+	s.readListsAgain(seed, ends, links)
+	s.searchUnlisted(seed, runs)
+}
+
+func (s *sifter) earlierRuns(seed crawl.Entry, most int) (runs []collection.Capture) {
+	s.persist(func(ctx context.Context) (err error) {
+		runs, err = s.has.EarlierRuns(ctx, seed.URL, most)
+		return err
+	})
+	return runs
+}
+
+// An earlierRun is a crawl with its ends under one seed.
+type earlierRun struct {
+	*archive.LooseEnds
+	archive.Ends
+}
+
+// open returns nil if the crawl is lost.
+func (s *sifter) open(seed crawl.Entry, id string) (run *earlierRun) {
+	x, source := s.shared.cfg.Index, s.shared.cfg.Archives(id)
+	s.persist(func(ctx context.Context) error {
+		loose, err := x.LooseEnds(ctx, id, source, s.pace)
+		if err != nil {
+			return err
+		}
+		ends, err := x.Under(ctx, loose, source, seed.URL, int64(seed.Seed))
+		run = &earlierRun{loose, ends}
+		return err
+	})
+	return run
+}
+
+func (s *sifter) inParallel(n int, do func(i int)) {
+	var all errgroup.Group
+	all.SetLimit(parallelRereads)
+	for i := range n {
+		all.Go(func() error {
+			defer crash.Recover(s.opts.Sink.Crashed)
+			do(i)
+			return nil
+		})
+	}
+	_ = all.Wait() // None fails.
 }
 
 func (s *sifter) pace() { s.cpuSeat().Pay(2 * lookupCost) }
@@ -282,14 +323,16 @@ func wayUnder(seed crawl.Entry, e *index.Entry) crawl.Entry {
 	return way
 }
 
-// mending calls takeUp for the leftovers of one run, for which ages count from a time.
-func (s *sifter) mending(id string, at time.Time, takeUp func()) {
+// mending calls takeUp for the leftovers of some runs, for which ages count from a time.
+func (s *sifter) mending(ids []string, at time.Time, takeUp func()) {
 	s.has = s.has.At(at)
 	before, own := len(s.result.Leftovers), s.result.Needs
 	takeUp()
 	s.result.Needs = own // What the earlier run's pages embed must not be shown wherever this one goes.
 	if len(s.result.Leftovers) > before {
-		s.noteMended(id)
+		for _, id := range ids {
+			s.noteMended(id)
+		}
 	}
 }
 
@@ -315,10 +358,7 @@ func asBacklog(links crawl.Links) crawl.Links {
 
 // tryAgain adds a URL by the way that it had, without that way's last redirects, if it is in this crawl's scope.
 func (s *sifter) tryAgain(way crawl.Entry, charset string, queued func(crawl.Links) crawl.Links) {
-	path := strings.TrimRight(way.Path, string(crawl.HopRedirect))
-	link := crawl.Link{URL: []byte(way.URL), Hop: crawl.Hop(path[len(path)-1])}
-	page := crawl.Entry{URL: way.Via, Path: path[:len(path)-1], Seed: way.Seed}
-	page.Depth = uint32(strings.Count(page.Path, string(crawl.HopLink)))
+	page, link := backlogs.LastStep(way)
 	var skip crawl.Skip
 	s.match(func(m crawl.Matcher, _ func() bool) {
 		link, skip = s.terms.Scope.MatchingWith(m).At(page).Admit(page, link)

@@ -100,6 +100,7 @@ type Pipeline struct {
 	opts      Options
 	shared    *Resources
 	userAgent string // unless the crawl has its own
+	listed    listedCrawls
 
 	// These are the crawl's parts of the shared resources.
 	flow      *share.Flow

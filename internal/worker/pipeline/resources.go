@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/aside"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -42,6 +43,9 @@ type Config struct {
 	Index       *archive.Index
 	Archives    func(crawl string) archive.Source
 	Collections func(crawl, tenant, name string) func(ctx context.Context, damaged string) (*wire.CollectionManifest, error)
+	// These are for reading a collection's backlog.
+	Store    store.Store
+	Backlogs func(ctx context.Context, crawl, tenant, collection string) (*wire.CollectionManifest, error)
 
 	// CheckDenial may turn a request's error from a name that does not exist into a failure of the resolver.
 	CheckDenial func(ctx context.Context, url string, err error) error

@@ -163,6 +163,11 @@ func (c *Client) Collection(crawl, tenant, name string) func(ctx context.Context
 	}
 }
 
+// Backlog locates the backlog that a running crawl takes up.
+func (c *Client) Backlog(ctx context.Context, crawl, tenant, collection string) (*wire.CollectionManifest, error) {
+	return call(ctx, c, callTimeout, rpc.LedgerClient.LocateCollection, &wire.CollectionRequest{Crawl: crawl, Tenant: tenant, Name: collection, Backlog: true})
+}
+
 // Accuse reports the death of a process, and the crawls that its evidence points at.
 func (c *Client) Accuse(ctx context.Context, request *wire.AccuseRequest) {
 	if len(request.Crawls) > 0 {

@@ -1,29 +1,33 @@
 package partition
 
-// The links that a watch's earlier runs have left wait outside the frontier, so that they count against no limit and
-// are in the way of nothing new. They enter it when the crawl has nothing else to do, as many as its limits have room for.
-// The next run finds the rest again.
+// A watch takes up its collection's backlog in rounds (backlogrounds.go). The links of a round wait outside the frontier, so that they
+// count against no limit and are in the way of nothing new. They enter it when the crawl has nothing else to do, as many as
+// its limits have room for. The others stay in the backlog. remains.go has what the backlog learns of the crawl when it has ended.
 
 import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// arrearsPatience is how long what earlier runs have left waits for hosts in trouble, and for renders.
-const arrearsPatience = time.Minute
+// backlogPatience is how long the backlog waits for hosts in trouble, and for renders.
+const backlogPatience = time.Minute
 
 const (
-	// maxArrearsBytes bounds what each checkpoint has of them.
-	maxArrearsBytes = 8 << 20
-	heldPageBytes   = 160 // beside its URL and its links
+	// maxHeldBytes bounds what each checkpoint has of them.
+	maxHeldBytes  = 8 << 20
+	heldPageBytes = 160 // beside its URL and its links
 )
 
-// arrears are those links. The log has them as they were when they last grew, since to admit one twice does no harm.
-type arrears struct {
+// A watchBacklog holds those links. The log has them as they were when they last grew, since to admit one twice does no harm.
+type watchBacklog struct {
+	rounds backlogRounds
+	notes  backlogNotes
+
 	hosts   []string // in the order in which they came
 	pages   map[string][]*wire.HeldPage
 	bytes   int
@@ -51,7 +55,9 @@ func entryOfHeld(page *wire.HeldPage) crawl.Entry {
 	return crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}
 }
 
-func (a *arrears) all() (pages []*wire.HeldPage) {
+func (a *watchBacklog) size() int { return a.bytes + a.notes.bytes + a.rounds.size() }
+
+func (a *watchBacklog) all() (pages []*wire.HeldPage) {
 	for _, host := range a.hosts {
 		pages = append(pages, a.pages[host]...)
 	}
@@ -59,7 +65,7 @@ func (a *arrears) all() (pages []*wire.HeldPage) {
 }
 
 // take returns what a commit has to hold.
-func (a *arrears) take(checkpoint bool) *wire.HeldLinks {
+func (a *watchBacklog) take(checkpoint bool) *wire.HeldLinks {
 	if !a.changed && (!checkpoint || a.bytes == 0) {
 		return nil
 	}
@@ -67,9 +73,9 @@ func (a *arrears) take(checkpoint bool) *wire.HeldLinks {
 	return &wire.HeldLinks{Pages: a.all()}
 }
 
-// holdArrears keeps those of a page's links that are marked as crawl.Backlog, and returns the others.
-func (p *Partition) holdArrears(page crawl.Entry, links crawl.Links) crawl.Links {
-	a, byOrigin := &p.arrears, map[string]*crawl.LinksBuilder{}
+// holdBacklog keeps those of a page's links that are marked as crawl.Backlog, and returns the others.
+func (p *Partition) holdBacklog(page crawl.Entry, links crawl.Links) crawl.Links {
+	a, byOrigin := &p.backlog, map[string]*crawl.LinksBuilder{}
 	var origins []string
 	links = links.Without(func(link crawl.Link) bool {
 		if link.Details.Get(crawl.Backlog) == "" {
@@ -87,8 +93,8 @@ func (p *Partition) holdArrears(page crawl.Entry, links crawl.Links) crawl.Links
 	for _, origin := range origins {
 		kept := held(page, byOrigin[origin].Links())
 		host := weburl.Host(firstLinkOf(kept))
-		if a.bytes+sizeOfHeld(kept) > maxArrearsBytes {
-			p.counts.Skips[string(crawl.SkipBacklog)]++
+		if a.bytes+sizeOfHeld(kept) > maxHeldBytes {
+			a.notes.drop(kept)
 			continue
 		}
 		if _, listed := a.pages[host]; !listed {
@@ -99,26 +105,27 @@ func (p *Partition) holdArrears(page crawl.Entry, links crawl.Links) crawl.Links
 	return links
 }
 
-// restoreArrears also admits the links that a log of format 6 kept waiting for shallower pages.
-func (p *Partition) restoreArrears(log []*wire.LogEntry) {
+// restoreBacklog also admits the links that a log of format 6 kept waiting for shallower pages.
+func (p *Partition) restoreBacklog(log []*wire.LogEntry) {
 	var latest *wire.HeldLinks
 	for _, entry := range log {
 		if entry.Held != nil {
 			latest = entry.Held
 		}
 	}
-	p.arrears.pages = map[string][]*wire.HeldPage{}
+	p.backlog.pages = map[string][]*wire.HeldPage{}
+	p.backlog.notes.restore(p.log.position, log)
 	for _, page := range latest.GetPages() {
-		if others := p.holdArrears(entryOfHeld(page), page.Links); len(others) > 0 {
+		if others := p.holdBacklog(entryOfHeld(page), page.Links); len(others) > 0 {
 			p.frontier.Add(entryOfHeld(page), others)
 		}
 	}
-	p.arrears.changed = false
+	p.backlog.changed = false
 }
 
-// leaveArrears leaves those at some of a host's origins to the next run.
-func (p *Partition) leaveArrears(host string, leaves func(origin string) bool) {
-	a := &p.arrears
+// leaveBacklog leaves those at some of a host's origins to the next run.
+func (p *Partition) leaveBacklog(host string, leaves func(origin string) bool) {
+	a := &p.backlog
 	if len(a.pages[host]) == 0 {
 		return
 	}
@@ -127,39 +134,66 @@ func (p *Partition) leaveArrears(host string, leaves func(origin string) bool) {
 			return false
 		}
 		a.bytes, a.changed = a.bytes-sizeOfHeld(page), true
-		p.counts.Skips[string(crawl.SkipBacklog)]++
+		a.notes.drop(page)
+		p.counts.Skips[string(crawl.SkipBacklog)] += countLinks(page.Links)
 		p.changes.results++
 		return true
 	})
 }
 
-// stopArrears is leaveArrears for a host that has reached its own limit, or its domain's.
-func (p *Partition) stopArrears(host string, reached crawl.Skip) {
+// stopBacklog is leaveBacklog for a host that has reached its own limit, or its domain's.
+func (p *Partition) stopBacklog(host string, reached crawl.Skip) {
 	code := crawl.WarnHostLimit
 	if reached == crawl.FailDomainPages || reached == crawl.FailDomainBytes {
 		code = crawl.WarnDomainLimit
 	}
-	for _, page := range p.arrears.pages[host] {
+	for _, page := range p.backlog.pages[host] {
 		for link := range crawl.Links(page.Links).Each() {
 			p.warn(code, 1, string(link.URL))
 		}
 	}
-	p.leaveArrears(host, func(string) bool { return true })
+	p.leaveBacklog(host, func(string) bool { return true })
+	p.backlog.rounds.close(host)
 }
 
-// concludeArrears leaves them all to the next run, unless the finish is taken back.
-func (p *Partition) concludeArrears(c *wire.Conclusion) {
-	if left, why := len(p.arrears.all()), string(crawl.SkipBacklog); left > 0 {
-		c.Skips[why] = p.counts.Skips[why] + int64(left)
+// concludeBacklog leaves them all to the next run, unless the finish is taken back.
+func (p *Partition) concludeBacklog(c *wire.Conclusion) {
+	left := p.backlog.rounds.left
+	for _, page := range p.backlog.all() {
+		left += countLinks(page.Links)
+	}
+	if why := string(crawl.SkipBacklog); left > 0 {
+		c.Skips[why] = p.counts.Skips[why] + left
+		p.changes.results++
+	}
+	// The leader corrects this count when it stores the backlog, but users may look before that.
+	if over := p.frontier.Stats().Pending + p.frontier.CountPutOff() - backlogs.MaxURLs; over > 0 && p.spec.Collection != "" {
+		c.Warnings = append(c.Warnings, &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: over})
 		p.changes.results++
 	}
 }
 
-// reviewArrears admits some if it is time. They wait for a while for pages that have failed, since those may yet lead to
+func countLinks(links crawl.Links) (n int64) {
+	for range links.Each() {
+		n++
+	}
+	return n
+}
+
+// awaitsBacklog reports whether the crawl has some of its backlog still to take up. At a limit that is only the embeds.
+func (p *Partition) awaitsBacklog() bool {
+	r := &p.backlog.rounds
+	if r.running || p.takesUpBacklog() && r.scope == nil {
+		return true
+	}
+	return p.limits.reached == "" && (p.backlog.bytes > 0 || p.needsRound())
+}
+
+// reviewWatchBacklog admits some if it is time. They wait for a while for pages that have failed, since those may yet lead to
 // news. If that would waste a short run, they go on one at a time, so that such news finds hardly any before it.
-func (p *Partition) reviewArrears(now time.Time) {
-	a, q := &p.arrears, &p.queue
-	if a.bytes == 0 {
+func (p *Partition) reviewWatchBacklog(now time.Time) {
+	a, q := &p.backlog, &p.queue
+	if !p.awaitsBacklog() {
 		return
 	}
 	if !a.waitsSince.IsZero() {
@@ -174,18 +208,18 @@ func (p *Partition) reviewArrears(now time.Time) {
 	a.waitsSince = now
 	seconds := p.spec.Limits.MaxSeconds
 	switch {
-	case a.waited > arrearsPatience:
-		p.admitArrears(now, plenty)
+	case a.waited > backlogPatience:
+		p.admitBacklog(now, plenty)
 	case p.renders.Len() > 0 || p.awaitsRereads(p.frontier.Stats()):
 	case p.onlyRedirectsAreLeft() || p.onlyOthersEmbedsAreLeft():
-		p.admitArrears(now, plenty)
+		p.admitBacklog(now, plenty)
 	case seconds != nil && a.waited.Seconds() >= float64(*seconds)/4:
-		p.admitArrears(now, 1)
+		p.admitBacklog(now, 1)
 	}
 }
 
-// roomForArrears is how many max_frontier has room for.
-func (p *Partition) roomForArrears() int64 {
+// roomForBacklog is how many max_frontier has room for.
+func (p *Partition) roomForBacklog() int64 {
 	room, pending := p.frontierRoom(), p.frontier.Stats().Pending
 	if p.onlyRedirectsAreLeft() {
 		pending = 0
@@ -196,13 +230,13 @@ func (p *Partition) roomForArrears() int64 {
 	return room
 }
 
-// admitArrears admits up to so many at each host that has no other new pages.
-func (p *Partition) admitArrears(now time.Time, each int64) {
-	a, room, inDomain := &p.arrears, p.roomForArrears(), map[string]int64{}
+// admitBacklog admits up to so many at each host that has no other new pages. If there is none to admit, it asks for another round.
+func (p *Partition) admitBacklog(now time.Time, each int64) {
+	a, room, inDomain := &p.backlog, p.roomForBacklog(), map[string]int64{}
 	if limit := p.spec.Limits.MaxPages; limit != nil { // Hosts do not share this room, or a dead one could take it all.
 		each = min(each, *limit-p.counts.Saved)
 	}
-	seen := 0
+	seen, roomBefore := 0, room
 	for ; seen < len(a.hosts) && room > 0; seen++ {
 		name := a.hosts[seen]
 		if h := p.queue.hosts[name]; h != nil && h.newPages() > 0 {
@@ -214,9 +248,9 @@ func (p *Partition) admitArrears(now time.Time, each int64) {
 		}
 		own, reached := p.roomAt(h)
 		if p.hostChanged(now, h); reached != "" {
-			p.stopArrears(name, reached)
+			p.stopBacklog(name, reached)
 		}
-		n := p.admitArrearsAt(name, min(each, room, max(own/2, 1)-inDomain[site])) // Redirects need room too.
+		n := p.admitBacklogAt(name, min(each, room, max(own/2, 1)-inDomain[site])) // Redirects need room too.
 		room, inDomain[site] = room-n, inDomain[site]+n
 	}
 	left := slices.DeleteFunc(slices.Clone(a.hosts[:seen]), func(name string) bool {
@@ -228,11 +262,15 @@ func (p *Partition) admitArrears(now time.Time, each int64) {
 	})
 	a.hosts = a.hosts[seen-len(left):]
 	copy(a.hosts, left)
+	if !a.rounds.running && !a.rounds.due && p.needsRound() && room == roomBefore {
+		a.rounds.due = true
+		p.cfg.Wake()
+	}
 }
 
-// admitArrearsAt returns how many it has admitted, whether or not the frontier knew them.
-func (p *Partition) admitArrearsAt(host string, most int64) (n int64) {
-	a := &p.arrears
+// admitBacklogAt returns how many it has admitted, whether or not the frontier knew them.
+func (p *Partition) admitBacklogAt(host string, most int64) (n int64) {
+	a := &p.backlog
 	for n < most && len(a.pages[host]) > 0 {
 		page := a.pages[host][0]
 		var first, rest crawl.LinksBuilder

@@ -1,0 +1,308 @@
+package backlogs
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const (
+	// A URL that has gone wrong is tried by each of the next eagerTries runs. After that the 16th, 32nd, 64th and 128th run try it.
+	eagerTries, rareTries = 8, 4
+	// maxLacking bounds the crawls that an embed's entry names.
+	maxLacking = 8
+)
+
+// Remains are what one ended crawl has done and left undone.
+type Remains struct {
+	Watch
+	Crawl   string
+	Created time.Time
+	Retry   *crawl.Retry // nil unless the crawl is a retry
+	TookUp  bool         // it had only_new and saved a seed, so it has read the backlog
+
+	Index   *archive.View
+	Queued  []crawl.Entry // pending in its frontier
+	Aside   []crawl.Entry // links that it kept out of its frontier
+	Unread  int64         // further pending URLs, for which no backlog has room
+	Settled []Key         // entries that it has looked up, and found in the collection
+}
+
+// An Overflow is the URLs that a backlog had no room for.
+type Overflow struct {
+	Count   int64
+	Example string
+}
+
+// An outcome is what a crawl's last record of a URL means for the backlog.
+type outcome struct {
+	way           crawl.Entry
+	failed        bool
+	missing, html bool // missing is an error such as 404, which gets only one more try
+	diverted      bool // it is a redirect that may change
+}
+
+// A merger applies one crawl's remains.
+type merger struct {
+	*Remains
+	ctx      context.Context
+	old      map[Key]*Entry
+	outcomes map[Key]*outcome  // by the key as a link. It has all failures, and the other records that may matter
+	failures []*outcome        // in the order of their records
+	origins  map[string]origin // by the URL that led to an entry
+	err      error
+}
+
+// Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
+// end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
+func Merge(ctx context.Context, entries []*Entry, r *Remains) ([]*Entry, Overflow, error) {
+	m := &merger{Remains: r, ctx: ctx, old: map[Key]*Entry{}, outcomes: map[Key]*outcome{}, origins: map[string]origin{}}
+	for _, e := range entries {
+		m.old[KeyOf(e)] = e
+	}
+	unlisted := r.Unread + m.readOutcomes()
+	moved, settled := map[Key]bool{}, map[Key]bool{}
+	var end []*Entry
+	moveToEnd := func(e *Entry) {
+		if e != nil && !moved[KeyOf(e)] {
+			moved[KeyOf(e)], end = true, append(end, e)
+		}
+	}
+	for _, way := range r.Aside {
+		if m.old[keyOf(way.URL, false)] == nil && m.isOpen(way) {
+			moveToEnd(m.entry(way))
+		}
+	}
+	for _, way := range r.Queued {
+		if m.isOpen(way) {
+			moveToEnd(m.entry(way))
+		}
+	}
+	for _, o := range m.failures {
+		if m.outcomes[keyOf(o.way.URL, false)] == o {
+			moveToEnd(m.failure(o))
+		}
+	}
+	for _, key := range r.Settled {
+		settled[key] = true
+	}
+	var next []*Entry
+	for _, e := range entries {
+		if key := KeyOf(e); !moved[key] && !settled[key] && !m.hasSaved(e) {
+			next = append(next, m.rested(e))
+		}
+	}
+	next = append(next, slices.DeleteFunc(end, func(e *Entry) bool { return e.Failures > eagerTries+rareTries })...)
+	next, overflow := trim(next, MaxURLs, MaxBytes)
+	overflow.Count += unlisted
+	return next, overflow, m.err
+}
+
+// readOutcomes returns how many failures it had no room for.
+func (m *merger) readOutcomes() (unlisted int64) {
+	matters := map[Key]bool{}
+	for _, way := range slices.Concat(m.Queued, m.Aside) {
+		matters[keyOf(way.URL, false)] = true
+	}
+	bytes, ledToFile := 0, map[Key]bool{}
+	for row, err := range index.Each(m.Index.Rows(m.ctx, index.ByOffset)) {
+		if m.err = err; err != nil {
+			break
+		}
+		e := index.Decode(row.Value)
+		if e.IsRobots() || e.Name() != e.URL {
+			continue
+		}
+		if e.Worth() == index.Whole && !e.IsHTML() && !strings.HasSuffix(e.Hops, string(crawl.HopLink)) && len(ledToFile) < 4*MaxURLs {
+			ledToFile[keyOf(e.Via, false)] = true
+		}
+		key, failed := keyOf(e.URL, false), archive.IsWorthAnotherTry(&e)
+		if !failed && !matters[key] && m.old[key] == nil && m.old[key+1] == nil && m.outcomes[key] == nil {
+			continue
+		} else if failed && (len(m.failures) == MaxURLs || bytes > MaxBytes) {
+			unlisted++
+			continue
+		}
+		o := &outcome{way: crawl.Entry{Path: strings.Clone(e.Hops)}, failed: failed, missing: e.IsError() && !e.NeedsRetry(), html: e.IsHTML(), diverted: e.Worth() == index.Diverted}
+		if m.outcomes[key] = o; failed {
+			o.way = e.Way().InCharset(strings.Clone(e.Charset))
+			if o.way.Via = strings.Clone(e.Via); m.Retry != nil {
+				o.way.Depth += m.Retry.DepthOf(o.way.Seed)
+			}
+			m.failures, bytes = append(m.failures, o), bytes+len(e.URL)+len(e.Via)
+		}
+	}
+	m.failures = slices.DeleteFunc(m.failures, func(o *outcome) bool { // A redirect to a download has done its work. One to a page may lead to any notice.
+		o.failed = !o.diverted || !ledToFile[keyOf(o.way.URL, false)]
+		return !o.failed
+	})
+	return unlisted
+}
+
+// isOpen reports whether a pending request is a GET that the crawl has no record of. A page that it has only as an embed is still open.
+func (m *merger) isOpen(way crawl.Entry) bool {
+	o := m.outcomes[keyOf(way.URL, false)]
+	return index.NameOf(crawl.Request{URL: way.URL, Details: way.Details}) == way.URL && !way.IsPassed() && (o == nil || !o.failed && !o.answers(way))
+}
+
+func (o *outcome) answers(way crawl.Entry) bool { return way.IsEmbed() || !o.html || !o.way.IsEmbed() }
+
+// hasSaved reports whether an entry may leave. A page stays if a crawl with other seeds has saved it without being a watch or a
+// retry. That crawl may have followed none of the page's links, so the watch looks the page up first.
+func (m *merger) hasSaved(e *Entry) bool {
+	o := m.outcomes[keyOf(e.Url, false)]
+	return o != nil && !o.failed && o.answers(WayOf(e)) && (!o.html || WayOf(e).IsEmbed() || e.Seeds == m.Seeds || m.TookUp)
+}
+
+// rested counts the crawl among the runs that an entry sits out.
+func (m *merger) rested(e *Entry) *Entry {
+	if e.Rest > 0 && m.TookUp && m.Owns(e) {
+		e = proto.CloneOf(e)
+		e.Rest--
+	}
+	return e
+}
+
+// failure returns the entry of a URL that has gone wrong, with one more try counted.
+func (m *merger) failure(o *outcome) *Entry {
+	e := m.entry(o.way)
+	if e == nil {
+		return nil
+	}
+	switch {
+	case o.missing && e.Failures > 0:
+		e.Failures += eagerTries + rareTries
+	case e.Rest > 0: // It was not due, so a page still leads to it. Its tries count from the last run in which one does.
+		e.Failures, e.Rest = 1, 0
+	default:
+		if e.Failures++; e.Failures > eagerTries {
+			e.Rest = eagerTries<<min(e.Failures-eagerTries-1, rareTries) - 1
+		}
+	}
+	return e
+}
+
+// entry returns a new entry for a way, with what the backlog knows of its URL. It returns nil for a seed that is not listed,
+// since every run fetches its seeds.
+func (m *merger) entry(way crawl.Entry) *Entry {
+	isSeed := way.IsSeed()
+	if m.Retry != nil && !m.Retry.WasSeed(crawl.Entry{Seed: way.Seed}) { // A retry's seeds were links or embeds.
+		first := string(crawl.HopLink)
+		if m.Retry.WasEmbed(crawl.Entry{Seed: way.Seed}) {
+			first += string(crawl.HopEmbed)
+		}
+		way.Path, isSeed = first+way.Path, way.Path == ""
+	}
+	old := m.old[keyOf(way.URL, way.IsEmbed())]
+	if isSeed {
+		return proto.CloneOf(old)
+	}
+	e := &Entry{Url: way.URL, Via: way.Via, Path: way.Path, Depth: way.Depth, Charset: way.Details.Get(crawl.Charset), Seeds: m.Seeds, Since: m.Created.UnixNano()}
+	if m.Retry == nil {
+		e.Seed = way.Seed
+	}
+	from := m.originOf(way)
+	if e.Crawls = from.crawls; from.page != e.Via {
+		e.Page = from.page
+	}
+	if old == nil {
+		return e
+	}
+	crawls := slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Crawls, e.Crawls))))
+	if old.Depth <= e.Depth {
+		if e = proto.CloneOf(old); m.TookUp {
+			e.Seeds, e.Seed = m.Seeds, way.Seed
+		}
+	}
+	e.Failures, e.Rest, e.Crawls = old.Failures, old.Rest, crawls[:min(len(crawls), maxLacking)]
+	return e
+}
+
+// An origin is the page from which a way comes, through any redirects and embeds. For an embed, it also names the crawls that have the page.
+type origin struct {
+	page   string
+	crawls []string
+}
+
+func (m *merger) originOf(way crawl.Entry) origin {
+	last, _ := LastStep(way)
+	if !way.IsEmbed() && !last.IsEmbed() {
+		return origin{page: way.Via}
+	}
+	from, known := m.origins[way.Via]
+	if !known {
+		for step := range m.stepsBack(way) {
+			if from.page = step.URL; step.Path != notFetched {
+				from.crawls = []string{m.Crawl}
+			}
+			if listed := m.old[keyOf(step.URL, true)]; listed != nil {
+				from = origin{pageOf(listed), append(slices.Clone(listed.Crawls), from.crawls...)}
+				break
+			}
+		}
+		m.origins[way.Via] = from
+	}
+	if !way.IsEmbed() {
+		from.crawls = nil
+	}
+	return from
+}
+
+// notFetched is the Path of a step of which the crawl has no record.
+const notFetched = "?"
+
+// stepsBack yields the URLs that led to a way, up to the first that is no embed, or that the crawl has not fetched.
+func (m *merger) stepsBack(way crawl.Entry) iter.Seq[crawl.Entry] {
+	return func(yield func(crawl.Entry) bool) {
+		url := way.Via
+		for range len(way.Path) {
+			e, has, err := m.Index.FindLogged(m.ctx, url)
+			if err != nil {
+				m.err = err
+			}
+			if !has {
+				yield(crawl.Entry{URL: url, Path: notFetched})
+				return
+			} else if !yield(crawl.Entry{URL: url, Path: e.Hops}) || !e.IsEmbed() {
+				return
+			}
+			url = strings.Clone(e.Via)
+		}
+	}
+}
+
+// trim drops the last entries of whichever seeds have the most. So one large crawl cannot push out the backlogs of its collection's watches.
+func trim(entries []*Entry, maxURLs, maxBytes int) ([]*Entry, Overflow) {
+	var overflow Overflow
+	places, counts, bytes := make([]int, len(entries)), map[uint64]int{}, 0
+	var urlsAt, bytesAt []int // by the place among the entries of the same seeds
+	for i, e := range entries {
+		places[i] = counts[e.Seeds]
+		if counts[e.Seeds]++; places[i] == len(urlsAt) {
+			urlsAt, bytesAt = append(urlsAt, 0), append(bytesAt, 0)
+		}
+		urlsAt[places[i]]++
+		bytesAt[places[i]] += proto.Size(e)
+	}
+	kept, urls := 0, 0
+	for ; kept < len(urlsAt) && urls+urlsAt[kept] <= maxURLs && bytes+bytesAt[kept] <= maxBytes; kept++ {
+		urls, bytes = urls+urlsAt[kept], bytes+bytesAt[kept]
+	}
+	rest := entries[:0]
+	for i, e := range entries {
+		if places[i] < kept {
+			rest = append(rest, e)
+		} else if overflow.Count++; overflow.Count == 1 {
+			overflow.Example = e.Url
+		}
+	}
+	return rest, overflow
+}

@@ -1,0 +1,167 @@
+package rules
+
+// This file has the rules for the backlogs of collections: see package archive/backlogs. A collection's record names its two lists,
+// so they are charged and deleted with the collection, and a restored ledger has lists and marks that agree.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// noBacklog marks a crawl whose unsaved URLs could not be stored. It is no backlog's mark, so the next run searches the crawl's pages.
+const noBacklog = "-"
+
+// BacklogObject returns the object that has a backlog which is named like a table.
+func BacklogObject(name string) string { return name + ".backlog" }
+
+func backlogOf(c *wire.CollectionRecord, signedIn bool) *wire.Backlog {
+	if signedIn {
+		return c.GetSignedInBacklog()
+	}
+	return c.GetBacklog()
+}
+
+// markOf returns what the heads of the crawls in a backlog say. It changes when the list is lost.
+func markOf(c *wire.CollectionRecord, b *wire.Backlog) string {
+	return fmt.Sprintf("%s/%d", c.Id, b.GetLosses())
+}
+
+func backlogBytes(c *wire.CollectionRecord) int64 {
+	return c.Backlog.GetList().GetLength() + c.SignedInBacklog.GetList().GetLength()
+}
+
+func backlogObjects(c *wire.CollectionRecord) (objects []string) {
+	for _, signedIn := range []bool{false, true} {
+		if list := backlogOf(c, signedIn).GetList(); list != nil {
+			objects = append(objects, list.Object)
+		}
+	}
+	return objects
+}
+
+// BacklogObjects returns those of all collections, in order.
+func (s *State) BacklogObjects() (objects []string) {
+	for _, c := range s.collections.byID {
+		objects = append(objects, backlogObjects(c)...)
+	}
+	slices.Sort(objects)
+	return objects
+}
+
+// hasBacklog reports whether a crawl's unsaved URLs go into a backlog when it ends.
+func (s *State) hasBacklog(c *crawlState) bool {
+	return s.logged[c.id] != nil && c.record != nil && s.collections.byID[c.record.Collection] != nil && !c.spec.IsImport()
+}
+
+// lacksInBacklog reports whether that is yet to happen. The crawl's log must stay until then.
+func (s *State) lacksInBacklog(c *crawlState) bool {
+	return s.hasBacklog(c) && c.head.BacklogMark == ""
+}
+
+// awaitsBacklog is lacksInBacklog for a crawl that is being deleted. A full store witnesses no end, and deleting must still make room in it.
+func (s *State) awaitsBacklog(id string) bool {
+	c := s.logged[id]
+	return c != nil && s.lacksInBacklog(c) && s.hasEndedForGood(c)
+}
+
+func (s *State) isSignedIn(c *crawlState) bool { return c.spec.IsSignedIn() || s.WasSignedIn(c.id) }
+
+// A DueBacklog is a backlog, and the ended crawls that it lacks, the earliest first.
+type DueBacklog struct {
+	Collection *wire.CollectionRecord
+	SignedIn   bool
+	Backlog    *wire.Backlog
+	Crawls     []Crawl
+}
+
+// DueBacklogs returns the backlogs that lack crawls, the one that has waited longest first.
+// A cancelled crawl waits until its links are counted, unless it has been deleted.
+func (s *State) DueBacklogs() (due []DueBacklog) {
+	var ended []*crawlState
+	for id, c := range s.logged {
+		if s.awaitsBacklog(id) && (c.head.Holder == "" && !c.wantsHolder() || s.IsKept(id)) {
+			ended = append(ended, c)
+		}
+	}
+	slices.SortFunc(ended, func(a, b *crawlState) int {
+		return cmp.Or(cmp.Compare(a.record.Finished, b.record.Finished), cmp.Compare(a.id, b.id))
+	})
+	type kind struct {
+		collection string
+		signedIn   bool
+	}
+	places := map[kind]int{}
+	for _, c := range ended {
+		of := kind{c.record.Collection, s.isSignedIn(c)}
+		if _, known := places[of]; !known {
+			record := s.collections.byID[of.collection]
+			places[of], due = len(due), append(due, DueBacklog{Collection: record, SignedIn: of.signedIn, Backlog: backlogOf(record, of.signedIn)})
+		}
+		found := Crawl{ID: c.id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.files[c.id]}
+		found.Spec.Seeds = c.seeds
+		due[places[of]].Crawls = append(due[places[of]].Crawls, found)
+	}
+	return due
+}
+
+// LocateBacklog returns the backlog that a running crawl takes up.
+func (s *State) LocateBacklog(id string) (*wire.CollectionManifest, error) {
+	reader := s.crawls[id]
+	if reader == nil || s.collections.byID[reader.record.GetCollection()] == nil {
+		return nil, ErrNoCollection
+	}
+	record, signedIn := s.collections.byID[reader.record.Collection], s.isSignedIn(reader)
+	b := backlogOf(record, signedIn)
+	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b)}
+	for id, c := range s.logged {
+		if s.hasBacklog(c) && c.record.Collection == record.Id && c.state().Ended() && s.isSignedIn(c) == signedIn {
+			if shown := s.witnessedHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only witnessed heads.
+				m.BacklogDue = append(m.BacklogDue, id)
+			}
+		}
+	}
+	return m, nil
+}
+
+// A BacklogChange replaces a backlog by one that also has some crawls.
+type BacklogChange struct {
+	DueBacklog
+	After     *wire.Backlog
+	Unlisted  map[string]bool          // the crawls that it does not have after all
+	Overflows map[string]*wire.Warning // by crawl
+}
+
+// ChangeBacklog does nothing if the backlog is no longer the one from before, as when an earlier try has landed.
+// A crawl that has been moved meanwhile gets this backlog's mark, so its new collection takes it for unlisted.
+func (t *Tx) ChangeBacklog(c BacklogChange) {
+	if !t.stillHas(c.Collection) || !proto.Equal(backlogOf(t.collections.byID[c.Collection.Id], c.SignedIn), c.Backlog) {
+		return
+	}
+	if record := proto.CloneOf(t.collections.byID[c.Collection.Id]); !proto.Equal(c.After, c.Backlog) {
+		if c.SignedIn {
+			record.SignedInBacklog = c.After
+		} else {
+			record.Backlog = c.After
+		}
+		t.putCollection(record)
+	}
+	for _, ended := range c.Crawls {
+		now := t.crawl(ended.ID)
+		if now == nil || now.head.BacklogMark != "" {
+			continue
+		}
+		head := copyHead(now.head)
+		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted[ended.ID] {
+			head.BacklogMark = noBacklog
+		}
+		if w := c.Overflows[ended.ID]; w != nil {
+			head.Position = head.Position.Concluded(&wire.Conclusion{Warnings: []*wire.Warning{w}})
+		}
+		t.put(keyHead+ended.ID, head)
+	}
+}

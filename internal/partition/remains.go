@@ -1,0 +1,145 @@
+package partition
+
+// This file has what a collection's backlog learns of a crawl from its log.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/backlogs"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// backlogNotes are the wire.BacklogNotes of all of a crawl's holders. They take at most maxHeldBytes. If a dropped
+// link finds no room, the crawl's head says so, and the next run searches the crawl's pages for it.
+type backlogNotes struct {
+	dropped   []*wire.HeldPage
+	settled   []uint64
+	committed [2]int // of each
+	bytes     int
+	unsaved   wire.Unsaved
+
+	open  *wire.HeldPage // the page of the last dropped links, which are not in dropped yet
+	links crawl.LinksBuilder
+}
+
+func (n *backlogNotes) restore(position *wire.Position, log []*wire.LogEntry) {
+	if n.unsaved = position.GetUnsaved(); position.GetSequence() == 0 {
+		n.unsaved = wire.Unsaved_UNSAVED_NAMED
+	}
+	for _, entry := range log {
+		for _, page := range entry.BacklogNotes.GetDropped() {
+			n.dropped, n.bytes = append(n.dropped, page), n.bytes+sizeOfHeld(page)
+		}
+		n.settled = append(n.settled, entry.BacklogNotes.GetSettled()...)
+	}
+	n.committed, n.bytes = [2]int{len(n.dropped), len(n.settled)}, n.bytes+8*len(n.settled)
+}
+
+func (n *backlogNotes) miss() {
+	if n.unsaved == wire.Unsaved_UNSAVED_NAMED {
+		n.unsaved = wire.Unsaved_UNSAVED_PARTLY_NAMED
+	}
+}
+
+// drop notes links that leave the crawl unsaved.
+func (n *backlogNotes) drop(page *wire.HeldPage) {
+	if n.bytes+sizeOfHeld(page) > maxHeldBytes {
+		n.miss()
+		return
+	}
+	n.dropped, n.bytes = append(n.dropped, page), n.bytes+sizeOfHeld(page)
+}
+
+// dropLink is drop for one link. A crawl in no collection only notes that it has left something out, in case it is moved into one.
+func (n *backlogNotes) dropLink(way crawl.Entry, inCollection bool) {
+	if way.IsSeed() {
+		return
+	} else if !inCollection || n.bytes > maxHeldBytes {
+		n.miss()
+		return
+	}
+	page, link := backlogs.LastStep(way)
+	if n.open == nil || entryOfHeld(n.open) != page {
+		n.endPage()
+		n.open = held(page, nil)
+	}
+	link.Details = way.Details
+	n.links.AddLink(link)
+}
+
+func (n *backlogNotes) endPage() {
+	if n.open != nil {
+		n.open.Links = n.links.Links()
+		n.drop(n.open)
+		n.open, n.links = nil, crawl.LinksBuilder{}
+	}
+}
+
+// settle may lose keys. The next run then looks their entries up again.
+func (n *backlogNotes) settle(keys []backlogs.Key) {
+	for i := 0; i < len(keys) && n.bytes < maxHeldBytes/2; i++ {
+		n.settled, n.bytes = append(n.settled, uint64(keys[i])), n.bytes+8
+	}
+}
+
+// take returns what a commit has to hold.
+func (n *backlogNotes) take(checkpoint bool) *wire.BacklogNotes {
+	if n.endPage(); checkpoint {
+		n.committed = [2]int{}
+	}
+	notes := &wire.BacklogNotes{Dropped: slices.Clip(n.dropped[n.committed[0]:]), Settled: slices.Clip(n.settled[n.committed[1]:])}
+	if n.committed = [2]int{len(n.dropped), len(n.settled)}; len(notes.Dropped)+len(notes.Settled) == 0 {
+		return nil
+	}
+	return notes
+}
+
+// ReadRemains returns what the log at an ended crawl's position says of its unsaved URLs. Any node may call it.
+func ReadRemains(ctx context.Context, objects store.Store, spec *crawl.Spec, position *wire.Position) (*backlogs.Remains, error) {
+	stored, err := pack.ReadLog(ctx, objects, position)
+	if err != nil {
+		return nil, err
+	} else if len(stored.Entries) == 0 {
+		return nil, pack.ErrDamaged
+	}
+	r := &backlogs.Remains{TookUp: takesUpBacklog(spec, position)}
+	if spec.IsRetry() {
+		r.Retry = &spec.Retry
+	}
+	var notes backlogNotes
+	var latest *wire.HeldLinks
+	notes.restore(position, stored.Entries)
+	widened := *spec
+	for _, entry := range stored.Entries {
+		if widened.Seeds = slices.Concat(widened.Seeds, entry.Seeds); entry.Held != nil {
+			latest = entry.Held
+		}
+	}
+	terms, err := newTerms(0, "", widened, 0, false)
+	if err != nil {
+		return nil, pack.ErrDamaged
+	}
+	r.Watch = backlogs.Watch{Seeds: archive.ReachOf(spec).Seeds, Scope: terms.Scope}
+	for _, page := range slices.Concat(notes.dropped, latest.GetPages()) {
+		for link := range crawl.Links(page.Links).Each() {
+			if len(r.Aside) < backlogs.MaxURLs {
+				r.Aside = append(r.Aside, entryOfHeld(page).Follow(link))
+			} else {
+				r.Unread++
+			}
+		}
+	}
+	for _, key := range notes.settled {
+		r.Settled = append(r.Settled, backlogs.Key(key))
+	}
+	checkpoint, changes := frontierOf(stored.Entries)
+	queued, unread, err := frontier.ReadPending(ctx, objects, checkpoint, changes, backlogs.MaxURLs, backlogs.MaxBytes)
+	r.Queued, r.Unread = queued, r.Unread+unread
+	return r, err
+}

@@ -1,0 +1,140 @@
+package pipeline
+
+// This file carries out the rounds in which a watch takes up its collection's backlog: see package archive/backlogs.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/backlogs"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A run waits for up to backlogPatience until the backlog has the crawls that have ended before it. If it goes on without them, nothing is lost.
+const backlogPatience, backlogPoll = 20 * time.Second, 100 * time.Millisecond
+
+// listedCrawls is what a run has learnt of its backlog, when it first looked.
+type listedCrawls struct {
+	once sync.Once
+	mark string // in the heads of the crawls that the backlog has. It is empty if the backlog is lost
+}
+
+// backlogMark returns that mark.
+func (s *sifter) backlogMark() string {
+	s.listed.once.Do(func() {
+		m := s.locateBacklog()
+		for due, end := m.GetBacklogDue(), time.Now().Add(backlogPatience); len(due) > 0 && time.Now().Before(end) && wait.Sleep(s.ctx, backlogPoll); {
+			m = s.locateBacklog()
+			due = slices.DeleteFunc(due, func(id string) bool { return !slices.Contains(m.GetBacklogDue(), id) })
+		}
+		_, s.listed.mark = s.readBacklog(m)
+	})
+	return s.listed.mark
+}
+
+// locateBacklog returns nil if the crawl is in no collection any more.
+func (s *sifter) locateBacklog() (m *wire.CollectionManifest) {
+	s.persist(func(ctx context.Context) (err error) {
+		m, err = s.shared.cfg.Backlogs(ctx, s.opts.Crawl, s.opts.Tenant, s.terms.Spec.Collection)
+		return err
+	})
+	return m
+}
+
+type backlogKey string
+
+// readBacklog returns no mark if the list is lost. A list that is missing may only have been replaced since it was located.
+func (s *sifter) readBacklog(m *wire.CollectionManifest) (list backlogs.List, mark string) {
+	cache := s.shared.cfg.Index.Cache()
+	for failed := ""; m.GetBacklog() != nil; failed, m = m.Backlog.Object, s.locateBacklog() {
+		if failed == m.Backlog.Object {
+			return nil, ""
+		} else if list, ok := cache.Get(backlogKey(m.Backlog.Object)).(backlogs.List); ok {
+			return list, m.BacklogMark
+		}
+		s.persist(func(ctx context.Context) (err error) {
+			list, err = backlogs.Read(ctx, s.shared.cfg.Store, m.Backlog)
+			return err
+		})
+		if list != nil {
+			cache.Put(backlogKey(m.Backlog.Object), list, int64(len(list)))
+			break
+		}
+	}
+	return list, m.GetBacklogMark()
+}
+
+// TakeUp carries out a round in the background.
+func (p *Pipeline) TakeUp(round *partition.BacklogRound) {
+	go p.asBacklog(1, func() {
+		s := &sifter{p, round.Terms, p.collection(&round.Terms.Spec), new(wire.Result), map[string]bool{}}
+		pick := s.pick(round.Round)
+		var settled []backlogs.Key
+		for rest := pick.Entries; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && areSiblings(rest[0], rest[n]) {
+				n++
+			}
+			settled, rest = append(settled, s.takeUp(rest[:n], round.Seeds)...), rest[n:]
+		}
+		if p.ctx.Err() == nil {
+			round.End(pick, s.result, settled)
+		}
+	})()
+}
+
+func (s *sifter) pick(round backlogs.Round) (pick backlogs.Pick) {
+	s.backlogMark()
+	list, _ := s.readBacklog(s.locateBacklog())
+	defer s.memory.Charge(memory.Records, int64(len(list))).Release()
+	s.match(func(m crawl.Matcher, proceed func() bool) {
+		scope := s.terms.Scope.MatchingWith(m)
+		pick = round.Pick(list, func(e *backlogs.Entry) bool {
+			page, link := backlogs.LastStep(backlogs.WayOf(e))
+			_, skip := scope.Admit(page, link)
+			return skip == ""
+		}, proceed)
+	})
+	return pick
+}
+
+// areSiblings reports whether two entries have the same way, so that they can be looked up together.
+func areSiblings(a, b *backlogs.Entry) bool {
+	return a.Via == b.Via && a.Path == b.Path && a.Depth == b.Depth && a.Seeds == b.Seeds && a.Seed == b.Seed &&
+		a.Charset == b.Charset && a.Since == b.Since && slices.Equal(a.Crawls, b.Crawls)
+}
+
+// takeUp adds siblings to the result as links of their page. It returns the keys of those that the collection has.
+func (s *sifter) takeUp(siblings []*backlogs.Entry, ownSeeds uint64) (settled []backlogs.Key) {
+	first := siblings[0]
+	page, _ := backlogs.LastStep(backlogs.WayOf(first))
+	if first.Seeds != ownSeeds {
+		page.Seed = 0 // The number is another crawl's.
+	}
+	var links crawl.LinksBuilder
+	s.match(func(m crawl.Matcher, proceed func() bool) {
+		for i := 0; i < len(siblings) && proceed(); i++ {
+			_, link := backlogs.LastStep(backlogs.WayOf(siblings[i]))
+			link, _ = s.terms.Scope.MatchingWith(m).Admit(page, link) // It says whether the frontier must check the link.
+			links.AddLink(link)
+		}
+	})
+	found := &wire.Result{Links: asBacklog(links.Links()), Charset: first.Charset}
+	s.mending(first.Crawls, time.Unix(0, first.Since), func() { s.addLeftover(page, found) })
+	lacking := map[string]bool{}
+	for link := range crawl.Links(found.Links).Each() {
+		lacking[string(link.URL)] = true
+	}
+	for _, e := range siblings {
+		if !lacking[e.Url] {
+			settled = append(settled, backlogs.KeyOf(e))
+		}
+	}
+	return settled
+}

@@ -1,0 +1,174 @@
+package pipeline
+
+// A crawl is unlisted if the backlog lacks what it has left unsaved: an earlier format wrote it, it was moved into the collection,
+// or the backlog was lost. The next run with its seed finds those URLs in the crawl's index and pages. They enter
+// the run in one step with that seed, and whatever the run does not save of them goes into the backlog. So the search is made once.
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/retried"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxUnlistedRuns is as far back as format 11 took anything up.
+	maxUnlistedRuns = 128
+	// A seed takes up about maxFoundBytes of links, and the next run searches on. It remembers maxMet URLs, to look each up once.
+	maxFoundBytes, maxMet = 4 << 20, 100_000
+	leftoverBytes         = 128 // beside its URLs
+)
+
+// An unlistedSearch finds what unlisted crawls have left under one seed.
+type unlistedSearch struct {
+	*sifter
+	seed  crawl.Entry
+	met   map[string]uint32 // the least depth at which each URL has been judged
+	bytes int               // of what it has found
+}
+
+// searchUnlisted takes the seed's recent captures, the latest first. It looks further back until it meets a listed run that has searched already.
+func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
+	if len(recent) == 0 {
+		return
+	}
+	unlisted, done := s.unlistedAmong(recent)
+	if !done && len(recent) == recentRuns {
+		unlisted, _ = s.unlistedAmong(s.earlierRuns(seed, maxUnlistedRuns))
+	}
+	q := &unlistedSearch{s, seed, map[string]uint32{}, 0}
+	var cut []string
+	handedOn := false // an earlier format's watch names in its needs all the cut runs that it has not got through
+	for i, m := range unlisted {
+		run := s.open(seed, m.Crawl)
+		if run == nil {
+			continue
+		}
+		s.mending([]string{run.Crawl}, run.Created, func() { q.retry(run, i == 0) })
+		if !handedOn && (run.Cut || !m.finished || m.unsaved() == wire.Unsaved_UNSAVED_PARTLY_NAMED) {
+			cut = append(append(cut, run.Crawl), run.Mended...)
+		}
+		handedOn = handedOn || m.unsaved() == wire.Unsaved_UNSAVED_UNKNOWN && run.Precedes(s.has.Reach())
+	}
+	slices.Sort(cut)
+	for _, id := range slices.Backward(slices.Compact(cut)) {
+		isRecent := slices.ContainsFunc(recent, func(c collection.Capture) bool { return c.Crawl == id })
+		if run := s.open(seed, id); run != nil {
+			s.mending([]string{id}, run.Created, func() { q.searchPages(run, isRecent) })
+			if q.bytes >= maxFoundBytes {
+				s.noteMended(id)
+				s.result.SearchesOn = true
+			}
+		}
+	}
+}
+
+// An unlistedRun is what the ledger says of a crawl.
+type unlistedRun struct {
+	archive.Manifest
+	finished bool
+}
+
+func (r unlistedRun) unsaved() wire.Unsaved { return r.Head.GetPosition().GetUnsaved() }
+
+// unlistedAmong returns the unlisted crawls after the last listed run that has taken up all that this one would. It reports whether there is such a run.
+func (s *sifter) unlistedAmong(latestFirst []collection.Capture) (unlisted []unlistedRun, done bool) {
+	mark := s.backlogMark()
+	for _, c := range latestFirst {
+		run := unlistedRun{finished: c.Finished}
+		s.persist(func(ctx context.Context) (err error) {
+			run.Manifest, err = s.shared.cfg.Archives(c.Crawl)(ctx)
+			return err
+		})
+		switch {
+		case run.Head == nil: // It is lost.
+		case mark == "" || run.Head.BacklogMark != mark || run.unsaved() != wire.Unsaved_UNSAVED_NAMED:
+			unlisted = append(unlisted, run)
+		case run.Coverage().Precedes(s.has.Reach()):
+			return unlisted, true
+		}
+	}
+	return unlisted, false
+}
+
+// isNew is true only if a way is the first to its URL, or shorter than the earlier ones.
+func (q *unlistedSearch) isNew(way crawl.Entry) bool {
+	name := nameOf(way)
+	if way.IsEmbed() {
+		name += " embed"
+	}
+	if depth, met := q.met[name]; met && depth <= way.Depth {
+		return false
+	} else if len(q.met) == maxMet {
+		clear(q.met)
+	}
+	q.met[name] = way.Depth
+	return true
+}
+
+// retry adds what has gone wrong in a run. An error such as 404 gets only one more try, which only the latest run's have not had.
+func (q *unlistedSearch) retry(run *earlierRun, isLatest bool) {
+	for _, row := range run.Failed {
+		e := index.Decode(row)
+		if way := wayUnder(q.seed, &e); q.isNew(way) && (isLatest || e.NeedsRetry() || !e.IsError()) && q.bytes < maxFoundBytes {
+			q.counting(func() { q.tryAgain(way, e.Charset, asBacklog) })
+		}
+	}
+	q.result.SearchesOn = q.result.SearchesOn || q.bytes >= maxFoundBytes
+}
+
+// counting calls add, and counts the bytes of the leftovers that it adds.
+func (q *unlistedSearch) counting(add func()) {
+	before := len(q.result.Leftovers)
+	add()
+	for _, left := range q.result.Leftovers[before:] {
+		q.bytes += len(left.Found.Links) + len(left.Page.Url) + leftoverBytes
+	}
+}
+
+// searchPages adds the links of a cut run's pages that the collection lacks. Scripts are run again only for a recent run, since nothing shows here whether they have more to give.
+func (q *unlistedSearch) searchPages(run *earlierRun, render bool) {
+	for rows := range slices.Chunk(q.pagesOf(run), parallelRereads) {
+		if q.bytes >= maxFoundBytes || q.ctx.Err() != nil {
+			return
+		}
+		ways, found := make([]crawl.Entry, len(rows)), make([]*wire.Result, len(rows))
+		q.inParallel(len(rows), func(i int) {
+			e := index.Decode(rows[i])
+			ways[i] = wayUnder(q.seed, &e)
+			found[i] = q.search(run.Crawl, &e, ways[i])
+		})
+		for i, page := range found {
+			way := ways[i]
+			if page == nil || way.IsSeed() && page.Status/100 == 3 { // Where a seed led then must not widen the scope now.
+				continue
+			}
+			links := crawl.Links(page.Links).Without(func(link crawl.Link) bool { return !q.isNew(way.Follow(link)) })
+			left := &wire.Result{Links: asBacklog(links), Charset: page.Charset}
+			if render && !way.IsSeed() && (page.NeedsBrowser || q.terms.Spec.Render == crawl.RenderAll) {
+				left.Status, left.Scripts, left.NeedsBrowser, left.Names = page.Status, page.Scripts, page.NeedsBrowser, page.Names
+			}
+			q.counting(func() { q.addLeftover(way, left) })
+		}
+	}
+}
+
+// pagesOf returns the pages of a run whose links may lie within max_depth, the shallowest first.
+func (q *unlistedSearch) pagesOf(run *earlierRun) []string {
+	var byDepth [][]string
+	for _, row := range run.Pages {
+		e := index.Decode(row)
+		depth, limit := strings.Count(e.Hops, string(crawl.HopLink)), q.terms.Spec.Scope.MaxDepth
+		if retried.MayHaveLinks(&e) && (limit == nil || depth < *limit || depth == *limit && (run.CutEmbeds || e.Status/100 == 3)) {
+			byDepth = append(byDepth, make([][]string, max(0, depth+1-len(byDepth)))...)
+			byDepth[depth] = append(byDepth[depth], row)
+		}
+	}
+	return slices.Concat(byDepth...)
+}
