@@ -1,7 +1,6 @@
 # 263. A watch forgets the failures of a pruned run
 
-Status: open
-Still wrong: Once `keep_days` has deleted a run, a watch no longer tries again what failed in it, unless a page that it fetches links there. If `keep_days` is shorter than the interval, a page that failed once can so be missed for good.
+Status: mended
 
 **Found by** reading, and then a test.
 
@@ -9,8 +8,8 @@ Still wrong: Once `keep_days` has deleted a run, a watch no longer tries again w
 
 **Cause.** Later runs find failures in the index of the run that had them, and thinning takes those out. They also count a run's tries by its seed's captures, so a pruned run counts only if it is the latest.
 
-**Fix.** None was attempted. Keeping the failures would keep every run that has a dead link in the ledger ([173](173-millions-of-crawls.md)), and its tries would need another count.
+**Fix.** Failures and their tries are in the collection's stored backlog, which pruning does not touch. See [163](../163-a-stored-backlog.md).
 
-**Cost.** None.
+**Cost.** One object for each collection that lacks something.
 
-**Test.** `TestAWatchTriesAFailureAgainAfterItsRunIsPruned` in `internal/faulttest` is expected to fail.
+**Test.** `TestAWatchTriesAFailureAgainAfterItsRunIsPruned` in `internal/faulttest`.

@@ -1,7 +1,6 @@
 # 268. Redirects that are tried again hold up a watch's backlog
 
-Status: open
-Still wrong: A watch tries temporary redirects again before its backlog. If they fill its runs' limit, the backlog waits for a dozen runs or more.
+Status: mended
 
 **Found by** an independent check of fixes.
 
@@ -9,8 +8,8 @@ Still wrong: A watch tries temporary redirects again before its backlog. If they
 
 **Cause.** By reading: a run queues the redirects that it tries again before the links for which nobody has asked yet.
 
-**Fix.** None was attempted.
+**Fix.** The stored backlog has one order. Whatever a run has tried goes to the end, behind the links for which nobody has asked yet. See [163](../163-a-stored-backlog.md).
 
-**Cost.** None.
+**Cost.** A page that has failed waits behind the news, and behind the rest of the backlog.
 
-**Test.** `TestRedirectsThatAreTriedAgainDoNotHoldUpABacklog` in `internal/faulttest` is expected to fail.
+**Test.** `TestRedirectsThatAreTriedAgainDoNotHoldUpABacklog` in `internal/faulttest`.

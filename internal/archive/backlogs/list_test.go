@@ -1,0 +1,96 @@
+package backlogs
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+func someEntries(t *rapid.T) (entries []*Entry) {
+	for i := range rapid.IntRange(0, 200).Draw(t, "entries") {
+		entries = append(entries, &Entry{
+			Url: fmt.Sprintf("http://h%d.test/%d", rapid.IntRange(0, 3).Draw(t, "host"), i), Via: "http://elsewhere.test/",
+			Path: rapid.SampledFrom([]string{"L", "LE", "LLR", "ER"}).Draw(t, "path"), Seeds: rapid.Uint64Range(1, 3).Draw(t, "seeds"), Rest: rapid.Int32Range(0, 1).Draw(t, "rest"),
+		})
+	}
+	return entries
+}
+
+func same(a, b *Entry) bool { return proto.Equal(a, b) }
+
+func TestAListIsReadAsItWasWritten(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entries, objects := someEntries(t), storetest.New()
+		ref, err := ListOf(entries).Write(t.Context(), objects, "list")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if list, err := Read(t.Context(), objects, ref); err != nil || !slices.EqualFunc(slices.Collect(list.All()), entries, same) {
+			t.Fatalf("it differs: %v", err)
+		}
+	})
+}
+
+func FuzzList(f *testing.F) {
+	f.Add([]byte(ListOf([]*Entry{{Url: "http://a.test/", Path: "L"}, {Url: "http://a.test/b"}})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entries := slices.Collect(List(data).All())
+		if again := slices.Collect(ListOf(entries).All()); len(entries) > len(data) || !slices.EqualFunc(again, entries, same) {
+			t.Errorf("%d bytes have %d entries, and %d when written again", len(data), len(entries), len(again))
+		}
+	})
+}
+
+func TestRoundsTakeUpEachDueEntryOnceAndEachHostsLinksInOrder(t *testing.T) {
+	scope, err := crawl.NewScope(crawl.ScopeRules{Kind: crawl.ScopeHost}, []string{"http://h0.test/"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		entries := someEntries(t)
+		round := Round{Watch: Watch{1, scope}, PerHost: rapid.IntRange(1, 9).Draw(t, "per host"), Taken: map[Key]bool{}}
+		kind := func(e *Entry) string { return fmt.Sprint(e.Url[:len("http://h0")], WayOf(e).IsEmbed()) }
+		got, want, left := map[string][]string{}, map[string][]string{}, int64(0)
+		for _, e := range entries {
+			if e.Rest == 0 && (e.Seeds == 1 || kind(e) == fmt.Sprint("http://h0", false)) {
+				want[kind(e)], left = append(want[kind(e)], e.Url), left+1
+			}
+		}
+		for left > 0 {
+			pick := round.Pick(ListOf(entries), func(*Entry) bool { return true }, func() bool { return true })
+			if left -= int64(len(pick.Entries)); len(pick.Entries) == 0 || pick.Left != left || (left > 0) != (len(pick.Hosts) > 0) {
+				t.Fatalf("with %d left, a round picks %+v", left, pick)
+			}
+			for _, e := range pick.Entries {
+				round.Taken[KeyOf(e)], got[kind(e)] = true, append(got[kind(e)], e.Url)
+			}
+		}
+		if fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	})
+}
+
+func TestAFullListDropsTheLastEntriesOfTheLargestOwners(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entries, most := someEntries(t), rapid.IntRange(3, 200).Draw(t, "most")
+		kept, overflow := trim(slices.Clone(entries), most, MaxBytes)
+		if len(kept) > most || len(kept) < min(len(entries), most-2) || int(overflow.Count) != len(entries)-len(kept) {
+			t.Fatalf("of %d entries %d stay, and %d are counted", len(entries), len(kept), overflow.Count)
+		}
+		for seeds := range uint64(4) {
+			of := func(all []*Entry) []*Entry {
+				return slices.DeleteFunc(slices.Clone(all), func(e *Entry) bool { return e.Seeds != seeds })
+			}
+			if was, now := of(entries), of(kept); len(now) < min(len(was), most/3) || !slices.Equal(now, was[:len(now)]) {
+				t.Fatalf("an owner keeps %d of %d entries, or not its first", len(now), len(was))
+			}
+		}
+	})
+}
