@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -51,7 +53,9 @@ func TestAWatchOfFormat11GetsAllOfItsBacklogAfterTheUpgrade(t *testing.T) {
 		u.submit("http://"+host+"/", hasty, watch, cut).until("finished") // It finds the backlog, and leaves nearly all of it.
 		u.submit("http://"+host+"/", hasty, watch).until("finished")
 		saved := u.poll("/v1/collections/news/cdx?fl=url&filter==status:200&url=" + host + "/story/*").body
-		same(t, host+": articles and pictures, each once", len(strings.Fields(string(saved))), 2*perEdition*editions)
+		urls := regexp.MustCompile(`test/story/[\d.png]+`).FindAllString(string(saved), -1)
+		same(t, host+": captures", len(urls), 2*perEdition*editions)
+		same(t, host+": articles and pictures", len(slices.Compact(slices.Sorted(slices.Values(urls)))), 2*perEdition*editions)
 		last := u.submit("http://"+host+"/", hasty, watch)
 		last.until("finished")
 		same(t, host+": what the next run saves", last.progress().number("progress.saved"), 1)

@@ -17,7 +17,7 @@ import (
 const (
 	// A URL that has gone wrong is tried by each of the next eagerTries runs. After that the 16th, 32nd, 64th and 128th run try it.
 	eagerTries, rareTries = 8, 4
-	// maxLacking bounds the crawls that an embed's entry names.
+	// maxLacking bounds the crawls that an embed's entry names. They are the first, and the latest.
 	maxLacking = 8
 )
 
@@ -92,7 +92,10 @@ func Merge(ctx context.Context, entries []*Entry, r *Remains) ([]*Entry, Overflo
 		}
 	}
 	for _, key := range r.Settled {
-		settled[key] = true
+		// The crawl that has an embed may yet be deleted, so the next runs look that up as often as they would have tried it.
+		if settled[key] = true; len(m.old[key].GetCrawls()) > 0 && !m.hasSaved(m.old[key]) {
+			moveToEnd(countTry(proto.CloneOf(m.old[key])))
+		}
 	}
 	var next []*Entry
 	for _, e := range entries {
@@ -155,11 +158,12 @@ func (m *merger) isOpen(way crawl.Entry) bool {
 
 func (o *outcome) answers(way crawl.Entry) bool { return way.IsEmbed() || !o.html || !o.way.IsEmbed() }
 
-// hasSaved reports whether an entry may leave. A page stays if a crawl with other seeds has saved it without being a watch or a
-// retry. That crawl may have followed none of the page's links, so the watch looks the page up first.
+// hasSaved reports whether an entry may leave. A watch's capture always counts. Two kinds of capture by other crawls do not, so
+// that the watch looks the URL up first. One is of an embed, since only a watch's capture stays for the earlier page when its crawl
+// is deleted or moved. The other is of a page under other seeds, since that crawl may have followed none of its links.
 func (m *merger) hasSaved(e *Entry) bool {
 	o := m.outcomes[keyOf(e.Url, false)]
-	return o != nil && !o.failed && o.answers(WayOf(e)) && (!o.html || WayOf(e).IsEmbed() || e.Seeds == m.Seeds || m.TookUp)
+	return o != nil && !o.failed && o.answers(WayOf(e)) && (m.TookUp || !WayOf(e).IsEmbed() && (!o.html || e.Seeds == m.Seeds))
 }
 
 // rested counts the crawl among the runs that an entry sits out.
@@ -183,9 +187,14 @@ func (m *merger) failure(o *outcome) *Entry {
 	case e.Rest > 0: // It was not due, so a page still leads to it. Its tries count from the last run in which one does.
 		e.Failures, e.Rest = 1, 0
 	default:
-		if e.Failures++; e.Failures > eagerTries {
-			e.Rest = eagerTries<<min(e.Failures-eagerTries-1, rareTries) - 1
-		}
+		countTry(e)
+	}
+	return e
+}
+
+func countTry(e *Entry) *Entry {
+	if e.Failures++; e.Failures > eagerTries {
+		e.Rest = eagerTries<<min(e.Failures-eagerTries-1, rareTries) - 1
 	}
 	return e
 }
@@ -222,7 +231,10 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 			e.Seeds, e.Seed = m.Seeds, way.Seed
 		}
 	}
-	e.Failures, e.Rest, e.Crawls = old.Failures, old.Rest, crawls[:min(len(crawls), maxLacking)]
+	if len(crawls) > maxLacking {
+		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
+	}
+	e.Failures, e.Rest, e.Crawls = old.Failures, old.Rest, crawls
 	return e
 }
 

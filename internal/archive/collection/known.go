@@ -266,6 +266,7 @@ func (k *Known) EarlierRuns(ctx context.Context, seed string, most int) (runs []
 		}
 		return len(runs) < most
 	})
+	slices.SortStableFunc(runs, func(a, b Capture) int { return b.Time.Compare(a.Time) }) // Keys have only seconds.
 	return runs, err
 }
 

@@ -44,17 +44,18 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	}
 	q := &unlistedSearch{s, seed, map[string]uint32{}, 0}
 	var cut []string
-	handedOn := false // an earlier format's watch names in its needs all the cut runs that it has not got through
+	gotThrough := false // a watch of an earlier format has fetched all that the runs before it had left pending
 	for i, m := range unlisted {
 		run := s.open(seed, m.Crawl)
 		if run == nil {
 			continue
 		}
 		s.mending([]string{run.Crawl}, run.Created, func() { q.retry(run, i == 0) })
-		if !handedOn && (run.Cut || !m.finished || m.unsaved() == wire.Unsaved_UNSAVED_PARTLY_NAMED) {
+		isCut := run.Cut || !m.finished || m.unsaved() == wire.Unsaved_UNSAVED_PARTLY_NAMED
+		if isCut && !gotThrough { // Its needs name the cut runs that it has not got through, which may have been pruned.
 			cut = append(append(cut, run.Crawl), run.Mended...)
 		}
-		handedOn = handedOn || m.unsaved() == wire.Unsaved_UNSAVED_UNKNOWN && run.Precedes(s.has.Reach())
+		gotThrough = gotThrough || !isCut && m.unsaved() == wire.Unsaved_UNSAVED_UNKNOWN && run.Precedes(s.has.Reach())
 	}
 	slices.Sort(cut)
 	for _, id := range slices.Backward(slices.Compact(cut)) {

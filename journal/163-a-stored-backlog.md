@@ -1,0 +1,49 @@
+# 163. A stored backlog
+
+## The problem
+A watch skips the pages that its collection has, so it never finds again what they link to. [150](150-when-a-page-is-done.md) had each run work out its backlog from the pages and indexes of up to 128 earlier runs. Those rules had to foresee every way to a URL, and independent checks found six that they missed.
+
+| fault | at 76ead242 | now |
+|---|---|---|
+| a script writes the front page's links, and a run is cut | 14 of 22 articles never fetched | 0 |
+| a plain crawl fetches what a signed-in watch has left, or the reverse | 15 of 22 never fetched | 0 |
+| a picture and a page fail in a retry, or in a crawl from another seed | both never fetched | 0 |
+| a run with a failure is pruned ([263](bugs/263-pruned-failures-not-tried.md)) | never tried again | tried |
+| bad links lie at the head of the backlog ([256](bugs/256-backlog-weighs-on-a-run.md), [268](bugs/268-redirects-hold-up-a-backlog.md)) | the rest waits for a dozen runs or more | they go to the end |
+| the backlog is large ([256](bugs/256-backlog-weighs-on-a-run.md)) | news waits for half of `max_seconds` | news goes first |
+
+## Options
+Only the chosen one was built, apart from a model that kept its list in memory.
+
+| option | verdict |
+|---|---|
+| mend each case | Two of the six take a line each. The others need what no page shows: a script's links, and the failures of crawls without the seed |
+| the holder writes a list in its last commit | A cancel fences the holder at once, and a holder may be dead by then. That is why 150 turned the idea down |
+| each run copies the list into its own log, and hands it on | Deleting the last run would delete the list. Two watches in one collection would each hand on a stale copy |
+| each crawl leaves an object, and readers merge them | Reads grow with the runs, so something must merge anyway |
+| **the leader merges each ended crawl into the collection's list** | **Chosen.** A committed frontier can be read without a holder, as the preview of an exclusion already did |
+
+## The design
+- **Writing.** The ledger keeps an ended crawl's log until the backlog has it, even if the crawl is deleted. The leader reads the pending URLs from that log, and the failures from the index. One transaction replaces the list in the collection's record and marks the crawl's head. So a restored ledger has lists and marks that agree. Old lists are deleted like merged tables: after the readers' grace, and once no restore can bring them back.
+- **Links that leave no trace.** A link that a host's limit drops is in neither the frontier nor the index, so the log now notes it.
+- **Reading.** A run reads the list and takes nothing out of it. So no step of a run has to be committed for the list's sake, and a lost holder or a cancel loses nothing. An entry leaves only when an ended crawl's index shows it saved.
+- **One fallback for four cases.** A crawl is *unlisted* if its head lacks the list's mark. That is so of crawls from earlier formats, of crawls that were moved into the collection, of all crawls once the list is lost (the mark has a count of losses), and of a crawl that a full store had no room for. The next run with the same seed searches such a crawl's pages, as every run used to. What it finds is committed with its seed and goes into the list, so the search is made once.
+
+We kept two things of the old way, for the last eight runs only: the feeds of skipped pages, and pages whose scripts have not been run. Neither is an unsaved URL.
+
+## Costs
+- The leader rewrites the whole list when a crawl changes it. A collection's watches share one list, and each run reads all of it in every round. We have not timed either on a quiet machine. A test with a full list of 250,000 URLs takes 14 s of a busy one, most of it for the crawl.
+- A list is bounded at 250,000 URLs. The old way had no bound on links, but one of 50,000 pages.
+- The list is not copied to the replica. If it is lost, the search finds all but the links that scripts wrote and the failures of pruned runs and retries.
+- A crawl that is deleted in the moment after its end is erased a few seconds later than before.
+
+## Wrong guesses
+- We let any crawl's capture take an embed off the list. The model test of collections then lost a picture: a retry had saved it, and was deleted. Only a watch's capture is kept for the earlier page, so only that counts now.
+- The search first trusted the latest run of an earlier format to name all the cut runs before it. A test of the upgrade then lacked 218 of 960 URLs. Several of its runs shared a second, and the index orders captures only by seconds, so "the latest" was not. Runs are now sorted by their exact times, and the search goes back until it meets a run that was not cut.
+- The model asked twelve more times for a temporary redirect to a download. That would save a large file again each time if its address is signed. A redirect whose target the crawl has saved as a file now counts as done, as it did before.
+
+## Tests that were replaced
+Five tests that were expected to fail are now plain ones: three of 256, and one each of 263 and 268. No other test changed.
+
+    FAIRSHARE_TEST_LONG=1 go test ./internal/faulttest -run 'Backlog|Watch|Rarely'
+    FAIRSHARE_TEST_LONG=1 FAIRSHARE_TEST_OLD=... go test ./lab/e2e -run WatchOfFormat11
