@@ -143,6 +143,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 133 | [Keeping errs towards more, and showing towards less](133-keeping-and-showing.md) |
 | 146 | [Two visitors are compared](146-two-visitors-compared.md) |
 | 144 | [When an edition may go](144-when-an-edition-may-go.md) |
+| 163 | [A stored backlog](163-a-stored-backlog.md) |
 | 168 | [`keep_days` takes only copies](168-keep-days-takes-only-copies.md) |
 | 169 | [The marks of pruned runs retire](169-marks-of-pruned-runs-retire.md) |
 | 170 | [Unknown means keep](170-unknown-means-keep.md) |

@@ -292,6 +292,29 @@ func TestABacklogKeepsTheDepthsOfItsLinks(t *testing.T) {
 	})
 }
 
+func TestALinkedFileInABacklogIsFetchedAndStaysALeaf(t *testing.T) {
+	for _, limit := range []string{`"max_pages": 8`, `"max_pages_per_host": 5`, `"max_linked_files": 3`} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o, other := n.openWithSection(0), n.openWithSection(0)
+			var files []string
+			for i := range 12 {
+				files = append(files, other.url(fmt.Sprintf("/%d.pdf", i)))
+			}
+			n.links(other, "/11.pdf", o.url("/story/1")) // It turns out to be a page.
+			n.links(o, "/", files...)
+			if n.crawl(o, onlyNew+`, "limits": {`+limit+`}`); n.timesAsked(other, "/11.pdf") > 0 {
+				n.Fatalf("with %s the run has left nothing", limit)
+			}
+			n.links(o, "/")
+			n.crawl(o, onlyNew)
+			for _, file := range files {
+				n.wantCaptures(file, 1)
+			}
+			n.wantAskedFor(o, "/story/1", false)
+		})
+	}
+}
+
 func TestACrawlThatOverflowsTheBacklogWarnsAndPushesOutNoWatch(t *testing.T) {
 	long.Only(t)
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {

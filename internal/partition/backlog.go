@@ -86,7 +86,7 @@ func (p *Partition) holdBacklog(page crawl.Entry, links crawl.Links) crawl.Links
 		if byOrigin[origin] == nil {
 			byOrigin[origin], origins = new(crawl.LinksBuilder), append(origins, origin)
 		}
-		link.Details = e.Details // A held page has none to hand down.
+		link.Details = e.Details.With(crawl.LinkedFile, link.Details.Get(crawl.LinkedFile)) // A held page has none to hand down.
 		byOrigin[origin].AddLink(link)
 		return true
 	})

@@ -51,6 +51,8 @@ func (f *linkedFiles) settle(e crawl.Entry) {
 func (p *Partition) dropFile(t *task) {
 	p.settle(t)
 	p.spareAsEmbed(t.item.Entry)
+	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")
+	p.backlog.rounds.close(t.host.name)
 	p.counts.Failed++
 	p.counts.Skips[string(crawl.FailLinkedFiles)]++
 	p.warn(crawl.WarnFilesLimit, 1, t.item.URL)

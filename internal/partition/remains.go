@@ -69,7 +69,9 @@ func (n *backlogNotes) dropLink(way crawl.Entry, inCollection bool) {
 		n.endPage()
 		n.open = held(page, nil)
 	}
-	link.Details = way.Details
+	if link.Details = way.Details; way.IsLinkedFile() {
+		link.Details = link.Details.With(crawl.LinkedFile, "1")
+	}
 	n.links.AddLink(link)
 }
 

@@ -74,6 +74,56 @@ func (HostStanding) EnumDescriptor() ([]byte, []int) {
 	return file_head_proto_rawDescGZIP(), []int{0}
 }
 
+// Unsaved says whether a crawl's log and index name all the URLs that it has left for later runs.
+type Unsaved int32
+
+const (
+	Unsaved_UNSAVED_UNKNOWN      Unsaved = 0 // it began before format 12
+	Unsaved_UNSAVED_NAMED        Unsaved = 1
+	Unsaved_UNSAVED_PARTLY_NAMED Unsaved = 2 // the next run must search its pages for the others
+)
+
+// Enum value maps for Unsaved.
+var (
+	Unsaved_name = map[int32]string{
+		0: "UNSAVED_UNKNOWN",
+		1: "UNSAVED_NAMED",
+		2: "UNSAVED_PARTLY_NAMED",
+	}
+	Unsaved_value = map[string]int32{
+		"UNSAVED_UNKNOWN":      0,
+		"UNSAVED_NAMED":        1,
+		"UNSAVED_PARTLY_NAMED": 2,
+	}
+)
+
+func (x Unsaved) Enum() *Unsaved {
+	p := new(Unsaved)
+	*p = x
+	return p
+}
+
+func (x Unsaved) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Unsaved) Descriptor() protoreflect.EnumDescriptor {
+	return file_head_proto_enumTypes[1].Descriptor()
+}
+
+func (Unsaved) Type() protoreflect.EnumType {
+	return &file_head_proto_enumTypes[1]
+}
+
+func (x Unsaved) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Unsaved.Descriptor instead.
+func (Unsaved) EnumDescriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{1}
+}
+
 // Ref is a checksummed run of bytes in an object of the store.
 type Ref struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -161,6 +211,7 @@ type Head struct {
 	HeldSince       int64                  `protobuf:"varint,27,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`                   // in Unix seconds: no later than when its holder began from the head
 	Counters        int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                      // how many more holders a cancelled crawl may get, to count its links
 	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
+	BacklogMark     string                 `protobuf:"bytes,110,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"`             // names the backlog that has what the ended crawl left unsaved: see rules/watchbacklog.go
 	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -300,6 +351,13 @@ func (x *Head) GetUnconcluded() *Conclusion {
 		return x.Unconcluded
 	}
 	return nil
+}
+
+func (x *Head) GetBacklogMark() string {
+	if x != nil {
+		return x.BacklogMark
+	}
+	return ""
 }
 
 func (x *Head) GetWitnessed() *Head {
@@ -552,11 +610,12 @@ type Position struct {
 	FrontierBytes int64             `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
 	EntryBytes    int64             `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
 	Outside       []*OutsideHost    `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
-	LeftOut       []*LeftOut        `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                                                                   // see package leftout
-	LinkedFiles   int64             `protobuf:"varint,178,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"`                                                      // that count against max_linked_files
-	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`                                                          // it may have links that are not counted in discovered
-	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                                                                      // archive.Needs
-	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                                                                     // some of its embeds may belong to pages of earlier crawls
+	LeftOut       []*LeftOut        `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`              // see package leftout
+	LinkedFiles   int64             `protobuf:"varint,178,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"` // that count against max_linked_files
+	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`     // it may have links that are not counted in discovered
+	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                 // archive.Needs
+	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                // some of its embeds may belong to pages of earlier crawls
+	Unsaved       Unsaved           `protobuf:"varint,122,opt,name=unsaved,proto3,enum=fairshare.Unsaved" json:"unsaved,omitempty"`
 	Shallower     map[uint64]uint32 `protobuf:"bytes,160,rep,name=shallower,proto3" json:"shallower,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.RetryKey: the depths of failures to which a better way was found later
 	Import        *Import           `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"`                                                                                    // only in a crawl that imports files, and so fetches no page
 	unknownFields protoimpl.UnknownFields
@@ -773,6 +832,13 @@ func (x *Position) GetMends() bool {
 		return x.Mends
 	}
 	return false
+}
+
+func (x *Position) GetUnsaved() Unsaved {
+	if x != nil {
+		return x.Unsaved
+	}
+	return Unsaved_UNSAVED_UNKNOWN
 }
 
 func (x *Position) GetShallower() map[uint64]uint32 {
@@ -1753,9 +1819,10 @@ type LogEntry struct {
 	Cookies       []*SiteCookies `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`     // each replaces what its site had
 	Redirects     *Redirects     `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
 	Renders       *Renders       `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
-	Novelty       []byte         `protobuf:"bytes,100,opt,name=novelty,proto3" json:"novelty,omitempty"` // from novelty.Tracker.Take
-	Held          *HeldLinks     `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // it replaces the earlier ones
-	Sweep         *Sweep         `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`      // replaces the earlier one; absent if nothing has changed
+	Novelty       []byte         `protobuf:"bytes,100,opt,name=novelty,proto3" json:"novelty,omitempty"`                               // from novelty.Tracker.Take
+	Held          *HeldLinks     `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`                                      // it replaces the earlier ones
+	BacklogNotes  *BacklogNotes  `protobuf:"bytes,110,opt,name=backlog_notes,json=backlogNotes,proto3" json:"backlog_notes,omitempty"` // they add to the earlier ones
+	Sweep         *Sweep         `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`                                    // replaces the earlier one; absent if nothing has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1898,6 +1965,13 @@ func (x *LogEntry) GetNovelty() []byte {
 func (x *LogEntry) GetHeld() *HeldLinks {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *LogEntry) GetBacklogNotes() *BacklogNotes {
+	if x != nil {
+		return x.BacklogNotes
 	}
 	return nil
 }
@@ -3945,6 +4019,59 @@ func (x *Shelf) GetNewestGeneration() int64 {
 	return 0
 }
 
+// BacklogNotes are what a collection's backlog must learn of a crawl, and cannot read from its frontier or its index.
+type BacklogNotes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dropped       []*HeldPage            `protobuf:"bytes,1,rep,name=dropped,proto3" json:"dropped,omitempty"`          // links for which a limit had no room, and which have left the frontier
+	Settled       []uint64               `protobuf:"fixed64,2,rep,packed,name=settled,proto3" json:"settled,omitempty"` // the keys of entries that the collection turned out to have
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogNotes) Reset() {
+	*x = BacklogNotes{}
+	mi := &file_head_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogNotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogNotes) ProtoMessage() {}
+
+func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
+func (*BacklogNotes) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *BacklogNotes) GetDropped() []*HeldPage {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *BacklogNotes) GetSettled() []uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
 var File_head_proto protoreflect.FileDescriptor
 
 const file_head_proto_rawDesc = "" +
@@ -3955,7 +4082,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xac\x04\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xcf\x04\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -3973,7 +4100,8 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"held_since\x18\x1b \x01(\x03R\theldSince\x12\x1a\n" +
 	"\bcounters\x18* \x01(\x05R\bcounters\x127\n" +
-	"\vunconcluded\x18) \x01(\v2\x15.fairshare.ConclusionR\vunconcluded\x12-\n" +
+	"\vunconcluded\x18) \x01(\v2\x15.fairshare.ConclusionR\vunconcluded\x12!\n" +
+	"\fbacklog_mark\x18n \x01(\tR\vbacklogMark\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"\xae\x01\n" +
 	"\n" +
 	"Conclusion\x126\n" +
@@ -3995,7 +4123,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xf5\t\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xa3\n" +
+	"\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -4028,7 +4157,8 @@ const file_head_proto_rawDesc = "" +
 	"\vcounts_late\x18G \x01(\bR\n" +
 	"countsLate\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +
-	"\x05mends\x18y \x01(\bR\x05mends\x12A\n" +
+	"\x05mends\x18y \x01(\bR\x05mends\x12,\n" +
+	"\aunsaved\x18z \x01(\x0e2\x12.fairshare.UnsavedR\aunsaved\x12A\n" +
 	"\tshallower\x18\xa0\x01 \x03(\v2\".fairshare.Position.ShallowerEntryR\tshallower\x12*\n" +
 	"\x06import\x18\x82\x01 \x01(\v2\x11.fairshare.ImportR\x06import\x1a8\n" +
 	"\n" +
@@ -4121,7 +4251,7 @@ const file_head_proto_rawDesc = "" +
 	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
 	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xb1\x05\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xef\x05\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -4138,7 +4268,8 @@ const file_head_proto_rawDesc = "" +
 	"\tredirects\x18Z \x01(\v2\x14.fairshare.RedirectsR\tredirects\x12,\n" +
 	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\x12\x18\n" +
 	"\anovelty\x18d \x01(\fR\anovelty\x12(\n" +
-	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\x12&\n" +
+	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\x12<\n" +
+	"\rbacklog_notes\x18n \x01(\v2\x17.fairshare.BacklogNotesR\fbacklogNotes\x12&\n" +
 	"\x05sweep\x18F \x01(\v2\x10.fairshare.SweepR\x05sweep\"\xbc\x02\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
@@ -4339,12 +4470,19 @@ const file_head_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12+\n" +
 	"\x11oldest_generation\x18\x04 \x01(\x03R\x10oldestGeneration\x12+\n" +
-	"\x11newest_generation\x18\x05 \x01(\x03R\x10newestGeneration*M\n" +
+	"\x11newest_generation\x18\x05 \x01(\x03R\x10newestGeneration\"W\n" +
+	"\fBacklogNotes\x12-\n" +
+	"\adropped\x18\x01 \x03(\v2\x13.fairshare.HeldPageR\adropped\x12\x18\n" +
+	"\asettled\x18\x02 \x03(\x06R\asettled*M\n" +
 	"\fHostStanding\x12\f\n" +
 	"\bSTRANGER\x10\x00\x12\x0f\n" +
 	"\vSILENT_SEED\x10\x01\x12\x10\n" +
 	"\fFAILING_SEED\x10\x02\x12\f\n" +
-	"\bANSWERED\x10\x03B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\bANSWERED\x10\x03*K\n" +
+	"\aUnsaved\x12\x13\n" +
+	"\x0fUNSAVED_UNKNOWN\x10\x00\x12\x11\n" +
+	"\rUNSAVED_NAMED\x10\x01\x12\x18\n" +
+	"\x14UNSAVED_PARTLY_NAMED\x10\x02B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_head_proto_rawDescOnce sync.Once
@@ -4358,131 +4496,136 @@ func file_head_proto_rawDescGZIP() []byte {
 	return file_head_proto_rawDescData
 }
 
-var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
-	(*Ref)(nil),          // 1: fairshare.Ref
-	(*Head)(nil),         // 2: fairshare.Head
-	(*Conclusion)(nil),   // 3: fairshare.Conclusion
-	(*Gap)(nil),          // 4: fairshare.Gap
-	(*Losses)(nil),       // 5: fairshare.Losses
-	(*Position)(nil),     // 6: fairshare.Position
-	(*Import)(nil),       // 7: fairshare.Import
-	(*ImportList)(nil),   // 8: fairshare.ImportList
-	(*ImportFile)(nil),   // 9: fairshare.ImportFile
-	(*ImportRange)(nil),  // 10: fairshare.ImportRange
-	(*ImportCursor)(nil), // 11: fairshare.ImportCursor
-	(*Need)(nil),         // 12: fairshare.Need
-	(*LastRequest)(nil),  // 13: fairshare.LastRequest
-	(*Added)(nil),        // 14: fairshare.Added
-	(*OutsideHost)(nil),  // 15: fairshare.OutsideHost
-	(*LeftOut)(nil),      // 16: fairshare.LeftOut
-	(*SeedListRef)(nil),  // 17: fairshare.SeedListRef
-	(*Warning)(nil),      // 18: fairshare.Warning
-	(*Log)(nil),          // 19: fairshare.Log
-	(*LogEntry)(nil),     // 20: fairshare.LogEntry
-	(*Sweep)(nil),        // 21: fairshare.Sweep
-	(*HeldLinks)(nil),    // 22: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 23: fairshare.HeldPage
-	(*Renders)(nil),      // 24: fairshare.Renders
-	(*SpilledPages)(nil), // 25: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 26: fairshare.RenderPage
-	(*Redirects)(nil),    // 27: fairshare.Redirects
-	(*SiteCookies)(nil),  // 28: fairshare.SiteCookies
-	(*Cookie)(nil),       // 29: fairshare.Cookie
-	(*HostHistory)(nil),  // 30: fairshare.HostHistory
-	(*Control)(nil),      // 31: fairshare.Control
-	(*Tries)(nil),        // 32: fairshare.Tries
-	(*Trouble)(nil),      // 33: fairshare.Trouble
-	(*Span)(nil),         // 34: fairshare.Span
-	(*RobotsRules)(nil),  // 35: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 36: fairshare.SealedFile
-	(*Layout)(nil),       // 37: fairshare.Layout
-	(*Volume)(nil),       // 38: fairshare.Volume
-	(*Digests)(nil),      // 39: fairshare.Digests
-	(*Manifest)(nil),     // 40: fairshare.Manifest
-	(*Reach)(nil),        // 41: fairshare.Reach
-	(*Owner)(nil),        // 42: fairshare.Owner
-	(*Shelf)(nil),        // 43: fairshare.Shelf
-	nil,                  // 44: fairshare.Conclusion.SkipsEntry
-	nil,                  // 45: fairshare.Position.SkipsEntry
-	nil,                  // 46: fairshare.Position.TriesEntry
-	nil,                  // 47: fairshare.Position.ShallowerEntry
-	nil,                  // 48: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 49: fairshare.HostHistory.TroublesEntry
-	nil,                  // 50: fairshare.HostHistory.TriesEntry
+	(Unsaved)(0),         // 1: fairshare.Unsaved
+	(*Ref)(nil),          // 2: fairshare.Ref
+	(*Head)(nil),         // 3: fairshare.Head
+	(*Conclusion)(nil),   // 4: fairshare.Conclusion
+	(*Gap)(nil),          // 5: fairshare.Gap
+	(*Losses)(nil),       // 6: fairshare.Losses
+	(*Position)(nil),     // 7: fairshare.Position
+	(*Import)(nil),       // 8: fairshare.Import
+	(*ImportList)(nil),   // 9: fairshare.ImportList
+	(*ImportFile)(nil),   // 10: fairshare.ImportFile
+	(*ImportRange)(nil),  // 11: fairshare.ImportRange
+	(*ImportCursor)(nil), // 12: fairshare.ImportCursor
+	(*Need)(nil),         // 13: fairshare.Need
+	(*LastRequest)(nil),  // 14: fairshare.LastRequest
+	(*Added)(nil),        // 15: fairshare.Added
+	(*OutsideHost)(nil),  // 16: fairshare.OutsideHost
+	(*LeftOut)(nil),      // 17: fairshare.LeftOut
+	(*SeedListRef)(nil),  // 18: fairshare.SeedListRef
+	(*Warning)(nil),      // 19: fairshare.Warning
+	(*Log)(nil),          // 20: fairshare.Log
+	(*LogEntry)(nil),     // 21: fairshare.LogEntry
+	(*Sweep)(nil),        // 22: fairshare.Sweep
+	(*HeldLinks)(nil),    // 23: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 24: fairshare.HeldPage
+	(*Renders)(nil),      // 25: fairshare.Renders
+	(*SpilledPages)(nil), // 26: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 27: fairshare.RenderPage
+	(*Redirects)(nil),    // 28: fairshare.Redirects
+	(*SiteCookies)(nil),  // 29: fairshare.SiteCookies
+	(*Cookie)(nil),       // 30: fairshare.Cookie
+	(*HostHistory)(nil),  // 31: fairshare.HostHistory
+	(*Control)(nil),      // 32: fairshare.Control
+	(*Tries)(nil),        // 33: fairshare.Tries
+	(*Trouble)(nil),      // 34: fairshare.Trouble
+	(*Span)(nil),         // 35: fairshare.Span
+	(*RobotsRules)(nil),  // 36: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 37: fairshare.SealedFile
+	(*Layout)(nil),       // 38: fairshare.Layout
+	(*Volume)(nil),       // 39: fairshare.Volume
+	(*Digests)(nil),      // 40: fairshare.Digests
+	(*Manifest)(nil),     // 41: fairshare.Manifest
+	(*Reach)(nil),        // 42: fairshare.Reach
+	(*Owner)(nil),        // 43: fairshare.Owner
+	(*Shelf)(nil),        // 44: fairshare.Shelf
+	(*BacklogNotes)(nil), // 45: fairshare.BacklogNotes
+	nil,                  // 46: fairshare.Conclusion.SkipsEntry
+	nil,                  // 47: fairshare.Position.SkipsEntry
+	nil,                  // 48: fairshare.Position.TriesEntry
+	nil,                  // 49: fairshare.Position.ShallowerEntry
+	nil,                  // 50: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 51: fairshare.HostHistory.TroublesEntry
+	nil,                  // 52: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
-	6,  // 0: fairshare.Head.position:type_name -> fairshare.Position
-	5,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
-	4,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
-	3,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
-	2,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
-	44, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
-	18, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	45, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	1,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
-	14, // 9: fairshare.Position.added:type_name -> fairshare.Added
-	46, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	18, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
-	13, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	15, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	16, // 14: fairshare.Position.left_out:type_name -> fairshare.LeftOut
-	12, // 15: fairshare.Position.needs:type_name -> fairshare.Need
-	47, // 16: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
-	7,  // 17: fairshare.Position.import:type_name -> fairshare.Import
-	1,  // 18: fairshare.Import.list:type_name -> fairshare.Ref
-	9,  // 19: fairshare.Import.open:type_name -> fairshare.ImportFile
-	1,  // 20: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	9,  // 21: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	48, // 22: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	1,  // 23: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	11, // 24: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	10, // 25: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	11, // 26: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	11, // 27: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	20, // 28: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	43, // 29: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	34, // 30: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	35, // 31: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	34, // 32: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	34, // 33: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	43, // 34: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	30, // 35: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	28, // 36: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	27, // 37: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	24, // 38: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	22, // 39: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	21, // 40: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	23, // 41: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	26, // 42: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	25, // 43: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 44: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	29, // 45: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	49, // 46: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	50, // 47: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	31, // 48: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 49: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 50: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 51: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 52: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	39, // 53: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 54: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	37, // 55: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	1,  // 56: fairshare.Layout.spans:type_name -> fairshare.Ref
-	36, // 57: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 58: fairshare.Manifest.head:type_name -> fairshare.Head
-	36, // 59: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	41, // 60: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	1,  // 61: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	33, // 62: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	32, // 63: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	7,  // 0: fairshare.Head.position:type_name -> fairshare.Position
+	6,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	5,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
+	4,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
+	3,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
+	46, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	19, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
+	47, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	2,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
+	15, // 9: fairshare.Position.added:type_name -> fairshare.Added
+	48, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	19, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
+	14, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	16, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	17, // 14: fairshare.Position.left_out:type_name -> fairshare.LeftOut
+	13, // 15: fairshare.Position.needs:type_name -> fairshare.Need
+	1,  // 16: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
+	49, // 17: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	8,  // 18: fairshare.Position.import:type_name -> fairshare.Import
+	2,  // 19: fairshare.Import.list:type_name -> fairshare.Ref
+	10, // 20: fairshare.Import.open:type_name -> fairshare.ImportFile
+	2,  // 21: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	10, // 22: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	50, // 23: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	2,  // 24: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	12, // 25: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	11, // 26: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	12, // 27: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	12, // 28: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	21, // 29: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	44, // 30: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	35, // 31: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	36, // 32: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	35, // 33: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	35, // 34: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	44, // 35: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	31, // 36: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	29, // 37: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	28, // 38: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	25, // 39: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	23, // 40: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	45, // 41: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	22, // 42: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	24, // 43: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	27, // 44: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	26, // 45: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	2,  // 46: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	30, // 47: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	51, // 48: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	52, // 49: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	32, // 50: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 51: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 52: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 53: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 54: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	40, // 55: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 56: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	38, // 57: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 58: fairshare.Layout.spans:type_name -> fairshare.Ref
+	37, // 59: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 60: fairshare.Manifest.head:type_name -> fairshare.Head
+	37, // 61: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	42, // 62: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 63: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	24, // 64: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	34, // 65: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	33, // 66: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4495,8 +4638,8 @@ func file_head_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   50,
+			NumEnums:      2,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -815,6 +815,7 @@ type Result struct {
 	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"` // novelty.Sketch
 	Needs          []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
 	Leftovers      []*Leftover            `protobuf:"bytes,121,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	SearchesOn     bool                   `protobuf:"varint,163,opt,name=searches_on,json=searchesOn,proto3" json:"searches_on,omitempty"`       // the leftovers lack some links of unlisted crawls, so the next run must search those again
 	Details        []byte                 `protobuf:"bytes,110,opt,name=details,proto3" json:"details,omitempty"`                                // crawl.Details, with which to ask again
 	WantsCookies   bool                   `protobuf:"varint,111,opt,name=wants_cookies,json=wantsCookies,proto3" json:"wants_cookies,omitempty"` // the site turns the request away, perhaps for want of a cookie
 	unknownFields  protoimpl.UnknownFields
@@ -1017,6 +1018,13 @@ func (x *Result) GetLeftovers() []*Leftover {
 		return x.Leftovers
 	}
 	return nil
+}
+
+func (x *Result) GetSearchesOn() bool {
+	if x != nil {
+		return x.SearchesOn
+	}
+	return false
 }
 
 func (x *Result) GetDetails() []byte {
@@ -1632,7 +1640,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xa9\a\n" +
+	"\aDROPPED\x10\x05\"\xcb\a\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1658,7 +1666,9 @@ const file_visit_proto_rawDesc = "" +
 	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x12\x16\n" +
 	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x121\n" +
-	"\tleftovers\x18y \x03(\v2\x13.fairshare.LeftoverR\tleftovers\x12\x18\n" +
+	"\tleftovers\x18y \x03(\v2\x13.fairshare.LeftoverR\tleftovers\x12 \n" +
+	"\vsearches_on\x18\xa3\x01 \x01(\bR\n" +
+	"searchesOn\x12\x18\n" +
 	"\adetails\x18n \x01(\fR\adetails\x12#\n" +
 	"\rwants_cookies\x18o \x01(\bR\fwantsCookies\x1a8\n" +
 	"\n" +

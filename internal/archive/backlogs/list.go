@@ -96,6 +96,9 @@ func LastStep(way crawl.Entry) (page crawl.Entry, link crawl.Link) {
 	path := strings.TrimRight(way.Path, string(crawl.HopRedirect))
 	link = crawl.Link{URL: []byte(way.URL), Hop: crawl.Hop(path[len(path)-1])}
 	page = crawl.Entry{URL: way.Via, Path: path[:len(path)-1], Depth: way.Depth, Seed: way.Seed}
+	if link.Hop == crawl.HopFile {
+		link.Hop, link.Details = crawl.HopLink, link.Details.With(crawl.CalledFile, "1")
+	}
 	if link.Hop == crawl.HopLink && page.Depth > 0 {
 		page.Depth--
 	}

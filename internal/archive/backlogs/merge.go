@@ -207,6 +207,8 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 		first := string(crawl.HopLink)
 		if m.Retry.WasEmbed(crawl.Entry{Seed: way.Seed}) {
 			first += string(crawl.HopEmbed)
+		} else if m.Retry.WasLinkedFile(crawl.Entry{Seed: way.Seed}) {
+			first = string(crawl.HopFile)
 		}
 		way.Path, isSeed = first+way.Path, way.Path == ""
 	}

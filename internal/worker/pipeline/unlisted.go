@@ -7,7 +7,6 @@ package pipeline
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
@@ -165,7 +164,7 @@ func (q *unlistedSearch) pagesOf(run *earlierRun) []string {
 	var byDepth [][]string
 	for _, row := range run.Pages {
 		e := index.Decode(row)
-		depth, limit := strings.Count(e.Hops, string(crawl.HopLink)), q.terms.Spec.Scope.MaxDepth
+		depth, limit := int(crawl.DepthOf(e.Hops)), q.terms.Spec.Scope.MaxDepth
 		if retried.MayHaveLinks(&e) && (limit == nil || depth < *limit || depth == *limit && (run.CutEmbeds || e.Status/100 == 3)) {
 			byDepth = append(byDepth, make([][]string, max(0, depth+1-len(byDepth)))...)
 			byDepth[depth] = append(byDepth[depth], row)
