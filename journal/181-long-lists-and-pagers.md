@@ -16,6 +16,6 @@ The bound of 100 queries of one path warned `not_captured`, and so advised `post
 - *Make each answer a page with a render of its own.* Each of 8 pages would post to the 7 others, with a state that may never repeat. Not built.
 - *Read the form in the page, and miss its POST like a script's.* Chosen. The policy that forbids forms stays. Once the answer is saved, the form's frame is taken there, and the tour goes on. A round ends at its first such miss, so the site sees one reader who turns the pages in order.
 
-Lists of 8 pages took 8 POSTs with a button for the next page, and 12 with numbers and dots. A control counts as a pager's by the words that clicks already use, or by being one of a row of numbers. Those words only cost a request or a warning.
+Lists of 8 pages took 8 POSTs with a button for the next page, and 12 with numbers and dots. A pager of 30 pages was whole in 50 s. A control counts as a pager's by the words that clicks already use, or by being one of a row of numbers. Those words only cost a request or a warning.
 
 **Left.** A form of over 32 KiB is not sent, and some states of ASP.NET are larger. Clicks end after 5 s of CPU, and each page of a pager is loaded in each round, so a pager of very many pages ends with `click_not_followed`.

@@ -19,4 +19,4 @@ If many pages were sent to one notice that does not name the way back, the notic
 - That a wall has a script. A form or a link is enough, so pages with a posted form are rendered, and so is the target of a redirect that names the way back.
 - That the button would be taken for assent. Its code said `?back=`, which made it a way back. The label now decides.
 
-**Left.** A notice that is served with an error such as 403 is not rendered. A notice on another host is not rendered if only inner pages lead there and it does not name the way back. A retry does not ask again for a page behind a notice that has failed.
+**Left.** A notice that is served with an error such as 403 is not rendered. A notice on another host is not rendered if only inner pages lead there and it does not name the way back. A run with `only_new` can miss [a wall that its collection has](bugs/1820-known-wall-is-not-passed.md). Other replay tools show whichever capture is nearer in time.

@@ -1,6 +1,7 @@
 package renderer_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -12,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const (
@@ -55,6 +57,8 @@ var walls = map[string]wall{
 type walledSites struct {
 	mu       sync.Mutex
 	shown    map[string]int
+	latest   string // a further story
+	failing  string // a path that has an error behind the wall
 	sessions []bool // whether each has agreed
 }
 
@@ -94,9 +98,11 @@ func (s *walledSites) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	case path != "/" && !strings.HasPrefix(path, "/story/"):
 		http.NotFound(w, r)
+	case agreed && path == s.failing:
+		w.WriteHeader(http.StatusForbidden)
 	case agreed || path == "/" && wall.homeFree:
 		s.shown[self]++
-		fmt.Fprintf(w, `<!DOCTYPE html><p>The text of %s.</p><a href=/story/a>a</a> <a href=/story/b>b</a> <a href=/story/c>c</a>`, path)
+		fmt.Fprintf(w, `<!DOCTYPE html><p>The text of %s.</p><a href=/story/a>a</a> <a href=/story/b>b</a> <a href=/story/c>c</a> <a href=/story/%s>d</a>`, path, cmp.Or(s.latest, "a"))
 	case wall.at == "":
 		notice(self)
 	case strings.HasSuffix(wall.at, "="):
@@ -176,5 +182,56 @@ func TestANoticeThatOnlyTheBrowserMindsCostsNoRequest(t *testing.T) {
 	done := web.Finished(t, localtest.Hasty("http://a.test/page"))
 	if got := web.take("GET a.test/page"); len(got) != 1 || warns(done, crawl.WarnConsentWall) {
 		t.Errorf("it fetched %q, and warned of %+v", got, done.Warnings)
+	}
+}
+
+func (s *walledSites) change(latest, failing string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.latest, s.failing = latest, failing
+	clear(s.shown)
+}
+
+func TestALaterCrawlOfOnlyNewPagesPassesTheWallAgain(t *testing.T) {
+	sites := &walledSites{shown: map[string]int{}}
+	web := newScriptedWeb(t, sites.ServeHTTP)
+	for _, name := range []string{"redirect", "reload", "form", "call", "inner", "innerone"} {
+		must(web.Operator.CreateCollection(t.Context(), api.CollectionRequest{Name: name}))
+		request := localtest.Hasty("http://" + name + ".test/")
+		request.Collection, request.Posts, request.OnlyNew = name, new(crawl.PostsAll), api.Nullable[api.OnlyNewRequest]{Sent: true, Value: &api.OnlyNewRequest{}}
+		sites.change("", "")
+		web.Finished(t, request)
+		web.take("")
+		sites.change("new", "")
+		done := web.Finished(t, request)
+		var breach error
+		if got := web.take("GET " + name + ".test/story/"); sites.shown["http://"+name+".test/story/new"] != 1 || slices.ContainsFunc(got, func(line string) bool { return !strings.HasSuffix(line, "/new") }) {
+			breach = fmt.Errorf("%s: it sent %q, and warned of %+v", name, got, done.Warnings)
+		}
+		if name == "innerone" {
+			knownbug.Shows(t, "1820", breach)
+		} else if breach != nil {
+			t.Error(breach)
+		}
+	}
+}
+
+func TestARetryGetsThePagesThatFailedBehindAWall(t *testing.T) {
+	sites := &walledSites{shown: map[string]int{}}
+	web := newScriptedWeb(t, sites.ServeHTTP)
+	for _, name := range []string{"redirect", "reload", "inner"} {
+		for _, path := range []string{"/story/a", "/"} {
+			if path == "/" && walls[name].homeFree {
+				continue
+			}
+			sites.change("", path)
+			done := web.Finished(t, localtest.Hasty("http://"+name+".test/"))
+			web.take("")
+			sites.change("", "")
+			done = web.Await(t, must(web.Operator.RetryCrawl(t.Context(), done.ID, api.CrawlPatch{})).ID)
+			if got, _ := sites.stories(name); sites.shown["http://"+name+".test"+path] == 0 || path == "/" && got != 3 {
+				t.Errorf("%s%s: it sent %q, and warned of %+v", name, path, web.take(""), done.Warnings)
+			}
+		}
 	}
 }

@@ -71,10 +71,19 @@ func (k Known) At(made time.Time) *Known {
 // back calls see with the captures of a request, newest first, until it reports false.
 // No crawl relies on an import, whose digests are only claims, and which is deleted whole.
 func (k *Known) back(ctx context.Context, name string, since time.Time, see func(*Capture) bool) error {
+	return k.backWhere(ctx, name, since, func(c *Capture, exact string) bool { return c.Name() == exact }, see)
+}
+
+// showsPage reports whether a capture answers a request, or is the page behind the notice that did.
+func showsPage(c *Capture, name string) bool {
+	return c.Name() == name || c.IsBehindNotice() && c.URL == name
+}
+
+func (k *Known) backWhere(ctx context.Context, name string, since time.Time, answers func(c *Capture, name string) bool, see func(*Capture) bool) error {
 	wanted := index.Named(name)
 	s, exact, seen := spanOf(wanted.ReplayURL()), wanted.Name(), 0
 	for c, err := range k.reader.Scan(ctx, s.from+since.UTC().Format(index.TimeLayout), s.until, true) {
-		if seen++; err != nil || seen > maxLookedAt || c.Name() == exact && !c.IsImported() && !c.Time.Before(since) && !see(&c) {
+		if seen++; err != nil || seen > maxLookedAt || answers(&c, exact) && !c.IsImported() && !c.Time.Before(since) && !see(&c) {
 			return err
 		}
 	}
@@ -125,7 +134,7 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 		return k.isSound(ctx, c)
 	}
 	var failure error
-	err := k.back(ctx, name, since, func(c *Capture) bool {
+	err := k.backWhere(ctx, name, since, showsPage, func(c *Capture) bool {
 		var ok bool
 		if !embed && c.Kind == index.KindList {
 			found = *c
