@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -72,7 +73,7 @@ func TestTheMarksOfRunsThatFormat11HasPrunedRetire(t *testing.T) {
 func TestTheOperatorsWASAPIListsWhatFormat11HasKeptOfADeletedCrawl(t *testing.T) {
 	t.Parallel()
 	web := newInternet(t)
-	seed := web.site("news.test", routes{"/": html(strings.Repeat("The election. ", 200))})
+	seed := web.site("news.test", routes{"/": html(fmt.Sprint(rand.New(rand.NewPCG(1, 1)).Perm(5000)))})
 	var first string
 	tenant, operator := upgradeEagerly(t, web, func(u user) {
 		c := u.submit(seed, hasty)
@@ -85,6 +86,9 @@ func TestTheOperatorsWASAPIListsWhatFormat11HasKeptOfADeletedCrawl(t *testing.T)
 		u.call(204, "DELETE", "/v1/crawls/"+first, "")
 		eventually(t, "the catalog has hidden it", func() bool { return len(u.storeFiles("ended", "segments", "*", "*")) > segments })
 	})
+	if len(operator.storeFiles("warc", first, "*.warc.gz")) == 0 {
+		t.Fatal("nothing of the deleted crawl is kept")
+	}
 	for range 8 { // The catalog gets the files meanwhile.
 		for u, want := range map[*user]bool{&operator: true, &tenant: false} {
 			if list := string(u.poll("/wasapi/v1/webdata").body); strings.Contains(list, first) != want {

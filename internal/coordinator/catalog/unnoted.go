@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -19,9 +18,13 @@ func mendsUnnoted(c ledger.Crawl) bool {
 	return c.Head.GetPosition().GetMends() && !slices.ContainsFunc(c.Head.Position.Needs, (*wire.Need).GetMends)
 }
 
-// matchUnnoted passes over damage for a crawl that a user has deleted. No loan is known here, and one that stayed unmatched could never be erased.
+// matchUnnoted does not look for the runs that have mended a deleted crawl, since that needs nothing any more.
 func (m *match) matchUnnoted(ctx context.Context) error {
-	menders, unread := m.unnotedMenders(ctx)
+	var menders []string
+	var unread error
+	if !m.Ledger.IsUnlisted(m.crawl.ID) {
+		menders, unread = m.unnotedMenders(ctx)
+	}
 	mended, unknown := m.unnotedMended(ctx)
 	failures := []error{unread, unknown}
 	for _, mender := range menders {
@@ -29,9 +32,6 @@ func (m *match) matchUnnoted(ctx context.Context) error {
 	}
 	for _, borrower := range mended {
 		failures = append(failures, unlessGone(m.lendEmbeds(ctx, m.crawl.ID, borrower)))
-	}
-	if m.Ledger.IsUnlisted(m.crawl.ID) {
-		failures = slices.DeleteFunc(failures, pack.IsDamage)
 	}
 	return errors.Join(failures...)
 }
