@@ -13,7 +13,7 @@ import (
 // A mending is a crawl, and an earlier one whose leftovers it has taken up.
 type mending struct {
 	later, earlier *View
-	lent           map[string]bool // by URL
+	taken          map[string]bool // by URL
 	// named has the URLs that those lead to. An entry's Via does not tell, since it is only the first way there.
 	named   map[string]bool
 	leadsTo func(*index.Entry) ([]string, error) // for one of the later crawl's
@@ -31,7 +31,7 @@ func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	records := x.Records(ctx, sources)
-	m := mending{lent: map[string]bool{}, texts: func(e *index.Entry) ([]string, error) { return records.Texts(earlier.Crawl, e, decode) }}
+	m := mending{taken: map[string]bool{}, texts: func(e *index.Entry) ([]string, error) { return records.Texts(earlier.Crawl, e, decode) }}
 	m.named, m.leadsTo = map[string]bool{}, func(e *index.Entry) ([]string, error) { return records.Texts(later.Crawl, e, embedsAt(e.URL)) }
 	for _, need := range later.Head.GetPosition().GetNeeds() {
 		if need.Mends && need.Crawl != earlier.Crawl {
@@ -56,11 +56,11 @@ func (x *Index) Mends(ctx context.Context, later, earlier Manifest, sources func
 	if err != nil {
 		return nil, err
 	}
-	return m.loan(ctx)
+	return m.collect(ctx)
 }
 
-// loan makes passes until one adds nothing, since a record may precede that of the redirect, frame or stylesheet that led to it.
-func (m mending) loan(ctx context.Context) (_ []int64, damage error) {
+// collect makes passes until one adds nothing, since a record may precede that of the redirect, frame or stylesheet that led to it.
+func (m mending) collect(ctx context.Context) (_ []int64, damage error) {
 	var runs Runs
 	taken := map[int64]bool{} // by offset
 	for had := -1; had < len(taken); {
@@ -70,12 +70,12 @@ func (m mending) loan(ctx context.Context) (_ []int64, damage error) {
 			if err != nil {
 				return nil, err
 			}
-			if e := index.Decode(row.Value); !e.IsEmbed() || e.IsError() || taken[e.Offset] || !isFirst && !m.isBehindLent(&e) {
+			if e := index.Decode(row.Value); !e.IsEmbed() || e.IsError() || taken[e.Offset] || !isFirst && !m.isBehindTaken(&e) {
 				continue
 			} else if lacks, err := m.lacks(ctx, &e); err != nil {
 				return nil, err
 			} else if lacks {
-				m.lent[strings.Clone(e.URL)], taken[e.Offset], runs.runs = true, true, append(runs.runs, run{e.Offset, e.End()})
+				m.taken[strings.Clone(e.URL)], taken[e.Offset], runs.runs = true, true, append(runs.runs, run{e.Offset, e.End()})
 				urls, err := m.leadsTo(&e)
 				if isDamage(err) {
 					damage = err
@@ -92,7 +92,7 @@ func (m mending) loan(ctx context.Context) (_ []int64, damage error) {
 	return runs.encode(len(runs.runs)), damage
 }
 
-func (m mending) isBehindLent(e *index.Entry) bool { return m.lent[e.Via] || m.named[e.Name()] }
+func (m mending) isBehindTaken(e *index.Entry) bool { return m.taken[e.Via] || m.named[e.Name()] }
 
 // lacks reports whether a page of the earlier crawl embeds something, and is replayed with the later one's capture of it.
 // That the earlier one has asked for the URL is no proof, since it may only have followed a link.
@@ -101,7 +101,7 @@ func (m mending) lacks(ctx context.Context, embed *index.Entry) (bool, error) {
 	switch {
 	case err != nil, has && own.StandsFor(embed):
 		return false, err
-	case m.isBehindLent(embed):
+	case m.isBehindTaken(embed):
 		return true, nil
 	case has && own.IsEmbed():
 		return mayPass(&own), nil

@@ -22,11 +22,11 @@ const maxNamingBytes = 8 << 20
 // A Decoder returns the body of a saved response, and then the target of a redirect.
 type Decoder func(response []byte, limit int) (texts []string)
 
-// Narrow returns, as in a wire.Need, those of a lender's embeds whose file names occur in a crawl's texts, or in the texts that it
+// Narrow returns, as in a wire.Need, those of a source's embeds whose file names occur in a crawl's texts, or in the texts that it
 // needs. It returns none if those are too few runs to have been widened, since a script may have made up the names of the others.
-func (x *Index) Narrow(ctx context.Context, needer Manifest, lender string, sources func(crawl string) Source, decodeAt func(url string) Decoder) ([]int64, error) {
+func (x *Index) Narrow(ctx context.Context, needer Manifest, source string, sources func(crawl string) Source, decodeAt func(url string) Decoder) ([]int64, error) {
 	needs := Needs(needer.Head.GetPosition().GetNeeds())
-	i, found := needs.search(lender)
+	i, found := needs.search(source)
 	if !found || !MayBeWidened(needs[i]) {
 		return nil, nil
 	}
@@ -36,7 +36,7 @@ func (x *Index) Narrow(ctx context.Context, needer Manifest, lender string, sour
 	}
 	var embeds []embed
 	seen := map[string]bool{} // has the words of their names
-	err := x.eachNeeded(ctx, sources(lender), needs[i], func(e *index.Entry) error {
+	err := x.eachNeeded(ctx, sources(source), needs[i], func(e *index.Entry) error {
 		names := fileNames(strings.Clone(e.URL))
 		for _, word := range slices.Concat(names[:]...) {
 			seen[word] = false

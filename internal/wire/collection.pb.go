@@ -341,10 +341,10 @@ type Member struct {
 	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	Finished      bool                   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`     // and not cancelled
 	Secret        bool                   `protobuf:"varint,7,opt,name=secret,proto3" json:"secret,omitempty"`         // it had a session, or secret headers
-	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`       // it has been deleted, or is a guest, but the collection keeps some of its captures
+	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`       // it has been deleted, or is an external source, but the collection keeps some of its captures
 	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has deleted it, so those are not only embeds
-	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of a guest, as in Need: those that the collection has
-	Originals     bool                   `protobuf:"varint,22,opt,name=originals,proto3" json:"originals,omitempty"`  // it is a guest of which nothing is listed, and only imported revisits find their originals
+	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of an external source, as in Need: those that the collection has
+	Originals     bool                   `protobuf:"varint,22,opt,name=originals,proto3" json:"originals,omitempty"`  // it is an external source of which nothing is listed, and only imported revisits find their originals
 	Unread        bool                   `protobuf:"varint,23,opt,name=unread,proto3" json:"unread,omitempty"`        // its record was damaged when the index was made again, so only its id is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -464,8 +464,8 @@ func (x *Member) GetUnread() bool {
 	return false
 }
 
-// Guest is a crawl whose embeds are needed in collections that it is not in, or may be.
-type Guest struct {
+// ExternalSource is a crawl whose embeds are needed in collections that it is not in, or may be.
+type ExternalSource struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Tenant          string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Members         map[string]*Member     `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by collection
@@ -474,27 +474,27 @@ type Guest struct {
 	Left            int64                  `protobuf:"varint,5,opt,name=left,proto3" json:"left,omitempty"`                                                                                // when it last left a collection that may need it
 	LeftCollections []string               `protobuf:"bytes,6,rep,name=left_collections,json=leftCollections,proto3" json:"left_collections,omitempty"`                                    // all those whose running crawls may not have noticed yet
 	Loans           map[string]*Need       `protobuf:"bytes,7,rep,name=loans,proto3" json:"loans,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // by crawl: what that needs of it, although its head does not say so. Without embeds, any original
-	Unmatched       []string               `protobuf:"bytes,8,rep,name=unmatched,proto3" json:"unmatched,omitempty"`                                                                       // the collections that it has left, until its loans there are known
+	Unmatched       []string               `protobuf:"bytes,8,rep,name=unmatched,proto3" json:"unmatched,omitempty"`                                                                       // the collections that it has left, until its references there are known
 	Matched         bool                   `protobuf:"varint,9,opt,name=matched,proto3" json:"matched,omitempty"`                                                                          // they are, apart from those of running crawls
-	Narrows         bool                   `protobuf:"varint,10,opt,name=narrows,proto3" json:"narrows,omitempty"`                                                                         // matching also replaces the needs that format 8 has widened by loans
+	Narrows         bool                   `protobuf:"varint,10,opt,name=narrows,proto3" json:"narrows,omitempty"`                                                                         // matching also replaces the needs that format 8 has widened by references
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Guest) Reset() {
-	*x = Guest{}
+func (x *ExternalSource) Reset() {
+	*x = ExternalSource{}
 	mi := &file_collection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Guest) String() string {
+func (x *ExternalSource) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Guest) ProtoMessage() {}
+func (*ExternalSource) ProtoMessage() {}
 
-func (x *Guest) ProtoReflect() protoreflect.Message {
+func (x *ExternalSource) ProtoReflect() protoreflect.Message {
 	mi := &file_collection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -506,75 +506,75 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
-func (*Guest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExternalSource.ProtoReflect.Descriptor instead.
+func (*ExternalSource) Descriptor() ([]byte, []int) {
 	return file_collection_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Guest) GetTenant() string {
+func (x *ExternalSource) GetTenant() string {
 	if x != nil {
 		return x.Tenant
 	}
 	return ""
 }
 
-func (x *Guest) GetMembers() map[string]*Member {
+func (x *ExternalSource) GetMembers() map[string]*Member {
 	if x != nil {
 		return x.Members
 	}
 	return nil
 }
 
-func (x *Guest) GetDoubted() bool {
+func (x *ExternalSource) GetDoubted() bool {
 	if x != nil {
 		return x.Doubted
 	}
 	return false
 }
 
-func (x *Guest) GetMoved() bool {
+func (x *ExternalSource) GetMoved() bool {
 	if x != nil {
 		return x.Moved
 	}
 	return false
 }
 
-func (x *Guest) GetLeft() int64 {
+func (x *ExternalSource) GetLeft() int64 {
 	if x != nil {
 		return x.Left
 	}
 	return 0
 }
 
-func (x *Guest) GetLeftCollections() []string {
+func (x *ExternalSource) GetLeftCollections() []string {
 	if x != nil {
 		return x.LeftCollections
 	}
 	return nil
 }
 
-func (x *Guest) GetLoans() map[string]*Need {
+func (x *ExternalSource) GetLoans() map[string]*Need {
 	if x != nil {
 		return x.Loans
 	}
 	return nil
 }
 
-func (x *Guest) GetUnmatched() []string {
+func (x *ExternalSource) GetUnmatched() []string {
 	if x != nil {
 		return x.Unmatched
 	}
 	return nil
 }
 
-func (x *Guest) GetMatched() bool {
+func (x *ExternalSource) GetMatched() bool {
 	if x != nil {
 		return x.Matched
 	}
 	return false
 }
 
-func (x *Guest) GetNarrows() bool {
+func (x *ExternalSource) GetNarrows() bool {
 	if x != nil {
 		return x.Narrows
 	}
@@ -1098,15 +1098,15 @@ const file_collection_proto_rawDesc = "" +
 	"\x06pruned\x18\x14 \x01(\bR\x06pruned\x12\x16\n" +
 	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\x12\x1c\n" +
 	"\toriginals\x18\x16 \x01(\bR\toriginals\x12\x16\n" +
-	"\x06unread\x18\x17 \x01(\bR\x06unread\"\xe6\x03\n" +
-	"\x05Guest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x127\n" +
-	"\amembers\x18\x02 \x03(\v2\x1d.fairshare.Guest.MembersEntryR\amembers\x12\x18\n" +
+	"\x06unread\x18\x17 \x01(\bR\x06unread\"\x81\x04\n" +
+	"\x0eExternalSource\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12@\n" +
+	"\amembers\x18\x02 \x03(\v2&.fairshare.ExternalSource.MembersEntryR\amembers\x12\x18\n" +
 	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x12\n" +
 	"\x04left\x18\x05 \x01(\x03R\x04left\x12)\n" +
-	"\x10left_collections\x18\x06 \x03(\tR\x0fleftCollections\x121\n" +
-	"\x05loans\x18\a \x03(\v2\x1b.fairshare.Guest.LoansEntryR\x05loans\x12\x1c\n" +
+	"\x10left_collections\x18\x06 \x03(\tR\x0fleftCollections\x12:\n" +
+	"\x05loans\x18\a \x03(\v2$.fairshare.ExternalSource.LoansEntryR\x05loans\x12\x1c\n" +
 	"\tunmatched\x18\b \x03(\tR\tunmatched\x12\x18\n" +
 	"\amatched\x18\t \x01(\bR\amatched\x12\x18\n" +
 	"\anarrows\x18\n" +
@@ -1178,15 +1178,15 @@ var file_collection_proto_goTypes = []any{
 	(*Backlog)(nil),            // 1: fairshare.Backlog
 	(*BacklogEntry)(nil),       // 2: fairshare.BacklogEntry
 	(*Member)(nil),             // 3: fairshare.Member
-	(*Guest)(nil),              // 4: fairshare.Guest
+	(*ExternalSource)(nil),     // 4: fairshare.ExternalSource
 	(*Membership)(nil),         // 5: fairshare.Membership
 	(*MemberTotals)(nil),       // 6: fairshare.MemberTotals
 	(*CollectionTable)(nil),    // 7: fairshare.CollectionTable
 	(*CollectionManifest)(nil), // 8: fairshare.CollectionManifest
 	(*CollectionRequest)(nil),  // 9: fairshare.CollectionRequest
 	(*Label)(nil),              // 10: fairshare.Label
-	nil,                        // 11: fairshare.Guest.MembersEntry
-	nil,                        // 12: fairshare.Guest.LoansEntry
+	nil,                        // 11: fairshare.ExternalSource.MembersEntry
+	nil,                        // 12: fairshare.ExternalSource.LoansEntry
 	(*Ref)(nil),                // 13: fairshare.Ref
 	(*Need)(nil),               // 14: fairshare.Need
 }
@@ -1195,8 +1195,8 @@ var file_collection_proto_depIdxs = []int32{
 	1,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
 	1,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
 	13, // 3: fairshare.Backlog.list:type_name -> fairshare.Ref
-	11, // 4: fairshare.Guest.members:type_name -> fairshare.Guest.MembersEntry
-	12, // 5: fairshare.Guest.loans:type_name -> fairshare.Guest.LoansEntry
+	11, // 4: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
+	12, // 5: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
 	3,  // 6: fairshare.Membership.now:type_name -> fairshare.Member
 	3,  // 7: fairshare.Membership.indexed:type_name -> fairshare.Member
 	13, // 8: fairshare.CollectionTable.root:type_name -> fairshare.Ref
@@ -1204,8 +1204,8 @@ var file_collection_proto_depIdxs = []int32{
 	7,  // 10: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
 	5,  // 11: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
 	13, // 12: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
-	3,  // 13: fairshare.Guest.MembersEntry.value:type_name -> fairshare.Member
-	14, // 14: fairshare.Guest.LoansEntry.value:type_name -> fairshare.Need
+	3,  // 13: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
+	14, // 14: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name

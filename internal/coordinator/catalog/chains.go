@@ -47,8 +47,8 @@ func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 	discard := doomed.Discard
 	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error {
 		doomed.Discard = discard
-		doomed.LendsNothing = c.lendsNothing(ctx, doomed)
-		doomed.MayLend = !doomed.LendsNothing
+		doomed.IsUnreferenced = c.isUnreferenced(ctx, doomed)
+		doomed.MayBeReferenced = !doomed.IsUnreferenced
 		return c.delete(ctx, doomed, c.Ledger.Delete)
 	})
 }
@@ -93,13 +93,13 @@ func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string,
 	doomed.Record.Collection, doomed.Relabelled = e.Collection, relabelled
 	doomed.Head.Position.Needs, doomed.Kept = e.Needs, e.Kept
 	if doomed.Discard = discard; slices.Contains(e.Tags, importTag) {
-		doomed.Spec.Import.From, doomed.LendsNothing = crawl.FromUpload, true // beyond these loans, since it could not be matched later
-		if err := c.lendBlindly(ctx, doomed); err != nil {
+		doomed.Spec.Import.From, doomed.IsUnreferenced = crawl.FromUpload, true // beyond these references, since it could not be matched later
+		if err := c.assumeReferences(ctx, doomed); err != nil {
 			return err
 		}
 	} else if !discard {
-		borrowers, err := c.matchOf(doomed).possibleBorrowers(ctx)
-		doomed.MayLend = len(borrowers) > 0 || err != nil
+		referrers, err := c.matchOf(doomed).possibleReferrers(ctx)
+		doomed.MayBeReferenced = len(referrers) > 0 || err != nil
 	}
 	return c.delete(ctx, doomed, c.Ledger.Delete)
 }
@@ -145,7 +145,7 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 	if err := c.checkNoneVanished(ctx, kept.Idle[id].Tenant); err != nil {
 		return nil, err
 	}
-	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() && len(c.Ledger.Lent(id)) == 0 {
+	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() && len(c.Ledger.ReferencesTo(id)) == 0 {
 		return x.remains, err
 	}
 	parents := map[string]string{}

@@ -12,10 +12,10 @@ import (
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
-// borrowFromDisbanded takes the offsets of the revisits that lack an original. It fails if one of those may lie in a damaged crawl.
-func (m *match) borrowFromDisbanded(ctx context.Context, collections []string, lacking map[int64]bool) error {
+// searchDisbanded takes the offsets of the revisits that lack an original. It fails if one of those may lie in a damaged crawl.
+func (m *match) searchDisbanded(ctx context.Context, collections []string, lacking map[int64]bool) error {
 	var damage error
-	unlent := maps.Clone(lacking)
+	unfound := maps.Clone(lacking)
 	for _, id := range collections {
 		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), true; more && len(lacking) > 0; more = query.Before != "" {
 			page, err := m.Search(ctx, query, Filter{Collection: id})
@@ -29,7 +29,7 @@ func (m *match) borrowFromDisbanded(ctx context.Context, collections []string, l
 				if len(lacking) == 0 || c.Spec.IsImport() || c.Head.GetPosition().GetSaved() == 0 {
 					continue
 				}
-				if err := unlessGone(m.borrowFrom(ctx, c, lacking, unlent)); pack.IsDamage(err) {
+				if err := unlessGone(m.searchSource(ctx, c, lacking, unfound)); pack.IsDamage(err) {
 					damage = err
 				} else if err != nil {
 					return err
@@ -38,29 +38,29 @@ func (m *match) borrowFromDisbanded(ctx context.Context, collections []string, l
 			query.Before = page.Next
 		}
 	}
-	if len(unlent) == 0 {
+	if len(unfound) == 0 {
 		return nil
 	}
 	return damage
 }
 
-// borrowFrom takes out of both sets the revisits whose originals a crawl has. One that is withheld is only the last resort, so its revisit stays among the lacking.
-func (m *match) borrowFrom(ctx context.Context, c ledger.Crawl, lacking, unlent map[int64]bool) error {
-	lender := *m
-	lender.crawl = c
+// searchSource takes out of both sets the revisits whose originals a crawl has. One that is withheld is only the last resort, so its revisit stays among the lacking.
+func (m *match) searchSource(ctx context.Context, c ledger.Crawl, lacking, unfound map[int64]bool) error {
+	source := *m
+	source.crawl = c
 	own := m.capturesOf(c)
 	originals := own.Originals(nil)
-	for revisit, err := range m.revisitsWith(ctx, m.crawl.ID, lender.ownClues(ctx)) {
+	for revisit, err := range m.revisitsWith(ctx, m.crawl.ID, source.ownClues(ctx)) {
 		if err != nil {
 			return err
-		} else if !lacking[revisit.Offset] || c.Spec.IsSignedIn() && !unlent[revisit.Offset] {
+		} else if !lacking[revisit.Offset] || c.Spec.IsSignedIn() && !unfound[revisit.Offset] {
 			continue
 		}
 		if _, found, err := originals.Of(ctx, revisit); err != nil {
 			return err
 		} else if found {
-			m.loans.Add(c.ID, m.crawl.ID, nil)
-			if delete(unlent, revisit.Offset); !c.Spec.IsSignedIn() {
+			m.references.Add(c.ID, m.crawl.ID, nil)
+			if delete(unfound, revisit.Offset); !c.Spec.IsSignedIn() {
 				delete(lacking, revisit.Offset)
 			}
 		}

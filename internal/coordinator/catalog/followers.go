@@ -32,7 +32,7 @@ func (c Catalog) notedFollowers(ctx context.Context, id string) iter.Seq2[string
 	return func(yield func(string, error) bool) {
 		for ids, seen := []string{id}, map[string]bool{id: true}; len(ids) > 0; ids = ids[1:] {
 			next := append(c.Ledger.Followers(ids[0]), c.Ledger.Retries(ids[0])...) // first, since crawls move from there
-			next = slices.AppendSeq(next, maps.Keys(c.Ledger.Lent(ids[0])))
+			next = slices.AppendSeq(next, maps.Keys(c.Ledger.ReferencesTo(ids[0])))
 			err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 				children, err := x.idsUnder(ctx, childrenPrefix(ids[0]))
 				needers, unread := x.idsUnder(ctx, needersPrefix(ids[0]))

@@ -70,8 +70,8 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed, hasCh
 			embeds.AddAll(need.Embeds)
 		}
 	}
-	for _, loan := range x.Ledger.Lent(id) {
-		embeds.AddAll(loan.Embeds)
+	for _, reference := range x.Ledger.ReferencesTo(id) {
+		embeds.AddAll(reference.Embeds)
 	}
 	entries, err := catalog.entries(ctx, id)
 	if err != nil {
@@ -98,7 +98,7 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed, hasCh
 		return nil
 	}
 	r := x.of(id)
-	if x.kept.Collections[id] != nil { // Otherwise only those list them of which it is a guest.
+	if x.kept.Collections[id] != nil { // Otherwise only those list them of which it is an external source.
 		r.listed = l.count
 	}
 	r.needs, r.settled = l.needs, (l.hasPages || l.hasOwn) && !hasChildren && entry.GetParent() == ""

@@ -27,7 +27,7 @@ func (c Catalog) CheckRescuable(ctx context.Context, id string) error {
 				folders = append(folders, archive.Prefix)
 			}
 			next = append(append(next, e.Parent), c.Ledger.Retried(found)...)
-			next = slices.AppendSeq(next, maps.Keys(c.Ledger.Borrowed(found)))
+			next = slices.AppendSeq(next, maps.Keys(c.Ledger.ReferencesFrom(found)))
 			for _, need := range e.Needs {
 				next = append(next, need.Crawl)
 			}

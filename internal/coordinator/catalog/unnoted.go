@@ -28,10 +28,10 @@ func (m *match) matchUnnoted(ctx context.Context) error {
 	mended, unknown := m.unnotedMended(ctx)
 	failures := []error{unread, unknown}
 	for _, mender := range menders {
-		failures = append(failures, unlessGone(m.lendEmbeds(ctx, mender, m.crawl.ID)))
+		failures = append(failures, unlessGone(m.referToEmbeds(ctx, mender, m.crawl.ID)))
 	}
-	for _, borrower := range mended {
-		failures = append(failures, unlessGone(m.lendEmbeds(ctx, m.crawl.ID, borrower)))
+	for _, referrer := range mended {
+		failures = append(failures, unlessGone(m.referToEmbeds(ctx, m.crawl.ID, referrer)))
 	}
 	return errors.Join(failures...)
 }

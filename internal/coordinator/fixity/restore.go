@@ -75,7 +75,7 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 	return nil
 }
 
-// matchDeleted finds what a deleted crawl lends, so that it need not wait for room in the store before it can go.
+// matchDeleted finds the references to a deleted crawl, so that it need not wait for room in the store before it can go.
 func (r *replicator) matchDeleted(ctx context.Context, id string) error {
 	read := r.Ledger.DueMatch(id)
 	if read == nil || !r.Ledger.IsKept(id) {

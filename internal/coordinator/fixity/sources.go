@@ -1,7 +1,7 @@
 package fixity
 
 // A crawl's sources are the other crawls whose records it relies on: for the originals of its revisits, for embeds that it
-// has not fetched, for its loans, and for all that it is a retry of. A damaged place of a source is noted for each crawl that has records in that object.
+// has not fetched, for its references, and for all that it is a retry of. A damaged place of a source is noted for each crawl that has records in that object.
 
 import (
 	"context"
@@ -48,15 +48,15 @@ func (k *keeper) neededRuns(ctx context.Context, c ledger.Crawl) (map[string]*ar
 	}
 	if c.Spec.IsImport() && crawl.State(c.Record.State).Ended() {
 		foundAll, err := k.catalog.EachOriginal(ctx, c, k.indexes, func(original index.Place) { of(original.Crawl).Add(original) })
-		for lender := range k.Ledger.Borrowed(c.ID) {
+		for from := range k.Ledger.ReferencesFrom(c.ID) {
 			if !foundAll { // The others may lie anywhere in it.
-				of(lender).Add(index.Place{Length: math.MaxInt64})
+				of(from).Add(index.Place{Length: math.MaxInt64})
 			}
 		}
 		return runs, err
 	}
-	for lender, loan := range k.Ledger.Borrowed(c.ID) {
-		of(lender).AddAll(loan.Embeds)
+	for from, reference := range k.Ledger.ReferencesFrom(c.ID) {
+		of(from).AddAll(reference.Embeds)
 	}
 	parts := []ledger.Crawl{c}
 	for _, id := range c.Spec.Retry.Of {
@@ -112,8 +112,8 @@ func (k *keeper) sourcesOf(ctx context.Context, c ledger.Crawl) (sources []sourc
 	return sources, passable(unread)
 }
 
-// isBorrowed reports whether a place in a crawl's warning is that of a source.
-func isBorrowed(id string, place *wire.Ref) bool {
+// isOfSource reports whether a place in a crawl's warning is that of a source.
+func isOfSource(id string, place *wire.Ref) bool {
 	return archive.IsOfAnother(id, place.Object)
 }
 
@@ -131,8 +131,8 @@ func (k *keeper) harms(s source) (places []*wire.Ref) {
 	return places
 }
 
-// borrowDamage makes a crawl's warning agree with what is known of its sources.
-func (k *keeper) borrowDamage(ctx context.Context, id string) error {
+// adoptDamage makes a crawl's warning agree with what is known of its sources.
+func (k *keeper) adoptDamage(ctx context.Context, id string) error {
 	c, err := k.catalog.Remaining(ctx, "", id)
 	var sources []source
 	if err == nil {
@@ -156,7 +156,7 @@ func (k *keeper) borrowDamage(ctx context.Context, id string) error {
 		}
 	}
 	for _, place := range noted {
-		if knowsAll && isBorrowed(id, place) && !among(harms, place) {
+		if knowsAll && isOfSource(id, place) && !among(harms, place) {
 			failed = errors.Join(failed, k.Term.ForgetDamage(ctx, id, place))
 		}
 	}
@@ -198,15 +198,15 @@ func (s *spreader) step(ctx context.Context) (failed error) {
 }
 
 func (s *spreader) passOn(ctx context.Context, id string, places []*wire.Ref, hasGaps bool) error {
-	own := slices.DeleteFunc(slices.Clone(places), func(p *wire.Ref) bool { return isBorrowed(id, p) })
+	own := slices.DeleteFunc(slices.Clone(places), func(p *wire.Ref) bool { return isOfSource(id, p) })
 	if len(own) < len(places) {
-		if err := s.borrowDamage(ctx, id); err != nil || len(own) == 0 && !hasGaps {
+		if err := s.adoptDamage(ctx, id); err != nil || len(own) == 0 && !hasGaps {
 			return err
 		}
 	}
 	followers, err := s.catalog.Followers(ctx, id)
 	for _, follower := range followers {
-		err = errors.Join(err, s.borrowDamage(ctx, follower))
+		err = errors.Join(err, s.adoptDamage(ctx, follower))
 	}
 	return errors.Join(err, s.forgetThinned(ctx, id, own))
 }

@@ -57,7 +57,7 @@ func (k *keeper) verify(ctx context.Context, tenant string, end time.Time) (bool
 		return false, err
 	}
 	if ended {
-		if err := k.borrowDamage(ctx, id); err != nil {
+		if err := k.adoptDamage(ctx, id); err != nil {
 			return false, err
 		}
 	}

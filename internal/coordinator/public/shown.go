@@ -48,8 +48,8 @@ func (r *request) releasedEmbeds(id string) ([]int64, error) {
 		return nil, err
 	}
 	var needs []*wire.Need
-	loans := r.cfg.Ledger.Lent(id)
-	for _, relier := range slices.AppendSeq(reliers, maps.Keys(loans)) {
+	references := r.cfg.Ledger.ReferencesTo(id)
+	for _, relier := range slices.AppendSeq(reliers, maps.Keys(references)) {
 		if r.account.owed.Add(int64(rowCost)); !r.cfg.Ledger.IsReleased(relier) || r.cfg.Ledger.IsUnlisted(relier) {
 			continue
 		}
@@ -59,7 +59,7 @@ func (r *request) releasedEmbeds(id string) ([]int64, error) {
 		} else if err != nil || c.Record.Collection != r.collection.GetId() || !crawl.State(c.Record.State).Ended() {
 			continue
 		}
-		needs = append(needs, loans[relier])
+		needs = append(needs, references[relier])
 		for _, need := range c.Head.GetPosition().GetNeeds() {
 			if need.Crawl == id && !archive.MayBeWidened(need) {
 				needs = append(needs, need)

@@ -62,7 +62,7 @@ func (s *Server) lookUpInCollection(ctx context.Context, caller Caller, in *coll
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		lines, rest, err := captures.Lookup(ctx, query, nil, func(c *collection.Capture) string {
-			isPruned := c.Deleted && !s.cfg.Ledger.IsGuestOf(home, c.Crawl)
+			isPruned := c.Deleted && !s.cfg.Ledger.IsExternalSourceOf(home, c.Crawl)
 			return export.CDXJLine(c.Key, &c.Entry, s.filename(c.Crawl, &c.Entry, isPruned))
 		})
 		s.limiters.of(caller.Tenant, reads).charge(callsPerLookup + len(lines)/bytesPerCall)

@@ -157,11 +157,15 @@ func (k *Keeper) Run(ctx context.Context) error {
 	watches := newBacklogKeeper(k.cfg, indexer)
 	defer watches.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "keep the backlogs of collections", backlogInterval, watches.start) })
-	guests := &guestKeeper{k.cfg, retirer.editor.Catalog, map[string]time.Time{}}
-	loops.Go(func() error { return k.repeat(ctx, "list the embeds of moved crawls", guestInterval, guests.settle) })
+	externals := &externalKeeper{k.cfg, retirer.editor.Catalog, map[string]time.Time{}}
+	loops.Go(func() error {
+		return k.repeat(ctx, "list the embeds of moved crawls", externalInterval, externals.settle)
+	})
 	matcher := newMatcher(k.cfg, retirer.editor.Catalog)
 	defer matcher.running.Wait()
-	loops.Go(func() error { return k.repeat(ctx, "find what moved crawls lend", guestInterval, matcher.start) })
+	loops.Go(func() error {
+		return k.repeat(ctx, "find the references of moved crawls", externalInterval, matcher.start)
+	})
 	loops.Go(func() error { return k.repeat(ctx, "note the time", pruneInterval, k.cfg.Term.NoteTime) })
 	pruner := &pruner{catalog: retirer.editor.Catalog}
 	loops.Go(func() error { return k.repeat(ctx, "delete old runs", pruneInterval, pruner.prune) })

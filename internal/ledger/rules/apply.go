@@ -105,8 +105,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 		s.setCollection(c.name, as[wire.CollectionRecord](c))
 	case keyTable, keyMember:
 		s.applyToIndex(c)
-	case keyGuest:
-		s.setGuest(c.name, as[wire.Guest](c))
+	case keyExternalSource:
+		s.setExternalSource(c.name, as[wire.ExternalSource](c))
 	case keyLabel:
 		s.setLabel(c.name, as[wire.Label](c))
 	case keyWebhooks:

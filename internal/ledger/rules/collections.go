@@ -25,19 +25,19 @@ type Collection struct {
 
 type collectionState struct {
 	byPath, byID map[string]*wire.CollectionRecord
-	paths        sortedSets[string]     // by tenant, and all under ""
-	unended      sortedSets[string]     // its crawls, by id
-	indexes      map[string]*indexState // by id. One outlasts its collection until the leader drops it
-	labels       map[string]*wire.Label // by crawl
-	labelled     sortedSets[string]     // those crawls, by tenant
-	guests       map[string]*wire.Guest // by crawl
-	lenders      sortedSets[string]     // by the crawl that borrows
+	paths        sortedSets[string]              // by tenant, and all under ""
+	unended      sortedSets[string]              // its crawls, by id
+	indexes      map[string]*indexState          // by id. One outlasts its collection until the leader drops it
+	labels       map[string]*wire.Label          // by crawl
+	labelled     sortedSets[string]              // those crawls, by tenant
+	externals    map[string]*wire.ExternalSource // by crawl
+	sources      sortedSets[string]              // by the crawl that refers to them
 }
 
 func newCollectionState() collectionState {
 	return collectionState{
 		map[string]*wire.CollectionRecord{}, map[string]*wire.CollectionRecord{}, sortedSets[string]{}, sortedSets[string]{},
-		map[string]*indexState{}, map[string]*wire.Label{}, sortedSets[string]{}, map[string]*wire.Guest{}, sortedSets[string]{},
+		map[string]*indexState{}, map[string]*wire.Label{}, sortedSets[string]{}, map[string]*wire.ExternalSource{}, sortedSets[string]{},
 	}
 }
 

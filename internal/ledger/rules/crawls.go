@@ -39,9 +39,9 @@ type Crawl struct {
 	// Kept is the mark of a retired crawl that has been deleted, whether the ledger or the catalog has that: see marks.go.
 	Kept *wire.KeptCrawl
 
-	LendsNothing bool // Whoever deletes an import has found that no other has a revisit of it.
-	MayLend      bool // Whoever deletes another crawl could not rule that out.
-	Discard      bool // Whoever deletes it does not want it to wait for damage to be mended.
+	IsUnreferenced  bool // Whoever deletes an import has found that no other has a revisit of it.
+	MayBeReferenced bool // Whoever deletes another crawl could not rule that out.
+	Discard         bool // Whoever deletes it does not want it to wait for damage to be mended.
 
 	// The holder that users are shown. A new one appears only together with all that the
 	// last one committed, or that would seem to have been saved after it was replaced.

@@ -48,7 +48,7 @@ func (s *State) Hold(id string, now time.Time) (Hold, bool) {
 		h.Reason = HeldForSchedule
 	case !kept.Thinned && s.mayComeToBeNeeded(kept, now):
 		h.Reason = HeldForRunning
-	case kept.Needed || len(s.Lent(id))+len(s.Followers(id)) > 0:
+	case kept.Needed || len(s.ReferencesTo(id))+len(s.Followers(id)) > 0:
 		h.Reason = HeldAsNeeded
 	default:
 		h.Reason = HeldUnexamined

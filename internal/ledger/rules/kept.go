@@ -107,12 +107,12 @@ func (t *Tx) editKept(id string, edit func(*wire.KeptCrawl)) {
 }
 
 func (s *State) isInUse(id string) bool {
-	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.guests[id].GetLeft() != 0 || s.isWhollyLent(id) || s.awaitsBacklog(id)
+	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.externals[id].GetLeft() != 0 || s.isWhollyReferenced(id) || s.awaitsBacklog(id)
 }
 
 // awaitsRetirement reports whether a kept crawl cannot be examined until some have left the ledger.
 func (s *State) awaitsRetirement(id string) bool {
-	return len(s.dependents[id]) > 0 || len(s.catalog.needers[id]) > 0 || (s.catalog.kept[id].GetMember().GetPruned() || len(s.Lent(id)) > 0) && s.crawls[id] != nil
+	return len(s.dependents[id]) > 0 || len(s.catalog.needers[id]) > 0 || (s.catalog.kept[id].GetMember().GetPruned() || len(s.ReferencesTo(id)) > 0) && s.crawls[id] != nil
 }
 
 // Unexamined counts the crawls in doubt that were deleted since a time and have no retry, of one tenant. Those that have waited for longer may do so for good.
@@ -198,11 +198,11 @@ func (s *State) Kept(now time.Time, patience time.Duration, passOver func(id, te
 	return k
 }
 
-// EraseKept completes the deletion of crawls that have been found unneeded. A guest waits until no collection lists it.
+// EraseKept completes the deletion of crawls that have been found unneeded. An external source waits until no collection lists it.
 func (t *Tx) EraseKept(ids []string) {
 	bytes := map[string]int64{}
 	for _, id := range ids {
-		if t.depend(keyKept + id); t.IsKept(id) && !t.isInUse(id) && !t.doubtGuest(id) {
+		if t.depend(keyKept + id); t.IsKept(id) && !t.isInUse(id) && !t.doubtExternalSource(id) {
 			kept := t.catalog.kept[id]
 			bytes[kept.Tenant] -= t.erase(id, kept)
 			if t.delete(keyKept + id); kept.Member != nil {
@@ -268,7 +268,7 @@ func (t *Tx) ChangeCatalog(next *wire.Catalog, applied Applied) bool {
 				kept.Filed, kept.FiledForOperator, kept.Pruned = filed, true, kept.Pruned || kept.Member.GetPruned()
 			}
 			if left, thinned := applied.Thinned[id]; thinned {
-				t.doubtGuest(id)
+				t.doubtExternalSource(id)
 				freed[kept.Tenant] += kept.Bytes - left.Bytes
 				kept.Bytes, kept.Thinned, kept.Settled, kept.Needed = left.Bytes, true, left.Settled, left.Settled
 				if was := proto.CloneOf(kept.Member); was != nil {

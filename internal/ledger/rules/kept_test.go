@@ -53,8 +53,8 @@ func TestAMoveThatLandsLateStillLeavesWhatANewReaderNeeds(t *testing.T) {
 		for collection, needs := range b.Needers("earlier") {
 			embeds[collection] = needs[0].Embeds
 		}
-		if read := b.DueGuest("earlier", b.env.Now); read != nil {
-			b.do(func(t *rules.Tx) { t.SettleGuest(b.crawl("earlier"), read, rules.Settlement{Embeds: embeds}) })
+		if read := b.DueExternalSource("earlier", b.env.Now); read != nil {
+			b.do(func(t *rules.Tx) { t.SettleExternalSource(b.crawl("earlier"), read, rules.Settlement{Embeds: embeds}) })
 		}
 	}
 	submit("earlier")

@@ -37,11 +37,11 @@ const (
 	keySchedule = "schedule/" // + schedule: wire.ScheduleRecord
 	keyRuns     = "runs/"     // + schedule: wire.ScheduleRuns
 
-	keyCollection = "collection/" // + tenant/name: wire.CollectionRecord
-	keyTable      = "table/"      // + collection's id/name: wire.CollectionTable
-	keyMember     = "member/"     // + collection's id/crawl: wire.Membership
-	keyLabel      = "label/"      // + crawl: wire.Label
-	keyGuest      = "guest/"      // + crawl: wire.Guest
+	keyCollection     = "collection/" // + tenant/name: wire.CollectionRecord
+	keyTable          = "table/"      // + collection's id/name: wire.CollectionTable
+	keyMember         = "member/"     // + collection's id/crawl: wire.Membership
+	keyLabel          = "label/"      // + crawl: wire.Label
+	keyExternalSource = "guest/"      // + crawl: wire.ExternalSource
 
 	keyWebhooks      = "webhooks/"       // + tenant: wire.Webhooks
 	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
@@ -164,8 +164,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.CollectionTable)
 	case keyMember:
 		return new(wire.Membership)
-	case keyGuest:
-		return new(wire.Guest)
+	case keyExternalSource:
+		return new(wire.ExternalSource)
 	case keyLabel:
 		return new(wire.Label)
 	case keyWebhooks:

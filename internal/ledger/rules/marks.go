@@ -30,7 +30,7 @@ func (s *State) markOf(c Crawl) *wire.KeptCrawl {
 func (s *State) isFinal(id string) bool {
 	kept := s.catalog.kept[id]
 	return s.catalog.settled[id] && kept.Needed && kept.LastOf == "" && kept.Member.GetPruned() && s.IsPruned(id) && !s.catalog.unapplied[id] &&
-		s.collections.guests[id] == nil && s.collections.labels[id] == nil && !s.isInUse(id)
+		s.collections.externals[id] == nil && s.collections.labels[id] == nil && !s.isInUse(id)
 }
 
 // RetirableMarks returns up to limit of the marks that are due, by crawl. The retention counts from the time of pruning.

@@ -236,7 +236,7 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
 	kept.Secret, kept.Pruned, kept.Discard = current.Spec.IsSignedIn(), pruned, doomed.Discard
-	needed := t.mayBeNeeded(doomed, asked) || t.isGuest(id) || mayLend(current) || len(t.Lent(id)) > 0 || t.isWhollyLent(id)
+	needed := t.mayBeNeeded(doomed, asked) || t.isExternalSource(id) || mayBeReferenced(current) || len(t.ReferencesTo(id)) > 0 || t.isWhollyReferenced(id)
 	if t.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)
 		kept.Member.Deleted, kept.Member.Pruned = true, true
@@ -253,11 +253,11 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	return nil
 }
 
-// leaveCollection puts in doubt what a deleted crawl has borrowed, and what it lends if it may be needed.
+// leaveCollection puts in doubt a deleted crawl's sources, and the references to it if it may be needed.
 func (t *Tx) leaveCollection(c Crawl, kept *wire.KeptCrawl, needed bool) {
-	if t.doubtGuestsOf(c); needed {
-		t.editGuest(c.ID, kept.Tenant, func(g *wire.Guest) {
-			if t.noteLeft(g, kept.Collection); mayLend(c) {
+	if t.doubtExternalSourcesOf(c); needed {
+		t.editExternalSource(c.ID, kept.Tenant, func(g *wire.ExternalSource) {
+			if t.noteLeft(g, kept.Collection); mayBeReferenced(c) {
 				noteUnmatched(g, kept.Collection)
 			}
 			g.Doubted = true

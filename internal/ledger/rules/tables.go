@@ -76,7 +76,7 @@ func (t *Tx) ChangeIndex(c IndexChange) {
 	}
 }
 
-// EndedIn returns the ended crawls of a collection that are in the ledger, or have labels there, and its guests.
+// EndedIn returns the ended crawls of a collection that are in the ledger, or have labels there, and its external sources.
 func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
 	for _, id := range slices.Concat(s.lists[listKey{c.Tenant, crawl.Finished}], s.lists[listKey{c.Tenant, crawl.Cancelled}]) {
 		if s.crawls[id].record.Collection == c.Id {
@@ -88,8 +88,8 @@ func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
 			ids = append(ids, id)
 		}
 	}
-	for id, guest := range s.collections.guests {
-		if guest.Members[c.Id] != nil {
+	for id, external := range s.collections.externals {
+		if external.Members[c.Id] != nil {
 			ids = append(ids, id)
 		}
 	}
@@ -103,7 +103,7 @@ func (t *Tx) Reenter(c *wire.CollectionRecord, ended []Crawl, below string) {
 		return
 	}
 	for _, found := range ended {
-		m := t.guest(found.ID).GetMembers()[c.Id]
+		m := t.external(found.ID).GetMembers()[c.Id]
 		if m == nil && found.Record == nil {
 			m = t.unreadMember(c, found.ID)
 		} else if m == nil && found.Record.Collection == c.Id {

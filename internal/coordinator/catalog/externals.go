@@ -1,6 +1,6 @@
 package catalog
 
-// This file works out in which collections a crawl is a guest, and with which embeds. See rules/guests.go.
+// This file works out in which collections a crawl is an external source, and with which embeds. See rules/externals.go.
 
 import (
 	"context"
@@ -17,14 +17,14 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// settlePatience is how long a move or a deletion spends on its guests.
+// settlePatience is how long a move or a deletion spends on its external sources.
 const settlePatience = time.Second
 
-// SettleGuest lists exactly those embeds of a crawl that each collection needs, unless its record has changed since it was read.
-func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) error {
+// SettleExternalSource lists exactly those embeds of a crawl that each collection needs, unless its record has changed since it was read.
+func (c Catalog) SettleExternalSource(ctx context.Context, id string, read *wire.ExternalSource) error {
 	found, unread := c.Needed(ctx, "", id)
 	if errors.Is(unread, ledger.ErrNoCrawl) {
-		return c.Ledger.SettleGuest(ctx, ledger.Crawl{ID: id}, read, rules.Settlement{})
+		return c.Ledger.SettleExternalSource(ctx, ledger.Crawl{ID: id}, read, rules.Settlement{})
 	} else if errors.Is(unread, errRecordDamaged) {
 		found = ledger.Crawl{ID: id}
 	} else if unread != nil {
@@ -41,25 +41,25 @@ func (c Catalog) SettleGuest(ctx context.Context, id string, read *wire.Guest) e
 		s.Widened[collection] = slices.ContainsFunc(some, archive.MayBeWidened)
 	}
 	var err error
-	loans := map[string][]*wire.Need{}
-	if s.Repaid, err = c.addLoans(ctx, id, read, loans); err != nil {
+	references := map[string][]*wire.Need{}
+	if s.Ended, err = c.addReferences(ctx, id, read, references); err != nil {
 		return err
 	}
-	for collection, some := range loans {
+	for collection, some := range references {
 		needs[collection], s.Originals[collection] = append(needs[collection], some...), slices.ContainsFunc(some, isOfOriginals)
 	}
-	if unread != nil && len(needs) > 0 && c.Ledger.IsKept(id) && slices.ContainsFunc(slices.Collect(maps.Values(read.Loans)), isOfOriginals) { // Its borrowers must miss it. A review adds the rest.
+	if unread != nil && len(needs) > 0 && c.Ledger.IsKept(id) && slices.ContainsFunc(slices.Collect(maps.Values(read.Loans)), isOfOriginals) { // Its referrers must miss it. A review adds the rest.
 		found.Record, found.Spec.Import.From = new(wire.CrawlRecord), crawl.FromUpload
-	} else if unread != nil && (len(needs) > 0 || len(s.Repaid) < len(read.Loans)) { // The record may yet be restored. Until then nothing of the crawl can be served.
+	} else if unread != nil && (len(needs) > 0 || len(s.Ended) < len(read.Loans)) { // The record may yet be restored. Until then nothing of the crawl can be served.
 		return unread
 	}
 	for collection, some := range needs {
 		s.Embeds[collection] = archive.EmbedsOf(some...)
 	}
-	return c.Ledger.SettleGuest(ctx, found, read, s)
+	return c.Ledger.SettleExternalSource(ctx, found, read, s)
 }
 
-func isOfOriginals(loan *wire.Need) bool { return len(loan.Embeds) == 0 }
+func isOfOriginals(reference *wire.Need) bool { return len(reference.Embeds) == 0 }
 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.
 // It is no part of the caller's change: whatever it fails to do, the leader does.
@@ -69,7 +69,7 @@ func (c Catalog) settleAround(all ...ledger.Crawl) {
 	settle := func() {
 		for _, left := range all {
 			for _, id := range c.Ledger.Around(left) {
-				if read := c.Ledger.DueGuest(id); read != nil && c.SettleGuest(ctx, id, read) != nil {
+				if read := c.Ledger.DueExternalSource(id); read != nil && c.SettleExternalSource(ctx, id, read) != nil {
 					return
 				}
 			}
@@ -88,28 +88,28 @@ func (c Catalog) settleAround(all ...ledger.Crawl) {
 	}
 }
 
-// addLoans adds what a guest has lent to the needs of the borrowers' collections. It returns the borrowers that have none any more.
-func (c Catalog) addLoans(ctx context.Context, lender string, g *wire.Guest, byCollection map[string][]*wire.Need) (repaid []string, _ error) {
-	for id, loan := range g.Loans {
-		switch borrower, err := c.Needed(kv.Synced(ctx), "", id); {
+// addReferences adds the references to an external source to the needs of the referrers' collections. It returns the referrers whose references have ended.
+func (c Catalog) addReferences(ctx context.Context, source string, g *wire.ExternalSource, byCollection map[string][]*wire.Need) (ended []string, _ error) {
+	for id, reference := range g.Loans {
+		switch referrer, err := c.Needed(kv.Synced(ctx), "", id); {
 		case errors.Is(err, ledger.ErrNoCrawl), c.Ledger.IsUnlisted(id):
-			repaid = append(repaid, id)
-		case err == nil && len(loan.Embeds) == 0 && c.Ledger.HasOwnDamage(lender) && c.hasAllOriginals(ctx, borrower): // or its alert would never end
-			repaid = append(repaid, id)
+			ended = append(ended, id)
+		case err == nil && len(reference.Embeds) == 0 && c.Ledger.HasOwnDamage(source) && c.hasAllOriginals(ctx, referrer): // or its alert would never end
+			ended = append(ended, id)
 		case err == nil:
-			byCollection[borrower.Record.Collection] = append(byCollection[borrower.Record.Collection], loan)
+			byCollection[referrer.Record.Collection] = append(byCollection[referrer.Record.Collection], reference)
 		case errors.Is(err, errRecordDamaged): // It may be in any of them.
 			for collection := range g.Members {
-				byCollection[collection] = append(byCollection[collection], loan)
+				byCollection[collection] = append(byCollection[collection], reference)
 			}
 		default:
 			return nil, err
 		}
 	}
-	return repaid, nil
+	return ended, nil
 }
 
-func (c Catalog) addRetiredNeeds(ctx context.Context, id string, g *wire.Guest, byCollection map[string][]*wire.Need) error {
+func (c Catalog) addRetiredNeeds(ctx context.Context, id string, g *wire.ExternalSource, byCollection map[string][]*wire.Need) error {
 	labels := c.Ledger.Labels(g.Tenant) // first, since they move from there
 	return c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		retired, err := x.needers(ctx, id)

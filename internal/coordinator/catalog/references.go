@@ -1,6 +1,6 @@
 package catalog
 
-// This file finds what a crawl that has left a collection lends to others there, or borrows from them. See rules/loans.go.
+// This file finds the references between a crawl that has left a collection and the others there. See rules/references.go.
 
 import (
 	"context"
@@ -20,43 +20,43 @@ import (
 
 const matchedIndexBytes, importsReadTogether = 4 << 20, 256
 
-// A match is the search for one crawl's loans.
+// A match is the search for one crawl's references.
 type match struct {
 	Catalog
-	indexes *archive.Index
-	crawl   ledger.Crawl
-	left    []string // collections
-	loans   rules.Loans
-	discard bool // Otherwise damage leaves the loans unknown, and a deleted crawl stays until that is mended.
+	indexes    *archive.Index
+	crawl      ledger.Crawl
+	left       []string // collections
+	references rules.References
+	discard    bool // Otherwise damage leaves the references unknown, and a deleted crawl stays until that is mended.
 }
 
-// Match records the loans of a crawl whose record says that they are not known, and reports whether there are any.
-func (c Catalog) Match(ctx context.Context, id string, read *wire.Guest, indexes *archive.Index) (found bool, err error) {
-	m := &match{Catalog: c, indexes: indexes, left: read.Unmatched, loans: rules.Loans{}, discard: c.Ledger.WantsDiscard(id)}
+// Match records the references of a crawl whose record says that they are not known, and reports whether there are any.
+func (c Catalog) Match(ctx context.Context, id string, read *wire.ExternalSource, indexes *archive.Index) (found bool, err error) {
+	m := &match{Catalog: c, indexes: indexes, left: read.Unmatched, references: rules.References{}, discard: c.Ledger.WantsDiscard(id)}
 	switch m.crawl, err = c.Needed(ctx, "", id); {
 	case IsRecordDamaged(err) && c.Ledger.IsUnlisted(id):
 		err = m.checkUnread(ctx, id, read.Tenant)
 	case err != nil:
 	case m.crawl.Spec.IsImport():
-		err = errors.Join(m.lendOriginals(ctx, true), unlessGone(m.borrowOriginals(ctx)))
+		err = errors.Join(m.findReferrers(ctx, true), unlessGone(m.findOriginals(ctx)))
 	default:
 		if err = m.matchEmbeds(ctx); err == nil && read.Narrows {
 			err = m.narrow(ctx, read)
 		}
-		if read.Matched && c.Ledger.IsUnlisted(id) { // It borrows nothing, and the embeds that it lends are known.
+		if read.Matched && c.Ledger.IsUnlisted(id) { // It needs nothing, and the references to its embeds are known.
 			err = unlessDamage(err)
 		}
-		err = errors.Join(m.unlessIgnored(err), m.lendOriginals(ctx, true))
+		err = errors.Join(m.unlessIgnored(err), m.findReferrers(ctx, true))
 	}
 	if pack.IsDamage(err) { // What has been found is listed meanwhile, and the crawl stays unmatched.
-		return len(m.loans) > 0, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.Guest{Tenant: read.Tenant}, m.loans), c.Ledger.NoteUnreadable(ctx, id))
+		return len(m.references) > 0, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.ExternalSource{Tenant: read.Tenant}, m.references), c.Ledger.NoteUnreadable(ctx, id))
 	} else if unlessGone(err) != nil {
 		return false, err
 	}
-	return len(m.loans) > 0, c.Ledger.NoteMatched(ctx, id, read, m.loans)
+	return len(m.references) > 0, c.Ledger.NoteMatched(ctx, id, read, m.references)
 }
 
-// checkUnread is for a deleted crawl whose record is damaged. It fails for as long as another crawl may have borrowed from it.
+// checkUnread is for a deleted crawl whose record is damaged. It fails for as long as another crawl may refer to it.
 func (m *match) checkUnread(ctx context.Context, id, tenant string) error {
 	if m.discard {
 		return nil
@@ -66,15 +66,15 @@ func (m *match) checkUnread(ctx context.Context, id, tenant string) error {
 		return err
 	}
 	m.crawl = ledger.Crawl{ID: id, Record: &wire.CrawlRecord{Tenant: tenant}}
-	borrowers, err := m.possibleBorrowers(ctx)
-	if err == nil && (len(borrowers) > 0 || slices.ContainsFunc(entries[id].GetNeeds(), (*wire.Need).GetMends)) {
+	referrers, err := m.possibleReferrers(ctx)
+	if err == nil && (len(referrers) > 0 || slices.ContainsFunc(entries[id].GetNeeds(), (*wire.Need).GetMends)) {
 		return errDamaged(id)
 	}
 	return err
 }
 
-// possibleBorrowers returns the imports beside the crawl that have a revisit, or are damaged.
-func (m *match) possibleBorrowers(ctx context.Context) (ids []string, _ error) {
+// possibleReferrers returns the imports beside the crawl that have a revisit, or are damaged.
+func (m *match) possibleReferrers(ctx context.Context) (ids []string, _ error) {
 	imports, err := m.neighbours(ctx)
 	for _, peer := range imports {
 		for range m.revisits(ctx, peer.ID) { // An error counts too.
@@ -98,33 +98,33 @@ func (m *match) neighbours(ctx context.Context) ([]ledger.Crawl, error) {
 	}), err
 }
 
-// matchOf returns the search for what a crawl would lend if it were deleted now.
+// matchOf returns the search for the references to a crawl, as if it were deleted now.
 func (c Catalog) matchOf(doomed ledger.Crawl) *match {
-	return &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes), crawl: doomed, left: []string{doomed.Record.Collection}, loans: rules.Loans{}}
+	return &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes), crawl: doomed, left: []string{doomed.Record.Collection}, references: rules.References{}}
 }
 
-// lendsNothing lets most crawls go at once. It counts on no other copy of an original, since that may be deleted at the same time.
-func (c Catalog) lendsNothing(ctx context.Context, doomed ledger.Crawl) bool {
+// isUnreferenced lets most crawls go at once. It counts on no other copy of an original, since that may be deleted at the same time.
+func (c Catalog) isUnreferenced(ctx context.Context, doomed ledger.Crawl) bool {
 	ctx, cancel := context.WithTimeout(ctx, settlePatience/2)
 	defer cancel()
 	m := c.matchOf(doomed)
-	return m.lendOriginals(ctx, false) == nil && len(m.loans) == 0
+	return m.findReferrers(ctx, false) == nil && len(m.references) == 0
 }
 
-// lendBlindly has an import whose record is damaged lend to each of its possible borrowers.
-func (c Catalog) lendBlindly(ctx context.Context, doomed ledger.Crawl) error {
+// assumeReferences notes that each possible referrer needs an import whose record is damaged.
+func (c Catalog) assumeReferences(ctx context.Context, doomed ledger.Crawl) error {
 	m := c.matchOf(doomed)
-	borrowers, err := m.possibleBorrowers(ctx)
-	for _, id := range borrowers {
-		m.loans.Add(doomed.ID, id, nil)
+	referrers, err := m.possibleReferrers(ctx)
+	for _, id := range referrers {
+		m.references.Add(doomed.ID, id, nil)
 	}
-	if err != nil || len(m.loans) == 0 {
+	if err != nil || len(m.references) == 0 {
 		return err
 	}
-	return c.Ledger.NoteMatched(ledger.WithoutCall(ctx), doomed.ID, &wire.Guest{Tenant: doomed.Record.Tenant}, m.loans)
+	return c.Ledger.NoteMatched(ledger.WithoutCall(ctx), doomed.ID, &wire.ExternalSource{Tenant: doomed.Record.Tenant}, m.references)
 }
 
-// unlessGone passes over a crawl that has been erased. Damage may be mended, so it leaves the loans unknown.
+// unlessGone passes over a crawl that has been erased. Damage may be mended, so it leaves the references unknown.
 func unlessGone(err error) error {
 	if errors.Is(err, ledger.ErrNoCrawl) {
 		return nil
@@ -148,37 +148,37 @@ func (m *match) matchEmbeds(ctx context.Context) (err error) {
 		})
 	}
 	for _, mender := range menders {
-		err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, mender, id)))
+		err = errors.Join(err, unlessGone(m.referToEmbeds(ctx, mender, id)))
 	}
 	for _, need := range m.crawl.Head.GetPosition().GetNeeds() {
 		if need.Mends {
-			err = errors.Join(err, unlessGone(m.lendEmbeds(ctx, id, need.Crawl)))
+			err = errors.Join(err, unlessGone(m.referToEmbeds(ctx, id, need.Crawl)))
 		}
 	}
 	return errors.Join(err, m.matchUnnoted(ctx))
 }
 
-func (m *match) lendEmbeds(ctx context.Context, lender, borrower string) error {
-	if m.Ledger.IsUnlisted(borrower) {
+func (m *match) referToEmbeds(ctx context.Context, source, referrer string) error {
+	if m.Ledger.IsUnlisted(referrer) {
 		return nil
 	}
-	later, err := m.reporting(lender)(ctx)
+	later, err := m.reporting(source)(ctx)
 	if err != nil {
 		return err
 	}
-	earlier, err := m.reporting(borrower)(ctx)
+	earlier, err := m.reporting(referrer)(ctx)
 	if err != nil {
 		return err
 	}
 	embeds, err := m.indexes.Mends(ctx, later, earlier, m.reporting, decodeTexts, decodeEmbeds)
 	if len(embeds) > 0 {
-		m.loans.Add(lender, borrower, embeds)
+		m.references.Add(source, referrer, embeds)
 	}
 	return err
 }
 
 // narrow replaces the needs that format 8 has widened.
-func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
+func (m *match) narrow(ctx context.Context, read *wire.ExternalSource) error {
 	needers := m.Ledger.Followers(m.crawl.ID) // first, since crawls move from there
 	err := m.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		retired, err := x.idsUnder(ctx, needersPrefix(m.crawl.ID))
@@ -195,24 +195,24 @@ func (m *match) narrow(ctx context.Context, read *wire.Guest) error {
 			embeds, err = m.indexes.Narrow(ctx, Manifest(needer), m.crawl.ID, m.ArchiveOf, decodeNames)
 		}
 		if err = unlessGone(err); len(embeds) > 0 {
-			m.loans.Add(m.crawl.ID, id, embeds)
+			m.references.Add(m.crawl.ID, id, embeds)
 		}
 	}
 	return err
 }
 
-// lendOriginals looks for imports with a revisit whose original the crawl has. A damaged import keeps no other from borrowing.
-func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) (damage error) {
+// findReferrers looks for imports with a revisit whose original the crawl has. A damaged import keeps no other from its originals.
+func (m *match) findReferrers(ctx context.Context, unlessReplaced bool) (damage error) {
 	imports, err := m.neighbours(ctx)
 	if err != nil {
 		return m.unlessIgnored(err)
 	}
 	own := m.capturesOf(m.crawl)
-	lender := lender{m, own, own.Originals(nil), m.ownClues(ctx), unlessReplaced}
+	finder := originalFinder{m, own, own.Originals(nil), m.ownClues(ctx), unlessReplaced}
 	for _, peer := range imports {
-		needed, err := lender.isNeededBy(ctx, peer)
+		needed, err := finder.isNeededBy(ctx, peer)
 		if needed {
-			m.loans.Add(m.crawl.ID, peer.ID, nil)
+			m.references.Add(m.crawl.ID, peer.ID, nil)
 		}
 		if err = m.unlessIgnored(err); pack.IsDamage(err) {
 			damage = err
@@ -220,7 +220,7 @@ func (m *match) lendOriginals(ctx context.Context, unlessReplaced bool) (damage 
 			return err
 		}
 	}
-	if unlessReplaced && own.HasPassedOver() && !m.hasAskedLately() { // That has a replica restore it, or else warns its borrowers.
+	if unlessReplaced && own.HasPassedOver() && !m.hasAskedLately() { // That has a replica restore it, or else warns its referrers.
 		_ = m.Ledger.AskToVerify(ctx, m.crawl.ID, m.crawl.Record.Tenant) // or the patrol will
 	}
 	return damage
@@ -232,8 +232,8 @@ func (m *match) hasAskedLately() bool {
 	return f.Verifying || f.Last != nil && m.Ledger.HasOwnDamage(m.crawl.ID)
 }
 
-// A lender is the crawl of a match, opened for the search for originals.
-type lender struct {
+// An originalFinder is the crawl of a match, opened for the search for originals.
+type originalFinder struct {
 	*match
 	own            *collection.Reader
 	originals      *collection.Originals
@@ -242,7 +242,7 @@ type lender struct {
 }
 
 // isNeededBy fails with damage if it cannot tell.
-func (l lender) isNeededBy(ctx context.Context, peer ledger.Crawl) (bool, error) {
+func (l originalFinder) isNeededBy(ctx context.Context, peer ledger.Crawl) (bool, error) {
 	if peer.Record == nil {
 		return false, errDamaged(peer.ID)
 	}
@@ -276,8 +276,8 @@ func (m *match) unlessIgnored(err error) error {
 	return unlessGone(err)
 }
 
-// borrowOriginals looks for the crawls that have the originals of the crawl's revisits.
-func (m *match) borrowOriginals(ctx context.Context) error {
+// findOriginals looks for the crawls that have the originals of the crawl's revisits.
+func (m *match) findOriginals(ctx context.Context) error {
 	if m.Ledger.IsUnlisted(m.crawl.ID) {
 		return nil
 	}
@@ -293,10 +293,10 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 		return err
 	}
 	home, places := m.originalsAtHome(m.crawl), append([]*collection.Reader{m.capturesOf(m.crawl), m.capturesOf(leaving...)}, formerHomes...)
-	var lenders []*collection.Originals
+	var sources []*collection.Originals
 	for _, secret := range []bool{false, true} { // One that is withheld is the last resort.
 		for _, place := range places {
-			lenders = append(lenders, place.Originals(func(c *collection.Capture) (bool, error) { return c.Secret == secret, nil }))
+			sources = append(sources, place.Originals(func(c *collection.Capture) (bool, error) { return c.Secret == secret, nil }))
 		}
 	}
 	lacking := map[int64]bool{}
@@ -305,12 +305,12 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 		if err == nil {
 			lacks, err = lacksOriginal(ctx, home, revisit)
 		}
-		for i := 0; err == nil && lacks && i < len(lenders); i++ {
+		for i := 0; err == nil && lacks && i < len(sources); i++ {
 			var original collection.Capture
 			var found bool
-			original, found, err = lenders[i].Of(ctx, revisit)
+			original, found, err = sources[i].Of(ctx, revisit)
 			if lacks = !found; found && original.Crawl != m.crawl.ID {
-				m.loans.Add(strings.Clone(original.Crawl), m.crawl.ID, nil)
+				m.references.Add(strings.Clone(original.Crawl), m.crawl.ID, nil)
 			}
 		}
 		if err != nil {
@@ -321,7 +321,7 @@ func (m *match) borrowOriginals(ctx context.Context) error {
 			lacking[revisit.Offset] = true
 		}
 	}
-	return m.borrowFromDisbanded(ctx, deleted, lacking)
+	return m.searchDisbanded(ctx, deleted, lacking)
 }
 
 // formerNeighbours reads the collections that the crawl has left. One that has been deleted has no index, so it reads the imports that were there.
@@ -335,11 +335,11 @@ func (m *match) formerNeighbours(ctx context.Context, deleted []string) ([]*coll
 	return places, err
 }
 
-// hasAllOriginals reports whether an import is sure to need no loan.
-func (c Catalog) hasAllOriginals(ctx context.Context, borrower ledger.Crawl) bool {
+// hasAllOriginals reports whether an import is sure to need no reference.
+func (c Catalog) hasAllOriginals(ctx context.Context, referrer ledger.Crawl) bool {
 	m := &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes)}
-	home := m.originalsAtHome(borrower)
-	for revisit, err := range m.revisits(ctx, borrower.ID) {
+	home := m.originalsAtHome(referrer)
+	for revisit, err := range m.revisits(ctx, referrer.ID) {
 		if err != nil {
 			return false
 		} else if lacks, err := lacksOriginal(ctx, home, revisit); lacks || err != nil {
@@ -349,7 +349,7 @@ func (c Catalog) hasAllOriginals(ctx context.Context, borrower ledger.Crawl) boo
 	return true
 }
 
-// originalsAtHome counts on no guest of a crawl's collection, since that is not matched when it leaves, and on nothing that may be withheld. It may return nil, as home does.
+// originalsAtHome counts on no external source of a crawl's collection, since that is not matched when it leaves, and on nothing that may be withheld. It may return nil, as home does.
 func (m *match) originalsAtHome(c ledger.Crawl) *collection.Originals {
 	home := m.home(c)
 	if home == nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
-// A matcher finds the loans of the crawls that have left their collections: see rules/loans.go.
+// A matcher finds the references of the crawls that have left their collections: see rules/references.go.
 // That may read all of a collection's imports, so tenants do not wait for each other.
 type matcher struct {
 	cfg     Config
@@ -31,9 +31,9 @@ func (m *matcher) start(ctx context.Context) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	byTenant := map[string][]string{}
-	for id, guest := range m.cfg.Ledger.Unmatched() { // in a new order each time, so that none that fails holds up another
+	for id, external := range m.cfg.Ledger.Unmatched() { // in a new order each time, so that none that fails holds up another
 		if m.cfg.Ledger.DueMatch(id) != nil && !time.Now().Before(m.failed[id].again) {
-			byTenant[guest.Tenant] = append(byTenant[guest.Tenant], id)
+			byTenant[external.Tenant] = append(byTenant[external.Tenant], id)
 		}
 	}
 	for tenant, ids := range byTenant {
@@ -61,7 +61,7 @@ func (m *matcher) takeTurn(ctx context.Context, ids []string) {
 		times := m.failed[id].times
 		if delete(m.failed, id); err != nil && ctx.Err() == nil {
 			m.failed[id] = failedExam{times + 1, time.Now().Add(wait.Backoff(times, time.Second, time.Minute))}
-			m.cfg.Log.Info("it is not known yet what a crawl that has left its collection lends or borrows", "crawl", id, "error", err)
+			m.cfg.Log.Info("it is not known yet what references a crawl has that has left its collection", "crawl", id, "error", err)
 		}
 		m.mu.Unlock()
 	}

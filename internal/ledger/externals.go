@@ -8,18 +8,18 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// Guests is rules.State.Guests.
-func (l *Ledger) Guests() (due, others map[string]*wire.Guest) {
-	due = view(l, func(s *rules.State) (due map[string]*wire.Guest) {
-		due, others = s.Guests(time.Now())
+// ExternalSources is rules.State.ExternalSources.
+func (l *Ledger) ExternalSources() (due, others map[string]*wire.ExternalSource) {
+	due = view(l, func(s *rules.State) (due map[string]*wire.ExternalSource) {
+		due, others = s.ExternalSources(time.Now())
 		return due
 	})
 	return due, others
 }
 
-// DueGuest is rules.State.DueGuest.
-func (l *Ledger) DueGuest(id string) *wire.Guest {
-	return view(l, func(s *rules.State) *wire.Guest { return s.DueGuest(id, time.Now()) })
+// DueExternalSource is rules.State.DueExternalSource.
+func (l *Ledger) DueExternalSource(id string) *wire.ExternalSource {
+	return view(l, func(s *rules.State) *wire.ExternalSource { return s.DueExternalSource(id, time.Now()) })
 }
 
 // Needers is rules.State.Needers.
@@ -37,9 +37,9 @@ func (l *Ledger) LeavesCaptures(c Crawl) bool {
 	return view(l, func(s *rules.State) bool { return s.LeavesCaptures(c) })
 }
 
-// IsGuestOf is rules.State.IsGuestOf.
-func (l *Ledger) IsGuestOf(collection, id string) bool {
-	return view(l, func(s *rules.State) bool { return s.IsGuestOf(collection, id) })
+// IsExternalSourceOf is rules.State.IsExternalSourceOf.
+func (l *Ledger) IsExternalSourceOf(collection, id string) bool {
+	return view(l, func(s *rules.State) bool { return s.IsExternalSourceOf(collection, id) })
 }
 
 // IsReliable is rules.State.IsReliable.
@@ -47,10 +47,10 @@ func (l *Ledger) IsReliable(collection, id, original string) bool {
 	return view(l, func(s *rules.State) bool { return s.IsReliable(collection, id, original) })
 }
 
-// SettleGuest is rules.Tx.SettleGuest. Any coordinator may call it.
-func (l *Ledger) SettleGuest(ctx context.Context, c Crawl, read *wire.Guest, s rules.Settlement) error {
+// SettleExternalSource is rules.Tx.SettleExternalSource. Any coordinator may call it.
+func (l *Ledger) SettleExternalSource(ctx context.Context, c Crawl, read *wire.ExternalSource, s rules.Settlement) error {
 	return l.update(ctx, l.control, func(t *rules.Tx) error {
-		t.SettleGuest(c, read, s)
+		t.SettleExternalSource(c, read, s)
 		return nil
 	})
 }
@@ -81,17 +81,19 @@ func (l *Ledger) Around(c Crawl) []string {
 	return view(l, func(s *rules.State) []string { return s.Around(c) })
 }
 
-// Lent is rules.State.Lent. Nobody may change what it returns.
-func (l *Ledger) Lent(id string) map[string]*wire.Need {
-	return view(l, func(s *rules.State) map[string]*wire.Need { return s.Lent(id) })
+// ReferencesTo is rules.State.ReferencesTo. Nobody may change what it returns.
+func (l *Ledger) ReferencesTo(id string) map[string]*wire.Need {
+	return view(l, func(s *rules.State) map[string]*wire.Need { return s.ReferencesTo(id) })
 }
 
 // Unmatched is rules.State.Unmatched.
-func (l *Ledger) Unmatched() map[string]*wire.Guest { return view(l, (*rules.State).Unmatched) }
+func (l *Ledger) Unmatched() map[string]*wire.ExternalSource {
+	return view(l, (*rules.State).Unmatched)
+}
 
 // DueMatch is rules.State.DueMatch.
-func (l *Ledger) DueMatch(id string) *wire.Guest {
-	return view(l, func(s *rules.State) *wire.Guest { return s.DueMatch(id) })
+func (l *Ledger) DueMatch(id string) *wire.ExternalSource {
+	return view(l, func(s *rules.State) *wire.ExternalSource { return s.DueMatch(id) })
 }
 
 // Menders is rules.State.Menders.
@@ -99,10 +101,10 @@ func (l *Ledger) Menders(id string) []string {
 	return view(l, func(s *rules.State) []string { return s.Menders(id) })
 }
 
-// NoteMatched records all the loans that were found for a crawl with a record. Any coordinator may call it.
-func (l *Ledger) NoteMatched(ctx context.Context, id string, read *wire.Guest, loans rules.Loans) error {
-	for lender, some := range loans {
-		if err := l.update(ctx, l.control, func(t *rules.Tx) error { t.NoteLoans(lender, read.Tenant, some); return nil }); err != nil {
+// NoteMatched records all the references that were found for a crawl with a record. Any coordinator may call it.
+func (l *Ledger) NoteMatched(ctx context.Context, id string, read *wire.ExternalSource, references rules.References) error {
+	for source, some := range references {
+		if err := l.update(ctx, l.control, func(t *rules.Tx) error { t.NoteReferences(source, read.Tenant, some); return nil }); err != nil {
 			return err
 		}
 	}
@@ -119,7 +121,7 @@ func (term *Term) AskReadersToYield(ctx context.Context) error {
 	return term.update(ctx, (*rules.Tx).AskReadersToYield)
 }
 
-// Borrowed is rules.State.Borrowed.
-func (l *Ledger) Borrowed(id string) map[string]*wire.Need {
-	return view(l, func(s *rules.State) map[string]*wire.Need { return s.Borrowed(id) })
+// ReferencesFrom is rules.State.ReferencesFrom.
+func (l *Ledger) ReferencesFrom(id string) map[string]*wire.Need {
+	return view(l, func(s *rules.State) map[string]*wire.Need { return s.ReferencesFrom(id) })
 }

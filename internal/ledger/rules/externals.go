@@ -1,10 +1,10 @@
 package rules
 
-// A crawl with only_new replays from the embeds of earlier ones. If a move or a deletion parts them, the earlier crawl is a guest
+// A crawl with only_new replays from the embeds of earlier ones. If a move or a deletion parts them, the earlier crawl is an external source
 // of the later one's collection, which then lists the embeds that are needed there, and nothing else of it.
 //
 // What is listed errs towards less, unlike what is kept (kept.go). A crawl that leaves a collection leaves nothing behind, and only
-// raises a doubt. Whoever settles that works out from the needs where the crawl is a guest.
+// raises a doubt. Whoever settles that works out from the needs where the crawl is an external source.
 
 import (
 	"maps"
@@ -17,57 +17,57 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-func (s *State) setGuest(id string, guest *wire.Guest) {
-	if old := s.collections.guests[id]; old != nil {
+func (s *State) setExternalSource(id string, external *wire.ExternalSource) {
+	if old := s.collections.externals[id]; old != nil {
 		s.footprints[old.Tenant] -= bytesPerRequest + proto.Size(old)
-		s.indexLoans(id, old, (*sortedSet).remove)
+		s.indexReferences(id, old, (*sortedSet).remove)
 	}
-	if setOrDelete(s.collections.guests, id, guest); guest != nil {
-		s.footprints[guest.Tenant] += bytesPerRequest + proto.Size(guest)
-		s.indexLoans(id, guest, (*sortedSet).add)
+	if setOrDelete(s.collections.externals, id, external); external != nil {
+		s.footprints[external.Tenant] += bytesPerRequest + proto.Size(external)
+		s.indexReferences(id, external, (*sortedSet).add)
 	}
 }
 
-// guest returns a record on which the decision now depends, or nil.
-func (t *Tx) guest(id string) *wire.Guest {
-	t.depend(keyGuest + id)
-	return t.collections.guests[id]
+// external returns a record on which the decision now depends, or nil.
+func (t *Tx) external(id string) *wire.ExternalSource {
+	t.depend(keyExternalSource + id)
+	return t.collections.externals[id]
 }
 
-func (t *Tx) isGuest(id string) bool { return len(t.guest(id).GetMembers()) > 0 }
+func (t *Tx) isExternalSource(id string) bool { return len(t.external(id).GetMembers()) > 0 }
 
-// editGuest changes a copy of a crawl's record, and drops one that says nothing.
-func (t *Tx) editGuest(id, tenant string, edit func(*wire.Guest)) {
-	old, g := t.guest(id), &wire.Guest{Tenant: tenant, Members: map[string]*wire.Member{}, Loans: map[string]*wire.Need{}}
+// editExternalSource changes a copy of a crawl's record, and drops one that says nothing.
+func (t *Tx) editExternalSource(id, tenant string, edit func(*wire.ExternalSource)) {
+	old, g := t.external(id), &wire.ExternalSource{Tenant: tenant, Members: map[string]*wire.Member{}, Loans: map[string]*wire.Need{}}
 	proto.Merge(g, old)
 	edit(g)
 	maps.DeleteFunc(g.Members, func(collection string, _ *wire.Member) bool { return t.collections.byID[collection] == nil })
 	matters := len(g.Members)+len(g.Loans)+len(g.Unmatched) > 0 || g.Left != 0 // A running crawl may yet come to need one that has left.
 	if g.Doubted || matters && !proto.Equal(g, old) {                          // A doubt is written even if there is one, since that may be about to be settled.
-		t.put(keyGuest+id, g)
+		t.put(keyExternalSource+id, g)
 	} else if !matters && old != nil {
-		t.delete(keyGuest + id)
+		t.delete(keyExternalSource + id)
 	}
 }
 
-// doubtGuest reports whether a crawl is one.
-func (t *Tx) doubtGuest(id string) bool {
-	is := t.isGuest(id)
+// doubtExternalSource reports whether a crawl is one.
+func (t *Tx) doubtExternalSource(id string) bool {
+	is := t.isExternalSource(id)
 	if is {
-		t.editGuest(id, "", func(g *wire.Guest) { g.Doubted = true })
+		t.editExternalSource(id, "", func(g *wire.ExternalSource) { g.Doubted = true })
 	}
 	return is
 }
 
-// asGuest returns a member that adds nothing to its collection's bytes or dates.
-func (s *State) asGuest(c Crawl, embeds []int64, originals bool) *wire.Member {
+// asExternalSource returns a member that adds nothing to its collection's bytes or dates.
+func (s *State) asExternalSource(c Crawl, embeds []int64, originals bool) *wire.Member {
 	m := ownMember(c)
 	return &wire.Member{Crawl: c.ID, Urls: m.Urls, Finished: m.Finished, Secret: m.Secret || s.markOf(c).GetSecret(), Deleted: true, Embeds: embeds, Originals: originals}
 }
 
-// reliedOn returns the crawls that may be guests for the sake of one. The leader's reviews find any that are too many for a transaction.
+// reliedOn returns the crawls that may be external sources for the sake of one. The leader's reviews find any that are too many for a transaction.
 func (s *State) reliedOn(c Crawl) []string {
-	ids := slices.Clone(s.collections.lenders[c.ID].last(HeadsPerTxn, ""))
+	ids := slices.Clone(s.collections.sources[c.ID].last(HeadsPerTxn, ""))
 	for _, need := range c.Head.GetPosition().GetNeeds() {
 		if len(need.Embeds) > 0 && need.Crawl != c.ID {
 			ids = append(ids, need.Crawl)
@@ -82,12 +82,12 @@ func (s *State) Around(c Crawl) []string { return append([]string{c.ID}, s.relie
 
 // moveTo takes an ended crawl to another collection. It writes only that crawl's keys.
 func (t *Tx) moveTo(c Crawl, to string) {
-	t.editGuest(c.ID, c.Record.Tenant, func(g *wire.Guest) {
+	t.editExternalSource(c.ID, c.Record.Tenant, func(g *wire.ExternalSource) {
 		t.setMember(c.Record.Collection, c.ID, t.memberOf(c), nil)
 		t.setMember(to, c.ID, g.Members[to], t.memberOf(c))
 		delete(g.Members, to)
 		g.Moved = len(t.reliedOn(c)) > 0
-		g.Doubted = g.Doubted || g.Moved || t.collections.guests[c.ID] != nil
+		g.Doubted = g.Doubted || g.Moved || t.collections.externals[c.ID] != nil
 		t.noteLeft(g, c.Record.Collection)
 		noteUnmatched(g, c.Record.Collection)
 	})
@@ -96,7 +96,7 @@ func (t *Tx) moveTo(c Crawl, to string) {
 // noteMoving takes the next record of a crawl that has not ended, which may name another collection.
 func (t *Tx) noteMoving(c *crawlState, next *wire.CrawlRecord) {
 	if next.Collection != c.record.Collection && c.spec.OnlyNew != nil {
-		t.editGuest(c.id, next.Tenant, func(g *wire.Guest) {
+		t.editExternalSource(c.id, next.Tenant, func(g *wire.ExternalSource) {
 			g.Doubted, g.Moved = true, true
 			noteUnmatched(g, c.record.Collection)
 		})
@@ -104,31 +104,31 @@ func (t *Tx) noteMoving(c *crawlState, next *wire.CrawlRecord) {
 }
 
 // noteLeft does not ask whether the collection has readers, since one may be admitted before the decision lands.
-func (t *Tx) noteLeft(g *wire.Guest, collection string) {
+func (t *Tx) noteLeft(g *wire.ExternalSource, collection string) {
 	if t.collections.byID[collection] != nil {
 		g.Doubted, g.Left = true, max(g.Left, t.env.Now.UnixNano())
 		g.LeftCollections = slices.Compact(slices.Sorted(slices.Values(append(g.LeftCollections, collection))))
 	}
 }
 
-// doubtGuestsOf is for a crawl that no longer counts among those that need them.
-func (t *Tx) doubtGuestsOf(c Crawl) {
+// doubtExternalSourcesOf is for a crawl that no longer counts among those that need them.
+func (t *Tx) doubtExternalSourcesOf(c Crawl) {
 	for _, id := range t.reliedOn(c) {
-		if t.collections.guests[id] != nil {
-			t.editGuest(id, c.Record.Tenant, func(g *wire.Guest) { g.Doubted = true })
+		if t.collections.externals[id] != nil {
+			t.editExternalSource(id, c.Record.Tenant, func(g *wire.ExternalSource) { g.Doubted = true })
 		}
 	}
 }
 
-// mayGainNeeders reports whether a crawl is running that may have read a collection before a guest left that.
-func (s *State) mayGainNeeders(g *wire.Guest, now time.Time) bool {
+// mayGainNeeders reports whether a crawl is running that may have read a collection before an external source left that.
+func (s *State) mayGainNeeders(g *wire.ExternalSource, now time.Time) bool {
 	return slices.ContainsFunc(g.LeftCollections, func(collection string) bool {
 		return s.mayComeToBeNeeded(&wire.KeptCrawl{Tenant: g.Tenant, At: g.Left, Collection: collection}, now)
 	})
 }
 
-// lacksEmbeds reports whether a crawl has come to need more of a guest since that was settled.
-func (s *State) lacksEmbeds(id string, g *wire.Guest) bool {
+// lacksEmbeds reports whether a crawl has come to need more of an external source since that was settled.
+func (s *State) lacksEmbeds(id string, g *wire.ExternalSource) bool {
 	for collection, needs := range s.Needers(id) {
 		lacks := func(need *wire.Need) bool { return !archive.Includes(g.Members[collection].GetEmbeds(), need.Embeds) }
 		if s.collections.byID[collection] != nil && (g.Members[collection] != nil || slices.Contains(g.LeftCollections, collection)) && slices.ContainsFunc(needs, lacks) {
@@ -138,9 +138,9 @@ func (s *State) lacksEmbeds(id string, g *wire.Guest) bool {
 	return false
 }
 
-// DueGuest returns a crawl's record if that should be settled now.
-func (s *State) DueGuest(id string, now time.Time) *wire.Guest {
-	if g := s.collections.guests[id]; g != nil && s.isAtRest(id) && (g.Doubted || g.Left != 0 && !s.mayGainNeeders(g, now) || s.lacksEmbeds(id, g)) {
+// DueExternalSource returns a crawl's record if that should be settled now.
+func (s *State) DueExternalSource(id string, now time.Time) *wire.ExternalSource {
+	if g := s.collections.externals[id]; g != nil && s.isAtRest(id) && (g.Doubted || g.Left != 0 && !s.mayGainNeeders(g, now) || s.lacksEmbeds(id, g)) {
 		return g
 	}
 	return nil
@@ -152,11 +152,11 @@ func (s *State) isAtRest(id string) bool {
 	return c == nil || c.state().Ended() && c.head.GetHolder() == "" && !s.hidesStop(c)
 }
 
-// Guests returns, by crawl, the records that should be settled now, and the others that can be.
-func (s *State) Guests(now time.Time) (due, others map[string]*wire.Guest) {
-	due, others = map[string]*wire.Guest{}, map[string]*wire.Guest{}
-	for id, g := range s.collections.guests {
-		if s.DueGuest(id, now) != nil {
+// ExternalSources returns, by crawl, the records that should be settled now, and the others that can be.
+func (s *State) ExternalSources(now time.Time) (due, others map[string]*wire.ExternalSource) {
+	due, others = map[string]*wire.ExternalSource{}, map[string]*wire.ExternalSource{}
+	for id, g := range s.collections.externals {
+		if s.DueExternalSource(id, now) != nil {
 			due[id] = g
 		} else if s.isAtRest(id) {
 			others[id] = g
@@ -174,18 +174,18 @@ func (s *State) IsUnlisted(id string) bool {
 // LeavesCaptures reports whether a crawl has been deleted, but some collection still lists a part of it.
 func (s *State) LeavesCaptures(c Crawl) bool {
 	mark := s.markOf(c)
-	return mark != nil && (mark.Member != nil || len(s.collections.guests[c.ID].GetMembers()) > 0)
+	return mark != nil && (mark.Member != nil || len(s.collections.externals[c.ID].GetMembers()) > 0)
 }
 
-// IsGuestOf reports whether a collection lists records of a crawl that is not in it.
-func (s *State) IsGuestOf(collection, id string) bool {
-	return s.collections.guests[id].GetMembers()[collection] != nil
+// IsExternalSourceOf reports whether a collection lists records of a crawl that is not in it.
+func (s *State) IsExternalSourceOf(collection, id string) bool {
+	return s.collections.externals[id].GetMembers()[collection] != nil
 }
 
 // IsReliable reports whether a collection can count on a capture of a crawl, with its payload in that or another.
-// It cannot if either is known to be damaged, or if the crawl is a guest, which leaves with those that need it.
+// It cannot if either is known to be damaged, or if the crawl is an external source, which leaves with those that need it.
 func (s *State) IsReliable(collection, id, original string) bool {
-	return len(s.Damage(id))+len(s.Damage(original)) == 0 && !s.IsGuestOf(collection, id) && !s.IsUnlisted(id)
+	return len(s.Damage(id))+len(s.Damage(original)) == 0 && !s.IsExternalSourceOf(collection, id) && !s.IsUnlisted(id)
 }
 
 // Needers returns what the pages of the crawls in the ledger need of one, by their collections.
@@ -198,7 +198,7 @@ func (s *State) Needers(id string) map[string][]*wire.Need {
 			collection = label.Collection
 		}
 		for _, need := range c.head.Position.Needs {
-			if need.Crawl == id && !s.IsUnlisted(needer) && !IsNarrowed(need, s.Lent(id)[needer]) {
+			if need.Crawl == id && !s.IsUnlisted(needer) && !IsNarrowed(need, s.ReferencesTo(id)[needer]) {
 				needs[collection] = append(needs[collection], need)
 			}
 		}
@@ -211,13 +211,13 @@ type Settlement struct {
 	Embeds    map[string][]int64 // by collection
 	Widened   map[string]bool    // likewise: format 8 may have noted more than that
 	Originals map[string]bool    // likewise: an import there needs those
-	Repaid    []string           // the crawls whose loans have ended
+	Ended     []string           // the crawls whose references have ended
 }
 
-// SettleGuest lists a crawl where it is needed. The settlement, and the crawl, must have been read after its record was. It does nothing if that has been written since.
-func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, s Settlement) {
-	embeds, repaid := s.Embeds, s.Repaid
-	if t.guest(c.ID) != read {
+// SettleExternalSource lists a crawl where it is needed. The settlement, and the crawl, must have been read after its record was. It does nothing if that has been written since.
+func (t *Tx) SettleExternalSource(c Crawl, read *wire.ExternalSource, s Settlement) {
+	embeds, ended := s.Embeds, s.Ended
+	if t.external(c.ID) != read {
 		return
 	}
 	home := c.Record.GetCollection()
@@ -225,16 +225,16 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, s Settlement) {
 		home = ""
 	}
 	if c.Record == nil || t.IsDeleted(c.ID) {
-		embeds, repaid = nil, slices.Collect(maps.Keys(read.Loans))
+		embeds, ended = nil, slices.Collect(maps.Keys(read.Loans))
 	}
-	t.editGuest(c.ID, read.Tenant, func(g *wire.Guest) {
+	t.editExternalSource(c.ID, read.Tenant, func(g *wire.ExternalSource) {
 		g.Members, g.Doubted, g.Moved = map[string]*wire.Member{}, false, false
-		for _, borrower := range repaid {
-			delete(g.Loans, borrower)
+		for _, referrer := range ended {
+			delete(g.Loans, referrer)
 		}
 		for collection, runs := range embeds {
 			if originals := c.Spec.IsImport() || s.Originals[collection]; collection != home && (len(runs) > 0 || originals) {
-				if g.Members[collection] = t.asGuest(c, runs, originals); s.Widened[collection] && !g.Narrows {
+				if g.Members[collection] = t.asExternalSource(c, runs, originals); s.Widened[collection] && !g.Narrows {
 					g.Narrows = true
 					noteUnmatched(g, "")
 				}
@@ -258,12 +258,12 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, s Settlement) {
 			g.Left, g.LeftCollections, g.Doubted = 0, nil, true // The last reader may have ended after the needs were read.
 		}
 	})
-	if len(repaid) > 0 {
+	if len(ended) > 0 {
 		t.editKept(c.ID, func(kept *wire.KeptCrawl) { kept.Needed = kept.Settled })
 	}
 	for _, id := range t.reliedOn(c) {
 		if read.Moved {
-			t.editGuest(id, read.Tenant, func(g *wire.Guest) { g.Doubted = true })
+			t.editExternalSource(id, read.Tenant, func(g *wire.ExternalSource) { g.Doubted = true })
 		}
 	}
 }
@@ -271,14 +271,14 @@ func (t *Tx) SettleGuest(c Crawl, read *wire.Guest, s Settlement) {
 // HasOverlisted reports whether there are deleted crawls that format 8 has left in their collections, with more embeds than may be needed.
 func (s *State) HasOverlisted() bool { return len(s.catalog.overlisted) > 0 }
 
-// DoubtOverlisted makes guests of some of those.
+// DoubtOverlisted makes external sources of some of those.
 func (t *Tx) DoubtOverlisted() {
 	for id := range t.catalog.overlisted {
 		if len(t.txn.Then) >= HeadsPerTxn {
 			return
 		}
 		t.editKept(id, func(kept *wire.KeptCrawl) {
-			t.editGuest(id, kept.Tenant, func(g *wire.Guest) { g.Members[kept.Collection], g.Doubted = kept.Member, true })
+			t.editExternalSource(id, kept.Tenant, func(g *wire.ExternalSource) { g.Members[kept.Collection], g.Doubted = kept.Member, true })
 			kept.Member = nil
 		})
 	}

@@ -1,0 +1,121 @@
+package rules
+
+// Two kinds of need are in no head. A run's pages replay with the embeds that later runs have fetched for them, and an
+// import's revisits with the originals of other crawls. Both work by themselves while the crawls share a collection.
+// So only once one has left is it matched with the others (package catalog), and each such need is noted as a reference, from a referrer to a source.
+// The source is then an external source (externals.go), like any crawl that is needed.
+
+import (
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// References are needs by their sources, and then by their referrers.
+type References map[string]map[string]*wire.Need
+
+// Add notes one. An import needs no embeds, but any original.
+func (l References) Add(source, referrer string, embeds []int64) {
+	if l[source] == nil {
+		l[source] = map[string]*wire.Need{}
+	}
+	l[source][referrer] = &wire.Need{Embeds: embeds}
+}
+
+func (s *State) indexReferences(id string, g *wire.ExternalSource, edit func(*sortedSet, string)) {
+	for referrer := range g.Loans {
+		s.collections.sources.edit(referrer, id, edit)
+	}
+}
+
+func noteUnmatched(g *wire.ExternalSource, collection string) {
+	g.Unmatched, g.Matched = slices.Compact(slices.Sorted(slices.Values(append(g.Unmatched, collection)))), false
+}
+
+// mayBeReferenced reports whether a crawl that is being deleted must be matched first.
+func mayBeReferenced(c Crawl) bool {
+	return c.Spec.IsImport() && !c.IsUnreferenced || c.MayBeReferenced || c.Head.GetPosition().GetMends()
+}
+
+// ReferencesTo returns the references of others to a crawl, by their ids.
+func (s *State) ReferencesTo(id string) map[string]*wire.Need {
+	return s.collections.externals[id].GetLoans()
+}
+
+// ReferencesFrom returns a crawl's references to others, by their ids.
+func (s *State) ReferencesFrom(id string) map[string]*wire.Need {
+	references := map[string]*wire.Need{}
+	for _, source := range s.collections.sources[id] {
+		references[source] = s.ReferencesTo(source)[id]
+	}
+	return references
+}
+
+// IsNarrowed reports whether a crawl's reference, which may be nil, stands in place of its need of the same source.
+func IsNarrowed(need, reference *wire.Need) bool {
+	return reference != nil && archive.MayBeWidened(need)
+}
+
+// isWhollyReferenced is true of a crawl to which an import refers, and of one whose references are not known yet.
+func (s *State) isWhollyReferenced(id string) bool {
+	for _, reference := range s.ReferencesTo(id) {
+		if len(reference.Embeds) == 0 {
+			return true
+		}
+	}
+	return len(s.collections.externals[id].GetUnmatched()) > 0
+}
+
+// Unmatched returns the records of the crawls whose references are not all known.
+func (s *State) Unmatched() map[string]*wire.ExternalSource {
+	all := map[string]*wire.ExternalSource{}
+	for id, g := range s.collections.externals {
+		if len(g.Unmatched) > 0 {
+			all[id] = g
+		}
+	}
+	return all
+}
+
+// DueMatch returns a crawl's record if it should be matched now: at once, and again when no running crawl can come to mend it.
+func (s *State) DueMatch(id string) *wire.ExternalSource {
+	if g := s.collections.externals[id]; len(g.GetUnmatched()) > 0 && s.isAtRest(id) && (!g.Matched || g.Left == 0) {
+		return g
+	}
+	return nil
+}
+
+// Menders returns the crawls in the ledger that have taken up what one left undone.
+func (s *State) Menders(id string) []string {
+	return slices.DeleteFunc(slices.Clone(s.catalog.needers[id]), func(needer string) bool {
+		return !slices.ContainsFunc(s.crawls[needer].head.Position.Needs, func(need *wire.Need) bool { return need.Crawl == id && need.Mends })
+	})
+}
+
+// NoteReferences adds to those of a crawl.
+func (t *Tx) NoteReferences(source, tenant string, references map[string]*wire.Need) {
+	if t.isDeleted(source) {
+		return
+	}
+	t.editExternalSource(source, tenant, func(g *wire.ExternalSource) {
+		for referrer, reference := range references {
+			g.Loans[referrer] = &wire.Need{Embeds: archive.EmbedsOf(g.Loans[referrer], reference)}
+		}
+		g.Doubted = true
+	})
+}
+
+// NoteMatched follows NoteReferences for all that a match has found. It does nothing if the crawl may have left another collection since its record was read.
+func (t *Tx) NoteMatched(id string, read *wire.ExternalSource) {
+	if len(read.Unmatched) > 0 {
+		t.SetUnreadable(id, false)
+	}
+	t.editExternalSource(id, read.Tenant, func(g *wire.ExternalSource) {
+		if g.Left > read.Left || !slices.Equal(g.Unmatched, read.Unmatched) {
+			return
+		} else if g.Matched = read.Left != 0; !g.Matched {
+			g.Unmatched = nil
+		}
+	})
+}
