@@ -23,6 +23,7 @@ type ImportProgress struct {
 	Bytes     int64  `json:"bytes" doc:"Of all files, as far as that is known."`
 	DoneBytes int64  `json:"done_bytes"`
 	Problem   string `json:"problem,omitzero" doc:"With the WASAPI server, if it is paused for that."`
+	SignedIn  bool   `json:"signed_in,omitzero" doc:"Some record is from a crawl that was signed in, so the import is withheld until an admin releases it."`
 }
 
 // ImportPage is a part of a list of imports, newest first.

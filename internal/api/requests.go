@@ -30,7 +30,7 @@ type CrawlRequest struct {
 	Cookies    *string           `json:"cookies,omitzero" enum:"seed,all" nullable:"false" doc:"Which cookies a URL gets: those that its seed and its own redirects set, or all that any response has set. Default seed."`
 	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`
 	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Secret headers for the seeds' hosts."`
-	Session    json.RawMessage   `json:"session,omitzero" doc:"Cookies and localStorage, as Playwright's storage state or as the text of such a file. It is never shown, and its secrets are not archived."`
+	Session    json.RawMessage   `json:"session,omitzero" doc:"Cookies and localStorage, as Playwright's storage state or as the text of such a file, or as an object with that text in file. In an object, the lists secret and public name the values that pages' scripts must not get, and those that they may. It is never shown, and its secrets are not archived."`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers and the session over https only to a site whose certificate is valid. Default true."`
 
 	OnlyNew    Nullable[OnlyNewRequest] `json:"only_new,omitzero" doc:"Apart from seeds, sitemaps and feeds, fetch only what its collection lacks."`

@@ -40,7 +40,7 @@ type Crawl struct {
 	Schedule     string     `json:"schedule,omitzero" doc:"The schedule that made it, if any."`
 	ScheduledFor *time.Time `json:"scheduled_for,omitzero" doc:"When that run was due."`
 	Pruned       bool       `json:"pruned,omitzero" doc:"keep_days has deleted it. It is shown since what remains of it is damaged, or has been verified."`
-	Withheld     bool       `json:"withheld,omitzero" doc:"It has a session or headers, so its captures are not public until an admin releases them."`
+	Withheld     bool       `json:"withheld,omitzero" doc:"It has a session or headers, or imports the records of such a crawl, so its captures are not public until an admin releases them."`
 	Retries      []string   `json:"retries,omitzero" doc:"The crawls that retry it, oldest first."`
 
 	Files *ImportProgress `json:"files,omitzero" doc:"Only in an import."`

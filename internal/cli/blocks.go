@@ -46,7 +46,7 @@ func showBlocks(w io.Writer, list api.BlockList) {
 
 func releaseCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "release ID", Short: "Let a crawl that had a session or headers be public", Args: cobra.ExactArgs(1),
+		Use: "release ID", Short: "Let a crawl that had a session or headers, or an import of one, be public", Args: cobra.ExactArgs(1),
 		Long: `Let a crawl that had a session or headers be public, if its collection is.
 
 Its pages may show what only that user should see, so look at them first.`,

@@ -33,6 +33,8 @@ type crawlJob struct {
 	seedText    []byte // see readSeeds
 	headers     []string
 	sessionFile string
+	secretNames []string // of values in the session
+	publicNames []string // likewise
 	onlyNew     onlyNewFlags
 	output      string
 	originals   bool
@@ -98,6 +100,8 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.Var(optionalString(&r.UserAgent), "user-agent", "the start of the User-Agent header, which still ends in crawl/ID")
 	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
 	flags.StringVar(&j.sessionFile, "session", "", "be signed in, with the cookies and localStorage in this `file` from 'playwright open --save-storage'")
+	flags.StringArrayVar(&j.secretNames, "session-secret", nil, "hide the session's cookie, item or JSON key of this `name` from pages' scripts; may be repeated")
+	flags.StringArrayVar(&j.publicNames, "session-public", nil, "treat the session's cookie, item or JSON key of this `name` as no secret; may be repeated")
 	addVerifyFlag(cmd, &r.VerifyTLS)
 	flags.StringVar(&r.Collection, "collection", "", "put the crawl into the collection with this `name`")
 	addMetadataFlag(cmd, &r.Metadata)
@@ -163,7 +167,9 @@ func (j *crawlJob) readSettings() error {
 
 // readSession puts into the request only what a crawl needs of the file, which may hold whole databases.
 func (j *crawlJob) readSession() error {
-	if j.sessionFile == "" {
+	if j.sessionFile == "" && len(j.secretNames)+len(j.publicNames) > 0 {
+		return errors.New("--session-secret and --session-public need the session's file")
+	} else if j.sessionFile == "" {
 		return nil
 	}
 	file, err := os.ReadFile(j.sessionFile)
@@ -172,6 +178,7 @@ func (j *crawlJob) readSession() error {
 	}
 	session, err := crawl.ParseSession(file)
 	if err == nil {
+		session.Secret, session.Public = append(session.Secret, j.secretNames...), append(session.Public, j.publicNames...)
 		j.request.Session, err = session.MarshalJSON()
 	}
 	return err

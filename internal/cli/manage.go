@@ -96,6 +96,9 @@ func showCrawl(w io.Writer, c api.Crawl) {
 	if c.Withheld {
 		row(w, "withheld", "from the public, until an admin releases it")
 	}
+	if len(c.InClear) > 0 {
+		row(w, "scripts can read", fmt.Sprintf("%q of the session; hide any secret among them with --session-secret", c.InClear))
+	}
 	if c.Collection != "" {
 		row(w, "collection", c.Collection)
 	}

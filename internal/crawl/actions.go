@@ -38,13 +38,21 @@ func (s *Scope) isAction(from Entry, link Link) bool {
 // would switch the language or the like, for the rest of the crawl and for the user's account.
 func (s *Scope) ForOneUser() *Scope {
 	other := *s
-	other.oneUser = true
+	other.oneUser, other.oneVisitor = true, true
+	return &other
+}
+
+// ForOneVisitor returns the scope of a crawl whose pages all share their cookies. It leaves out the
+// translations that only hreflang names, since one of those could put all later pages into its language.
+func (s *Scope) ForOneVisitor() *Scope {
+	other := *s
+	other.oneVisitor = true
 	return &other
 }
 
 // DetailsOfTranslation returns those of a link that a page names with hreflang.
 func (s *Scope) DetailsOfTranslation() (details Details) {
-	if s.oneUser {
+	if s.oneVisitor {
 		return details.With(Translation, "1")
 	}
 	return ""
@@ -52,8 +60,8 @@ func (s *Scope) DetailsOfTranslation() (details Details) {
 
 // isSwitch reports whether a link is left out as a switch. A pattern in scope.include lets it in.
 func (s *Scope) isSwitch(from Entry, link Link) bool {
-	if !s.oneUser || link.Hop != HopLink || string(link.URL) == from.URL {
+	if !s.oneVisitor || link.Hop != HopLink || string(link.URL) == from.URL {
 		return false
 	}
-	return (link.Details.Get(Translation) != "" || urlwords.IsSwitch(string(link.URL), from.URL)) && !s.matcher.Match(s.include, link.URL)
+	return (link.Details.Get(Translation) != "" || s.oneUser && urlwords.IsSwitch(string(link.URL), from.URL)) && !s.matcher.Match(s.include, link.URL)
 }

@@ -34,12 +34,13 @@ type Scope struct {
 	// apart, so that it need not copy them all.
 	seeds, recent map[string]bool
 
-	actions  urlwords.ActionRule // see SignedIn
-	oneUser  bool                // see ForOneUser
-	nofollow bool                // see ObeyingNofollow
-	listed   bool                // see WithLists
-	retry    *Retry              // see ForRetry
-	page     string              // what the kind keeps of the page that was given to At
+	actions    urlwords.ActionRule // see SignedIn
+	oneVisitor bool                // see ForOneVisitor
+	oneUser    bool                // see ForOneUser
+	nofollow   bool                // see ObeyingNofollow
+	listed     bool                // see WithLists
+	retry      *Retry              // see ForRetry
+	page       string              // what the kind keeps of the page that was given to At
 }
 
 // NewScope returns the scope of a crawl with these seeds. CheckPatterns must have accepted the patterns.

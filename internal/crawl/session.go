@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strconv"
@@ -26,6 +27,28 @@ const maxSessionBytes, minCacheBytes = 256 << 10, 16 << 10
 type Session struct {
 	Cookies []SessionCookie `json:"cookies"`
 	Origins []SessionOrigin `json:"origins"`
+
+	// The names of values that are to be hidden from pages, or shown to them, whatever they look like. See package signin.
+	Secret []string `json:"secret,omitempty"`
+	Public []string `json:"public,omitempty"`
+}
+
+// Values yields the name and the value of each cookie, and of each item of localStorage.
+func (s Session) Values() iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		for _, c := range s.Cookies {
+			if !yield(c.Name, c.Value) {
+				return
+			}
+		}
+		for _, o := range s.Origins {
+			for _, item := range o.LocalStorage {
+				if !yield(item.Name, item.Value) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // A SessionCookie also goes to the subdomains of its Domain, if that begins with a dot.
@@ -102,18 +125,23 @@ func (c savedCookie) isNeverSent() bool {
 }
 
 type savedSession struct {
-	Cookies []savedCookie
-	Origins []SessionOrigin
+	Cookies        []savedCookie
+	Origins        []SessionOrigin
+	File           *string // the text of a file, in place of those two
+	Secret, Public []string
 }
 
 // ParseSession reads a session as people save it: Playwright's storage state, a list of cookies in JSON, or a
 // cookies.txt, with or without a byte order mark. Its errors are for the user, and quote nothing of the file.
 func ParseSession(file []byte) (*Session, error) {
 	saved, err := decodeSession(file)
+	if err == nil && saved.File != nil {
+		saved, err = saved.withFile()
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{}
+	s := &Session{Secret: saved.Secret, Public: saved.Public}
 	for i, c := range saved.Cookies {
 		if c.isNeverSent() {
 			continue
@@ -143,6 +171,15 @@ func ParseSession(file []byte) (*Session, error) {
 		return nil, fmt.Errorf("its cookies and localStorage take more than %d KiB; save it from a new browser profile, right after signing in", maxSessionBytes>>10)
 	}
 	return s, nil
+}
+
+func (saved savedSession) withFile() (savedSession, error) {
+	if len(saved.Cookies)+len(saved.Origins) > 0 {
+		return saved, errors.New("it has a file, and also cookies or origins; give only one of those")
+	}
+	inner, err := decodeSession([]byte(*saved.File))
+	inner.Secret, inner.Public = append(inner.Secret, saved.Secret...), append(inner.Public, saved.Public...)
+	return inner, err
 }
 
 func (s *Session) isTooLarge() bool {

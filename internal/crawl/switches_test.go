@@ -10,12 +10,13 @@ func TestACrawlThatIsItsUsersBrowserLeavesSwitchesOutUnlessTheyAreIncluded(t *te
 	page := Entry{URL: "http://a.test/a?currency=CHF", Path: "L"}
 	stranger := todaysScope(t, "http://a.test/", nil)
 	wantLinks(t, stranger, page, switches+" "+pages, "")
+	wantLinks(t, stranger.ForOneVisitor(), page, switches, "")
 	wantLinks(t, stranger.ForOneUser(), page, switches, SkipSwitch)
 	wantLinks(t, stranger.ForOneUser(), page, pages, "")
 	included := todaysScope(t, "http://a.test/", func(r *ScopeRules) { r.Include = []string{"a.test"} })
 	wantLinks(t, included.ForOneUser(), page, switches, "")
 
-	for scope, want := range map[*Scope]Skip{stranger: "", stranger.ForOneUser(): SkipSwitch, included.ForOneUser(): ""} {
+	for scope, want := range map[*Scope]Skip{stranger: "", stranger.ForOneUser(): SkipSwitch, stranger.ForOneVisitor(): SkipSwitch, included.ForOneUser(): ""} {
 		if _, skip := scope.Admit(page, Link{URL: []byte("http://a.test/cy/a"), Hop: HopLink, Details: scope.DetailsOfTranslation()}); skip != want {
 			t.Errorf("a translation is left out as %q, want %q", skip, want)
 		}

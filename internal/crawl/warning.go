@@ -126,7 +126,7 @@ func (c WarningCode) Advice() string {
 	case WarnSameAnswer:
 		return "Several URLs got the same answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay. If the site misses a cookie, a search or accepted terms, crawl again with cookies set to all."
 	case WarnActionSkipped:
-		return "Links that seem to sign out or to change something, such as a basket or the language of your account, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
+		return "Links that seem to sign out or to change something, such as a basket or the language of later pages, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
 	case WarnSeedInFolder:
 		return "These seeds have moved into a folder on another host, which may be a platform with many members. The crawl keeps to that folder, unless it has a seed list. " +
 			"If the whole host is the site, give its home page as a seed."

@@ -25,7 +25,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	t.item.Entry = p.rereads.BestWay(t.item.Entry)
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
-		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, Charset: t.item.Details.Get(crawl.Charset)}
+		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, SignedIn: p.terms.SignedIn, Charset: t.item.Details.Get(crawl.Charset)}
 		if !p.terms.Session.SignsIn() {
 			from.Cookie = cmp.Or(p.cookies.For(cookies.Everyone, t.host.name).With(now, p.lackedIDs(now, t).Merged(p.cookiesOf(now, t))).Header(now, t.item.URL), p.spec.Retry.WayTo(t.item.Entry).Cookie)
 		}

@@ -166,7 +166,7 @@ func (c *content) setAside(url string) {
 func (p *Partition) saveAlias(now time.Time, t *task, original string) {
 	var record bytes.Buffer
 	// A bytes.Buffer does not fail.
-	entry, _ := capture.Alias(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease}, original, now)
+	entry, _ := capture.Alias(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease, SignedIn: p.terms.SignedIn}, original, now)
 	p.addOwnRecord(record.Bytes(), entry.Append(nil))
 	var target crawl.LinksBuilder // The alias may be a shorter way to it.
 	target.Add([]byte(original), crawl.HopRedirect)

@@ -14,13 +14,14 @@ import (
 // Terms are what a worker needs to know to run a crawl's visits. They never
 // change: the partition makes new ones, with a higher version.
 type Terms struct {
-	Version int64
-	Lease   string     // PARTITION/TOKEN, for the records
-	Spec    crawl.Spec // the targets of redirected seeds are among its seeds
-	Scope   *crawl.Scope
-	Trust   *crawl.Trust
-	Needs   archive.Needs   // nil until they are full
-	Session *signin.Session // nil in a crawl without secrets
+	Version  int64
+	Lease    string     // PARTITION/TOKEN, for the records
+	Spec     crawl.Spec // the targets of redirected seeds are among its seeds
+	Scope    *crawl.Scope
+	Trust    *crawl.Trust
+	Needs    archive.Needs   // nil until they are full
+	Session  *signin.Session // nil in a crawl without secrets
+	SignedIn bool            // as Spec.IsSignedIn, which looks at every seed
 
 	given int // so many of the Spec's GivenSeeds, the first, are a user's
 }
@@ -70,8 +71,10 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 	session := signin.New(&spec, signedIn)
 	if session.SignsIn() {
 		scope = scope.ForOneUser()
+	} else if spec.SharesCookies() {
+		scope = scope.ForOneVisitor()
 	}
-	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Trust: trust, Session: session, given: given}, nil
+	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope, Trust: trust, Session: session, SignedIn: spec.IsSignedIn(), given: given}, nil
 }
 
 // DecodeTerms reads the terms that a holder sent.

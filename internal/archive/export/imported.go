@@ -39,7 +39,7 @@ func (j *job) beginResolving() (release func(), err error) {
 		j.resolved, j.crawl.Originals = new(resolved), nil
 		return func() {}, err
 	}
-	j.imported = j.collection.Originals(isNoSecret)
+	j.imported = j.collection.Originals(allButOthersSecrets(j.crawl.ID))
 	state, err := j.collection.Pin(j.ctx)
 	if err != nil {
 		return nil, err
@@ -68,8 +68,10 @@ func (j *job) awaitResolved(giveUp <-chan time.Time) error {
 	return nil
 }
 
-// isNoSecret passes over what signed-in crawls have saved, since a link or a token for one crawl must not give that away.
-func isNoSecret(c *collection.Capture) (bool, error) { return !c.Secret, nil }
+// allButOthersSecrets passes over what other signed-in crawls have saved, since a link or a token for one crawl must not give that away.
+func allButOthersSecrets(own string) collection.Filter {
+	return func(c *collection.Capture) (bool, error) { return !c.Secret || c.Crawl == own, nil }
+}
 
 func (j job) originalOfImported(revisit index.Entry) (original collection.Capture, found bool, _ error) {
 	if j.collection == nil {

@@ -84,10 +84,13 @@ func (e *Entry) Referent() (url string, at time.Time, dated bool) {
 	return cmp.Or(url, e.URL), at, err == nil
 }
 
-// A Foreign reads one record after another. Of our own fields it believes only the mark of a script's GET, which names no other record. The zero value is ready to use.
+// A Foreign reads one record after another. Of our own fields it believes only the marks of a script's GET and of a crawl that was signed in, which name no other record. The zero value is ready to use.
 type Foreign struct {
 	// Title, unless it is nil, finds that of a page in the start of its response.
 	Title func(url string, response []byte) string
+
+	// SawSignedIn is set once a record has shown that its crawl was signed in.
+	SawSignedIn bool
 
 	header, start []byte
 	unpaired      []exchangePart
@@ -242,6 +245,7 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangeP
 	if kind == warc.TypeRequest {
 		record.request = requestOf(head, body)
 	}
+	f.SawSignedIn = f.SawSignedIn || header.get(warc.FieldSignedIn) != "" || kind == warc.TypeRequest && hasCredentials(head)
 	if !slices.Contains([]string{warc.TypeResponse, warc.TypeResource, warc.TypeRevisit}, kind) {
 		return record, nil
 	}
@@ -272,6 +276,12 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangeP
 	}
 	record.capture = e
 	return record, nil
+}
+
+// hasCredentials takes the head of a request. Before format 12 only its redacted headers showed that one of our crawls was signed in.
+func hasCredentials(head string) bool {
+	_, fields, _ := strings.Cut(head, "\n")
+	return strings.Contains(fields, crawl.Redacted) || fieldsOf(head).get("Authorization") != ""
 }
 
 func (e *Entry) setRevisit(header fieldMap) {

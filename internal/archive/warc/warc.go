@@ -49,6 +49,7 @@ const (
 	FieldTitle      = "Fairshare-Title"       // on a response: the title of its page
 	FieldRobots     = "Fairshare-Robots"      // "true" on a response that was fetched as a robots.txt, not as a page
 	FieldLive       = "Fairshare-Live"        // "true" on a response that is a sample of a stream without an end
+	FieldSignedIn   = "Fairshare-Signed-In"   // "true" on every record of a crawl that is signed in, also on its requests
 	FieldSignedOut  = "Fairshare-Signed-Out"  // "true" on a response for a script, which was asked for without the session's cookies
 	FieldKind       = "Fairshare-Kind"        // on a response or revisit: an index.Entry's Kind
 	FieldFailure    = "Fairshare-Failure"     // on a metadata record: why the URL was given up

@@ -184,7 +184,7 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 // Manifest returns that of a crawl's archive.
 func Manifest(c ledger.Crawl) archive.Manifest {
 	return archive.Manifest{
-		Crawl: c.ID, Created: time.Unix(0, c.Record.GetCreated()).UTC(), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files, SignedIn: c.Spec.IsSignedIn(),
+		Crawl: c.ID, Created: time.Unix(0, c.Record.GetCreated()).UTC(), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files, SignedIn: c.IsSignedIn(),
 	}
 }
 

@@ -116,10 +116,10 @@ func (c *change) hide(id string) {
 func (c *change) putRecord(found ledger.Crawl) error {
 	e, spec := c.after[found.ID], c.Ledger.Cipher().EncryptSpec(found.Spec)
 	if e.Hidden {
-		if found.Spec.IsSignedIn() && !c.Ledger.WasSignedIn(found.ID) { // Its record could not be read when it was deleted.
+		if found.IsSignedIn() && !c.Ledger.WasSignedIn(found.ID) { // Its record could not be read when it was deleted.
 			c.applied.SignedIn = append(c.applied.SignedIn, found.ID)
 		}
-		spec.Metadata, spec.Headers, spec.Session, spec.Encrypted = nil, nil, nil, ""
+		spec.Metadata, spec.Headers, spec.Session, spec.InClear, spec.Encrypted = nil, nil, nil, nil, ""
 		if e.Discarded {
 			spec.Name = ""
 		}

@@ -53,14 +53,14 @@ func (m *match) searchSource(ctx context.Context, c ledger.Crawl, lacking, unfou
 	for revisit, err := range m.revisitsWith(ctx, m.crawl.ID, source.ownClues(ctx)) {
 		if err != nil {
 			return err
-		} else if !lacking[revisit.Offset] || c.Spec.IsSignedIn() && !unfound[revisit.Offset] {
+		} else if !lacking[revisit.Offset] || c.IsSignedIn() && !unfound[revisit.Offset] {
 			continue
 		}
 		if _, found, err := originals.Of(ctx, revisit); err != nil {
 			return err
 		} else if found {
 			m.references.Add(c.ID, m.crawl.ID, nil)
-			if delete(unfound, revisit.Offset); !c.Spec.IsSignedIn() {
+			if delete(unfound, revisit.Offset); !c.IsSignedIn() {
 				delete(lacking, revisit.Offset)
 			}
 		}

@@ -82,9 +82,9 @@ func (r *request) wasSignedIn(c *collection.Capture) (bool, error) {
 	if errors.Is(err, ledger.ErrNoCrawl) || pack.IsDamage(err) { // Nothing of it can be served.
 		return true, nil
 	} else if err == nil {
-		r.signedIn.Put(id, found.Spec.IsSignedIn(), 64)
+		r.signedIn.Put(id, found.IsSignedIn(), 64)
 	}
-	return found.Spec.IsSignedIn(), err
+	return found.IsSignedIn(), err
 }
 
 // isListed is the collection.Filter of all lists.

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
 func (s *Server) addCrawlRoutes() {
@@ -99,19 +100,30 @@ func (s *Server) createCrawl(ctx context.Context, caller Caller, in *createCrawl
 	return &created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
 }
 
+// sessionOf returns nil for a request that has no session.
+func sessionOf(r api.CrawlRequest) (*crawl.Session, error) {
+	session, err := r.ParseSession()
+	if err = cmp.Or(err, signin.CheckNames(session)); err != nil {
+		return nil, invalid("body.session", "%v", err)
+	}
+	return session, nil
+}
+
 // specOf checks a request, and fills in the caller's defaults.
 func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) (crawl.Spec, error) {
 	spec := r.Spec()
 	check := func() (err error) {
-		if spec.Session, err = r.ParseSession(); err != nil {
-			return invalid("body.session", "%v", err)
+		if spec.Session, err = sessionOf(r); err != nil {
+			return err
 		} else if spec.Session != nil {
 			spec.SessionOf = caller.identity()
 		}
 		if err := checkRequest(r); err != nil {
 			return err
 		}
-		return hidePassword(&spec)
+		err = hidePassword(&spec)
+		spec.InClear = signin.InClear(&spec)
+		return err
 	}
 	if err := s.runCheck(ctx, caller, check); err != nil {
 		return spec, err

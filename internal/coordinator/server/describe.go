@@ -43,7 +43,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		shown.OutsideHosts = append(shown.OutsideHosts, api.OutsideHost{URL: host.Origin + "/", Pages: host.Pages})
 	}
 	slices.SortStableFunc(shown.OutsideHosts, func(a, b api.OutsideHost) int { return cmp.Compare(b.Pages, a.Pages) })
-	shown.Withheld, shown.LimitedBy = c.Spec.IsSignedIn() && !s.cfg.Ledger.IsReleased(c.ID), limitedBy(shown)
+	shown.Withheld, shown.LimitedBy = c.IsSignedIn() && !s.cfg.Ledger.IsReleased(c.ID), limitedBy(shown)
 	return shown
 }
 

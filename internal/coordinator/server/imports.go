@@ -261,5 +261,5 @@ func importProgress(state *wire.Import) *api.ImportProgress {
 	if state == nil {
 		return nil
 	}
-	return &api.ImportProgress{Total: state.Files, Done: state.Taken - int64(len(state.Open)), Known: state.Known, Bytes: state.Bytes, DoneBytes: state.DoneBytes, Problem: state.Problem}
+	return &api.ImportProgress{Total: state.Files, Done: state.Taken - int64(len(state.Open)), Known: state.Known, Bytes: state.Bytes, DoneBytes: state.DoneBytes, Problem: state.Problem, SignedIn: state.SignedIn}
 }

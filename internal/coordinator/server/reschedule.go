@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -69,6 +70,7 @@ type scheduleChange struct {
 	api.SchedulePatch
 	caller  Caller
 	session *crawl.Session
+	inClear []string // of that session
 	seeds   []string // unless they have gone into the list
 	list    string
 }
@@ -77,9 +79,14 @@ func (c *scheduleChange) endsDedup() bool { return c.Dedup != nil && !*c.Dedup }
 
 func (c *scheduleChange) check(old crawl.Spec) (err error) {
 	r := c.Crawl.Request()
-	if c.session, err = r.ParseSession(); err != nil {
-		return invalid("body.session", "%v", err)
+	if c.session, err = sessionOf(r); err != nil {
+		return err
 	}
+	changed := old
+	if changed.Session = c.session; r.Seeds != nil {
+		changed.Seeds = r.Seeds
+	}
+	c.inClear = signin.InClear(&changed)
 	if r.Seeds == nil && r.SeedList == "" {
 		r.Seeds = old.Seeds[:1]
 	}
@@ -135,7 +142,7 @@ func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*r
 		err = hidePassword(&s.Spec)
 	}
 	if c.Crawl.Session != nil {
-		s.Spec.Session, s.Spec.SessionOf = c.session, c.caller.identity()
+		s.Spec.Session, s.Spec.SessionOf, s.Spec.InClear = c.session, c.caller.identity(), c.inClear
 	}
 	return s, first, cmp.Or(err, c.checkSecrets(spec, s, keepsPassword))
 }

@@ -64,12 +64,17 @@ func (s *State) memberOf(c Crawl) *wire.Member {
 	return ownMember(c)
 }
 
+// IsSignedIn reports whether a crawl's captures may show what only its user should see. An import learns that from its records.
+func (c Crawl) IsSignedIn() bool {
+	return c.Spec.IsSignedIn() || c.Head.GetPosition().GetImport().GetSignedIn()
+}
+
 func ownMember(c Crawl) *wire.Member {
 	imported := c.Head.GetPosition().GetImport()
 	return &wire.Member{
 		Crawl: c.ID, Urls: c.Head.GetPosition().GetSaved(), Bytes: c.Head.GetPosition().GetArchiveBytes(),
 		Started: cmp.Or(imported.GetFirst(), c.Record.Started), Ended: cmp.Or(imported.GetLast(), c.Record.Finished), Finished: c.Record.State == string(crawl.Finished),
-		Secret: c.Spec.IsSignedIn(),
+		Secret: c.IsSignedIn(),
 	}
 }
 

@@ -235,7 +235,7 @@ func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
 	t.depend(keyDependents + record.Tenant)
 	t.noteRunDeleted(doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
-	kept.Secret, kept.Pruned, kept.Discard = current.Spec.IsSignedIn(), pruned, doomed.Discard
+	kept.Secret, kept.Pruned, kept.Discard = current.IsSignedIn(), pruned, doomed.Discard
 	needed := t.mayBeNeeded(doomed, asked) || t.isExternalSource(id) || mayBeReferenced(current) || len(t.ReferencesTo(id)) > 0 || t.isWhollyReferenced(id)
 	if t.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)

@@ -62,6 +62,7 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, search
 		h.Add("WARC-Protocol", fetch.ProtocolHTTP2)
 	}
 	h.Add("Content-Type", "application/http; msgtype=request")
+	p.markSignedIn(h)
 	r.writer.Write(h, x.Request)
 
 	e.Offset = r.writer.Size()
@@ -236,6 +237,14 @@ func (p Provenance) addTo(h *warc.Header) {
 	h.Add(warc.FieldHops, p.Entry.Path)
 	h.Add(warc.FieldVia, p.Entry.Via)
 	h.Add(warc.FieldPost, p.Entry.Details.Get(crawl.Apart))
+	p.markSignedIn(h)
+}
+
+// markSignedIn lets whoever imports the record know that it is not for the public.
+func (p Provenance) markSignedIn(h *warc.Header) {
+	if p.SignedIn {
+		h.Add(warc.FieldSignedIn, "true")
+	}
 }
 
 // keepForRetry lets a retry read a style sheet as its page would have had it read, render the routes of a seed, and leave a script's request to its page.

@@ -108,7 +108,7 @@ func hasAtMost(most int, links crawl.Links) bool {
 func (t *Tracker) countSameAnswer(p *page) int64 {
 	if p.MeetsSessions { // A site that misses something in its session may say so in any words, to as few as two pages.
 		key := p.key(answersKey, uint64(p.identity))
-		if p.flags&^isFile != 0 || !p.isServed() || p.parent.grade == barren || !t.marks.add(mix(key, xxh3.HashString(urlwords.Bare(p.Entry.URL)))) {
+		if p.flags&^isFile != 0 || !p.isServed() || p.parent.grade == barren || isOwnSwitch(p.Entry) || !t.marks.add(mix(key, xxh3.HashString(urlwords.Bare(p.Entry.URL)))) {
 			return 0
 		}
 		return t.countAnswer(key, 2)
@@ -123,6 +123,13 @@ func (t *Tracker) countSameAnswer(p *page) int64 {
 		return t.countAnswer(p.key(answersKey, uint64(p.identity)), 2)
 	}
 	return t.countAnswer(p.key(answersKey, uint64(p.identity)), manyAnswers)
+}
+
+// isOwnSwitch is true of /a?lang=en on the page /a. That the two are equal says nothing.
+func isOwnSwitch(e crawl.Entry) bool {
+	path, _, _ := strings.Cut(e.URL, "?")
+	viasPath, _, _ := strings.Cut(e.Via, "?")
+	return path == viasPath && urlwords.IsSwitch(e.URL, e.Via)
 }
 
 // countSameTarget is countSameAnswer for pages that all turn a visitor away to one place, such as a form

@@ -27,6 +27,7 @@ import (
 // A Session belongs to a crawl that has a session or headers. It is safe for concurrent use.
 type Session struct {
 	given   crawl.Session
+	rulings rulings
 	trust   *crawl.Trust
 	headers crawl.Headers
 	key     [64]byte
@@ -57,7 +58,7 @@ func New(spec *crawl.Spec, trust *crawl.Trust) *Session {
 		Headers crawl.Headers  `json:"headers,omitempty"`
 	}{spec.Session, spec.Headers}) // They came as JSON.
 	s := &Session{given: *cmp.Or(spec.Session, new(crawl.Session)), trust: trust, headers: spec.Headers, key: sha512.Sum512(secrets), sites: map[string]*site{}}
-	s.seal = cookies.NewSeal(s.key)
+	s.seal, s.rulings = cookies.NewSeal(s.key), rulingsOf(s.given)
 	s.signsIn = spec.HasSession()
 	for name := range spec.Headers {
 		name, _, _ = strings.Cut(strings.ToLower(name), "@") // It may be for one host.

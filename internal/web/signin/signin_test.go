@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
@@ -111,17 +110,6 @@ func TestAPageGetsNoSecretThatLooksHarmlessAndKeepsWhatItGoesBy(t *testing.T) {
 			t.Errorf("for %s=%s a page gets %s", c.name, c.value, shown)
 		}
 	}
-}
-
-func TestAPageGetsNoSecretThatIsAPlainWordWithinJSON(t *testing.T) {
-	s := New(&crawl.Spec{Session: &crawl.Session{Origins: []crawl.SessionOrigin{
-		{Origin: "https://news.test", LocalStorage: []crawl.StorageItem{{Name: "a", Value: `{"k": "swordfish"}`}}},
-	}}}, trusting("https://news.test/"))
-	var breach error
-	if shown := fmt.Sprint(s.ForPages()); strings.Contains(shown, "swordfish") {
-		breach = fmt.Errorf("a page gets %s", shown)
-	}
-	knownbug.Shows(t, "404", breach)
 }
 
 func TestNoPieceOfASecretInBase64IsShown(t *testing.T) {

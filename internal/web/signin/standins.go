@@ -34,26 +34,35 @@ func (s *Session) makeStandIns() *standIns {
 	secrets, credentials, revealed := map[string]string{}, map[string]string{}, map[destination]map[string]string{}
 	tokens := s.tokens()
 	public, anySeed := s.publicWords(tokens), destination{site: "*"}
+	namedPublic := s.rulings.publicTexts(s.given)
 	note := func(to []destination, name, value string, isCookie bool) {
+		hide := func(hidden map[string]string, secret string) {
+			for _, written := range spellings(secret) {
+				hidden[written] = s.standIn(written)
+				for _, d := range to {
+					if revealed[d] == nil {
+						revealed[d] = map[string]string{}
+					}
+					revealed[d][hidden[written]] = written
+				}
+			}
+		}
 		into := func(hidden map[string]string) func(string) {
 			return func(secret string) {
-				if public[secret] && !namesSecret(name[max(0, len(name)-16):]) {
-					return
-				}
-				for _, written := range spellings(secret) {
-					hidden[written] = s.standIn(written)
-					for _, d := range to {
-						if revealed[d] == nil {
-							revealed[d] = map[string]string{}
-						}
-						revealed[d][hidden[written]] = written
-					}
+				if !namedPublic[secret] && (!public[secret] || namesSecret(name[max(0, len(name)-16):])) {
+					hide(hidden, secret)
 				}
 			}
 		}
 		findSecrets(name, value, into(secrets))
 		findWords(name, value, isCookie, into(made.words))
 		findCredentials(name, value, into(credentials))
+		for _, w := range s.rulings.secretWords(name, value) {
+			if hide(made.words, w); len(w) >= minSecretBytes { // A shorter one would be found in many a URL by chance.
+				hide(secrets, w)
+				hide(credentials, w)
+			}
+		}
 	}
 	hasNamed := s.sitesWithNamedCredentials()
 	for _, c := range s.given.Cookies {
@@ -63,7 +72,7 @@ func (s *Session) makeStandIns() *standIns {
 			credentials["="+c.Value] = "=" + secrets[c.Value] // Elsewhere in a URL it may be the name of the page that was last read.
 		}
 	}
-	maps.DeleteFunc(tokens, func(token, _ string) bool { return public[token] })
+	maps.DeleteFunc(tokens, func(token, _ string) bool { return public[token] || namedPublic[token] })
 	rename := newReplacer(tokens)
 	for _, o := range s.given.Origins {
 		if s.trust.IsHome(o.Origin + "/") {
@@ -72,7 +81,7 @@ func (s *Session) makeStandIns() *standIns {
 					made.names[item.Name] = name
 				}
 			}
-			made.stored[o.Origin] = outline(made.renamed(o.LocalStorage))
+			made.stored[o.Origin] = outline(made.renamed(slices.DeleteFunc(slices.Clone(o.LocalStorage), s.hasNamedPlainSecret)))
 		}
 		for _, item := range o.LocalStorage {
 			note(destinations(weburl.Host(o.Origin+"/"), strings.HasPrefix(o.Origin, "http:")), item.Name, item.Value, false)
@@ -265,13 +274,17 @@ func (s *Session) ForPages(texts ...[]byte) (shown crawl.Session) {
 	if s == nil {
 		return shown
 	}
-	hide := s.standIns().hideAll
 	written := s.writtenIn(texts)
+	return s.forPages(func(word string) bool { return written[word] })
+}
+
+func (s *Session) forPages(isWritten func(word string) bool) (shown crawl.Session) {
+	hide := s.standIns().hideAll
 	for _, c := range s.given.Cookies {
-		if !s.isForPages(c) {
+		if !s.isForPages(c) || s.rulings.cannotHide(c.Name, c.Value) {
 			continue
 		}
-		if !written[c.Value] || !hasPlainValue(c) {
+		if !isWritten(c.Value) || !hasPlainValue(c) || s.rulings[c.Name] == namedSecret {
 			c.Value = hide(c.Value)
 		}
 		shown.Cookies = append(shown.Cookies, c)
@@ -280,7 +293,8 @@ func (s *Session) ForPages(texts ...[]byte) (shown crawl.Session) {
 		if !s.trust.IsHome(o.Origin + "/") {
 			continue
 		}
-		o.LocalStorage = s.standIns().renamed(o.LocalStorage)
+		isUnfit := func(item crawl.StorageItem) bool { return s.rulings.cannotHide(item.Name, item.Value) }
+		o.LocalStorage = s.standIns().renamed(slices.DeleteFunc(slices.Clone(o.LocalStorage), isUnfit))
 		for i, item := range o.LocalStorage {
 			o.LocalStorage[i].Value = hide(item.Value)
 		}

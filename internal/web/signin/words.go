@@ -65,18 +65,25 @@ func walk(name string, value any, isMember bool, visit func(name, value string, 
 			visit(name, string(value), isMember)
 		}
 	case string:
-		for _, text := range []string{value, unescaped(value)} {
-			if _, ok := decode(text); ok {
-				var inner any
-				decoder := json.NewDecoder(strings.NewReader(text))
-				decoder.UseNumber()
-				_ = decoder.Decode(&inner) // It is valid.
-				walk(name, inner, isMember, visit)
-				return
-			}
+		if inner, ok := decodeExactly(value); ok {
+			walk(name, inner, isMember, visit)
+			return
 		}
 		visit(name, value, isMember)
 	}
+}
+
+// decodeExactly is decode for a text that may be escaped. It keeps each number as it is written.
+func decodeExactly(value string) (inner any, ok bool) {
+	for _, text := range []string{value, unescaped(value)} {
+		if _, ok := decode(text); ok {
+			decoder := json.NewDecoder(strings.NewReader(text))
+			decoder.UseNumber()
+			_ = decoder.Decode(&inner) // It is valid.
+			return inner, true
+		}
+	}
+	return nil, false
 }
 
 var isNumber = regexp.MustCompile(`^\d+$`).MatchString

@@ -234,6 +234,7 @@ func (x *indexer) commitStep(last bool) error {
 	x.rest()
 	return x.commit(x.ctx, change{spans: spans, edit: func(p *wire.Position) error {
 		p.Saved, p.Discovered, p.Import.StoredBytes = p.Saved+captures, p.Discovered+captures, p.Import.StoredBytes+copied
+		p.Import.SignedIn = p.Import.SignedIn || x.foreign.SawSignedIn
 		if captures > 0 {
 			p.Import.First, p.Import.Last = min(cmp.Or(p.Import.First, first), first), max(p.Import.Last, latest)
 		}

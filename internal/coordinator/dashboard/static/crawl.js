@@ -79,9 +79,9 @@ export function crawlPage(main, { me, id, signal }) {
       suspend: curates && !ended && !isStopped(crawl), resume: adds && isStopped(crawl), cancel: adds && !ended, remove: admin && ended,
       download: true, view: me.replay_url && hasPages, share: hasPages, verify: curates && crawl.progress.saved > 0 && !crawl.fixity.verifying,
       schedule: curates, describe: curates, edit: adds && !ended, retry: adds && ended && needsRetry(crawl, () => reportAt(`${url}/report?top=100`)),
-      release: admin && crawl.withheld, withhold: admin && !crawl.withheld && (crawl.session || crawl.headers),
+      release: admin && crawl.withheld, withhold: admin && !crawl.withheld && wasSignedIn(crawl),
     };
-    if (crawl.import) Object.assign(conditions, { remove: admin, schedule: false, edit: false, retry: false, withhold: false });
+    if (crawl.import) Object.assign(conditions, { remove: admin, schedule: false, edit: false, retry: false });
     return Object.fromEntries(Object.entries(actions).filter(([name]) => conditions[name]));
   }
 
@@ -229,10 +229,13 @@ function lastCheck({ checked_at: at, verifying, verified }) {
     (verified.cold ? `, ${format.count(verified.cold)} in cold storage` : "");
 }
 
+const wasSignedIn = (crawl) => (crawl.import ? crawl.files?.signed_in : crawl.session || crawl.headers);
+
 const aboutCard = (crawl, collection, me, can) => card("About",
   facts(
     ["Collection", collection ? [collectionLink(crawl, me, collection.title), ` (${collection.access})`] : "None"],
-    (crawl.session || crawl.headers) && ["It was signed in", crawl.withheld ? "Kept from the public until an admin releases it" : "Released to the public"],
+    wasSignedIn(crawl) && [crawl.import ? "Its files were made signed in" : "It was signed in", crawl.withheld ? "Kept from the public until an admin releases it" : "Released to the public"],
+    crawl.session_in_clear && ["Values of the session that pages’ scripts can read", crawl.session_in_clear.join(", ")],
     ...metadataFacts(crawl.metadata),
     ["Created", `${format.date(crawl.created_at)} by ${crawl.created_by}`],
     crawl.finished_at && ["Ended", format.date(crawl.finished_at)],

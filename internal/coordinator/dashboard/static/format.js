@@ -53,7 +53,7 @@ const skips = {
   nofollow: "Links on pages that say nofollow",
   known_trap: "Trap: a wiki’s diff or form, or a reply link",
   action: "Links that sign out or change something",
-  language_switch: "Links that would switch your account’s language",
+  language_switch: "Links that might switch the language of all later pages",
   alias: "Saved as other names of pages, without a request",
   trap_nothing_new: "Trap: pages that bring nothing new",
   trap_url_length: "Trap: URL too long",

@@ -49,6 +49,8 @@ export const settings = Object.fromEntries([
     { absent: "none", bold: ["all"], leave: "may_send_changes" })],
   ["session", "Session file", { kind: "session", secret: true },
     "To crawl signed in. Run “npx playwright open --save-storage=session.json URL”, sign in, and close the window. A cookies.txt will do too."],
+  ["session.secret", "Hide these of its values from pages", { kind: "names", secret: true }, "The name of a cookie, an item of localStorage or a key on each line. Give the file too."],
+  ["session.public", "These of its values are no secrets", { kind: "names", secret: true }, "Likewise, such as the id of a workspace that is part of its addresses."],
   ["headers", "Secret headers", { kind: "headers", secret: true }, "“Name: value” on each line. They go only to the seeds’ hosts."],
   ["verify_tls", "Send secrets only to sites with valid certificates", check(true, { live: true }), "Otherwise, whoever intercepts the traffic can read them."],
   ["cookies", "Cookies that a page gets", choice({ seed: "Those of its seed and its redirects", all: "All that any page has set" }, { absent: "all" })],
