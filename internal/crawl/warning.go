@@ -109,7 +109,8 @@ func (c WarningCode) Advice() string {
 		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and over http only where a seed begins with http://. Give a seed under each name and scheme."
 	case WarnSessionNotSent:
 		return "The session has cookies or localStorage for these URLs' hosts, which were held back, so they are saved as a stranger sees them. " +
-			"A session goes only where your seeds are, and over http only where a seed begins with http://. To archive such a host signed in, give a seed there."
+			"A session goes only where your seeds are, and over http only where a seed begins with http://. To archive such a host signed in, give a seed there. " +
+			"If the example has a stand-in where the site has an id that is no secret, name that cookie in session.public."
 	case WarnSessionEnded:
 		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again. " +
 			"If the example is at a host without a seed, that host tried to replace a cookie of your session and was ignored. If pages then look signed out, add a seed at that host."

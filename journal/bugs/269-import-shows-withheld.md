@@ -1,7 +1,6 @@
 # 269. An import of a signed-in crawl is not withheld
 
-Status: open
-Still wrong: A signed-in crawl's files are not withheld once they are imported, so importing them into a public collection publishes its private pages. Nothing warns.
+Status: mended
 
 **Found by** an independent check of the clients.
 
@@ -9,6 +8,8 @@ Still wrong: A signed-in crawl's files are not withheld once they are imported, 
 
 **Cause.** Whether a crawl was signed in is part of its settings, and `index.Foreign` reads only its files.
 
-**Fix.** None was attempted. The manual says to import such files into a private collection.
+**Until format 12.** None was attempted. The manual says to import such files into a private collection.
 
-**Test.** `lab/bugs/scripts/clients/269-import_shows_withheld.py` is expected to fail.
+**Fix.** Each record of a signed-in crawl has a mark. An import that meets the mark, or a request with credentials, is [withheld](../161-the-user-decides-about-a-session.md).
+
+**Test.** `TestAnImportOfASignedInCrawlIsWithheldUntilItIsReleased` in `lab/e2e`.

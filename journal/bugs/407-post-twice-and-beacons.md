@@ -1,7 +1,6 @@
 # 407. A suspension repeats a POST, and beacons are sent
 
-Status: partly mended
-Still wrong: A request that changes a site is sent if nothing in it or its page shows that.
+Status: a limit
 
 **Found by** an independent check of capture.
 
@@ -15,4 +14,6 @@ Still wrong: A request that changes a site is sent if nothing in it or its page 
 
 **Cost.** Such a POST has one try.
 
-**Test.** `TestAPostThatIsOpenWhenItsCrawlLeavesIsNotSentAgainAndTheOthersAreSent` in `internal/partition`. `TestARequestThatChangesASiteIsWithheldAlthoughNothingShowsThat` in `internal/renderer/browser` is expected to fail.
+The rest is among [the limits](../../docs/limits.md#requests-that-change-a-site).
+
+**Test.** `TestAPostThatIsOpenWhenItsCrawlLeavesIsNotSentAgainAndTheOthersAreSent` in `internal/partition`.

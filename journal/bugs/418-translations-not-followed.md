@@ -1,7 +1,6 @@
 # 418. A translation that only `hreflang` names is not fetched
 
-Status: open
-Still wrong: A translation that only `<link rel=alternate hreflang>` names is not fetched, and nothing warns.
+Status: mended
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,6 +8,8 @@ Still wrong: A translation that only `<link rel=alternate hreflang>` names is no
 
 **Cause.** Of the links with `rel=alternate`, only feeds are followed.
 
-**Fix.** [Following them](../experiments/418-follow-hreflang.patch) was undone. Where `/de/PAGE` puts German into the session, 18 of 20 plain pages were then saved in German (bug [502](502-language-in-session.md)). Each translation, and all that lies behind it, would need a visitor of its own.
+**Until format 12.** [Following them](../experiments/418-follow-hreflang.patch) was undone. Where `/de/PAGE` puts German into the session, 18 of 20 plain pages were then saved in German (bug [502](502-language-in-session.md)). Each translation, and all that lies behind it, would need a visitor of its own.
 
-**Test.** `TestATranslationIsALink` in `internal/web/links` is expected to fail.
+**Fix.** [No two pages share an id](../160-one-visitor-for-each-page.md), so translations are followed. A crawl that is a single visitor leaves them out, and warns.
+
+**Test.** `TestATranslationIsALink` in `internal/web/links`.

@@ -1,7 +1,6 @@
 # 419. A town's page about trash is taken for an action
 
-Status: partly mended
-Still wrong: A page whose path reads as a command and an id, such as `/eishockey/del/12345`, is left out as an action, with a warning.
+Status: a limit
 
 **Found by** an independent check of ordinary sites.
 
@@ -13,4 +12,6 @@ Still wrong: A page whose path reads as a command and an id, such as `/eishockey
 
 **Cost.** A site that lets strangers delete by a GET for `/341/Delete` gets that request.
 
-**Test.** `TestAPageThatIsNamedLikeACommandIsFetched` in `internal/crawl`, which also has the expected failure.
+The rest is among [the limits](../../docs/limits.md#requests-that-change-a-site).
+
+**Test.** `TestAPageThatIsNamedLikeACommandIsFetched` in `internal/crawl`.

@@ -1,7 +1,6 @@
 # 420. Comparing two visitors leaves traces
 
-Status: open
-Still wrong: Before a link such as `?lang=cy`, a crawl asks for its page with `fairshare-check=1`. That uses up a link that works only once, and a site that remembers its visitor's last URL can put that one into its links back. Nothing warns.
+Status: mended
 
 **Found by** an independent check of the fix for bug 453.
 
@@ -9,8 +8,10 @@ Still wrong: Before a link such as `?lang=cy`, a crawl asks for its page with `f
 
 **Cause.** The [witness](../146-two-visitors-compared.md) is a real request in the seed's session.
 
-**Fix.** [An attempt](../experiments/420-ask-for-the-link-first.patch) failed. If a link had a `ticket`, a `token` or the like, the second visitor asked for it before any witness, and a download stood. That saved these files, and was undone, since an independent check showed two new losses. An export that depends on the session was saved as a stranger gets it. And a one-time link that redirects to its file was used up, at a site where the witness had done no harm.
+**Until format 12.** [An attempt](../experiments/420-ask-for-the-link-first.patch) failed. If a link had a `ticket`, a `token` or the like, the second visitor asked for it before any witness, and a download stood. That saved these files, and was undone, since an independent check showed two new losses. An export that depends on the session was saved as a stranger gets it. And a one-time link that redirects to its file was used up, at a site where the witness had done no harm.
 Two other designs were weighed, and not built. Asking for such links only once, last and with the seed's ids, loses those that expire, and puts the pages behind a help desk's `?ticket=4&lang=cy` into Welsh. Comparing on the link's page loses tokens that belong to the session. What is left to try is to keep the first answer until the verdict, which no task can do today.
 Nothing shows beforehand that a GET will be remembered. Without the mark, a saved page would be fetched again. The comparison stays, since the searches and accepted terms that it saves are far commoner.
 
-**Test.** `lab/bugs/scripts/capture/420-witness_leaves_traces.py`.
+**Fix.** [No two pages share an id](../160-one-visitor-for-each-page.md), so nothing is compared, and a link that answers with a page or leads to a file is asked for once.
+
+**Test.** `TestALinkThatRedirectsToAFileIsAskedForOnce` in `internal/partition`, and `TestOnlyAPageThatWritesItsNewIDIntoItsLinksIsAskedForAgain` in `internal/worker/pipeline`.

@@ -1,7 +1,6 @@
 # 453. A link that may switch is saved as a stranger's page
 
-Status: partly mended
-Still wrong: A link that cannot be asked for without its language, such as `/doc/en` or `/cy/doc?lang=cy`, is saved as a stranger sees it, without a warning, if it needs something in the session that the page before it neither shows nor sets. So is a page that speaks of free articles, if a stranger gets more text but other pictures. Where several kinds of choice need the session, or pages lie far behind one, a page can lack a part or be in another language, with the warning `cookies_forgotten`.
+Status: mended
 
 **Found by** an independent check of capture.
 
@@ -9,10 +8,12 @@ Still wrong: A link that cannot be asked for without its language, such as `/doc
 
 **Cause.** Since [502](502-language-in-session.md) such requests go without the seed's ids, and lose all that the site keeps under those.
 
-**Fix.** A second visitor makes the request. It first goes the seed's way by HEADs, and so has ids of its own, under which the site keeps the same. That visitor still lacked what an inner page, or only a GET, had put in the seed's session, and a token in the link was not its own. So the two are now [compared](../146-two-visitors-compared.md) on the link's page without its choice. Unless they are shown the same, the link goes with the seed's ids, after all other pages. A link that repeats its seed's choice is a plain one. After a notice of free articles, a stranger's page with the same text must have the same embeds too.
+**Until format 12.** A second visitor makes the request. It first goes the seed's way by HEADs, and so has ids of its own, under which the site keeps the same. That visitor still lacked what an inner page, or only a GET, had put in the seed's session, and a token in the link was not its own. So the two are now [compared](../146-two-visitors-compared.md) on the link's page without its choice. Unless they are shown the same, the link goes with the seed's ids, after all other pages. A link that repeats its seed's choice is a plain one. After a notice of free articles, a stranger's page with the same text must have the same embeds too.
 A choice in the path cannot be left out, nor can a second one in other words, so for that the visitors are compared on the page that has the link. Asking for all such links last would mend it, but would keep sections such as `/news/uk` out of every crawl that ends at a limit.
 An earlier version went that way by GETs, and was taken out: it fetched a saved page again, and a seed that had come to answer 503 held the links up. Now a step's failure counts neither against the host nor for it, unless it is a 429. The link is asked for all the same, and if the host then proves well, the way is tried once more.
 
-**Cost.** Up to four HEADs for each such link, and mostly one. Two more GETs for each page that has such links, and up to ten if its content is random. Those can leave [traces](420-witness-leaves-traces.md). The way takes room in the jar.
+**Its cost.** Up to four HEADs for each such link, and mostly one. Two more GETs for each page that has such links, and up to ten if its content is random. Those can leave [traces](420-witness-leaves-traces.md). The way takes room in the jar.
 
-**Test.** `TestARequestThatGoesApartGetsItsOwnIDsFromTheSeedOrWarns` in `internal/worker/pipeline`, and `TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn` in `internal/partition`. `switches_test.go` there, `view_test.go` in `internal/web/cookies`, and `TestALanguagesLinkGetsWhatAnInnerPagePutInTheSessionAndChangesNoPlainPage` in `lab/e2e`. `lab/bugs/scripts/capture/453-stranger_stands.py` shows the rest.
+**Fix.** [No two pages share an id](../160-one-visitor-for-each-page.md). A page that needs another page's session is asked for after a walk if it turns its visitor away. Otherwise the crawl warns and advises `"cookies": "all"`, as [the limits](../../docs/limits.md#cookies-and-signed-in-crawls) say.
+
+**Test.** `TestEachPageHasASessionOfItsOwnAndTheWarningsAdviceGetsTheRest` in `lab/e2e`.

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -267,6 +268,15 @@ func (s *scene) retry() {
 	s.want(66, s.create(s.request("POST", "/v1/crawls/"+id+"/retry", nil)), 409)
 }
 
+// settingOf returns a cookie that tells crawls apart and yet is spelt as a word, since no two pages share a cookie that looks like an id.
+func settingOf(crawl string) string {
+	word := sha256.Sum256([]byte(crawl))
+	for i := range word {
+		word[i] = 'a' + word[i]%26
+	}
+	return "crawl=" + string(word[:10])
+}
+
 // headers has two crawls at a site that sets cookies and leads elsewhere. One of them has a password.
 func (s *scene) headers() {
 	password := fmt.Sprintf("password-%x", s.Uint64())
@@ -284,7 +294,7 @@ func (s *scene) headers() {
 		}
 		r := page(`<img src="`+other+`/image">`, "/p"+strconv.Itoa(min(v.number+1, 19)), "/away")
 		if v.number == 0 {
-			r.headers += "Set-Cookie: crawl=" + v.Crawl + "\r\n"
+			r.headers += "Set-Cookie: " + settingOf(v.Crawl) + "\r\n"
 		}
 		return r
 	})
@@ -300,7 +310,7 @@ func (s *scene) headers() {
 		s.check(68, hit.Password == password == (home && hit.Crawl == with), "%v of crawl %s had the password %q", hit, hit.Crawl, hit.Password)
 		s.check(68, strings.HasPrefix(hit.Agent, "Archivist/2") == (hit.Crawl == with), "%v of crawl %s came as %q", hit, hit.Crawl, hit.Agent)
 		optional := !home || isRobots(hit.URL) || hit.URL == site+"/p0"
-		s.check(69, home && hit.Cookie == "crawl="+hit.Crawl || optional && hit.Cookie == "", "%v of crawl %s had the cookie %q", hit, hit.Crawl, hit.Cookie)
+		s.check(69, home && hit.Cookie == settingOf(hit.Crawl) || optional && hit.Cookie == "", "%v of crawl %s had the cookie %q", hit, hit.Crawl, hit.Cookie)
 	}
 	_, shown := s.download(with, "")
 	if z, err := gzip.NewReader(bytes.NewReader(shown)); err == nil {

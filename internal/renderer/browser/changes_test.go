@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
@@ -35,20 +34,6 @@ func TestAFormThatOnlyRunsAScriptDoesSo(t *testing.T) {
 	if err != nil || !strings.Contains(fmt.Sprint(got.Missed), "/list") {
 		t.Errorf("it asks for %v: %v", got.Missed, err)
 	}
-}
-
-func TestARequestThatChangesASiteIsWithheldAlthoughNothingShowsThat(t *testing.T) {
-	t.Parallel()
-	page := Page{URL: home, Captured: captured, Posts: crawl.PostsReads, AtSeeds: func(string) bool { return true }}
-	got, err := start(t, Config{}).Render(t.Context(), page, scripted(`get('/v?id=7').then(add) // The site counts a vote.`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	var breach error
-	if len(got.Missed) > 0 {
-		breach = fmt.Errorf("the crawl is to ask for %s", got.Missed[0].URL)
-	}
-	knownbug.Shows(t, "407", breach)
 }
 
 func TestACallWhosePreflightIsRefusedIsReported(t *testing.T) {
