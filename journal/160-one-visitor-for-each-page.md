@@ -26,7 +26,7 @@ The cost is a session at the site for each page, about three times the requests 
 - After 20 pages in a row that were truly forbidden, no page of the host got a walk. A host at which a second request has ever helped is now exempt.
 - It let the browser send its own cookies with every request of a script. That missed pictures and files that scripts load. Handing the ids to the links that a render finds covers all of them.
 - It took `edition=north-america` for an id, and so lost the seed's edition. Values that are made of plain words are now settings.
-- A site that hides its pages from strangers by a 404 was lost without a warning. A 404 now gets a walk, if the seed had a session.
+- A site that hides its pages from strangers by a 404, an empty answer or a redirect to itself was lost without a warning. Those now get a walk, if the seed had a session.
 
 ## Wrong guesses of our own
 - We first followed `hreflang` under `all` too. The site with translations then had its 12 plain pages in Welsh, which format 11 had saved in English. A crawl that is one visitor now leaves those links out, and warns.
@@ -44,4 +44,5 @@ Their last links lie in the frontier's queue for what is put off, and come back 
 | `TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn`, `TestARequestThatGoesApartGetsItsOwnIDsFromTheSeedOrWarns` | `TestAPageThatIsTurnedAwayWalksFromItsSeedAndWarnsIfThatFails`, `TestAVisitorThatWalksGetsIDsOfItsOwnOrKeepsThoseThatItWasLent` |
 | `TestALanguagesLinkGetsWhatAnInnerPagePutInTheSessionAndChangesNoPlainPage` | `TestEachPageHasASessionOfItsOwnAndTheWarningsAdviceGetsTheRest` |
 | `TestACookieReachesBorrowersAndLaterHolders`, and check 69 of `lab/promises` | The same, with a cookie that is no id |
+| `cookies` in `TestContractOfFetching` | The same, with pages that differ, since equal ones now warn |
 | a case of `TestHTML` | It now wants the translation |

@@ -167,3 +167,19 @@ func TestASeedThatMayHaveChosenInItsSessionIsWarnedOf(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageThatRedirectsStrangersToItselfIsAskedForAgain(t *testing.T) {
+	const page = frontPage + "a"
+	b := newBench(t, func(*crawl.Spec) {})
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Url == homePage {
+			return b.setting(task, linking(crawl.HopLink, page), "id=5eed4711; Path=/")
+		} else if task.Url == page && len(task.Cookie) == 0 {
+			return b.redirecting(task, page)
+		}
+		return &wire.Result{Status: 200}
+	}
+	if b.runToEnd(); b.archived()[page] != 1 {
+		t.Errorf("it archived %v", b.archived())
+	}
+}

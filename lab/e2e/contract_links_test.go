@@ -136,7 +136,7 @@ func cookiesAreKept(u user) {
 		"/home": guarded("session", linksTo("/test /loop "+numbered("/%d", 40)), respond(403, "")),
 		"/test": guarded("test", html(`<img src="//other.test/i">`), respond(302, "", "Location", "/test", "Set-Cookie", "test=1")),
 		"/loop": respond(302, "", "Location", "/loop", "Set-Cookie", "loop=1"),
-		"*":     guarded("session", html(""), respond(403, "")),
+		"*":     guarded("session", func(w http.ResponseWriter, r *http.Request) { html(`<a href="`+r.URL.Path+`"></a>`)(w, r) }, respond(403, "")),
 	})
 	u.web.site("other.test", routes{"/i": guarded("session", respond(403, ""), html(""))})
 	j := u.submit(seed, `"politeness": {"delay_ms": 500}`)

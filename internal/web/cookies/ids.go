@@ -20,9 +20,11 @@ const MinIDBytes = 6
 
 var (
 	namesSession = regexp.MustCompile(`(?i)sess|sid$`).MatchString
-	// isWords is true of settings such as international, north-america and zh-Hant-TW.
-	isWords = regexp.MustCompile(`^[A-Za-z][a-z]{0,14}([-_:=.,|/ ]([A-Za-z][a-z]{0,14}|[A-Z]{2,3})){0,5}$`).MatchString
+	// isWords is true of settings such as international, north-america, zh-Hant-TW and Zürich, in any encoding.
+	isWords = regexp.MustCompile(`^` + word + `([-_:=.,|/ ](` + word + `|[A-Z]{2,3})){0,5}$`).MatchString
 )
+
+const word = `(?:[A-Za-z]|[^[:ascii:]])(?:[a-z]|[^[:ascii:]]){0,14}`
 
 // IsID reports whether a site may know its visitor again by a cookie.
 func (p Pair) IsID() bool {
@@ -30,7 +32,7 @@ func (p Pair) IsID() bool {
 }
 
 // IsID is Pair.IsID, but false of a cookie that AsSettings has returned.
-func IsID(c *wire.Cookie) bool { return !c.Setting && Pair{c.Name, c.Value}.IsID() }
+func IsID(c *wire.Cookie) bool { return !c.Setting && Pair{c.Name, unpack(c.Value)}.IsID() }
 
 // IDs returns the ids among the cookies.
 func (l List) IDs() List {
