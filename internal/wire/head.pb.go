@@ -869,7 +869,8 @@ type Import struct {
 	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`                                   // with its WASAPI server, for which it was paused
 	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`                                     // of its captures, in Unix nanoseconds
 	Last          int64                  `protobuf:"varint,11,opt,name=last,proto3" json:"last,omitempty"`
-	Known         int64                  `protobuf:"varint,12,opt,name=known,proto3" json:"known,omitempty"` // files of its WASAPI list that earlier imports have, whole or in part
+	Known         int64                  `protobuf:"varint,12,opt,name=known,proto3" json:"known,omitempty"`                       // files of its WASAPI list that earlier imports have, whole or in part
+	SignedIn      bool                   `protobuf:"varint,40,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"` // some record is from a crawl that was signed in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +987,13 @@ func (x *Import) GetKnown() int64 {
 		return x.Known
 	}
 	return 0
+}
+
+func (x *Import) GetSignedIn() bool {
+	if x != nil {
+		return x.SignedIn
+	}
+	return false
 }
 
 // ImportList is a page of files, or says where the pages lie.
@@ -4171,7 +4179,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a<\n" +
 	"\x0eShallowerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdc\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf9\x02\n" +
 	"\x06Import\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -4186,7 +4194,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05first\x18\n" +
 	" \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\v \x01(\x03R\x04last\x12\x14\n" +
-	"\x05known\x18\f \x01(\x03R\x05known\"_\n" +
+	"\x05known\x18\f \x01(\x03R\x05known\x12\x1b\n" +
+	"\tsigned_in\x18( \x01(\bR\bsignedIn\"_\n" +
 	"\n" +
 	"ImportList\x12$\n" +
 	"\x05pages\x18\x01 \x03(\v2\x0e.fairshare.RefR\x05pages\x12+\n" +

@@ -114,3 +114,43 @@ func TestASignedInCrawlLeavesASwitchOutUntilItIsIncluded(t *testing.T) {
 	wantLanguage(t, j.finishes("a.test", "/ /about /staff /cy?l=cy", 0), "a.test", "/cy?l=cy", "cy")
 	j.warns(nil)
 }
+
+// Format 11 put some links off until all other pages were saved, with details that nothing reads now.
+func TestTheLastLinksOfFormat11AreSavedAfterTheUpgrade(t *testing.T) {
+	long(t)
+	t.Parallel()
+	web := newInternet(t)
+	const switches, pages = "/doc?l=cy&lang=cy /help?l=cy&lang=cy", 20
+	links := map[string]string{"/": switches + " /0"}
+	for i := range pages - 1 {
+		links[fmt.Sprint("/", i)] = fmt.Sprint("/", i+1)
+	}
+	var ids []string
+	hosts := []string{"plain.test", "members.test"}
+	u := upgradeUp(t, 11, web, func(u user) {
+		secrets := []string{`"name": "plain"`, `"session": {"cookies": [{"name": "visit", "value": "5eed4711f00d", "domain": "members.test", "path": "/"}]}`}
+		for i, host := range hosts {
+			seed := web.site(host, keepingSessions(links, func(w http.ResponseWriter, r *http.Request, s *session) bool {
+				if r.Method == http.MethodHead { // So only the seed's own visitor gets the documents' title, and they must wait for it.
+					delete(s.seen, "/")
+				}
+				fmt.Fprintf(w, "<title>%t</title><img src=%q>", s.seen["/"], "data:,"+r.URL.Path)
+				return false
+			}))
+			j := u.submit(seed, `"politeness": {"delay_ms": 300}`, secrets[i])
+			j.saves(3)
+			j.do("suspend")
+			eventually(t, "its holder lets go", func() bool { return j.get("/partitions").at("partitions.0.worker") == nil })
+			saved, _ := j.archive()
+			same(t, host+" has saved a switch before the upgrade", strings.Contains(fmt.Sprint(saved), "lang="), false)
+			ids = append(ids, j.id)
+		}
+	})
+	for i, host := range hosts {
+		j := job{u, ids[i]}
+		j.patch("{" + hasty + "}")
+		j.do("resume")
+		plain := "/ /0 " + numbered("/%d", pages-1)
+		wantLanguage(t, j.finishes(host, plain+" "+switches, 0), host, plain, "en")
+	}
+}
