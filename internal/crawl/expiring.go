@@ -4,7 +4,6 @@ package crawl
 
 import (
 	"bytes"
-	"net/http"
 	"strconv"
 	"time"
 
@@ -50,7 +49,7 @@ func (e Entry) IsExpiringFile() bool {
 // MayHaveExpired reports whether a URL states its expiry, and has got a status by which sites refuse a signature that has run out.
 func MayHaveExpired(url string, status int) bool {
 	switch status {
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusGone:
+	case 400, 401, 403, 410: // Google's is Bad Request, and nginx's Gone
 		_, expires := expiry.Of([]byte(url))
 		return expires
 	}

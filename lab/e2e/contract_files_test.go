@@ -16,7 +16,7 @@ func TestContractOfFiles(t *testing.T) {
 	together(t, d.operator, map[string]func(user){
 		"linked files": linkedFiles, "linked files and a seed list": linkedFilesOfAList, "files in scope only": filesInScopeOnly,
 		"the limit of linked files": limitOfLinkedFiles, "a file that is a page": fileThatIsAPage, "a retried file": retriedFile, "ftp": ftpLinks,
-		"links that have expired": expiredLinks,
+		"links that have expired": expiredLinks, "pictures in tiles": picturesInTiles,
 	})
 }
 
@@ -184,4 +184,38 @@ func expiredLinks(u user) {
 	retry := job{u, u.call(201, "POST", "/v1/crawls/"+j.id+"/retry", "").text("id")}
 	retry.finishes("repository.test", saved, 0)
 	retry.warns(nil)
+}
+
+func picturesInTiles(u user) {
+	const host = "codex.test"
+	info := func(name string, side int) http.HandlerFunc {
+		return typed("application/ld+json", fmt.Sprintf(`{"@context": "http://iiif.io/api/image/2/context.json", "@id": "http://%s/%s", "width": %d, "height": %[3]d,
+			"tiles": [{"width": 100, "scaleFactors": [1, 2]}]}`, host, name, side))
+	}
+	// The manifest has so many pictures that each may have 20 tiles. The crawl excludes all but one of them.
+	canvases := strings.Join(strings.Fields(numbered(`{"service":{"@id":"/leaf%d","profile":"level1"}}`, 10_000)), ",")
+	seed := u.web.site(host, routes{
+		"/":                html(`<a href=/manifest></a><script>OpenSeadragon({tileSources: ["/map.dzi", "/" + name + "/info.json"]})</script><div data-zoom=/z/ImageProperties.xml>`),
+		"/manifest":        typed("application/json", `{"@context": "http://iiif.io/api/presentation/2/context.json", "canvases": [`+canvases+`]}`),
+		"/leaf1/info.json": info("leaf1", 500),
+		"/map.dzi":         typed("application/octet-stream", `<Image xmlns="http://schemas.microsoft.com/deepzoom/2008" TileSize="254" Format="png"><Size Width="2" Height="2"/></Image>`),
+
+		"/z/ImageProperties.xml": typed("text/xml", `<IMAGE_PROPERTIES WIDTH="9" HEIGHT="9" NUMTILES="1" TILESIZE="256"/>`),
+	})
+	tiles := func(scale int) (urls string) {
+		for x := 0; x < 500; x += 100 * scale {
+			for y := 0; y < 500; y += 100 * scale {
+				w := min(100*scale, 500-x)
+				urls += fmt.Sprintf(" /leaf1/%d,%d,%d,%d/%d,/0/default.jpg", x, y, w, min(100*scale, 500-y), w/scale)
+			}
+		}
+		return urls
+	}
+	j := u.submit(seed, hasty, unrendered, `"scope": {"exclude": ["/leaf(1\\d|[2-9])"]}`)
+	j.finishes(host, "/ /manifest /map.dzi /map_files/0/0_0.png /map_files/1/0_0.png /z/ImageProperties.xml /z/TileGroup0/0-0-0.jpg /leaf1/info.json"+tiles(2), 0)
+	j.warns(map[string]string{"tiles_left_out": "1 http://codex.test/leaf1/info.json"})
+
+	advised := u.submit(seed+"leaf1/info.json", hasty)
+	advised.finishes(host, "/leaf1/info.json"+tiles(2)+tiles(1), 0)
+	advised.warns(nil)
 }

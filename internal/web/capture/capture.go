@@ -200,6 +200,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	if summary.CutShort || target == "" && links.Searchable(x.URL, doc.ContentType) && x.CodingFailed() {
 		found.Warnings = append(found.Warnings, crawl.WarnSearchCutShort)
 	}
+	if summary.TooManyTiles {
+		found.Warnings = append(found.Warnings, crawl.WarnTiles)
+	}
 	if summary.Protected {
 		found.Warnings = append(found.Warnings, crawl.WarnProtected)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/web/film"
+	"github.com/harborlight/fairshare/internal/web/tiles"
 )
 
 type format int
@@ -23,6 +24,7 @@ const (
 	formatFeed // any other XML, or text, which is searched if it turns out to be a feed or a sitemap
 	formatJSONFeed
 	formatFilm
+	formatTiles
 	formatPDF
 	formatXSLT // known only by its root element
 )
@@ -36,8 +38,21 @@ func IsPDF(url, contentType string) bool { return formatOf(url, contentType) == 
 // IsFilm reports whether the response is a film's manifest, which can name far more URLs than its size suggests.
 func IsFilm(url, contentType string) bool { return formatOf(url, contentType) == formatFilm }
 
-// IsManifest reports the same by the content. Programs send these under any type, such as PHP's text/html.
-func IsManifest(content []byte) bool { return film.IsManifest(content[:min(len(content), startBytes)]) }
+// IsManifest reports by its content whether the response is that, or the descriptor of a picture's tiles. Programs send these under any type, such as PHP's text/html.
+func IsManifest(content []byte) bool { return formatOfManifest(content) != formatOther }
+
+func formatOfManifest(content []byte) format {
+	switch start := content[:min(len(content), startBytes)]; {
+	case film.IsManifest(start):
+		return formatFilm
+	case tiles.IsDescriptor(start):
+		return formatTiles
+	}
+	return formatOther
+}
+
+// tilesType is what Sniff calls the descriptor of a picture's tiles. No site sends it.
+const tilesType = "application/x-fairshare-tiles"
 
 // SaysOnlyFile reports whether a type leaves it to Sniff what the response is.
 func SaysOnlyFile(contentType string) bool {
@@ -46,14 +61,17 @@ func SaysOnlyFile(contentType string) bool {
 
 // MayBeMistyped reports whether Sniff can find a better type.
 func MayBeMistyped(contentType string) bool {
-	return SaysOnlyFile(contentType) || slices.Contains([]string{"", "text/plain", "application/json", "text/xml", "application/xml"}, essence(contentType))
+	return SaysOnlyFile(contentType) || slices.Contains([]string{"", "text/plain", "application/json", "application/ld+json", "text/json", "text/xml", "application/xml"}, essence(contentType))
 }
 
-// Sniff returns a better type for a response whose own says only that it is a file, if that is a list, a PDF
-// or a film's manifest. Programs also send the last as any text or XML.
+// Sniff returns a better type for a response whose own says only that it is a file, if that is a list, a PDF,
+// a film's manifest or a descriptor of tiles. Programs also send the last two as any text, JSON or XML.
 func Sniff(contentType string, start func(size int64) []byte) string {
 	if !MayBeMistyped(contentType) {
 		return contentType
+	}
+	if text := start(startBytes); tiles.IsDescriptor(text) && !isJSONFeed(text) {
+		return tilesType
 	}
 	isFile := SaysOnlyFile(contentType)
 	if isFile || slices.Contains([]string{"", "text/plain", "application/json"}, essence(contentType)) {
@@ -96,6 +114,8 @@ func formatOf(url, contentType string) format {
 	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "application/mpegurl", "application/vnd.apple.mpegurl.audio", "video/x-mpegurl", "video/mpegurl",
 		"audio/mpegurl", "audio/x-mpegurl", "application/dash+xml", "video/vnd.mpeg.dash.mpd":
 		return formatFilm
+	case tilesType:
+		return formatTiles
 	case "application/pdf", "application/x-pdf":
 		return formatPDF
 	case "text/plain":
@@ -144,7 +164,7 @@ func formatOfName(url string) format {
 		return formatPDF
 	case extension == ".m3u8", extension == ".m3u", extension == ".mpd":
 		return formatFilm
-	case extension == ".xml", extension == ".xsl", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):
+	case extension == ".xml", extension == ".dzi", extension == ".xsl", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):
 		return formatFeed
 	}
 	return formatOther

@@ -1,5 +1,5 @@
 // Package links finds the URLs that a response refers to: in HTML, CSS, scripts,
-// manifests, feeds, sitemaps, DASH and HLS, PDFs and headers. It reports what a format's
+// manifests, feeds, sitemaps, DASH and HLS, descriptors of tiles, PDFs and headers. It reports what a format's
 // own rules say is a URL, and what a page writes out for its scripts and plug-ins (written.go).
 //
 // It follows the HTML and CSS tokenizers' rules for where markup begins and
@@ -47,7 +47,7 @@ type Document struct {
 	URL         string    // normalised
 	ContentType string    // all fields of that name, joined by commas
 	Body        []byte    // one byte more than MaxBytes shows that it goes on. A PDF needs none
-	Inherited   string    // the Charset of the document that embeds it, for a style sheet that names none, or a playlist
+	Inherited   string    // the Charset of the document that embeds it, for a style sheet that names none, a playlist, or a descriptor of tiles
 	QueriesIn   string    // the encoding that the page had, if the Body has been put into UTF-8
 	Fetched     time.Time // zero if unknown
 	IsSeed      bool      // if it only forwards to another page, that is reported as a redirect
@@ -79,11 +79,12 @@ type Summary struct {
 	IsList       bool  // it is a feed or a sitemap, whatever its type says
 	Live         bool  // it is the playlist of a stream that goes on
 	Protected    bool  // it is that of a film which plays only with a licence
+	TooManyTiles bool  // it describes more of them than may be listed
 	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose controls,
 	// data attributes and handlers have the same names. It is zero if there is no script, and no frame.
 	Scripts uint64
 	Names   crawl.Names // its class names, ids and data attributes, unless Scripts is zero
-	Charset string      // the encoding that it names or has inherited, unless that is UTF-8. A playlist hands down its variables instead
+	Charset string      // the encoding that it names or has inherited, unless that is UTF-8. A playlist hands down its variables instead, and a descriptor of tiles its allowance
 }
 
 // A Finder searches one document at a time, and keeps its memory for the next.
@@ -158,8 +159,8 @@ func (f *Finder) findInBody(format format) {
 	case !long || !f.findInLongList():
 		text := f.charset.open(f.doc.Body[:min(len(f.doc.Body), MaxBytes)], f.doc.ContentType)
 		f.charset.encodeQueriesIn(f.doc.QueriesIn)
-		if IsManifest(text) {
-			format = formatFilm
+		if sniffed := formatOfManifest(text); sniffed != formatOther && format != formatJSONFeed {
+			format = sniffed
 		}
 		f.findInText(text, format)
 		isData := format == formatPlain || format == formatFeed && !f.scanner.feed.open && f.scanner.format != formatXHTML
@@ -179,6 +180,8 @@ func (f *Finder) findInText(body []byte, format format) {
 		f.findInJSONFeed(body, true)
 	case formatFilm:
 		f.findInFilm(body)
+	case formatTiles:
+		f.findInTiles(body)
 	case formatHTML, formatXHTML:
 		f.findInMarkup(body, format)
 	default:

@@ -130,6 +130,7 @@ const warnings = {
   linked_files_left_out: "Linked files outside the scope",
   linked_files_limit_reached: "Linked files beyond their limit",
   link_expired: "Links that had expired",
+  tiles_left_out: "Pictures with too many tiles",
   linked_file_is_page: "Linked files that turned out to be pages",
   unsupported_scheme: "Links by ftp or the like",
   file_broken: "Files that are broken",
