@@ -27,12 +27,12 @@ Only the chosen one was built, apart from a model that kept its list in memory.
 - **Writing.** The ledger keeps an ended crawl's log until the backlog has it, even if the crawl is deleted. The leader reads the pending URLs from that log, and the failures from the index. One transaction replaces the list in the collection's record and marks the crawl's head. So a restored ledger has lists and marks that agree. Old lists are deleted like merged tables: after the readers' grace, and once no restore can bring them back.
 - **Links that leave no trace.** A link that a host's limit drops is in neither the frontier nor the index, so the log now notes it.
 - **Reading.** A run reads the list and takes nothing out of it. So no step of a run has to be committed for the list's sake, and a lost holder or a cancel loses nothing. An entry leaves only when an ended crawl's index shows it saved.
-- **One fallback for four cases.** A crawl is *unlisted* if its head lacks the list's mark. That is so of crawls from earlier formats, of crawls that were moved into the collection, of all crawls once the list is lost (the mark has a count of losses), and of a crawl that a full store had no room for. The next run with the same seed searches such a crawl's pages, as every run used to. What it finds is committed with its seed and goes into the list, so the search is made once.
+- **One fallback for four cases.** A crawl is *unlisted* if its head lacks the list's mark. That is so of crawls from earlier formats, of crawls that were moved into the collection, of all crawls once the list is lost (the mark has the time of the loss), and of a crawl that the leader has given up, as in a full store. The next run with the same seed searches such a crawl's pages, as every run used to. What it finds is committed with its seed and goes into the list, so the search is made once.
 
 We kept two things of the old way, for the last eight runs only: the feeds of skipped pages, and pages whose scripts have not been run. Neither is an unsaved URL.
 
 ## Costs
-- The leader rewrites the whole list when a crawl changes it. A collection's watches share one list, and each run reads all of it in every round. We have not timed either on a quiet machine. A test with a full list of 250,000 URLs takes 14 s of a busy one, most of it for the crawl.
+- The leader reads each ended crawl's whole index, and rewrites the whole list when a crawl changes it. A tenant has one turn at a time for that, and another for crawls of over 200,000 URLs. A collection's watches share one list, and each run reads all of it in every round. We have not timed either on a quiet machine. A test with a full list of 250,000 URLs takes 14 s of a busy one, most of it for the crawl.
 - A list is bounded at 250,000 URLs. The old way had no bound on links, but one of 50,000 pages.
 - The list is not copied to the replica. If it is lost, the search finds all but the links that scripts wrote and the failures of pruned runs and retries.
 - A crawl that is deleted in the moment after its end is erased a few seconds later than before.

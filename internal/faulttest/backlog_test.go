@@ -261,6 +261,31 @@ func TestABacklogThatIsLostIsFoundAgainInTheRunsPages(t *testing.T) {
 	}
 }
 
+func TestABacklogThatIsLostWhileARunGoesOnIsFoundAgain(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o, _ := n.leaveBacklog(300, cutShort)
+		c := n.submit(o, cutShort+`, "politeness": {"delay_ms": 5000}`)
+		n.await("it has begun its backlog", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Saved > 4 })
+		n.lose("collections/", ".backlog")
+		n.ended(c)
+		n.crawl(o, onlyNew+`, "politeness": {"delay_ms": 0}`)
+		n.wantWhole(o, 290, 300)
+	})
+}
+
+func TestARunThatCannotBeListedForLongIsSearchedInstead(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.refused.Store(new("collections/"))
+		o, _ := n.leaveBacklog(20, cutShort)
+		n.crawl(o, cutShort) // It does not wait for long.
+		time.Sleep(25 * time.Minute)
+		n.await("both runs have let go of their logs", func() bool { return n.storedBytes("data/") == 0 })
+		n.refused.Store(nil)
+		n.crawl(o, onlyNew)
+		n.wantWhole(o, 1, 20)
+	})
+}
+
 func TestAWatchCarriesOnFromACrawlThatWasMovedIntoItsCollection(t *testing.T) {
 	for _, home := range []string{``, `"collection": "trial",`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {

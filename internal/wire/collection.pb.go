@@ -148,8 +148,8 @@ func (x *CollectionRecord) GetSignedInBacklog() *Backlog {
 // Backlog says where a list of unsaved URLs lies. See package archive/backlogs.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`      // absent while it is empty
-	Losses        int64                  `protobuf:"varint,2,opt,name=losses,proto3" json:"losses,omitempty"` // how often the list was found damaged, and begun again
+	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`                    // absent while it is empty
+	LostAt        int64                  `protobuf:"varint,2,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"` // when the list was last found damaged, and begun again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,9 +191,9 @@ func (x *Backlog) GetList() *Ref {
 	return nil
 }
 
-func (x *Backlog) GetLosses() int64 {
+func (x *Backlog) GetLostAt() int64 {
 	if x != nil {
-		return x.Losses
+		return x.LostAt
 	}
 	return 0
 }
@@ -1068,10 +1068,10 @@ const file_collection_proto_rawDesc = "" +
 	"\rreindex_below\x18\b \x01(\tR\freindexBelow\x12/\n" +
 	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\x12,\n" +
 	"\abacklog\x18\x1e \x01(\v2\x12.fairshare.BacklogR\abacklog\x12>\n" +
-	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\"E\n" +
+	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\"F\n" +
 	"\aBacklog\x12\"\n" +
-	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x16\n" +
-	"\x06losses\x18\x02 \x01(\x03R\x06losses\"\x92\x02\n" +
+	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x17\n" +
+	"\alost_at\x18\x02 \x01(\x03R\x06lostAt\"\x92\x02\n" +
 	"\fBacklogEntry\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +

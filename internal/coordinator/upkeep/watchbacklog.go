@@ -23,54 +23,78 @@ import (
 
 const (
 	backlogInterval = 200 * time.Millisecond
-	// A tenant has one turn at a time, which takes no further crawl after backlogTurn. Each turn can hold a whole backlog in memory.
-	backlogTurn, backlogTurns = time.Second, 4
+	// A turn takes no further crawl after backlogTurn. Each turn can hold a whole backlog in memory.
+	backlogTurn, backlogTurns, largeBacklogTurns = time.Second, 4, 2
+	// The index of a crawl with more than largeCrawlURLs takes seconds to read, so that has a turn apart.
+	largeCrawlURLs = 200_000
 	// damageTries is how often damage must show before it is believed, since the log of a crawl that has just ended is being moved.
-	damageTries = 3
+	// Any other error is given up after mostBacklogTries, which is about half an hour, so that the crawl can retire or be erased.
+	damageTries, mostBacklogTries = 3, 40
 )
 
 // A backlogKeeper merges what ended crawls have left unsaved into their collections' backlogs, for one term. See package backlogs.
+// A crawl that it gives up is unlisted, which costs the next run with its seed a search.
 type backlogKeeper struct {
 	cfg     Config
 	indexer *indexer
 	running sync.WaitGroup
 
 	mu     sync.Mutex
-	turns  map[string]bool       // by tenant
-	failed map[string]failedExam // by the first crawl that a backlog lacks
+	turns  map[backlogLane]bool
+	rests  map[backlogLane]time.Time // until when
+	failed map[string]failedExam     // by the first crawl that a backlog lacks
+}
+
+// A backlogLane has one turn at a time. A backlog is in the lane of the first crawl that it lacks.
+type backlogLane struct {
+	tenant string
+	large  bool
+}
+
+func isLarge(c ledger.Crawl) bool {
+	return c.Head.Position.Saved+c.Head.Position.Failed > largeCrawlURLs
 }
 
 func newBacklogKeeper(cfg Config, x *indexer) *backlogKeeper {
-	return &backlogKeeper{cfg: cfg, indexer: x, turns: map[string]bool{}, failed: map[string]failedExam{}}
+	return &backlogKeeper{cfg: cfg, indexer: x, turns: map[backlogLane]bool{}, rests: map[backlogLane]time.Time{}, failed: map[string]failedExam{}}
 }
 
-// start gives turns to the tenants whose backlogs have waited longest.
+// start gives turns to the lanes whose backlogs have waited longest.
 func (k *backlogKeeper) start(ctx context.Context) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	now, byTenant := time.Now(), map[string][]rules.DueBacklog{}
+	now, byLane, free := time.Now(), map[backlogLane][]rules.DueBacklog{}, map[bool]int{false: backlogTurns, true: largeBacklogTurns}
 	maps.DeleteFunc(k.failed, func(_ string, f failedExam) bool { return now.Sub(f.again) > indexRest })
+	maps.DeleteFunc(k.rests, func(_ backlogLane, until time.Time) bool { return !now.Before(until) })
+	for lane := range k.turns {
+		free[lane.large]--
+	}
 	for _, due := range k.cfg.Ledger.DueBacklogs() {
-		tenant := due.Collection.Tenant
-		hasTurn := byTenant[tenant] != nil || !k.turns[tenant] && len(k.turns)+len(byTenant) < backlogTurns
-		if hasTurn && !now.Before(k.failed[due.Crawls[0].ID].again) {
-			byTenant[tenant] = append(byTenant[tenant], due)
+		lane := backlogLane{due.Collection.Tenant, isLarge(due.Crawls[0])}
+		switch {
+		case k.turns[lane], !k.rests[lane].IsZero(), now.Before(k.failed[due.Crawls[0].ID].again):
+		case byLane[lane] != nil:
+			byLane[lane] = append(byLane[lane], due)
+		case free[lane.large] > 0:
+			byLane[lane], free[lane.large] = []rules.DueBacklog{due}, free[lane.large]-1
 		}
 	}
-	for tenant, all := range byTenant {
-		k.turns[tenant] = true
-		k.running.Go(func() { k.takeTurn(ctx, tenant, all) })
+	for lane, all := range byLane {
+		k.turns[lane] = true
+		k.running.Go(func() { k.takeTurn(ctx, lane, all) })
 	}
 	return nil
 }
 
-func (k *backlogKeeper) takeTurn(ctx context.Context, tenant string, all []rules.DueBacklog) {
-	for end := time.Now().Add(backlogTurn); len(all) > 0 && time.Now().Before(end); all = all[1:] {
+// takeTurn has the lane rest afterwards, so that other tenants get its turn and the leader has time for other work.
+func (k *backlogKeeper) takeTurn(ctx context.Context, lane backlogLane, all []rules.DueBacklog) {
+	began := time.Now()
+	for end := began.Add(backlogTurn); len(all) > 0 && time.Now().Before(end); all = all[1:] {
 		first := all[0].Crawls[0].ID
 		k.mu.Lock()
 		failures := k.failed[first].times
 		k.mu.Unlock()
-		if err := k.merge(ctx, all[0], end, failures >= damageTries); err != nil && ctx.Err() == nil {
+		if err := k.update(ctx, all[0], end, failures); err != nil && ctx.Err() == nil {
 			k.cfg.Log.Info("cannot add an ended crawl to its collection's backlog for now", "crawl", first, "error", err)
 			k.mu.Lock()
 			k.failed[first] = failedExam{failures + 1, time.Now().Add(wait.Backoff(failures, backlogInterval, time.Minute))}
@@ -78,81 +102,73 @@ func (k *backlogKeeper) takeTurn(ctx context.Context, tenant string, all []rules
 		}
 	}
 	k.mu.Lock()
-	delete(k.turns, tenant)
+	delete(k.turns, lane)
+	k.rests[lane] = time.Now().Add(min(time.Since(began), backlogTurn) + time.Millisecond)
 	k.mu.Unlock()
 	if ctx.Err() == nil {
 		_ = k.start(ctx) // It never fails.
 	}
 }
 
-// merge adds at least the first crawl that a backlog lacks, and more until some time. If it is to give up, it passes over what is damaged
-// or finds no room. The crawls that this concerns are then unlisted, which costs their next run a search and loses nothing.
-func (k *backlogKeeper) merge(ctx context.Context, due rules.DueBacklog, end time.Time, givesUp bool) error {
-	change := rules.BacklogChange{DueBacklog: due, After: due.Backlog, Unlisted: map[string]bool{}, Overflows: map[string]*wire.Warning{}}
-	isLost := func(err error) bool { return givesUp && partition.Damaged(err) && k.cfg.CheckStore(ctx) == nil }
-	before, err := k.read(ctx, due.Backlog)
-	if err != nil && isLost(err) {
-		k.cfg.Log.Warn("a collection's backlog is lost, and its watches will search their earlier runs instead", "tenant", due.Collection.Tenant, "collection", due.Collection.Name, "error", err)
-		change.After = &wire.Backlog{Losses: due.Backlog.Losses + 1}
-	} else if err != nil {
-		return err
-	}
-	entries := slices.Collect(before.All())
-	for i, c := range due.Crawls {
-		if i == rules.HeadsPerTxn || i > 0 && time.Now().After(end) {
-			change.Crawls = due.Crawls[:i]
-			break
-		}
-		next, overflow, err := k.add(ctx, entries, c)
-		switch {
-		case err == nil:
-			if entries = next; overflow.Count > 0 {
-				change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
-			}
-			continue
-		case i > 0: // Its failures count once it is the first.
-			change.Crawls = due.Crawls[:i]
-		case isLost(err):
-			change.Crawls, change.Unlisted[c.ID] = due.Crawls[:1], true
-		default:
-			return err
-		}
-		break
-	}
+// update adds at least the first crawl that a backlog lacks, and more until some time. It has failed so often before.
+func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end time.Time, failures int) error {
+	due.Crawls = due.Crawls[:min(len(due.Crawls), rules.HeadsPerTxn)]
+	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}}
 	name, done := k.indexer.tables.begin(due.Collection.Id)
 	defer done()
-	return k.replace(ctx, change, before, backlogs.ListOf(entries), rules.BacklogObject(name), givesUp)
-}
-
-func (k *backlogKeeper) read(ctx context.Context, b *wire.Backlog) (backlogs.List, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	return backlogs.Read(ctx, k.cfg.Store, b.GetList())
-}
-
-// replace stores a list, unless it is the one from before, and has the ledger take it.
-func (k *backlogKeeper) replace(ctx context.Context, change rules.BacklogChange, before, after backlogs.List, object string, givesUp bool) error {
-	if !bytes.Equal(before, after) {
-		writing, cancel := context.WithTimeout(ctx, time.Minute)
-		defer cancel()
-		switch list, err := after.Write(writing, k.cfg.Store, object); {
-		case err == nil:
-			change.After = &wire.Backlog{List: list, Losses: change.After.GetLosses()}
-		case givesUp && errors.Is(err, store.ErrFull): // Deleting these crawls must be able to make room.
-			for _, c := range change.Crawls {
-				change.Unlisted[c.ID] = true
-			}
-		default:
+	if err := k.merge(ctx, change, rules.BacklogObject(name), end, failures >= damageTries); err != nil {
+		// In a full store, deleting these crawls must be able to make room.
+		isFinal := errors.Is(err, store.ErrFull) || partition.Damaged(err)
+		if failures < damageTries || !isFinal && failures < mostBacklogTries || k.cfg.CheckStore(ctx) != nil {
 			return err
 		}
+		k.cfg.Log.Warn("a collection's backlog goes without what some crawls have left unsaved, and the next runs will search their pages", "first", due.Crawls[0].ID, "error", err)
+		change.After, change.Overflows, change.Unlisted = due.Backlog, nil, true
 	}
 	// It goes on until it knows the outcome, since a list that may yet land must not be deleted.
-	isFinal := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
-	err := wait.Retry(ctx, isFinal, func() error { return k.cfg.Term.ChangeBacklog(ctx, change) })
-	if replaced := change.Backlog.GetList(); err == nil && replaced != nil {
+	isKnown := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
+	err := wait.Retry(ctx, isKnown, func() error { return k.cfg.Term.ChangeBacklog(ctx, *change) })
+	if replaced := due.Backlog.GetList(); err == nil && replaced != nil {
 		k.indexer.tables.note(replaced.Object)
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// merge stores the next list as an object, unless it is the same. It leaves in the change only the crawls that the list has, or that an error concerns.
+func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, object string, end time.Time, believesDamage bool) error {
+	reading, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	before, err := backlogs.Read(reading, k.cfg.Store, change.Backlog.GetList())
+	if believesDamage && partition.Damaged(err) && k.cfg.CheckStore(ctx) == nil {
+		k.cfg.Log.Warn("a collection's backlog is lost, and its watches will search their earlier runs instead", "tenant", change.Collection.Tenant, "collection", change.Collection.Name, "error", err)
+		change.After = &wire.Backlog{LostAt: time.Now().UnixNano()}
+	} else if err != nil {
+		return err
+	}
+	entries, all := slices.Collect(before.All()), change.Crawls
+	for i, c := range all {
+		if i > 0 && (isLarge(c) || time.Now().After(end)) {
+			break
+		}
+		next, overflow, err := k.add(ctx, entries, c)
+		if err != nil && i == 0 {
+			change.Crawls = all[:1]
+			return err
+		} else if err != nil { // Its failures count once it is the first.
+			break
+		}
+		if entries, change.Crawls = next, all[:i+1]; overflow.Count > 0 {
+			change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
+		}
+	}
+	if after := backlogs.ListOf(entries); !bytes.Equal(before, after) {
+		writing, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		change.After = &wire.Backlog{LostAt: change.After.GetLostAt()}
+		change.After.List, err = after.Write(writing, k.cfg.Store, object)
+		return err
+	}
+	return nil
 }
 
 // add returns a backlog's entries after one more crawl.

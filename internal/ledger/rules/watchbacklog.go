@@ -28,7 +28,7 @@ func backlogOf(c *wire.CollectionRecord, signedIn bool) *wire.Backlog {
 
 // markOf returns what the heads of the crawls in a backlog say. It changes when the list is lost.
 func markOf(c *wire.CollectionRecord, b *wire.Backlog) string {
-	return fmt.Sprintf("%s/%d", c.Id, b.GetLosses())
+	return fmt.Sprintf("%s/%d", c.Id, b.GetLostAt())
 }
 
 func backlogBytes(c *wire.CollectionRecord) int64 {
@@ -132,7 +132,7 @@ func (s *State) LocateBacklog(id string) (*wire.CollectionManifest, error) {
 type BacklogChange struct {
 	DueBacklog
 	After     *wire.Backlog
-	Unlisted  map[string]bool          // the crawls that it does not have after all
+	Unlisted  bool                     // it does not have them after all
 	Overflows map[string]*wire.Warning // by crawl
 }
 
@@ -156,7 +156,8 @@ func (t *Tx) ChangeBacklog(c BacklogChange) {
 			continue
 		}
 		head := copyHead(now.head)
-		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted[ended.ID] {
+		// A run that began before the list was lost has trusted it, and has not searched the runs before it.
+		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || now.record.Created < c.After.GetLostAt() {
 			head.BacklogMark = noBacklog
 		}
 		if w := c.Overflows[ended.ID]; w != nil {

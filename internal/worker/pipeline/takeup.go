@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share/memory"
@@ -17,25 +18,36 @@ import (
 )
 
 // A run waits for up to backlogPatience until the backlog has the crawls that have ended before it. If it goes on without them, nothing is lost.
-const backlogPatience, backlogPoll = 20 * time.Second, 100 * time.Millisecond
+const backlogPatience, backlogPoll = 10 * time.Second, 100 * time.Millisecond
 
-// listedCrawls is what a run has learnt of its backlog, when it first looked.
+// listedCrawls is what a run has learnt of its backlog for the sake of its seeds, of which it may have thousands.
 type listedCrawls struct {
 	once sync.Once
 	mark string // in the heads of the crawls that the backlog has. It is empty if the backlog is lost
 }
 
-// backlogMark returns that mark.
-func (s *sifter) backlogMark() string {
+// backlogMark returns that mark. Its first call waits until the backlog has a seed's earlier runs, since it would otherwise search them.
+func (s *sifter) backlogMark(runs []collection.Capture) string {
 	s.listed.once.Do(func() {
-		m := s.locateBacklog()
-		for due, end := m.GetBacklogDue(), time.Now().Add(backlogPatience); len(due) > 0 && time.Now().Before(end) && wait.Sleep(s.ctx, backlogPoll); {
-			m = s.locateBacklog()
-			due = slices.DeleteFunc(due, func(id string) bool { return !slices.Contains(m.GetBacklogDue(), id) })
-		}
-		_, s.listed.mark = s.readBacklog(m)
+		_, s.listed.mark = s.readBacklog(s.awaitBacklog(func(id string) bool {
+			return slices.ContainsFunc(runs, func(c collection.Capture) bool { return c.Crawl == id })
+		}))
 	})
 	return s.listed.mark
+}
+
+// awaitBacklog locates the backlog once it has those of the crawls that have ended by now which matter.
+func (s *sifter) awaitBacklog(matters func(crawl string) bool) *wire.CollectionManifest {
+	m, patience := s.locateBacklog(), backlogPatience
+	if limit := s.terms.Spec.Limits.MaxSeconds; limit != nil {
+		patience = time.Duration(min(patience.Seconds(), float64(*limit)/4) * float64(time.Second))
+	}
+	due, end := m.GetBacklogDue(), time.Now().Add(patience)
+	isAwaited := func(id string) bool { return matters(id) && slices.Contains(m.GetBacklogDue(), id) }
+	for slices.ContainsFunc(due, isAwaited) && time.Now().Before(end) && wait.Sleep(s.ctx, backlogPoll) {
+		m = s.locateBacklog()
+	}
+	return m
 }
 
 // locateBacklog returns nil if the crawl is in no collection any more.
@@ -90,8 +102,7 @@ func (p *Pipeline) TakeUp(round *partition.BacklogRound) {
 }
 
 func (s *sifter) pick(round backlogs.Round) (pick backlogs.Pick) {
-	s.backlogMark()
-	list, _ := s.readBacklog(s.locateBacklog())
+	list, _ := s.readBacklog(s.awaitBacklog(func(string) bool { return round.OnlyEmbeds })) // Only the first round waits.
 	defer s.memory.Charge(memory.Records, int64(len(list))).Release()
 	s.match(func(m crawl.Matcher, proceed func() bool) {
 		scope := s.terms.Scope.MatchingWith(m)

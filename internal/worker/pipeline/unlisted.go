@@ -9,10 +9,12 @@ import (
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/retried"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -28,8 +30,9 @@ const (
 type unlistedSearch struct {
 	*sifter
 	seed  crawl.Entry
-	met   map[string]uint32 // the least depth at which each URL has been judged
-	bytes int               // of what it has found
+	known map[backlogs.Key]uint32 // the depths of the watch's entries in the backlog
+	met   map[string]uint32       // the least depth at which each URL has been judged
+	bytes int                     // of what it has found
 }
 
 // searchUnlisted takes the seed's recent captures, the latest first. It looks further back until it meets a listed run that has searched already.
@@ -41,7 +44,11 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	if !done && len(recent) == recentRuns {
 		unlisted, _ = s.unlistedAmong(s.earlierRuns(seed, maxUnlistedRuns))
 	}
-	q := &unlistedSearch{s, seed, map[string]uint32{}, 0}
+	if len(unlisted) == 0 {
+		return
+	}
+	q := &unlistedSearch{s, seed, s.listedDepths(), map[string]uint32{}, 0}
+	defer s.memory.Charge(memory.Records, int64(32*len(q.known))).Release()
 	var cut []string
 	gotThrough := false // a watch of an earlier format has fetched all that the runs before it had left pending
 	for i, m := range unlisted {
@@ -79,7 +86,7 @@ func (r unlistedRun) unsaved() wire.Unsaved { return r.Head.GetPosition().GetUns
 
 // unlistedAmong returns the unlisted crawls after the last listed run that has taken up all that this one would. It reports whether there is such a run.
 func (s *sifter) unlistedAmong(latestFirst []collection.Capture) (unlisted []unlistedRun, done bool) {
-	mark := s.backlogMark()
+	mark := s.backlogMark(latestFirst)
 	for _, c := range latestFirst {
 		run := unlistedRun{finished: c.Finished}
 		s.persist(func(ctx context.Context) (err error) {
@@ -97,8 +104,27 @@ func (s *sifter) unlistedAmong(latestFirst []collection.Capture) (unlisted []unl
 	return unlisted, false
 }
 
+// listedDepths lets a search pass over what the backlog has, so that one which an earlier run could not finish gets further.
+func (s *sifter) listedDepths() map[backlogs.Key]uint32 {
+	list, _ := s.readBacklog(s.locateBacklog())
+	depths, watch := map[backlogs.Key]uint32{}, backlogs.Watch{Seeds: s.has.Reach().Seeds, Scope: s.terms.Scope}
+	s.match(func(_ crawl.Matcher, proceed func() bool) {
+		for e := range list.All() {
+			if !proceed() {
+				return
+			} else if watch.Owns(e) {
+				depths[backlogs.KeyOf(e)] = e.Depth
+			}
+		}
+	})
+	return depths
+}
+
 // isNew is true only if a way is the first to its URL, or shorter than the earlier ones.
 func (q *unlistedSearch) isNew(way crawl.Entry) bool {
+	if depth, listed := q.known[backlogs.KeyOf(&backlogs.Entry{Url: way.URL, Path: way.Path})]; listed && depth <= way.Depth {
+		return false
+	}
 	name := nameOf(way)
 	if way.IsEmbed() {
 		name += " embed"
