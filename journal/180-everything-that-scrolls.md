@@ -9,9 +9,9 @@
 
 **Bounds.** The old bound was 50 screens. A report of 100 pages in a frame of 480 pixels has 167. So only screens in a row that bring no request and no link count towards the 50, and a render has 1,000 in all. Long texts in small boxes, such as terms of use, would then warn for nothing. A box that no listener, observer or lazy element watches is therefore left after four idle screens. A script that polls such a box, and loads nothing in its first four screens, is missed in silence.
 
-**Numbers.** The viewer's 20 pages are saved. Each of the 18 pages of `TestWhateverScrollsIsScrolled` took 0.2 to 0.6 s of CPU, on a busy machine.
+**Numbers.** The viewer's 20 pages are saved. Each page of `TestWhateverScrollsIsScrolled` took 0.2 to 0.6 s of CPU, on a busy machine.
 
-**What failed.** The first version brought a box into view and moved it in one step, so a chat lost its last message. It also crossed a grid's next row only if the last row had brought something, and lost 6 of 20 cells.
+**What failed.** The first version brought a box into view and moved it in one step, so a chat lost its last message. It also crossed a grid's next row only if the last row had brought something, and lost 6 of 20 cells. And it took the Leaflet map of `lab/sites` for a very long box, which made 12 pages warn. Leaflet puts its box back after each step, so such a box is now left alone.
 
 ## Tests that were replaced
 - `TestEndlessListsEnd` wanted an endless list to end after exactly 50 screens. It now wants the list to end between 100 and 150 batches, with a warning. Its cursor's 101st query is reported in `Cut`, and no longer in `Uncaptured`.

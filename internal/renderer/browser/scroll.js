@@ -57,6 +57,10 @@
   // step reports whether the box has moved. Otherwise its walk has ended.
   const step = (w, maxIdle) => {
     const { box, axis } = w;
+    // A script that puts the box back, as a map's does, does not want it scrolled.
+    const place = [real(box, axis.at), range(box, axis), w.sign].join();
+    if ((w.abandoned = place === w.place)) return false;
+    w.place = place;
     const loops = w.travelled > 2 * range(box, axis) + screen(box, axis); // as a carousel does
     let moved = loops ? 0 : moveBy(box, axis, w.sign);
     if (!moved && w.sign > 0 && w.travelled < range(box, axis) - 1) {
@@ -70,7 +74,7 @@
       return false;
     }
     if (!moved) {
-      w.endedWith = range(box, axis);
+      [w.endedWith, w.place] = [range(box, axis), ""];
       if (axis === X && scrolls(box, Y)) moveTo(box, X, w.start);
       return false;
     }
@@ -136,7 +140,7 @@
 
     // scrollToward moves the nearest box in which the end of one of these elements lies further down.
     scrollToward: (parts) =>
-      parts.some((e) => e.isConnected && above(e).some((box) => scrolls(box, Y) && edges(e).bottom > edges(box).bottom + 1 && (noteLinks(elements(document)), moveBy(box, Y, 1)))),
+      parts.some((e) => e.isConnected && above(e).some((box) => scrolls(box, Y) && !walkOf(box, Y).abandoned && edges(e).bottom > edges(box).bottom + 1 && (noteLinks(elements(document)), moveBy(box, Y, 1)))),
 
     scrollAnew() {
       walks = new WeakMap();

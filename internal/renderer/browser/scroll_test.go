@@ -42,6 +42,7 @@ func TestWhateverScrollsIsScrolled(t *testing.T) {
 		"a pane in a frame":       framed("https://other.test/pane"),
 		"a frame in a frame":      framed("https://third.test/outer"),
 		"a carousel that loops":   box("display:flex;overflow-x:auto") + `fill(box, ` + wide + `); box.onscroll = () => box.scrollLeft > 6700 && setTimeout(() => box.scrollLeft = 0, 300)`,
+		"beside a map":            box("height:300px;overflow:hidden") + `box.innerHTML = '<p style="width:99999px;height:99999px">'; box.onscroll = () => box.scrollTo(0, 0); fill(document.body, ` + tall + `)`,
 		"beside a very long text": `add('<pre style="height:40px;overflow:auto">' + 'x\n'.repeat(5000) + '</pre>'); fill(document.body, ` + tall + `)`,
 	} {
 		t.Run(name, func(t *testing.T) {
