@@ -1,7 +1,6 @@
 package crawl
 
 import (
-	"path"
 	"slices"
 	"strings"
 
@@ -106,9 +105,21 @@ func SplitRoute(url string) (document, route string) {
 }
 
 // IsNamedLikeAFile reports whether a normalised URL's path ends in an extension that pages do not have.
-func IsNamedLikeAFile(url string) bool {
-	name, _, _ := strings.Cut(weburl.RequestURI(url), "?")
-	extension := strings.ToLower(path.Ext(name))
-	return strings.Trim(extension, ".0123456789") != "" && len(extension) <= len(".woff2") &&
+func IsNamedLikeAFile[URL string | []byte](url URL) bool {
+	uri := weburl.RequestURI(url)
+	dot, end := -1, 0
+	for ; end < len(uri) && uri[end] != '?'; end++ {
+		switch uri[end] {
+		case '.':
+			dot = end
+		case '/':
+			dot = -1
+		}
+	}
+	if dot < 0 || end-dot > len(".woff2") {
+		return false
+	}
+	extension := strings.ToLower(string(uri[dot:end]))
+	return strings.Trim(extension, ".0123456789") != "" &&
 		!slices.Contains([]string{".htm", ".html", ".shtml", ".xhtml", ".php", ".asp", ".aspx", ".jsp", ".cfm", ".cgi", ".pl", ".do"}, extension)
 }

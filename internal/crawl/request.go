@@ -55,6 +55,7 @@ const (
 	EndedAt       Detail = 24 // the sizes of earlier bodies that may have been cut short
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
 	Scout         Detail = 26 // it goes ahead of its host's other links: see package novelty
+	Due           Detail = 65 // likewise, as a link to a file that has waited its turn once: see package frontier
 	Apart         Detail = 84 // its ScriptHeaders may get another answer than a visitor would. It has another key than a link to its URL
 	Agrees        Detail = 86 // it lies BehindNotice, at the URL by which a visitor agrees. The cookies of its redirects are that consent
 	SavedIn       Detail = 95 // the crawl from which a retry reads it, in place of asking for it. It has another key. See package retried

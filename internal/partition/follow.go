@@ -57,7 +57,7 @@ func (p *Partition) addLinks(from crawl.Entry, links crawl.Links) int64 {
 
 // vetLinks widens the scope by a seed's redirects, and returns the links that are for the frontier.
 func (p *Partition) vetLinks(from crawl.Entry, links crawl.Links) crawl.Links {
-	links = p.embedsFirst(p.redirects.markChecks(links))
+	links = filesLast(p.redirects.markChecks(links))
 	isSeed, obeys := from.IsSeed(), p.obeysRobots()
 	if !isSeed && !obeys {
 		return links

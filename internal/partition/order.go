@@ -179,3 +179,18 @@ func (h *host) addPage(t *task) {
 func (t *task) goesFirst() bool {
 	return t.item.IsEmbed() || t.item.Expires() || t.item.Details.Get(crawl.Chain) != ""
 }
+
+// filesLast puts a page's links to files behind its other links. A sitemap names each post and then its
+// pictures. In this order the post is saved, and has made embeds of them, before their turn as links can come.
+func filesLast(links crawl.Links) crawl.Links {
+	isFile := func(link crawl.Link) bool { return link.Hop == crawl.HopLink && crawl.IsNamedLikeAFile(link.URL) }
+	var files crawl.LinksBuilder
+	others := links.Without(func(link crawl.Link) bool {
+		if !isFile(link) {
+			return false
+		}
+		files.AddLink(link)
+		return true
+	})
+	return append(slices.Clip(others), files.Links()...) // The first of the files shares nothing with the link before it.
+}

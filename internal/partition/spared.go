@@ -4,8 +4,6 @@ package partition
 // once, so a link that is stopped must not use up the one admission of a picture that it leads to.
 
 import (
-	"cmp"
-
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
@@ -24,20 +22,3 @@ func (p *Partition) spareAsEmbed(e crawl.Entry) {
 
 // wasForbidden is true of a link that format 7 has queued beside an embed of its URL. It must not be fetched whatever the rules have become.
 func wasForbidden(t *task) bool { return t.item.Details.Get(crawl.Forbidden) != "" }
-
-// embedsFirst keeps a URL that one page both links to and embeds from being counted, and warned of, as a link that was stopped.
-func (p *Partition) embedsFirst(links crawl.Links) crawl.Links {
-	l := p.spec.Limits
-	if p.spec.Politeness.Robots != crawl.RobotsLinks && cmp.Or(l.MaxBytes, l.MaxSeconds, l.MaxPagesPerHost, l.MaxBytesPerHost, l.MaxPagesPerDomain, l.MaxBytesPerDomain) == nil {
-		return links
-	}
-	var sorted crawl.LinksBuilder
-	for _, embeds := range []bool{true, false} {
-		for link := range links.Each() {
-			if (link.Hop == crawl.HopEmbed) == embeds {
-				sorted.AddLink(link)
-			}
-		}
-	}
-	return sorted.Links()
-}

@@ -68,7 +68,7 @@ func Origin(url string) string {
 }
 
 // RequestURI returns a normalised URL's path and query.
-func RequestURI(url string) string {
+func RequestURI[T string | []byte](url T) T {
 	_, _, path := hostBounds(url)
 	return url[path:]
 }

@@ -22,6 +22,7 @@ const (
 	WiderScope                    // the crawl may now want links that it had left out
 	putOff                        // it is not saved yet, and is to be fetched again: see unsaved.go
 	AddedAgain                    // a user has added it as a seed, and so wants it fetched if it has gone wrong
+	NowAnEmbed                    // it had only been linked. If it redirects, its target is an embed too
 )
 
 // The ids of the queues. The odds that a host's id is one of them are as low as that it is another host's.
@@ -44,17 +45,21 @@ func againItem(e crawl.Entry, why Reason) *Item {
 	return item
 }
 
-// countOf returns the count that an item is in until it is done.
-func (f *Frontier) countOf(item *Item) *int64 {
+// count adds to the counts that an item is in until it is done.
+func (f *Frontier) count(item *Item, n int64) {
 	switch item.Again {
 	case 0:
-		return &f.pending
+		f.pending += n
 	case Shallower:
-		return &f.ranks.shallower
+		f.ranks.shallower += n
 	case putOff:
-		return &f.ranks.putOff
+		f.ranks.putOff += n
+	default:
+		f.ranks.again += n
 	}
-	return &f.ranks.again
+	if item.Again&NowAnEmbed != 0 {
+		f.ranks.embedded += n
+	}
 }
 
 // items counts all that are not done.

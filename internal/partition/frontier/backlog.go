@@ -271,13 +271,14 @@ const (
 	fetchedApart          // see NoteFetched
 	foundAgain            // like toFollow, but in a page that has been read before
 	toReadAgain           // see ReadAgain
-	requeued              // see Requeue. The item's Reason is added to this
+	requeued              // see Requeue. The item's Reason is added to this. No reasons that hold together add up to one of the next two
 
 	dropped linkKind = 128 // see Dropped
 	stopped linkKind = 129 // see Stop
 )
 
-func (k linkKind) isRequeued() bool { return requeued < k && k < dropped }
+func (k linkKind) isMark() bool     { return k == dropped || k == stopped }
+func (k linkKind) isRequeued() bool { return requeued < k && !k.isMark() }
 
 // A link is one member of a block. Its URL is valid until the next.
 type link struct {

@@ -322,7 +322,7 @@ func (c *PendingCommit) encode(pace func()) []byte {
 		}
 	}
 	b = appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
-	return appendInt(appendInt(b, c.ranks.putOff), c.embeds)
+	return appendInt(appendInt(appendInt(b, c.ranks.putOff), c.embeds), c.ranks.embedded)
 }
 
 func (c *PendingCommit) flags() int {

@@ -1,7 +1,7 @@
 // Package frontier is one crawl's queue of URLs and its exact seen-set.
 //
 // URLs are numbered as they are admitted, and each host gives them out in that
-// order, except that embeds and the targets of redirects go first (see lanes.go).
+// order, except that embeds and the targets of redirects go first (see lanes.go), also if they were first met as links (see embedded.go).
 // One goroutine at a time calls a Frontier's methods, and none of them
 // waits for I/O. State becomes durable through commits: first a checkpoint, and
 // then changes. The caller stores their bytes, and later hands them to Open.

@@ -34,7 +34,7 @@ func TestFiledWaysEndInTheBestRanks(t *testing.T) {
 			pool.setDiskLimit(0)
 			h := newHolder(t, pool, storetest.New())
 			defer func() { h.Close() }()
-			w := &ways{true, map[string][]crawl.Entry{}, map[reading]int{}, map[string]bool{}}
+			w := newWays(true)
 			h.cfg.MindDepth = true
 			w.wander(h, rand.New(rand.NewPCG(seed, 80)))
 			got := map[string][]crawl.Rank{}

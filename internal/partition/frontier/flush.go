@@ -104,6 +104,7 @@ func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 			f.addRun(k, run{tables: tables[k], below: f.young.end()})
 		}
 	}
+	f.markTickets()
 	f.young = young{first: f.young.end()}
 	f.flushedEpoch, f.editedHosts, f.noteBytes = epoch, 0, 0
 	depthBytes := f.depthBytes()

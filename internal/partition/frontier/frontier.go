@@ -54,6 +54,7 @@ func (i *Item) bytes() int64 {
 type Stats struct {
 	Pending          int64            // admitted and not Done
 	Again, Shallower int64            // admitted and not Done, in the two queues of TakeAgain. They are not among the pending
+	Stopped          bool             // items are put off, and SetLists has said to leave them
 	Widened          bool             // the next commit will say so
 	Unsieved         int64            // links in the backlog, and those that are filed
 	Filed            int64            // about; these may wait for hours
@@ -167,12 +168,21 @@ type youngURL struct {
 
 func (y *young) add(u youngURL) {
 	y.urls = append(y.urls, u)
-	if u.key != (key{}) {
-		y.seen.add(u.key)
-	}
+	var place uint32
 	if u.item != nil {
-		y.itemBytes += u.item.bytes()
+		y.itemBytes, place = y.itemBytes+u.item.bytes(), uint32(len(y.urls))
 	}
+	if u.key != (key{}) {
+		y.seen.add(u.key, place)
+	}
+}
+
+// itemOf returns a URL's item to fetch, if that is young and not done.
+func (y *young) itemOf(fingerprint key) *Item {
+	if place := y.seen.first[fingerprint.least()].item; place > 0 {
+		return y.urls[place-1].item
+	}
+	return nil
 }
 
 func (y *young) finish(number uint64) {
@@ -263,7 +273,7 @@ func (f *Frontier) takeChanged() (changed []*host) {
 }
 
 // Take returns up to n of the host's URLs, embeds and targets of redirects first and then the oldest, and how many
-// more can be taken. Taking is volatile: what is not Done at a commit is queued again after Open.
+// more can be taken. It may return fewer than were ready (see embedded.go). Taking is volatile: what is not Done at a commit is queued again after Open.
 func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -275,9 +285,11 @@ func (f *Frontier) takeFrom(h *host, n int) (items []Item, ready int) {
 	if h == nil || !h.active {
 		return nil, 0
 	}
-	items = make([]Item, max(min(n, h.takeable()), 0))
-	for i := range items {
-		items[i] = f.take(h, f.nextLane(h))
+	items = make([]Item, 0, max(min(n, h.takeable()), 0))
+	for len(items) < n && h.takeable() > 0 {
+		if item := f.take(h, f.nextLane(h)); !f.redeem(item) {
+			items = append(items, item)
+		}
 	}
 	if h.untaken() == 0 {
 		f.deactivate(h)
@@ -314,7 +326,7 @@ func (f *Frontier) done(item Item) {
 	if h.taken == 0 {
 		f.window.inHand--
 	}
-	*f.countOf(&item)--
+	f.count(&item, -1)
 	if item.embed {
 		f.embeds--
 	}
@@ -346,6 +358,7 @@ func (f *Frontier) Stats() Stats {
 		Pending:    f.pending,
 		Again:      f.ranks.again,
 		Shallower:  f.ranks.shallower,
+		Stopped:    f.lists.skip && f.ranks.putOff > 0,
 		Widened:    f.delta.widened,
 		Unsieved:   f.unsieved(),
 		Filed:      f.filed.links,

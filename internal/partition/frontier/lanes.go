@@ -16,7 +16,7 @@ type laneID uint8
 const (
 	linkLane   laneID = iota // also has seeds, what is to be read again, and all that was flushed before format 11
 	embedLane                // without the targets of their redirects
-	targetLane               // of redirects; also has scouts, and links that expire
+	targetLane               // of redirects; also has scouts, links that expire, and those whose tickets have been redeemed
 	laneCount
 )
 
@@ -35,7 +35,7 @@ func laneOf(item *Item) laneID {
 	case item.Again != 0:
 	case strings.HasSuffix(item.Path, string(crawl.HopEmbed)):
 		return embedLane
-	case strings.HasSuffix(item.Path, string(crawl.HopRedirect)), item.IsScout(), item.Expires():
+	case strings.HasSuffix(item.Path, string(crawl.HopRedirect)), item.IsScout(), item.Expires(), item.Details.Get(crawl.Due) != "":
 		return targetLane
 	}
 	return linkLane
@@ -113,17 +113,24 @@ func (f *Frontier) Embeds(host string) int {
 	return 0
 }
 
-// PendingEmbeds returns how many are admitted and not Done.
+// PendingEmbeds returns how many are admitted and not Done, with those that may wait as links (see embedded.go).
 func (f *Frontier) PendingEmbeds() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.embeds
+	return f.embeds + f.ranks.embedded
 }
 
 // SomeEmbed returns the URL of one of those, if any is in memory.
 func (f *Frontier) SomeEmbed() string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if h := f.hosts[againQueue]; h != nil && f.embeds == 0 {
+		for _, item := range slices.Concat(h.inHand, h.lanes[linkLane].ready) {
+			if item.Again&NowAnEmbed != 0 {
+				return item.URL
+			}
+		}
+	}
 	for _, h := range f.hosts {
 		embeds, targets := &h.lanes[embedLane], &h.lanes[targetLane]
 		for _, items := range [...][]*Item{h.inHand, embeds.ready, embeds.tail, targets.ready, targets.tail} {

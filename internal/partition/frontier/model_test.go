@@ -62,7 +62,8 @@ type machine struct {
 	sites   int
 	pages   int
 	rescues int                  // the room for them
-	ways    map[crawl.Entry]bool // all that were found, if links may be filed
+	ways    map[crawl.Entry]bool // all that were found, if URLs may come out in any order
+	files   bool                 // every third URL is named like a file
 
 	now, committed reference
 	taken          []Item
@@ -75,16 +76,21 @@ type machine struct {
 	swept    bool   // the collector may have taken objects that were never committed
 }
 
-func TestBehavesLikeTheObviousFrontier(t *testing.T) { checkAgainstReference(t, false) }
+func TestBehavesLikeTheObviousFrontier(t *testing.T) { checkAgainstReference(t, false, false) }
 
 // A filed link is admitted after later ones, so here a URL may come out at any place in its host's queue, and by any of its ways.
 func TestBehavesLikeTheObviousFrontierWhileLinksAreFiled(t *testing.T) {
-	checkAgainstReference(t, true)
+	checkAgainstReference(t, true, false)
 }
 
-func checkAgainstReference(t *testing.T, large bool) {
+// Embeds take the places of links here, and links to files become tickets, so the order is not checked either.
+func TestBehavesLikeTheObviousFrontierWhileLinkedFilesAreEmbedded(t *testing.T) {
+	checkAgainstReference(t, false, true)
+}
+
+func checkAgainstReference(t *testing.T, large, files bool) {
 	dir, mostSteps := t.TempDir(), 400
-	if large && !long.Wanted() {
+	if (large || files) && !long.Wanted() {
 		mostSteps = 60
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -102,6 +108,8 @@ func checkAgainstReference(t *testing.T, large bool) {
 			if large {
 				pool.makeAllLarge()
 				pool.reachPieces, pool.lapPieces = m.random.IntN(2)*8, 1+m.random.IntN(20)
+			}
+			if m.files = files; large || files {
 				m.ways = map[crawl.Entry]bool{}
 			}
 			m.now, m.faulty = m.committed.clone(), m.objects.View(nil)
@@ -149,7 +157,8 @@ func (m *machine) step() {
 		return
 	}
 	want := m.now.count()
-	if stats.Err != nil || stats.Pending > want || stats.Unsieved == 0 && stats.Pending != want || stats.Exhausted && want > 0 {
+	// A ticket stays pending beside the embed of its URL.
+	if stats.Err != nil || stats.Pending > want && !m.files || stats.Unsieved == 0 && stats.Pending < want || stats.Exhausted && want > 0 {
 		m.t.Fatalf("%+v, with %d pending in the reference", stats, want)
 	}
 }
@@ -162,7 +171,11 @@ func (m *machine) someURL() string {
 		page = m.random.IntN(m.pages + 1)
 	}
 	site := page * 7919 % m.sites
-	return pageURL(site*(page%2), page) // Half are on one host.
+	url := pageURL(site*(page%2), page) // Half are on one host.
+	if m.files && page%3 == 0 {
+		url += ".jpg"
+	}
+	return url
 }
 
 func (m *machine) addPage() {
@@ -170,6 +183,9 @@ func (m *machine) addPage() {
 	var links crawl.LinksBuilder
 	for range m.random.IntN(1 + m.random.IntN(150)) {
 		url, hop := m.someURL(), crawl.Hop("LER"[m.random.IntN(3)])
+		if m.ways == nil && m.now.seen[url] && from.Child(url, hop).IsEmbed() {
+			hop = crawl.HopLink // An embed could change the order.
+		}
 		links.Add([]byte(url), hop)
 		m.found(from.Child(url, hop))
 	}
@@ -191,7 +207,7 @@ func (m *machine) addSeed() {
 // takeRescued has the sieve rescue some URLs, or none.
 func (m *machine) takeRescued(room int) {
 	for _, item := range m.Rescued(room) {
-		if m.isTaken[item.URL] || !goesEarly(item.Entry) {
+		if m.isTaken[item.URL] || !goesEarly(item.Entry) && item.Details.Get(crawl.Due) == "" {
 			m.t.Fatalf("%+v was rescued", item.Entry)
 		}
 		m.taken, m.isTaken[item.URL] = append(m.taken, item), true
@@ -224,7 +240,7 @@ func goesEarly(e crawl.Entry) bool { return e.Path != "" && !strings.HasSuffix(e
 func (m *machine) checkNext(item Item) {
 	queue := slices.DeleteFunc(slices.Clone(m.now.pending[weburl.Host(item.URL)]), func(e crawl.Entry) bool { return m.isTaken[e.URL] })
 	if m.ways != nil {
-		if !m.ways[item.Entry] || !slices.ContainsFunc(queue, item.hasURLOf) {
+		if !m.ways[item.Entry] && item.Details.Get(crawl.PutOff) == "" || !slices.ContainsFunc(queue, item.hasURLOf) {
 			m.t.Fatalf("took %+v, which is not pending or was not found so", item.Entry)
 		}
 		return
@@ -399,6 +415,7 @@ func (m *machine) finish() {
 	}
 	m.Add(crawl.Entry{}, linksOf(slices.Collect(maps.Keys(m.now.seen))...))
 	m.drain(func(item Item) { m.t.Fatalf("%s was admitted again", item.URL) })
+	m.drainAgain()
 	if stats := m.Stats(); stats.Err != nil || m.PendingEmbeds() != 0 || stats.Postponed != [Classes]int64{} || m.now.count() > 0 || m.discovered != int64(len(m.now.seen)) {
 		m.t.Fatalf("%+v: %d URLs were lost, and %d of %d discovered", stats, m.now.count(), m.discovered, len(m.now.seen))
 	}

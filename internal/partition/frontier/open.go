@@ -199,6 +199,9 @@ func (f *Frontier) replay(d *decoder) {
 	if len(d.rest) > 0 {
 		f.embeds = d.upTo(f.pending)
 	}
+	if len(d.rest) > 0 {
+		f.ranks.embedded = d.upTo(f.ranks.again)
+	}
 	d.require(len(d.rest) == 0)
 }
 

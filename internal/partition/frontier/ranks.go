@@ -24,28 +24,38 @@ func (k key) most() key  { return key{k.hi, k.lo | rankMask} }
 
 // A keySet is the part of a seen-set that lies in memory.
 type keySet struct {
-	first map[key]uint16   // the last bits of each URL's first key, under its least
-	more  map[key][]uint16 // those of its later ones, which few have
+	first map[key]firstKey // under each URL's least key
+	more  map[key][]uint16 // the last bits of its later keys, which few have
 }
 
-func (s *keySet) add(k key) {
+// A firstKey takes no more room in its map than the bits alone would.
+type firstKey struct {
+	bits uint16 // the last of the URL's first key
+	item uint32 // where young.urls has the URL's latest item to fetch, counted from one; zero for none
+}
+
+// add takes a key, and its firstKey.item.
+func (s *keySet) add(k key, item uint32) {
 	if s.first == nil {
-		s.first, s.more = map[key]uint16{}, map[key][]uint16{}
+		s.first, s.more = map[key]firstKey{}, map[key][]uint16{}
 	}
-	if _, ok := s.first[k.least()]; ok {
+	first, ok := s.first[k.least()]
+	if ok {
 		s.more[k.least()] = append(s.more[k.least()], uint16(k.lo))
 	} else {
-		s.first[k.least()] = uint16(k.lo)
+		first.bits = uint16(k.lo)
 	}
+	first.item = max(first.item, item)
+	s.first[k.least()] = first
 }
 
 // eachRank calls see with the rank of each of a fingerprint's keys.
 func (s *keySet) eachRank(fingerprint key, see func(crawl.Rank)) {
-	bits, ok := s.first[fingerprint.least()]
+	first, ok := s.first[fingerprint.least()]
 	if !ok {
 		return
 	}
-	see(fingerprint.rankIn(key{lo: uint64(bits)}))
+	see(fingerprint.rankIn(key{lo: uint64(first.bits)}))
 	for _, bits := range s.more[fingerprint.least()] {
 		see(fingerprint.rankIn(key{lo: uint64(bits)}))
 	}
@@ -129,6 +139,7 @@ type admission struct {
 	key      key          // zero for none
 	onward   *crawl.Entry // an embed that is to be added under its URL's next key
 	item     *Item        // nil for none
+	late     *lateEmbed   // likewise
 	tooDeep  string       // the URL, if max_depth leaves it out
 	regained bool         // max_depth had left it out
 	widens   bool         // key is one of the scope
@@ -150,6 +161,11 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 		a.onward = new(nextKey(l.entry().AtRank(l.from.RankOf(crawl.HopEmbed)), l.kind == dropped))
 	case rank.IsEmbed() && v&(wasDropped|wasStopped) != 0 && v&wasEmbedded == 0:
 		a.onward = new(nextKey(l.entry(), v&wasDropped != 0))
+	case rank.IsEmbed() && v&(wasPage|wasEmbedded) == wasPage && !asksMore && l.Details.Get(crawl.SavedIn) == "":
+		a.late = &lateEmbed{l.entry(), h.fingerprintOf(l), NowAnEmbed}
+		if v&covered == 0 {
+			a.late.why |= Shallower
+		}
 	case rank.IsMark(), v&covered != 0 && !asksMore:
 	case l.kind == scopeKey:
 		a.widens = true
@@ -192,6 +208,10 @@ func (f *Frontier) admitNow(l link) {
 func (f *Frontier) admit(a admission) {
 	f.ranks.leftOut.note(a)
 	f.delta.widened = f.delta.widened || a.widens
+	if a.late != nil {
+		f.admitLateEmbed(a.late, a.key)
+		return
+	}
 	if a.item != nil && a.item.Again == 0 {
 		f.number(a.key, a.item)
 		return
@@ -217,7 +237,7 @@ func (f *Frontier) number(k key, item *Item) {
 	}
 	item.number, item.lane = f.young.end(), laneOf(item)
 	f.young.add(youngURL{k, item})
-	*f.countOf(item)++
+	f.count(item, 1)
 	if item.countsAsEmbed() {
 		if f.embeds++; f.spilled {
 			f.window.newEmbeds++
@@ -234,6 +254,7 @@ type ranks struct {
 	again     int64 // items to be read again that are not done, except for:
 	shallower int64 // those that have no other reason than that
 	putOff    int64
+	embedded  int64 // those among again that have the reason NowAnEmbed
 	leftOut   leftOut
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -58,6 +59,11 @@ type ways struct {
 	byURL     map[string][]crawl.Entry
 	again     map[reading]int
 	tooDeep   map[string]bool
+	late      map[string]reading // the first embed of each URL that was a page before
+}
+
+func newWays(mindDepth bool) *ways {
+	return &ways{mindDepth, map[string][]crawl.Entry{}, map[reading]int{}, map[string]bool{}, map[string]reading{}}
 }
 
 func (w *ways) asGood(a, b crawl.Entry, mindDepth bool) bool {
@@ -67,7 +73,14 @@ func (w *ways) asGood(a, b crawl.Entry, mindDepth bool) bool {
 
 func (w *ways) add(e crawl.Entry) {
 	has := func(is func(crawl.Entry) bool) bool { return slices.ContainsFunc(w.byURL[e.URL], is) }
-	if has(func(o crawl.Entry) bool { return w.asGood(o, e, w.mindDepth) }) {
+	isCovered := has(func(o crawl.Entry) bool { return w.asGood(o, e, w.mindDepth) })
+	if _, known := w.late[e.URL]; e.IsEmbed() && w.byURL[e.URL] != nil && !known && !has(crawl.Entry.IsEmbed) {
+		if w.late[e.URL] = (reading{e.URL, e.Rank(), NowAnEmbed}); !isCovered {
+			w.late[e.URL], w.byURL[e.URL] = reading{e.URL, e.Rank(), NowAnEmbed | Shallower}, append(w.byURL[e.URL], e)
+		}
+		return
+	}
+	if isCovered {
 		return
 	}
 	var why Reason
@@ -119,13 +132,24 @@ func TestEachURLIsFetchedOnceAndReadAgainForEachBetterWay(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			inEverySize(t, func(t *testing.T, h *holder) {
-				w := &ways{seed > 0, map[string][]crawl.Entry{}, map[reading]int{}, map[string]bool{}}
+				w := newWays(seed > 0)
 				h.cfg.MindDepth = w.mindDepth
 				w.wander(h, rand.New(rand.NewPCG(seed, 45)))
 				unfetched := maps.Clone(w.byURL)
 				h.drain(func(item Item) {
-					if unfetched[item.URL] == nil || unfetched[item.URL][0] != item.Entry {
-						t.Errorf("%+v is given out twice, or not by its first way", item.Entry)
+					if unfetched[item.URL] == nil {
+						t.Fatalf("%+v is given out twice", item.Entry)
+					}
+					first := unfetched[item.URL][0]
+					late, isLate := w.late[item.URL]
+					mayYield := isLate && strings.HasSuffix(first.Path, "L")
+					switch {
+					case mayYield && item.Rank() == late.rank:
+						w.again[reading{item.URL, first.Rank(), NowAPage}]++
+					case item.Entry != first, mayYield && !h.Stats().Spilled:
+						t.Errorf("%+v is given out neither by its first way, nor by the embed of a link that waits", item.Entry)
+					case isLate:
+						w.again[late]++
 					}
 					delete(unfetched, item.URL)
 				})

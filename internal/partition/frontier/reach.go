@@ -35,7 +35,7 @@ func (u urgency) payBytes() int64 {
 
 func (l link) urgency() urgency {
 	switch {
-	case l.kind != toFollow && l.kind != foundAgain && l.kind != tooDeep && l.kind < dropped, l.hasRoutes():
+	case l.kind != toFollow && l.kind != foundAgain && l.kind != tooDeep && !l.kind.isMark(), l.hasRoutes():
 		return atOnce
 	case l.own || l.Hop == crawl.HopLink || l.kind == tooDeep:
 		return whenever

@@ -216,10 +216,11 @@ func (q *Queue) BestWay(e crawl.Entry) crawl.Entry {
 }
 
 // Settled says that a URL has been saved, or has failed, with this entry. Items to which that leaves nothing to add are done.
+// A link leaves an embed of its URL something to add, since it may have been a redirect.
 func (q *Queue) Settled(e crawl.Entry) {
 	lacks := func(route string) bool { return !slices.Contains(e.Routes(), route) }
 	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool {
-		if !isFor(item, e) || item.Again == frontier.WiderScope {
+		if !isFor(item, e) || item.Again == frontier.WiderScope || item.Again&frontier.NowAnEmbed != 0 && !e.IsEmbed() {
 			return false
 		}
 		needless := e.Rank().Covers(item.Rank()) && !slices.ContainsFunc(item.Routes(), lacks)
