@@ -42,7 +42,7 @@ func (x *Index) Leftovers(ctx context.Context, id string, source Source, seed *i
 
 func (v *View) leftovers(ctx context.Context, m Manifest, pace func()) (all []index.Entry, bytes int64, _ error) {
 	warns := func(code crawl.WarningCode) bool {
-		return slices.ContainsFunc(m.Head.GetPosition().GetWarnings(), func(w *wire.Warning) bool { return w.Code == string(code) })
+		return slices.ContainsFunc(m.Head.GetPosition().LastWarnings(), func(w *wire.Warning) bool { return w.Code == string(code) })
 	}
 	cut := m.Coverage().CutEmbeds || warns(crawl.WarnNeedsBrowser)
 	spoiled, searched := map[string]bool{}, 0

@@ -91,6 +91,9 @@ func (e Entry) IsSeed() bool { return strings.TrimRight(e.Path, "R") == "" }
 // IsEmbed reports whether e is an embed, or was reached from one by redirects alone.
 func (e Entry) IsEmbed() bool { return strings.HasSuffix(strings.TrimRight(e.Path, "R"), "E") }
 
+// IsTarget reports whether a redirect has led to e.
+func (e Entry) IsTarget() bool { return strings.HasSuffix(e.Path, string(HopRedirect)) }
+
 // embeds reports whether a hop from e leads to an embed.
 func (e Entry) embeds(hop Hop) bool { return hop == HopEmbed || hop == HopRedirect && e.IsEmbed() }
 

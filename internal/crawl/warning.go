@@ -83,7 +83,7 @@ func (c WarningCode) Advice() string {
 		return "These pages show nothing until their scripts have run, and no browser ran them. What the scripts would fetch is missing, so the pages may replay blank. " +
 			"Crawl them again with render set to auto, on a cluster that has a renderer: that needs Chromium."
 	case WarnNotRendered:
-		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages first. Or they were passed over for being like others that loaded nothing: crawl again with render set to all."
+		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages or was cancelled first. Or render was auto, and they were passed over for being like others that loaded nothing new: if they look incomplete in replay, crawl again with render set to all."
 	case WarnRenderIncomplete:
 		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay. " +
 			"No setting raises the browser's bounds. If a long list was cut short, give its missing items as seeds. If a seed's script leaves for a site that you want, add that as a seed."
@@ -137,8 +137,8 @@ func (c WarningCode) Advice() string {
 	case WarnEmbedsGivenUp:
 		return "These images, styles or scripts were given up because their host did not serve them in time, so some pages will look incomplete. Retry the crawl later."
 	case WarnEmbedsLeft:
-		return "The crawl reached max_pages before it had fetched these images, styles or scripts, so some pages will look incomplete. Crawl again with a higher limit, " +
-			"or with max_bytes or max_pages_per_host, which spare embeds."
+		return "The crawl reached max_pages or was cancelled before it had fetched these images, styles or scripts, so some pages will look incomplete. " +
+			"Crawl again with a higher limit, or with max_bytes or max_pages_per_host, which stop only links."
 	case WarnDomainLimit:
 		return "These links were left out because their registered domain had reached max_pages_per_domain or max_bytes_per_domain. " +
 			"The report's largest domains are the ones concerned. If they are no link farms, crawl them again with a higher limit."
@@ -146,7 +146,7 @@ func (c WarningCode) Advice() string {
 		return "These links were left out because their host had reached max_pages_per_host or max_bytes_per_host. " +
 			"The report's largest hosts are the ones concerned. If they are no traps, crawl them again with a higher limit."
 	case WarnCrawlLimit:
-		return "These links were left out because the crawl had reached max_bytes or max_seconds. The pages that it saved have their embeds."
+		return "These links or seeds were left out because the crawl had reached max_bytes or max_seconds. The pages that it saved have their embeds. If you need the rest, crawl again with a higher limit."
 	case WarnDepthLimit:
 		return "These links were left out because they lie deeper than max_depth. If you need them, crawl again with a higher limit, or with none."
 	case WarnFilesLeftOut:

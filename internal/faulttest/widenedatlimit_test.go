@@ -1,11 +1,9 @@
 package faulttest
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestAnEmbedThatIsNoLongerExcludedIsFetchedEvenAtALimit(t *testing.T) {
@@ -15,10 +13,8 @@ func TestAnEmbedThatIsNoLongerExcludedIsFetchedEvenAtALimit(t *testing.T) {
 		n.await("it is beyond its limit", func() bool { return n.timesAsked(o, "/shared-30.jpg") > 0 })
 		n.call("PATCH /v1/crawls/"+c.ID, `{"scope": {"exclude": []}}`, nil)
 		n.ended(c)
-		var breach error
 		if n.timesAsked(o, "/shared-7.jpg") == 0 {
-			breach = fmt.Errorf("the crawl has ended without a picture that it no longer excludes")
+			t.Error("the crawl has ended without a picture that it no longer excludes")
 		}
-		knownbug.MayShow(n.T, "672", breach)
 	})
 }

@@ -210,7 +210,7 @@ func (p *Partition) reviewWatchBacklog(now time.Time) {
 	switch {
 	case a.waited > backlogPatience:
 		p.admitBacklog(now, plenty)
-	case p.renders.Len() > 0 || p.awaitsRereads(p.frontier.Stats()):
+	case p.renders.Len() > 0 || !p.rereads.Idle(p.frontier.Stats()):
 	case p.onlyRedirectsAreLeft() || p.onlyOthersEmbedsAreLeft():
 		p.admitBacklog(now, plenty)
 	case seconds != nil && a.waited.Seconds() >= float64(*seconds)/4:

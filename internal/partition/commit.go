@@ -131,6 +131,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Discovered:    discovered,
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
+		Unfinished:    p.unfinished(),
 		Outside:       cloneEach(p.counts.Outside),
 		LeftOut:       cloneEach(p.counts.LeftOut),
 		LinkedFiles:   p.files.settled,
@@ -304,7 +305,7 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	if c.commit.Position != nil {
 		p.commits.landed(now)
 	}
-	if p.rereads.Committed(l.position); p.awaitsRereads(p.frontier.Stats()) {
+	if p.rereads.Committed(l.position); !p.rereads.Idle(p.frontier.Stats()) {
 		p.cfg.Wake()
 	}
 	rendersDue := !p.closed && p.renders.Committed(c.renders, l.position)

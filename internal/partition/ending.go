@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && !p.awaitsRereads(stats) && !p.awaitsBacklog():
+	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && p.rereads.Idle(stats) && !p.awaitsBacklog():
 		return wire.Ending_FINISH, p.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
@@ -41,6 +42,12 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	}
 	return wire.Ending_KEEP, ""
+}
+
+// hasNothingToFetch also holds if a limit has left only checks that were kept for last.
+func (p *Partition) hasNothingToFetch(stats frontier.Stats) bool {
+	last := len(p.redirects.last)
+	return stats.Exhausted || p.limits.reached != "" && last == p.redirects.items() && p.onlyRedirectsAreLeft()
 }
 
 // checkEnding begins to stop the visits if the partition should leave its holder, or lets them

@@ -37,7 +37,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
 	if why == crawl.FailRobots && p.spec.Politeness.Robots == crawl.RobotsLinks {
-		p.spareAsEmbed(t.item.Entry)
+		p.exemptAsEmbed(t.item.Entry)
 	}
 	if !p.servedByOtherScheme(t.item.Entry) {
 		p.warnOfFailure(t.item.Entry, why, detail)

@@ -50,7 +50,7 @@ func (f *linkedFiles) settle(e crawl.Entry) {
 // dropFile gives up a file beyond max_linked_files. It leaves no record, since there may be millions.
 func (p *Partition) dropFile(t *task) {
 	p.settle(t)
-	p.spareAsEmbed(t.item.Entry)
+	p.exemptAsEmbed(t.item.Entry)
 	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")
 	p.backlog.rounds.close(t.host.name)
 	p.counts.Failed++

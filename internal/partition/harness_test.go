@@ -203,6 +203,10 @@ func (b *bench) commit() {
 	if pending.Ends() {
 		b.ending, b.unconcluded = commit, b.head.Position
 		b.head.Position = b.head.Position.Concluded(commit.Conclusion)
+		if commit.Ending == wire.Ending_FINISH { // Tests read the warnings as users see them.
+			b.head.Position = proto.CloneOf(b.head.Position)
+			b.head.Position.Warnings = b.head.Position.LastWarnings()
+		}
 	}
 	b.p.Committed(b.now, pending, &wire.CommitResult{SealedBytes: b.head.SealedBytes, Gaps: b.head.Gaps})
 }

@@ -1,7 +1,7 @@
 package partition
 
-// This file has the limits that stop a crawl's links but not its embeds: max_bytes and
-// max_seconds for the whole crawl, and the budgets of pages and bytes for each host and each domain (domains.go).
+// This file has the limits that stop only links: max_bytes and max_seconds for the whole crawl, and the budgets of pages and
+// bytes for each host and each domain (domains.go). They stop no embed, and no chain of redirects that has begun (see passesLimits).
 //
 // A host's or a domain's usage is part of a record in the frontier, and so is committed with the pages that it
 // counts. A link is lent only if the host would still have room for it once every page that is on
@@ -118,40 +118,6 @@ func (p *Partition) applyLimits(now time.Time) {
 	p.recallAll()
 }
 
-// conclude is for the crawl's end. Until then the links that are put off may return, pages may
-// yet be rendered, and a shorter way may turn up to any URL that max_depth has left out.
-func (p *Partition) conclude() *wire.Conclusion {
-	c := &wire.Conclusion{Skips: map[string]int64{}}
-	warn := func(code crawl.WarningCode, count int64, url string) {
-		c.Warnings = append(c.Warnings, &wire.Warning{Code: string(code), Count: count, Example: example(url)})
-		p.changes.results++ // Readers tell positions apart by their sequence.
-	}
-	if count, url := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
-		warn(crawl.WarnDepthLimit, count, url)
-	}
-	if _, why := p.ending(); why == crawl.ReasonMaxPages {
-		if count, url := p.unfetchedEmbeds(); count > 0 {
-			warn(crawl.WarnEmbedsLeft, count, url)
-		}
-	}
-	for code, left := range p.renders.Unrendered() {
-		if i := slices.IndexFunc(p.counts.Warnings, func(w *wire.Warning) bool { return w.Code == string(code) }); i >= 0 {
-			left.Count, left.Example = left.Count+p.counts.Warnings[i].Count, p.counts.Warnings[i].Example
-		}
-		warn(code, left.Count, left.Example)
-	}
-	last := p.redirects.last
-	if n, why := p.frontier.CountPutOff()+int64(len(last)), string(p.limits.reached); n > 0 && why != "" {
-		if len(last) > 0 {
-			p.limits.example = cmp.Or(p.limits.example, last[0].URL)
-		}
-		skips := p.counts.Skips // An earlier format has counted those that it dropped.
-		c.Skips[why] = skips[why] + n
-		warn(crawl.WarnCrawlLimit, skips[string(crawl.StopBytes)]+skips[string(crawl.StopSeconds)]+n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
-	}
-	return c
-}
-
 // finishReason is why a crawl that has nothing left has finished early, or "".
 func (p *Partition) finishReason() string {
 	for _, why := range []crawl.Skip{crawl.StopBytes, crawl.StopSeconds} {
@@ -189,11 +155,11 @@ type budget struct {
 	byPages, byBytes crawl.Skip
 }
 
-// room is roomAt for one budget, of which so much is used, with so many pages on loan.
-func (b budget) room(used frontier.Usage, held heldPages, lent int, maxBodyBytes int64) (room int64, reached crawl.Skip) {
+// room is roomAt for one budget, of which so much is used, with so many links held as redirects and so many pages on loan.
+func (b budget) room(used frontier.Usage, held int64, lent int, maxBodyBytes int64) (room int64, reached crawl.Skip) {
 	room = plenty
 	if b.pages != nil {
-		if room = held.leave(*b.pages - used.Pages); room <= 0 {
+		if room = *b.pages - used.Pages - held; room <= 0 {
 			return 0, b.byPages
 		}
 	}
@@ -211,7 +177,7 @@ func (b budget) room(used frontier.Usage, held heldPages, lent int, maxBodyBytes
 func (p *Partition) checkLimits(t *task, chosen int) verdict {
 	room, reached := p.roomAt(t.host)
 	switch {
-	case room > int64(chosen) || p.isEmbed(t.item.Entry):
+	case room > int64(chosen), p.isEmbed(t.item.Entry), reached != "" && p.passesLimits(t.item.Entry):
 		return allowed
 	case reached == "":
 		return postponed
@@ -223,7 +189,7 @@ func (p *Partition) checkLimits(t *task, chosen int) verdict {
 // hasLinksToDrop reports whether dropLinks has work at a host.
 func (p *Partition) hasLinksToDrop(h *host) bool {
 	hasLink := func(tasks []*task) bool {
-		return slices.ContainsFunc(tasks, func(t *task) bool { return !p.isEmbed(t.item.Entry) })
+		return slices.ContainsFunc(tasks, func(t *task) bool { return !p.passesLimits(t.item.Entry) })
 	}
 	return h.limit != "" && (h.ready > 0 && len(h.pages) == 0 && p.queue.tasks < maxTasks ||
 		hasLink(h.pages) || hasLink(h.holderOnly) || hasLink(h.trouble.Retries))
@@ -237,31 +203,32 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 	before := h.tasks
 	for _, list := range h.lists() {
 		*list = slices.DeleteFunc(*list, func(t *task) bool {
-			if !p.isEmbed(t.item.Entry) {
+			if !p.passesLimits(t.item.Entry) {
 				p.dropLink(t, h.limit)
 			}
-			return !p.isEmbed(t.item.Entry)
+			return !p.passesLimits(t.item.Entry)
 		})
 	}
 	return before - h.tasks
 }
 
+// passesLimits is true of embeds, and of all requests of a chain of redirects but its first, since a chain is one fetch.
+// It is also true of that first request if an earlier holder has made it, and has left its target waiting.
+func (p *Partition) passesLimits(e crawl.Entry) bool {
+	return p.isEmbed(e) || e.IsTarget() || e.Details.Get(crawl.Chain) != "" || p.redirects.hasBegun(e.URL)
+}
+
 // dropLink leaves no record, since there may be millions.
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
-	if why == p.limits.reached && t.checkKey == 0 && p.redirects.parkStopped(t.item) {
-		p.drop(t)
-		return
-	}
-	p.redirects.stopAt(cmp.Or(t.checkKey, digest(t.item.URL)), why)
-	if why == p.limits.reached && t.checkKey == 0 {
+	if why == p.limits.reached {
 		p.frontier.Stop(t.item)
 		p.limits.example = cmp.Or(p.limits.example, t.item.URL)
 	}
-	if p.settle(t); t.checkKey != 0 || why == p.limits.reached {
+	if p.settle(t); why == p.limits.reached {
 		return
 	}
 	p.counts.Skips[string(why)]++
-	p.spareAsEmbed(t.item.Entry)
+	p.exemptAsEmbed(t.item.Entry)
 	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")
 	p.stopBacklog(t.host.name, why) // A large frontier forgets what a host without work has used.
 	switch why {

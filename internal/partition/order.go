@@ -160,12 +160,6 @@ func (p *Partition) hurryEmbeds() (waiting bool) {
 	return !p.spec.IsRetry() && p.frontier.Stats().Unread && p.frontier.HurryEmbeds()
 }
 
-// unfetchedEmbeds is for a crawl that has reached max_pages. It counts no more than that shows as pending: see discovered.
-func (p *Partition) unfetchedEmbeds() (count int64, url string) {
-	count = min(p.frontier.PendingEmbeds(), p.frontier.Stats().Pending-int64(len(p.redirects.awaited)))
-	return count, p.frontier.SomeEmbed()
-}
-
 // addPage puts t at the end of the host's pages, or before the links among them.
 func (h *host) addPage(t *task) {
 	at := len(h.pages)

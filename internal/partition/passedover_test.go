@@ -1,13 +1,11 @@
 package partition
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestANewHolderWarnsOfThePagesThatTheLastOnePassedOver(t *testing.T) {
@@ -28,9 +26,8 @@ func TestANewHolderWarnsOfThePagesThatTheLastOnePassedOver(t *testing.T) {
 	}
 	b.takeOver()
 	b.runToEnd()
-	var breach error
-	if left := 1 + pages - len(rounds); left > 0 && len(b.head.Position.Warnings) == 0 {
-		breach = fmt.Errorf("%d pages were passed over without a warning", left)
+	// A page whose round was lost with the first holder may be passed over by the second.
+	if w, left := b.head.Position.Warnings, int64(1+pages-len(rounds)); len(w) != 1 || w[0].Code != string(crawl.WarnNotRendered) || w[0].Count < left || w[0].Count > left+rendering.MaxOpenPages {
+		t.Errorf("%d pages were passed over, and it warns %v", left, w)
 	}
-	knownbug.MayShow(t, "669", breach)
 }

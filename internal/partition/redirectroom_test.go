@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -162,22 +161,20 @@ func TestACrawlIsPausedOnlyIfItShowsMorePendingThanMaxFrontier(t *testing.T) {
 	}
 }
 
-func TestARedirectThatALimitDropsLeadsToNothingInTheCounts(t *testing.T) {
+func TestALimitLeavesNoTargetInTheCountsWithoutItsRedirect(t *testing.T) {
 	b := newBench(t, func(s *crawl.Spec) {
 		ignoringRobots(s)
 		s.Scope.Kind, s.Limits.MaxPagesPerDomain = crawl.ScopeAny, new(int64(2))
 	})
 	b.withRedirectsElsewhere(0)
 	b.runToEnd()
-	var breach error
 	named := int64(1 + 30)
 	for _, url := range articles(30) {
 		named += int64(b.archived()[url] + b.archived()[url+" redirects"])
 	}
 	if b.head.Position.Discovered > named {
-		breach = fmt.Errorf("it has discovered %d URLs, and its saved pages name %d", b.head.Position.Discovered, named)
+		t.Errorf("it has discovered %d URLs, and its saved pages name %d", b.head.Position.Discovered, named)
 	}
-	knownbug.MayShow(t, "620", breach)
 }
 
 func TestAPageThatComesBackFromAnotherHostsCheckGetsTheLastRoomOfMaxPages(t *testing.T) {

@@ -126,7 +126,9 @@ func TestAnyWebOfRedirectsEndsWithEachURLCountedOnceAndWithinItsLimits(t *testin
 			s.Politeness.DelayMS = int64(seed % 2 * 1000)
 			*[]**int64{&s.Limits.MaxPages, &s.Limits.MaxPagesPerHost}[seed/2%2] = &limit
 		})
+		isTarget := map[string]bool{} // A host's limit does not stop those.
 		b.site = func(task *wire.Task) *wire.Result {
+			isTarget[task.Url] = EntryOf(task).IsTarget() && b.spec.Limits.MaxPages == nil
 			switch archived, n := b.archived(), random.IntN(10); {
 			case archived[task.Url]+archived[task.Url+" redirects"] > 0:
 				t.Errorf("seed %d: %s is saved, and was asked for again", seed, task.Url)
@@ -138,7 +140,13 @@ func TestAnyWebOfRedirectsEndsWithEachURLCountedOnceAndWithinItsLimits(t *testin
 			return &wire.Result{Status: 200}
 		}
 		b.runWithCrashes(seed)
-		if end := b.head.Position; end.Saved != int64(len(b.archived())) || end.Saved > limit || end.Saved < limit && end.Discovered != end.Saved+end.Failed {
+		var limited int64
+		for url := range b.archived() {
+			if !isTarget[strings.TrimSuffix(url, " redirects")] {
+				limited++
+			}
+		}
+		if end := b.head.Position; end.Saved != int64(len(b.archived())) || limited > limit || end.Saved < limit && end.Discovered != end.Saved+end.Failed {
 			t.Errorf("seed %d: with a limit of %d it archived %v, and ended at %v", seed, limit, b.archived(), end)
 		}
 	}

@@ -36,8 +36,6 @@ type heldRedirect struct {
 	bytes    int
 	unlikely bool // to come back: browsers may remember it, and no cookie has been set
 	broken   bool // its target is a check, so if it is saved it will not replay
-
-	beyond crawl.Skip // the limit that has stopped its target, if any
 }
 
 // A target is a URL that held redirects wait for.
@@ -54,7 +52,8 @@ type redirects struct {
 	bytes   int
 	likely  int // those of them that may well come back
 	awaited map[uint64]target
-	parked  []frontier.Item // targets whose redirects an earlier holder held, or which a limit has stopped
+	parked  []frontier.Item // targets whose redirects an earlier holder held
+	begun   map[uint64]bool // the digests of those redirects, until they are asked for again
 	checks  []uint64        // the one that was used longest ago is first
 	listed  map[uint64]bool // the same
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
@@ -71,7 +70,7 @@ type redirects struct {
 }
 
 func (s *redirects) size() int {
-	return s.bytes + 512*s.items() + 64*len(s.awaited) + 32*len(s.checks)
+	return s.bytes + 512*s.items() + 64*(len(s.awaited)+len(s.begun)) + 32*len(s.checks)
 }
 
 // items counts those that are taken from the frontier, and are no tasks.
@@ -114,6 +113,7 @@ func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
 func (s *redirects) keep(r *heldRedirect) {
 	r.key, r.bytes = digest(r.item.URL), proto.Size(r.result)
 	s.held = append(s.held, r)
+	delete(s.begun, r.key)
 	s.count(r, 1)
 }
 
@@ -121,20 +121,14 @@ func (s *redirects) count(r *heldRedirect, sign int) {
 	if s.bytes += sign * r.bytes; !r.unlikely {
 		s.likely += sign
 	}
-	if r.item.IsEmbed() {
+	if r.item.IsEmbed() || r.item.IsTarget() {
 		return
 	}
 	if s.pagesAt == nil {
-		s.pagesAt, s.pagesIn = map[string]heldPages{}, map[string]heldPages{}
+		s.pagesAt, s.pagesIn = map[string]int64{}, map[string]int64{}
 	}
-	add := func(pages map[string]heldPages, name string) {
-		held := pages[name]
-		if r.unlikely {
-			held.unlikely += int64(sign)
-		} else {
-			held.likely += int64(sign)
-		}
-		if pages[name] = held; held == (heldPages{}) {
+	add := func(pages map[string]int64, name string) {
+		if pages[name] += int64(sign); pages[name] == 0 {
 			delete(pages, name)
 		}
 	}
@@ -184,6 +178,9 @@ func (s *redirects) reclaim(now time.Time, key uint64) bool {
 	return to.inherited
 }
 
+// hasBegun reports whether an earlier holder has held a URL's redirect.
+func (s *redirects) hasBegun(url string) bool { return len(s.begun) > 0 && s.begun[digest(url)] }
+
 // renew counts the wait for a target from a later time.
 func (s *redirects) renew(key uint64, since time.Time) {
 	if to, ok := s.awaited[key]; ok && since.After(to.since) {
@@ -225,9 +222,9 @@ func (s *redirects) park(item frontier.Item) bool {
 }
 
 // unpark removes the targets that need wait no longer, and returns them.
-func (s *redirects) unpark(stopped bool) (free []frontier.Item) {
+func (s *redirects) unpark() (free []frontier.Item) {
 	s.parked = slices.DeleteFunc(s.parked, func(item frontier.Item) bool {
-		if key := digest(item.URL); s.isOrphan(key) || stopped && s.isAwaited(key) {
+		if key := digest(item.URL); s.isOrphan(key) {
 			return false
 		} else if !s.isAwaited(key) { // The redirect has led elsewhere this time.
 			item.Details = item.Details.With(crawl.Chain, "")
@@ -286,6 +283,10 @@ func (s *redirects) commit(checkpoint bool) *wire.Redirects {
 	}
 	s.changed = false
 	stored := &wire.Redirects{Awaited: slices.Sorted(maps.Keys(s.awaited)), Checks: slices.Clone(s.checks)}
+	stored.Held = slices.Sorted(maps.Keys(s.begun))
+	for _, r := range s.held {
+		stored.Held = append(stored.Held, r.key)
+	}
 	for _, key := range stored.Awaited {
 		if s.awaited[key].linked {
 			stored.Linked = append(stored.Linked, key)
@@ -298,7 +299,10 @@ func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
 	if stored == nil {
 		return
 	}
-	*s = redirects{listed: map[uint64]bool{}}
+	*s = redirects{listed: map[uint64]bool{}, begun: map[uint64]bool{}}
+	for _, key := range stored.Held {
+		s.begun[key] = true
+	}
 	for _, key := range stored.Checks {
 		if !s.listed[key] {
 			s.checks, s.listed[key], s.checked = append(s.checks, key), true, now

@@ -26,7 +26,7 @@ type Rereading struct {
 // reviewRereads returns the job to start, if one is due, and otherwise when to look again.
 func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
 	stats := p.frontier.Stats()
-	if !p.awaitsRereads(stats) || !p.stopBy.IsZero() {
+	if p.rereads.Idle(stats) || !p.stopBy.IsZero() {
 		return nil, time.Time{}
 	}
 	if uncommitted := stats.Dirty || p.rereads.Changed(); uncommitted && stats.Exhausted {
@@ -40,11 +40,6 @@ func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
 		return nil, next
 	}
 	return &Rereading{Job: job, Terms: p.terms, p: p}, next
-}
-
-// awaitsRereads is false for a crawl that has reached a limit, since that would follow none of the links.
-func (p *Partition) awaitsRereads(stats frontier.Stats) bool {
-	return p.limits.reached == "" && !p.rereads.Idle(stats)
 }
 
 func (r *Rereading) locked(step func(*Partition)) {

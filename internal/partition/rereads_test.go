@@ -37,7 +37,7 @@ func (b *bench) reread(job *Rereading) {
 		if seed, wrong := b.wentWrong[page.URL]; wrong && job.WentWrong(i, seed) {
 			continue
 		}
-		if task.Sitemaps = task.Robots && !page.IsEmbed(); archived[page.URL] > 0 {
+		if task.Sitemaps = task.Robots && !page.IsEmbed(); archived[page.URL]+archived[page.URL+" redirects"] > 0 {
 			b.readAgain++
 			job.Read(i, b.site(task))
 		}

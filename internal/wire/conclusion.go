@@ -43,3 +43,17 @@ func (p *Position) Undoing(c *Conclusion) *Conclusion {
 	}
 	return back
 }
+
+// LastWarnings returns the warnings of a crawl that has ended at this position, in whatever way.
+func (p *Position) LastWarnings() []*Warning {
+	all := slices.Clone(p.GetWarnings())
+	for _, left := range p.GetUnfinished() {
+		if i := slices.IndexFunc(all, func(w *Warning) bool { return w.Code == left.Code }); i >= 0 {
+			all[i] = proto.CloneOf(all[i])
+			all[i].Count += left.Count
+		} else {
+			all = append(all, left)
+		}
+	}
+	return all
+}

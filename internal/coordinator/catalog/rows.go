@@ -68,6 +68,9 @@ func warningTag(code crawl.WarningCode) string { return "!" + string(code) }
 // Warnings returns those that a crawl has committed, and those that follow from its state.
 func Warnings(c ledger.Crawl) []*wire.Warning {
 	warnings := c.Head.Position.GetWarnings()
+	if crawl.State(c.Record.State).Ended() {
+		warnings = c.Head.Position.LastWarnings()
+	}
 	explained := slices.ContainsFunc(warnings, func(w *wire.Warning) bool {
 		return w.Code == string(crawl.WarnSeedFailed) || w.Code == string(crawl.WarnSeedBlocked)
 	})

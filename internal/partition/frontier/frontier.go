@@ -52,11 +52,13 @@ func (i *Item) bytes() int64 {
 
 // Stats is the state of a Frontier, committed or not.
 type Stats struct {
+	Discovered       int64            // URLs ever admitted
 	Pending          int64            // admitted and not Done
 	Again, Shallower int64            // admitted and not Done, in the two queues of TakeAgain. They are not among the pending
 	Stopped          bool             // items are put off, and SetLists has said to leave them
 	Widened          bool             // the next commit will say so
 	Unsieved         int64            // links in the backlog, and those that are filed
+	UnsievedEmbeds   int64            // among the former. Some may turn out not to be new
 	Filed            int64            // about; these may wait for hours
 	Unread           bool             // seeds are left in the lists, and the backlog waits for them
 	Exhausted        bool             // nothing is pending, put off, unsieved or unread, apart from what SetLists has left
@@ -355,23 +357,25 @@ func (f *Frontier) Stats() Stats {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return Stats{
-		Pending:    f.pending,
-		Again:      f.ranks.again,
-		Shallower:  f.ranks.shallower,
-		Stopped:    f.lists.skip && f.ranks.putOff > 0,
-		Widened:    f.delta.widened,
-		Unsieved:   f.unsieved(),
-		Filed:      f.filed.links,
-		Unread:     f.lists.unread() != nil,
-		Exhausted:  f.pending == 0 && (f.ranks.putOff == 0 || f.lists.skip) && f.unsieved() == 0 && f.lists.unread() == nil,
-		Dirty:      f.dirty(),
-		Throttled:  f.throttled(),
-		Spilled:    f.spilled,
-		WindowFull: f.isWindowFull(),
-		Places:     f.budget.windowHosts(),
-		Postponed:  f.window.postponed.hosts,
-		HandFull:   f.spilled && f.takenBytes > f.budget.windowBytes(),
-		Err:        f.err,
+		Discovered:     int64(f.young.end()) - f.ranks.uncounted,
+		Pending:        f.pending,
+		Again:          f.ranks.again,
+		Shallower:      f.ranks.shallower,
+		Stopped:        f.lists.skip && f.ranks.putOff > 0,
+		Widened:        f.delta.widened,
+		Unsieved:       f.unsieved(),
+		UnsievedEmbeds: int64(f.backlog.embeds),
+		Filed:          f.filed.links,
+		Unread:         f.lists.unread() != nil,
+		Exhausted:      f.pending == 0 && (f.ranks.putOff == 0 || f.lists.skip) && f.unsieved() == 0 && f.lists.unread() == nil,
+		Dirty:          f.dirty(),
+		Throttled:      f.throttled(),
+		Spilled:        f.spilled,
+		WindowFull:     f.isWindowFull(),
+		Places:         f.budget.windowHosts(),
+		Postponed:      f.window.postponed.hosts,
+		HandFull:       f.spilled && f.takenBytes > f.budget.windowBytes(),
+		Err:            f.err,
 	}
 }
 

@@ -161,7 +161,7 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 		a.onward = new(nextKey(l.entry().AtRank(l.from.RankOf(crawl.HopEmbed)), l.kind == dropped))
 	case rank.IsEmbed() && v&(wasDropped|wasStopped) != 0 && v&wasEmbedded == 0:
 		a.onward = new(nextKey(l.entry(), v&wasDropped != 0))
-	case rank.IsEmbed() && v&(wasPage|wasEmbedded) == wasPage && !asksMore && l.Details.Get(crawl.SavedIn) == "":
+	case rank.IsEmbed() && v&(wasPage|wasEmbedded) == wasPage && !asksMore && l.kind != fetchedApart && l.Details.Get(crawl.SavedIn) == "":
 		a.late = &lateEmbed{l.entry(), h.fingerprintOf(l), NowAnEmbed}
 		if v&covered == 0 {
 			a.late.why |= Shallower

@@ -49,7 +49,7 @@ func (f *Frontier) BringBack(n int) (moved int) {
 	return moved
 }
 
-// Dropped notes a link that a rule has failed which spares embeds. Its URL is queued again as an embed,
+// Dropped notes a link that a rule has failed which exempts embeds. Its URL is queued again as an embed,
 // once, if any page has embedded it or ever does.
 func (f *Frontier) Dropped(e crawl.Entry) { f.locked(func() { f.mark(dropped, e) }) }
 

@@ -45,15 +45,12 @@ type class struct {
 	spare     int
 	fruitless int
 	unwanted  int
-	skipped   int64  // since a page last found something
-	example   string // of those
 }
 
 type classes struct {
-	byKey        map[uint64]*class
-	turns        []*class // those with a queue
-	exampleBytes int
-	names        int // in their sought
+	byKey map[uint64]*class
+	turns []*class // those with a queue
+	names int      // in their sought
 }
 
 func (q *Queue) classOf(page *wire.RenderPage) *class {
@@ -64,7 +61,7 @@ func (q *Queue) classOf(page *wire.RenderPage) *class {
 	if q.byKey[key] == nil {
 		if q.byKey == nil {
 			q.byKey = map[uint64]*class{}
-		} else if len(q.byKey) > len(q.turns)+q.bound(maxRemembered) || q.exampleBytes > q.bound(MaxAwaitingBytes) {
+		} else if len(q.byKey) > len(q.turns)+q.bound(maxRemembered) {
 			q.forgetIdleClasses()
 		}
 		q.byKey[key] = &class{}
@@ -75,7 +72,6 @@ func (q *Queue) classOf(page *wire.RenderPage) *class {
 func (cs *classes) forgetIdleClasses() {
 	for key, c := range cs.byKey {
 		if c.open+len(c.queue) == 0 {
-			cs.exampleBytes -= len(c.example)
 			delete(cs.byKey, key)
 		}
 	}
@@ -183,13 +179,13 @@ func (q *Queue) noteSought(page *wire.RenderPage, names crawl.Names) {
 }
 
 // sample counts a page that is not wanted, and reports whether the class gets another chance with it.
-func (cs *classes) sample(c *class, page *wire.RenderPage) bool {
+// Otherwise the crawl warns of the page, since nothing shows that its scripts load no more than those of its like.
+func (q *Queue) sample(c *class, page *wire.RenderPage) bool {
 	if c.unwanted++; c.unwanted%SampleEvery == 0 {
 		c.fruitless = CloseAfter - 1
 		return true
 	}
-	cs.exampleBytes += len(page.Url) - len(c.example)
-	c.skipped, c.example = c.skipped+1, page.Url
+	q.crawl.Warn(crawl.WarnNotRendered, 1, page.Url)
 	return false
 }
 
@@ -229,10 +225,7 @@ func (q *Queue) judge(page *wire.RenderPage) {
 	c := q.classOf(page)
 	c.spare, c.fruitless = c.spare+1, c.fruitless+1
 	if page.Found {
-		if c.skipped > 0 && !c.seeks(page) { // Those may have needed a browser just as much.
-			q.crawl.Warn(crawl.WarnNotRendered, c.skipped, c.example)
-		}
-		c.fruitless, c.skipped = 0, 0
+		c.fruitless = 0
 	} else if !q.certain(page) {
 		c.spare = 0
 	}

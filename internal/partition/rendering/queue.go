@@ -119,7 +119,7 @@ func (q *Queue) charge() {
 
 // size is the memory that the queue takes. A page or a class takes about twice its overhead.
 func (q *Queue) size() int64 {
-	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
+	return int64(q.bytes + q.missed + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
 }
 
 // renderers returns those that are live, and whether the crawl should count on having one.
@@ -241,7 +241,7 @@ func (q *Queue) warnUnrendered(page *wire.RenderPage) {
 func (q *Queue) warningFor(page *wire.RenderPage) crawl.WarningCode {
 	if page.Blank {
 		return crawl.WarnNeedsBrowser
-	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served && q.wanted(page) {
+	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served {
 		return crawl.WarnNotRendered
 	}
 	return ""

@@ -42,6 +42,8 @@ type Job struct {
 	items []*frontier.Item // for each of Pages
 	final bool             // no URL was pending, and all were committed
 	found int              // pages
+
+	stopped bool // it is final only for as long as a limit holds
 }
 
 // Progress is what a Queue must know of the rest of its partition.
@@ -62,7 +64,15 @@ type Queue struct {
 	failures  int       // of jobs, in a row
 	notBefore time.Time // but for this, after an error
 
-	sweep sweep
+	stalled stalled
+	sweep   sweep
+}
+
+// stalled counts the items in a row whose pages were missing although the crawl had nothing left but links that a limit has stopped.
+// Those may be their pages, so the items stay for the case that the limit is lifted. But once all are such, the crawl may end.
+type stalled struct {
+	items          int64
+	among, settled int64 // the items that were queued, and Progress.Settled. The count begins anew if either changes
 }
 
 // Open returns the queue that a log describes, which is empty for a new crawl.
@@ -74,25 +84,37 @@ func Open(f *frontier.Frontier, rules crawl.ScopeRules, position *wire.Position,
 
 // queued counts the items that matter, in hand or not.
 func (q *Queue) queued(stats frontier.Stats) int64 {
-	if q.sweep.ReachedDepth {
+	if q.readsShallower(stats) {
 		return stats.Again + stats.Shallower
 	}
 	return stats.Again
 }
 
+// readsShallower reports whether shorter ways matter. They bring only links, so they do not while a limit has stopped some.
+func (q *Queue) readsShallower(stats frontier.Stats) bool {
+	return q.sweep.ReachedDepth && !stats.Stopped
+}
+
 // Idle reports whether no reading is left that could add to the crawl.
 func (q *Queue) Idle(stats frontier.Stats) bool {
-	return q.queued(stats) == 0 && !stats.Widened && q.sweep.idle()
+	queued := q.queued(stats)
+	return (queued == 0 || stats.Stopped && stats.Exhausted && q.stalled.items >= queued && q.stalled.among == queued) && !stats.Widened && q.sweep.idle()
+}
+
+// MayFindEmbeds reports whether saved pages may have embeds that were excluded, and are no longer.
+func (q *Queue) MayFindEmbeds() bool {
+	isOfSweep := func(item *frontier.Item) bool { return item.Again == frontier.WiderScope }
+	return q.sweep.LeftExcluded && (!q.sweep.idle() || slices.ContainsFunc(q.hand, isOfSweep))
 }
 
 // LeavesUnread reports whether there are shorter ways that do not matter to this crawl so far.
 func (q *Queue) LeavesUnread(stats frontier.Stats) bool {
-	return stats.Shallower > 0 && !q.sweep.ReachedDepth
+	return stats.Shallower > 0 && !q.readsShallower(stats)
 }
 
 // Fill takes items from the frontier, so that BestWay knows of them.
 func (q *Queue) Fill() {
-	for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.sweep.ReachedDepth) {
+	for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.readsShallower(q.frontier.Stats())) {
 		q.hand = append(q.hand, &item)
 	}
 }
@@ -111,6 +133,9 @@ func (q *Queue) Next(now time.Time, progress Progress) (*Job, time.Time) {
 	}
 	job := &Job{ArchiveBytes: q.committed.GetArchiveBytes(), Patience: time.Duration(1+q.failures) * minPatience}
 	job.final = stats.Exhausted && progress.Settled == q.committed.GetSaved()+q.committed.GetFailed()
+	if job.stopped = job.final && stats.Stopped; job.stopped && (q.stalled.among != q.queued(stats) || q.stalled.settled != progress.Settled) {
+		q.stalled = stalled{among: q.queued(stats), settled: progress.Settled}
+	}
 	if job.From, job.Until = q.sweep.next(now, stats); job.Until == 0 && (job.final || !now.Before(q.restEnds)) {
 		for _, item := range q.hand {
 			// One reading may have a page rendered, and the next must wait for that.
@@ -163,14 +188,18 @@ func (q *Queue) End(now time.Time, whole bool) {
 	othersWait := q.queued(q.frontier.Stats()) > maxInHand
 	fetched := map[string]bool{}
 	for _, item := range job.items {
+		isShallower := item.Again == frontier.Shallower
+		if job.stopped && !isShallower && slices.Contains(q.hand, item) {
+			q.stalled.items++
+		}
 		switch {
-		case job.final && q.release(item):
+		case job.final && !job.stopped && q.release(item):
 			if item.Again&frontier.AddedAgain != 0 && !fetched[item.URL] {
 				fetched[item.URL] = true
 				q.frontier.FetchAgain(item.Entry, "before "+item.Details.Get(crawl.AddedAt))
 			}
 			q.frontier.Done(*item)
-		case othersWait && q.release(item):
+		case (othersWait || job.stopped && isShallower) && q.release(item):
 			q.frontier.Requeue(*item)
 		}
 	}
@@ -180,7 +209,7 @@ func (q *Queue) End(now time.Time, whole bool) {
 // a while. Then the crawl goes on without those readings, as it does without saved pages that are damaged.
 func (q *Queue) EndDamaged(now time.Time) {
 	hopeless := q.failures >= damagedTries
-	if q.job.final = hopeless; hopeless && q.job.Until > 0 {
+	if q.job.final, q.job.stopped = hopeless, false; hopeless && q.job.Until > 0 {
 		q.sweep.advance(now, q.job.Until)
 	}
 	q.End(now, hopeless)
@@ -196,7 +225,7 @@ func (q *Queue) release(item *frontier.Item) bool {
 }
 
 // BestWay returns the entry with which to fetch a URL: that of a better way, if one is in hand, and with the routes of all.
-// That is only a short cut, which spares a reading and puts the better way into the record. An embed does not become a link by it, as limits spare embeds.
+// That is only a short cut, which saves a reading and puts the better way into the record. An embed does not become a link by it, as limits exempt embeds.
 func (q *Queue) BestWay(e crawl.Entry) crawl.Entry {
 	for _, item := range q.hand {
 		if !isFor(item, e) {

@@ -1,20 +1,20 @@
 package partition
 
-// Some rules stop links and spare embeds: most limits, and robots.txt if it binds links alone. The seen-set admits a URL
+// Some rules stop links and exempt embeds: most limits, and robots.txt if it binds links alone. The seen-set admits a URL
 // once, so a link that is stopped must not use up the one admission of a picture that it leads to.
 
 import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// isEmbed reports whether those rules spare a URL. A retry's guests were embeds, unless a pattern may have let them in.
+// isEmbed reports whether those rules exempt a URL. A retry's guests were embeds, unless a pattern may have let them in.
 func (p *Partition) isEmbed(e crawl.Entry) bool {
 	r := &p.spec.Retry
 	return e.IsEmbed() || r.WasEmbed(e) && (r.Scoped > 0 || len(p.spec.Scope.Include) == 0)
 }
 
-// spareAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it. That costs a key.
-func (p *Partition) spareAsEmbed(e crawl.Entry) {
+// exemptAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it. That costs a key.
+func (p *Partition) exemptAsEmbed(e crawl.Entry) {
 	if !e.IsEmbed() {
 		p.frontier.Dropped(e)
 	}

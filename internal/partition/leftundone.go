@@ -1,0 +1,68 @@
+package partition
+
+// This file counts what a crawl leaves undone, so that no ending is silent about it.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// unfinished returns wire.Position.Unfinished. Every commit has it, since a crawl can be cancelled while it has no holder.
+func (p *Partition) unfinished() (all []*wire.Warning) {
+	embeds := min(p.frontier.PendingEmbeds(), p.pending()) + p.frontier.Stats().UnsievedEmbeds
+	if embeds == 0 && p.rereads.MayFindEmbeds() {
+		embeds = 1
+	}
+	if embeds > 0 {
+		all = append(all, &wire.Warning{Code: string(crawl.WarnEmbedsLeft), Count: embeds, Example: example(p.frontier.SomeEmbed())})
+	}
+	unrendered := p.renders.Unrendered()
+	for _, code := range slices.Sorted(maps.Keys(unrendered)) {
+		all = append(all, &wire.Warning{Code: string(code), Count: unrendered[code].Count, Example: example(unrendered[code].Example)})
+	}
+	return all
+}
+
+// conclude counts the links that limits have left out. It is for the crawl's finish: until then
+// the links that are put off may return, and a shorter way may turn up to any URL that max_depth has left out.
+func (p *Partition) conclude() *wire.Conclusion {
+	c := &wire.Conclusion{Skips: map[string]int64{}}
+	warn := func(code crawl.WarningCode, count int64, url string) {
+		c.Warnings = append(c.Warnings, &wire.Warning{Code: string(code), Count: count, Example: example(url)})
+		p.changes.results++ // Readers tell positions apart by their sequence.
+	}
+	if count, url := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
+		warn(crawl.WarnDepthLimit, count, url)
+	}
+	if len(p.log.position.GetUnfinished())+len(p.unfinished()) > 0 {
+		p.changes.results++ // The last position must have them as they are now.
+	}
+	if n, why := p.stoppedLinks(), string(p.limits.reached); n > 0 && why != "" {
+		if last := p.redirects.last; len(last) > 0 {
+			p.limits.example = cmp.Or(p.limits.example, last[0].URL)
+		}
+		skips := p.counts.Skips // An earlier format has counted those that it dropped.
+		c.Skips[why] = skips[why] + n
+		warn(crawl.WarnCrawlLimit, skips[string(crawl.StopBytes)]+skips[string(crawl.StopSeconds)]+n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
+	}
+	return c
+}
+
+// pending returns how many URLs the crawl has discovered, and neither saved nor given up.
+func (p *Partition) pending() int64 {
+	return p.discovered(p.frontier.Stats().Discovered) - p.counts.Saved - p.counts.Failed
+}
+
+// stoppedLinks counts what max_bytes or max_seconds keeps from being fetched: the links that are put off, but
+// for those that have since been saved as embeds, and the seeds that lie unread in lists. Added seeds are such a list.
+func (p *Partition) stoppedLinks() int64 {
+	n := min(p.frontier.CountPutOff()+int64(len(p.redirects.last)), p.pending())
+	for _, list := range p.lists {
+		n += min(max(list.First+list.Seeds-p.frontier.SeedsRead(), 0), cmp.Or(list.Distinct, list.Seeds))
+	}
+	return n
+}
