@@ -58,9 +58,10 @@ const (
 func (c WarningCode) Advice() string {
 	switch c {
 	case WarnSeedFailed:
-		return "A seed could not be fetched, answered with an error, or redirected to no page. Open it in a browser, and check its spelling."
+		return "A seed could not be fetched, answered with an error, or redirected to no page. Open it in a browser, and check its spelling. " +
+			"A crawl saves a URL once, even if you add it again. If the seed works by now, retry the crawl once it has ended, or start a new one if the error was a 404 or the like."
 	case WarnSeedBlocked:
-		return "The site refused a seed, in its robots.txt or with a status such as 403. Ask its owner to admit the crawler."
+		return "The site refused a seed, in its robots.txt or with a status such as 403. Ask its owner to admit the crawler, and then retry the crawl."
 	case WarnSeedNofollow:
 		return "These seeds ask crawlers not to follow their links, so the rest of their sites may be missing. With the owner's leave, crawl them with nofollow set to ignore."
 	case WarnSeedLeadsNowhere:
@@ -122,9 +123,10 @@ func (c WarningCode) Advice() string {
 		return "These responses named no length, and came through a proxy, which hides whether a connection broke. A second request brought no less, but look at the example in replay."
 	case WarnTrapSuspected:
 		return "Links that look like a crawler trap were not followed. The example is a page that has some. Either their URLs are too long, keep growing or are like a wiki's for editing, " +
-			"or pages like it had stopped bringing anything new, as an empty calendar's do. If they are real pages, give them as seeds, or set skip_traps to false and a limit."
+			"or pages like it had stopped bringing anything new, as an empty calendar's do. If they are real pages, give them as seeds, or set skip_traps to false and a limit. " +
+			"Pages that keep bringing only new pictures get this warning too, but lose no link: they are a gallery, or a trap that draws its pictures. If the example is such a trap, exclude its URLs."
 	case WarnBotFilter:
-		return "A bot filter answered these URLs with a test for people, and the archive has that in place of the pages. The crawler does not try to pass it. Ask the site's owner to admit the crawler."
+		return "A bot filter answered these URLs with a test for people, and the archive has that in place of the pages. The crawler does not try to pass it. Ask the site's owner to admit the crawler, and then retry the crawl."
 	case WarnSameAnswer:
 		return "Several URLs got the same answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay. If the site misses a cookie, a search or accepted terms, crawl again with cookies set to all."
 	case WarnActionSkipped:

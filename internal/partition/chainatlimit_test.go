@@ -3,7 +3,9 @@ package partition
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -76,4 +78,82 @@ func TestAtALimitAnEmbedGetsTheTargetAtWhichItsLinkWasStopped(t *testing.T) {
 		}
 		b.linkingAndEmbedding(chart)
 	}, chart+" redirects", file)
+}
+
+func TestOnlyMaxPagesStopsTheTargetOfARedirect(t *testing.T) {
+	for name, limit := range map[string]func(*crawl.Limits){
+		"max_bytes":            func(l *crawl.Limits) { l.MaxBytes = new(int64(450)) },
+		"max_pages_per_host":   func(l *crawl.Limits) { l.MaxPagesPerHost = new(int64(4)) },
+		"max_pages_per_domain": func(l *crawl.Limits) { l.MaxPagesPerDomain = new(int64(4)) },
+		"max_bytes_per_host":   func(l *crawl.Limits) { l.MaxBytesPerHost = new(int64(450)) },
+	} {
+		for seed := range uint64(20) {
+			b := newBench(t, func(s *crawl.Spec) { limit(&s.Limits) })
+			b.site = func(task *wire.Task) (result *wire.Result) {
+				switch result = (&wire.Result{Status: 200}); {
+				case task.Robots:
+					return result
+				case task.Url == homePage:
+					result.Links = linking(crawl.HopLink, articles(30)...).Links
+				case !strings.HasSuffix(task.Url, "//"):
+					result = b.redirecting(task, task.Url+"/", "seen=1")
+				}
+				result.RecordBytes = 100
+				return result
+			}
+			b.runWithCrashes(seed)
+			archived, chains := b.archived(), 0
+			for _, url := range articles(30) {
+				if n := archived[url+" redirects"]; n != archived[url+"/ redirects"] || n != archived[url+"//"] {
+					t.Errorf("%s, seed %d: a part of a chain is saved: %v", name, seed, archived)
+				}
+				chains += archived[url+"//"]
+			}
+			if end := b.head.Position; chains == 0 || chains > 4 || end.Discovered != int64(31+2*chains) {
+				t.Errorf("%s, seed %d: it has saved %d chains, and ended at %v", name, seed, chains, end)
+			}
+		}
+	}
+}
+
+func TestALinkThatALimitHasStoppedIsNotCountedOnceItIsSavedAsAnEmbed(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxBytes = new(int64(150)) })
+	site := gallery(map[string]string{"/0": "/picture /a +/1", "/1": "+/2", "/2": "+/picture"})
+	b.site = func(task *wire.Task) *wire.Result {
+		result := site(task)
+		result.RecordBytes = 100
+		return result
+	}
+	if b.runToEnd(); b.archived()["http://h0.test/picture"] != 1 || b.head.Position.Skips[string(crawl.StopBytes)] != 1 {
+		t.Errorf("it has saved %v, and ended at %v", b.archived(), b.head.Position)
+	}
+	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnCrawlLimit: 1})
+}
+
+func TestASeedThatIsAddedAtALimitIsWarnedOfOrFetchedOnceThatIsLifted(t *testing.T) {
+	const added = "http://h0.test/added"
+	for _, lifted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxBytes = new(int64(100)) })
+			b.site = func(task *wire.Task) *wire.Result {
+				if task.Url != homePage {
+					return &wire.Result{Status: 200}
+				}
+				result := withStatus(200, linking(crawl.HopEmbed, numbered("http://h0.test/%d.png", 50)...))
+				result.RecordBytes = 100
+				return result
+			}
+			b.stepUntil(func() bool { return b.p.limits.reached != "" })
+			b.addSeeds(added)
+			b.change(func(*crawl.Spec) {})
+			want := map[crawl.WarningCode]int64{crawl.WarnCrawlLimit: 1}
+			if lifted {
+				b.change(func(s *crawl.Spec) { s.Limits.MaxBytes, want = nil, nil })
+			}
+			b.stepUntil(b.hasEnded)
+			if b.wantWarningCounts(want); (b.archived()[added] == 1) != lifted {
+				t.Errorf("it has saved %v", b.archived())
+			}
+		})
+	}
 }

@@ -201,15 +201,13 @@ func TestARetryAsksForNoPageWhileItCannotReadRobots(t *testing.T) {
 		const outage = 30 * time.Second
 		w := newTroubledWeb(t, 1, 50, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsObey })
 		w.p.history.controls.Inherit([]crawl.Served{{URL: "http://h0.test/saved", IsPage: true}})
-		var breach error
 		w.site = withPrintViews(1)
 		w.status = func(url string, at time.Duration) int {
 			if at < outage && !strings.HasSuffix(url, robotsPath) {
-				breach = fmt.Errorf("it asked for %s", url)
+				t.Errorf("it asked for %s", url)
 			}
 			return statusIf(at < outage, 503)
 		}
 		w.crawl(10 * time.Minute)
-		knownbug.Shows(t, "673", breach)
 	})
 }

@@ -212,10 +212,10 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 	return before - h.tasks
 }
 
-// passesLimits is true of embeds, and of all requests of a chain of redirects but its first, since a chain is one fetch.
-// It is also true of that first request if an earlier holder has made it, and has left its target waiting.
+// passesLimits is true of embeds, and of every request in a chain of redirects that has begun, since a chain is one fetch.
+// That includes its first URL, if that is asked for again: with new cookies, or by a new holder.
 func (p *Partition) passesLimits(e crawl.Entry) bool {
-	return p.isEmbed(e) || e.IsTarget() || e.Details.Get(crawl.Chain) != "" || p.redirects.hasBegun(e.URL)
+	return p.isEmbed(e) || e.IsTarget() || p.redirects.hasBegun(e.URL)
 }
 
 // dropLink leaves no record, since there may be millions.

@@ -67,6 +67,9 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	page.MeetsSessions = p.meetsSessions(e, result)
 	verdict := c.tracker.Judge(page)
 	p.countDropped(verdict.Dropped, e.URL)
+	if verdict.MayBeTrap {
+		p.warn(crawl.WarnTrapSuspected, 1, e.URL)
+	}
 	if verdict.SameAnswers > 0 {
 		p.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
 	}

@@ -53,7 +53,7 @@ type redirects struct {
 	likely  int // those of them that may well come back
 	awaited map[uint64]target
 	parked  []frontier.Item // targets whose redirects an earlier holder held
-	begun   map[uint64]bool // the digests of those redirects, until they are asked for again
+	begun   map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
 	checks  []uint64        // the one that was used longest ago is first
 	listed  map[uint64]bool // the same
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
@@ -113,7 +113,6 @@ func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
 func (s *redirects) keep(r *heldRedirect) {
 	r.key, r.bytes = digest(r.item.URL), proto.Size(r.result)
 	s.held = append(s.held, r)
-	delete(s.begun, r.key)
 	s.count(r, 1)
 }
 
@@ -178,8 +177,23 @@ func (s *redirects) reclaim(now time.Time, key uint64) bool {
 	return to.inherited
 }
 
-// hasBegun reports whether an earlier holder has held a URL's redirect.
+// hasBegun reports whether a URL has redirected, under this holder or an earlier one, and has no outcome yet.
 func (s *redirects) hasBegun(url string) bool { return len(s.begun) > 0 && s.begun[digest(url)] }
+
+func (s *redirects) begin(key uint64) {
+	if s.begun == nil {
+		s.begun = map[uint64]bool{}
+	}
+	s.begun[key], s.changed = true, true
+}
+
+// end takes a URL that has its outcome.
+func (s *redirects) end(key uint64) {
+	if s.forget(key); s.begun[key] {
+		delete(s.begun, key)
+		s.changed = true
+	}
+}
 
 // renew counts the wait for a target from a later time.
 func (s *redirects) renew(key uint64, since time.Time) {
@@ -278,15 +292,12 @@ func (s *redirects) addCheck(key uint64) {
 
 // commit returns what the log must hold, or nil if it has that already.
 func (s *redirects) commit(checkpoint bool) *wire.Redirects {
-	if !s.changed && (!checkpoint || len(s.awaited)+len(s.checks) == 0) {
+	if !s.changed && (!checkpoint || len(s.awaited)+len(s.checks)+len(s.begun) == 0) {
 		return nil
 	}
 	s.changed = false
 	stored := &wire.Redirects{Awaited: slices.Sorted(maps.Keys(s.awaited)), Checks: slices.Clone(s.checks)}
-	stored.Held = slices.Sorted(maps.Keys(s.begun))
-	for _, r := range s.held {
-		stored.Held = append(stored.Held, r.key)
-	}
+	stored.Begun = slices.Sorted(maps.Keys(s.begun))
 	for _, key := range stored.Awaited {
 		if s.awaited[key].linked {
 			stored.Linked = append(stored.Linked, key)
@@ -300,7 +311,7 @@ func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
 		return
 	}
 	*s = redirects{listed: map[uint64]bool{}, begun: map[uint64]bool{}}
-	for _, key := range stored.Held {
+	for _, key := range stored.Begun {
 		s.begun[key] = true
 	}
 	for _, key := range stored.Checks {

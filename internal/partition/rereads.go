@@ -60,9 +60,9 @@ func (r *Rereading) Read(page int, result *wire.Result) {
 	})
 }
 
-// WentWrong says that one of the job's pages has failed or is an error, and which seed had led to it. It reports whether
-// the page will be fetched again, because a user has added it since. Nothing more is then to be said of it.
-func (r *Rereading) WentWrong(page int, seed int64) bool {
+// FetchAgain says that one of the job's pages has failed without a response, and which seed had led to it. It reports whether the page will
+// be fetched again, because a user has added it since. Nothing more is then to be said of it. A response that is saved stands, even if it is an error.
+func (r *Rereading) FetchAgain(page int, seed int64) bool {
 	if !r.Pages[page].WasAddedAfter(seed) {
 		return false
 	}

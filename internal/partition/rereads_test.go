@@ -34,7 +34,7 @@ func (b *bench) reread(job *Rereading) {
 	for i, page := range job.Pages {
 		task := TaskOf(page)
 		task.Robots = job.Terms.IsRobotsFile(page.URL)
-		if seed, wrong := b.wentWrong[page.URL]; wrong && job.WentWrong(i, seed) {
+		if seed, wrong := b.wentWrong[page.URL]; wrong && job.FetchAgain(i, seed) {
 			continue
 		}
 		if task.Sitemaps = task.Robots && !page.IsEmbed(); archived[page.URL]+archived[page.URL+" redirects"] > 0 {

@@ -33,6 +33,12 @@ type task struct {
 // Page, Control and FreshControl make it a trouble.Task.
 func (t *task) Page() *trouble.Page { return &t.failures }
 
-func (t *task) Control() string { return t.host.controls.For(t.item.Entry) }
+// Control is none while the host's robots.txt cannot be read: pages must wait for that, also those that an earlier crawl has saved.
+func (t *task) Control() string {
+	if t.host.trouble.FailsAtRobots() {
+		return ""
+	}
+	return t.host.controls.For(t.item.Entry)
+}
 
 func (t *task) FreshControl() string { return t.host.controls.FreshFor(t.item.Entry, t.Page()) }

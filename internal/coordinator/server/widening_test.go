@@ -11,45 +11,69 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// The pages are read again from records of every kind: small and large, in chunks and compressed, revisits, and a robots.txt that has moved.
-func TestASeedIsFetchedEachTimeThatItIsAddedUntilABotFilterLetsItThrough(t *testing.T) {
-	var asked atomic.Int64
-	done, release := context.WithCancel(t.Context())
-	defer release()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch url := r.Host + r.URL.Path; {
-		case url == "slow.test/": // It keeps the crawl from finishing.
-			<-done.Done()
-		case url == "a.test/news" && asked.Add(1) < 3:
+func TestASavedErrorThatIsAddedAsASeedIsSavedOnceAndARetryGetsIt(t *testing.T) {
+	for code, refuse := range map[crawl.WarningCode]func(http.ResponseWriter){
+		crawl.WarnSeedBlocked: func(w http.ResponseWriter) { w.WriteHeader(http.StatusForbidden) },
+		crawl.WarnSeedFailed:  func(w http.ResponseWriter) { w.WriteHeader(http.StatusNotFound) },
+		crawl.WarnBotFilter: func(w http.ResponseWriter) {
 			fmt.Fprint(w, "<html><title>Just a moment</title><script>window._cf_chl_opt = {}</script>")
-		}
-	}))
-	t.Cleanup(server.Close)
-	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
-	c, err := cluster.Operator.CreateCrawl(t.Context(), localtest.Hasty("http://a.test/news", "http://slow.test/"))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for saved := range int64(2) {
-		for err == nil && c.Progress.Saved <= saved {
-			c, err = cluster.Operator.Crawl(ctx, c.ID)
-		}
-		if err == nil {
-			_, err = cluster.Operator.AddSeeds(ctx, c.ID, []byte("http://a.test/news"))
-		}
-	}
-	if release(); err != nil {
-		t.Fatal(err)
-	}
-	if cluster.Await(t, c.ID); asked.Load() != 3 {
-		t.Errorf("it was asked for %d times", asked.Load())
+		},
+	} {
+		t.Run(string(code), func(t *testing.T) {
+			var mended atomic.Bool
+			done, release := context.WithCancel(t.Context())
+			defer release()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch url := r.Host + r.URL.Path; {
+				case url == "slow.test/": // It keeps the crawl from finishing.
+					<-done.Done()
+				case url == "a.test/":
+					fmt.Fprint(w, "<html><a href=/news></a>")
+				case url == "a.test/news" && mended.Load():
+					fmt.Fprint(w, "<html><a href=/story></a>")
+				case url == "a.test/news":
+					refuse(w)
+				}
+			}))
+			t.Cleanup(server.Close)
+			cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+			c, err := cluster.Operator.CreateCrawl(t.Context(), localtest.Hasty("http://a.test/", "http://slow.test/"))
+			for err == nil && c.Progress.Saved < 2 {
+				c, err = cluster.Operator.Crawl(t.Context(), c.ID)
+			}
+			if mended.Store(true); err == nil {
+				_, err = cluster.Operator.AddSeeds(t.Context(), c.ID, []byte("http://a.test/news"))
+			}
+			if release(); err != nil {
+				t.Fatal(err)
+			}
+			c = cluster.Await(t, c.ID)
+			advisesRetry := func(w api.Warning) bool { return w.Code == code && strings.Contains(w.Advice, "retry") }
+			if c.Progress.Saved != 3 || c.Progress.Discovered != 3 || !slices.ContainsFunc(c.Warnings, advisesRetry) {
+				t.Fatalf("it ended at %+v, and warns %+v", c.Progress, c.Warnings)
+			}
+			if code == crawl.WarnSeedFailed { // For a 404 the advice is a new crawl.
+				c, err = cluster.Operator.CreateCrawl(t.Context(), localtest.Hasty("http://a.test/news"))
+			} else {
+				c, err = cluster.Operator.RetryCrawl(t.Context(), c.ID, api.CrawlPatch{})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if c = cluster.Await(t, c.ID); c.Progress.Saved != 2 || len(c.Warnings) > 0 {
+				t.Errorf("the advice has led to %+v, and %+v", c.Progress, c.Warnings)
+			}
+		})
 	}
 }
 
+// The pages are read again from records of every kind: small and large, in chunks and compressed, revisits, and a robots.txt that has moved.
 func TestAddedSeedsBringBackTheLinksThatLedToThem(t *testing.T) {
 	noise := make([]byte, 600<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
@@ -99,39 +123,6 @@ func TestAddedSeedsBringBackTheLinksThatLedToThem(t *testing.T) {
 			t.Errorf("with the base %q it asked for %q, and ended at %+v", request.DedupAgainst, asked, c.Progress)
 		}
 		request.DedupAgainst = c.ID
-	}
-}
-
-func TestAnAddedSeedIsFetchedAlthoughItWasNotFoundBefore(t *testing.T) {
-	var published atomic.Bool
-	release := make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch url := r.Host + r.URL.Path; {
-		case url == "slow.test/": // It keeps the crawl from finishing.
-			select {
-			case <-release:
-			case <-r.Context().Done():
-			}
-		case url == "a.test/news" && published.Load():
-			fmt.Fprint(w, "<html><a href=/story></a>")
-		case url != "a.test/story":
-			http.NotFound(w, r)
-		}
-	}))
-	t.Cleanup(server.Close)
-	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
-	c, err := cluster.Operator.CreateCrawl(t.Context(), localtest.Hasty("http://a.test/news", "http://slow.test/"))
-	for err == nil && c.Progress.Saved < 1 {
-		c, err = cluster.Operator.Crawl(t.Context(), c.ID)
-	}
-	if published.Store(true); err == nil {
-		_, err = cluster.Operator.AddSeeds(t.Context(), c.ID, []byte("http://a.test/news"))
-	}
-	if close(release); err != nil {
-		t.Fatal(err)
-	}
-	if c = cluster.Await(t, c.ID); c.Progress.Saved != 4 { // with the 404, and the slow page
-		t.Errorf("it ended at %+v", c.Progress)
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	NewRoutes                     // a seed names routes in it
 	WiderScope                    // the crawl may now want links that it had left out
 	putOff                        // it is not saved yet, and is to be fetched again: see unsaved.go
-	AddedAgain                    // a user has added it as a seed, and so wants it fetched if it has gone wrong
+	AddedAgain                    // a user has added it as a seed, and so wants it fetched if it has failed without a response
 	NowAnEmbed                    // it had only been linked. If it redirects, its target is an embed too
 )
 

@@ -71,7 +71,7 @@ func (f *Frontier) mark(kind linkKind, e crawl.Entry) {
 
 const fetchedAgain = "seed "
 
-// FetchAgain queues a seed with the reason AddedAgain, whose URL has gone wrong.
+// FetchAgain queues a seed with the reason AddedAgain, whose URL has failed without a response.
 // It does so once for each name of a failure, however often the URL is added.
 func (f *Frontier) FetchAgain(e crawl.Entry, failure string) {
 	e.Details = e.Details.With(crawl.Spared, fetchedAgain+failure).With(crawl.AddedAt, "")

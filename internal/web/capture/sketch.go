@@ -28,7 +28,7 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 	}
 	return s.finder.Find(doc, func(url []byte, hop crawl.Hop) {
 		if doc.Reader != nil {
-			s.sketcher.Link(url, hop)
+			s.sketchLink(url, hop)
 		}
 		switch {
 		case hop != crawl.HopLink:
@@ -48,6 +48,14 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 	})
 }
 
+func (s *searcher) sketchLink(url []byte, hop crawl.Hop) {
+	if s.finder.IsPreview() {
+		s.sketcher.Preview(url)
+	} else {
+		s.sketcher.Link(url, hop)
+	}
+}
+
 // maxExportBytes bounds the files that are known by their text, and not by their digests.
 const maxExportBytes = 16 << 10
 
@@ -65,7 +73,7 @@ func (s *searcher) sketch(x *fetch.Exchange, doc links.Document, from crawl.Entr
 	default: // It cannot pass for fresh, so it is read after all.
 		s.sketcher.Begin(doc.URL)
 		doc.Reader = &s.sketcher
-		s.finder.Find(doc, s.sketcher.Link)
+		s.finder.Find(doc, s.sketchLink)
 		found.Sketch = s.sketcher.End(outline)
 	}
 	isText := strings.HasPrefix(kind, "text/") || strings.Contains(kind, "json")

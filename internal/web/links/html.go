@@ -29,6 +29,7 @@ const (
 	translationURL
 	embedURL
 	likelyEmbedURL // by a convention that not every site keeps to
+	previewURL     // likewise, and the page does not show it: see isPreview
 	sourceSet
 	imageOrSet // it can be read as either
 	refresh

@@ -97,6 +97,7 @@ type Finder struct {
 	doc      Document
 	yield    func(url []byte, hop crawl.Hop)
 	anchor   span // the href of the link that is being yielded
+	preview  bool // see IsPreview
 	menu     menu
 	nofollow bool
 	summary  Summary // what is known of it so far
@@ -274,9 +275,11 @@ func (f *Finder) follow(r ref) {
 		f.findInApplet(r.span)
 	case embedURL:
 		f.reportEmbed(f.attribute(f.reference(r.span)))
-	case likelyEmbedURL:
+	case likelyEmbedURL, previewURL:
 		if value := f.attribute(f.reference(r.span)); looksLikeURL(value) {
+			f.preview = r.syntax == previewURL
 			f.reportEmbed(value)
+			f.preview = false
 		}
 	case sourceSet:
 		for url := range sourceSetURLs(f.attribute(r.span)) {

@@ -51,6 +51,9 @@ const labelReach = 1 << 10
 
 var iconName = regexp.MustCompile(`(?i)\s(?:title|aria-label|alt)=("[^"]+|'[^']+|[^\s"'>]+)`)
 
+// IsPreview reports whether the embed that Find is yielding is one with which other sites show a link to the page.
+func (f *Finder) IsPreview() bool { return f.preview }
+
 // Label returns the first text inside the link that Find is yielding, or else the name of its icon, or nothing if that is no a element.
 // It is valid until the call of yield returns.
 func (f *Finder) Label() []byte {

@@ -71,9 +71,9 @@ type trial struct {
 	queue   []crawl.Entry
 	seen    map[string]bool
 
-	requests, dropped, sameAnswers, unread int64
-	got                                    map[string]int
-	aliases                                map[string]string
+	requests, dropped, sameAnswers, unread, suspects int64
+	got                                              map[string]int
+	aliases                                          map[string]string
 }
 
 // A mode is a way in which a real crawl may differ from a plain one.
@@ -148,8 +148,13 @@ func read(e crawl.Entry, a answer, scope *crawl.Scope, got map[string]int) Page 
 		var s Sketcher
 		s.Begin(e.URL)
 		body := []byte(a.markup())
-		new(links.Finder).Find(links.Document{URL: e.URL, ContentType: "text/html; charset=utf-8", Body: body, Reader: &s}, func(url []byte, hop crawl.Hop) {
-			s.Link(url, hop)
+		var finder links.Finder
+		finder.Find(links.Document{URL: e.URL, ContentType: "text/html; charset=utf-8", Body: body, Reader: &s}, func(url []byte, hop crawl.Hop) {
+			if finder.IsPreview() {
+				s.Preview(url)
+			} else {
+				s.Link(url, hop)
+			}
 			add(url, hop)
 		})
 		page.Sketch = s.End(Outline{Body: body, Links: kept.Links(), IsHTML: true})
@@ -164,6 +169,9 @@ func read(e crawl.Entry, a answer, scope *crawl.Scope, got map[string]int) Page 
 func (c *trial) save(page Page) {
 	verdict := c.tracker.Judge(page)
 	c.dropped, c.sameAnswers = c.dropped+verdict.Dropped, c.sameAnswers+verdict.SameAnswers
+	if verdict.MayBeTrap {
+		c.suspects++
+	}
 	if bytes.Equal(page.Sketch, Unread()) {
 		c.unread++
 	}

@@ -13,6 +13,8 @@
 // is spent, it loses the links of those kinds that have lately led only to barren pages. So a calendar loses its further
 // months, and keeps a link to an event. Nothing is ever taken from a fresh page.
 //
+// Pages that are new only in their pictures are followed without end, and the caller is told when they may be a trap (pictures.go).
+//
 // The Tracker also knows the other names of saved pages (aliases.go), and which pages are those of a
 // bot filter (filters.go).
 //

@@ -170,7 +170,8 @@ func (t *Tracker) judgeFile(p *page) {
 	if p.Entry.IsEmbed() {
 		t.settleEmbed(p, isNew)
 	}
-	if isNew {
+	if isNew && !t.isCalendarsPreview(p) {
+		t.noteWordlessFile(p)
 		t.noteFind(p)
 		t.reward(p, findLinks, maxEvidence)
 	}

@@ -34,6 +34,7 @@ func (t *Tracker) grade(p *page) {
 		t.noteCounters(p)
 	}
 	newWords, rearranged := t.addText(p)
+	p.hasNewWords = newWords
 	newPictures, newHost := t.addPictures(p), t.addHost(p, newWords)
 	items, dry := t.continueChain(p, newWords)
 	if p.flags&isUnread != 0 {

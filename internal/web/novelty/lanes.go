@@ -57,7 +57,7 @@ func (t *Tracker) countForLane(p *page) {
 	case lane == 0:
 	case p.own.grade == fresh && p.newMarks >= richMarks:
 		t.addScore(lane, richWeight, calmPages)
-	case p.own.grade == fresh, p.own.grade == numbered && t.marks.add(mix(lane, uint64(p.template))):
+	case p.hasNewWords, p.own.grade == numbered && t.marks.add(mix(lane, uint64(p.template))):
 		t.addScore(lane, 1, calmPages)
 	default:
 		t.scores.put(lane, 0)

@@ -34,6 +34,8 @@ type sketch struct {
 	figures hashes
 	// pictures has two for each embed: that of its kind, and that of its name.
 	pictures hashes
+	// previews has one for the URL of each embed that the page does not show: see pictures.go.
+	previews hashes
 }
 
 const isPart = 1
@@ -62,13 +64,13 @@ func (h hashes) pairs() iter.Seq2[uint32, uint32] {
 	}
 }
 
-func (s *sketch) fields() ([6]*uint32, [3]*hashes) {
-	return [...]*uint32{&s.flags, &s.textBytes, &s.template, &s.identity, &s.source, &s.echoed}, [...]*hashes{&s.marks, &s.figures, &s.pictures}
+func (s *sketch) fields() ([6]*uint32, [4]*hashes) {
+	return [...]*uint32{&s.flags, &s.textBytes, &s.template, &s.identity, &s.source, &s.echoed}, [...]*hashes{&s.marks, &s.figures, &s.pictures, &s.previews}
 }
 
 func (s *sketch) encode() Sketch {
 	numbers, lists := s.fields()
-	data := make(hashes, 0, 4*(len(numbers)+len(lists))+len(s.marks)+len(s.figures)+len(s.pictures))
+	data := make(hashes, 0, 4*(len(numbers)+len(lists))+len(s.marks)+len(s.figures)+len(s.pictures)+len(s.previews))
 	for _, n := range numbers {
 		data = data.with(*n)
 	}

@@ -82,7 +82,7 @@ func (t *tokens) add(other tokens) { t.hash, t.bytes = t.hash+other.hash, t.byte
 
 // Begin starts the sketch of the page at a normalised URL.
 func (s *Sketcher) Begin(url string) {
-	*s = Sketcher{sketch: sketch{marks: s.marks[:0], figures: s.figures[:0], pictures: s.pictures[:0]}, url: url, page: s.page, parts: s.parts}
+	*s = Sketcher{sketch: sketch{marks: s.marks[:0], figures: s.figures[:0], pictures: s.pictures[:0], previews: s.previews[:0]}, url: url, page: s.page, parts: s.parts}
 	s.host = []byte(strings.TrimPrefix(weburl.Host(url), "www."))
 	s.page.parse([]byte(url))
 	for _, word := range s.page.words {
@@ -196,6 +196,7 @@ func (s *Sketcher) Link(url []byte, hop crawl.Hop) {
 		return
 	}
 	s.sums.embeds += uint32(xxh3.Hash(url))
+	s.noteShown(url)
 	// Only the end of its path names it, since a relative URL on an error page has a new beginning each time.
 	name := path[bytes.LastIndexByte(path[:bytes.LastIndexByte(path, '/')], '/')+1:]
 	s.pictures = addPair(s.pictures, maxPictures, embedKind(path), uint32(xxh3.Hash(name)))

@@ -71,6 +71,10 @@ const (
 	foldersKey
 	scoutsKey
 	deadScoutsKey
+	previewKey
+	wordlessKey
+	wordlessDepthKey
+	wordlessFilesKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
@@ -138,6 +142,8 @@ type Verdict struct {
 	Dropped int64       // the others
 	Barren  bool
 
+	MayBeTrap bool // no link is lost, but the page is one of many in a row that are new only in their pictures
+
 	SameAnswers int64 // further URLs that are known to have got the same short answer as many others
 }
 
@@ -150,6 +156,7 @@ type page struct {
 	parent, own trail
 	newMarks    int
 	isNarrow    bool // it has few links that its family has not had
+	hasNewWords bool
 	hasNewLink  bool
 	hasNewShape bool
 }
@@ -186,6 +193,8 @@ func (t *Tracker) Judge(saved Page) Verdict {
 	if p.flags&isUnread == 0 && (p.flags&isShell == 0 || p.own.grade != numbered) { // Those grades are only guesses.
 		t.settle(p)
 	}
+	t.markPreviews(p)
+	verdict.MayBeTrap = t.countWordless(p)
 	verdict.Links, verdict.Dropped = t.sift(p)
 	if !p.Rendered {
 		links, dropped := t.scoutTree(p, verdict.Links)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -123,11 +122,10 @@ func (r *rereader) readPage(ctx context.Context, page int) error {
 		if err != nil || e.URL == "" {
 			return err
 		}
-		if (e.NeedsRetry() || e.Status >= http.StatusBadRequest && !task.Robots) && r.job.WentWrong(page, e.Seed) {
-			return nil
-		}
 		if e.Failure != "" {
-			r.job.Failed(page, crawl.Skip(e.Failure), e.Detail)
+			if !e.NeedsRetry() || !r.job.FetchAgain(page, e.Seed) {
+				r.job.Failed(page, crawl.Skip(e.Failure), e.Detail)
+			}
 			return nil
 		}
 		result, err := r.search(ctx, r.opts.Crawl, task, &e)
