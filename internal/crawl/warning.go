@@ -49,6 +49,7 @@ const (
 	WarnTiles            WarningCode = "tiles_left_out"
 	WarnScheme           WarningCode = "unsupported_scheme"
 	WarnBacklogFull      WarningCode = "backlog_full"
+	WarnStillExcluded    WarningCode = "excluded_for_good"
 	WarnFileBroken       WarningCode = "file_broken"
 	WarnFileMissing      WarningCode = "file_missing"
 	WarnDamaged          WarningCode = "damaged"
@@ -171,6 +172,8 @@ func (c WarningCode) Advice() string {
 			"No setting fetches them. If a host offers the same files by https, give those addresses as seeds."
 	case WarnBacklogFull:
 		return "The collection's backlog had no room for these unsaved URLs, so its watches will not fetch them. To get them, crawl the seeds once without only_new and without limits."
+	case WarnStillExcluded:
+		return "These URLs came up in the queue while a pattern in scope.exclude matched them, and lifting a pattern does not bring such URLs back. Add those that you want as seeds, or crawl again."
 	case WarnFileBroken:
 		return "These files are kept as they came, but not all of each could be indexed. The import's list of files says where each is broken. If you have a sound copy, import that."
 	case WarnFileMissing:

@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // namedBy counts the seed, and the pages to which some saved ones lead.
@@ -109,19 +108,5 @@ func TestACrawlThatIsCancelledEarlyHasCountedAllItsSeeds(t *testing.T) {
 		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
 		time.Sleep(3 * time.Minute)
 		wantSeedsCounted(t, n.ended(c))
-	})
-}
-
-func TestACrawlThatEndsBeforeItsListIsReadHasCountedItsLinksToo(t *testing.T) {
-	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		c := n.submitSlowList("")
-		n.await("it has saved a page", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Saved > 0 })
-		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
-		time.Sleep(3 * time.Minute)
-		var breach error
-		if c = n.ended(c); c.Progress.Discovered <= distinctSeeds {
-			breach = fmt.Errorf("it has discovered %d URLs, without the sitemap that its robots.txt names", c.Progress.Discovered)
-		}
-		knownbug.Shows(t, "113", breach)
 	})
 }

@@ -188,6 +188,9 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 // reviewScope must follow each assignment, and is told whether the crawl had seed lists before that.
 func (p *Partition) reviewScope(wasListed bool) {
 	p.frontier.MindDepth(p.spec.Scope.MindsDepth())
+	if n := p.counts.Skips[string(crawl.FailExcluded)]; n > 0 && p.rereads.LiftsExclusion(p.spec.Scope) {
+		p.warn(crawl.WarnStillExcluded, 0, "").Count = n
+	}
 	if p.rereads.SetRules(p.spec.Scope, p.renders.Len() > 0) || p.terms.Scope.Listed() != wasListed {
 		p.rereads.Outdate(p.lastID)
 	}

@@ -402,6 +402,25 @@ func TestAnAddedSeedIsFetchedAlthoughItHasFailedOrWasExcludedBefore(t *testing.T
 	})
 }
 
+func TestLiftingAnExclusionWarnsOfTheQueuedURLsThatItHasCost(t *testing.T) {
+	const excluded = "http://h1.test/excluded"
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) { s.Seeds, s.Scope.Exclude = append(s.Seeds, excluded), []string{"excluded"} })
+		b.site = func(task *wire.Task) *wire.Result { return withStatus(200, tree(40, 1)(task)) }
+		b.stepUntil(func() bool { return b.head.Position.GetFailed() == 1 })
+		b.wantWarningCounts(nil)
+		b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })
+		b.takeOver()
+		b.stepUntil(func() bool { return b.head.Position.GetSaved() > 5 })
+		b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnStillExcluded: 1})
+		b.addSeeds(excluded)
+		b.change(func(*crawl.Spec) {})
+		if b.stepUntil(b.hasEnded); b.archived()[excluded] != 1 {
+			t.Errorf("the advice has led to %v", b.archived())
+		}
+	})
+}
+
 func TestAMaxDepthThatIsSetLaterCountsEachURLByItsShortestWay(t *testing.T) {
 	overSeeds(t, func(t *testing.T, _ uint64, random *rand.Rand) {
 		g := newTangle(random)

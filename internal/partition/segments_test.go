@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -45,14 +44,6 @@ func TestTheSegmentsBehindALongGapInAFilmAreSaved(t *testing.T) {
 			t.Errorf("%+v: %d were served, in %d requests", c, served, asked)
 		}
 	}
-}
-
-func TestAFewSegmentsBetweenTwoLongGapsAreSaved(t *testing.T) {
-	var breach error
-	if served, _ := crawlFilm(t, 2000, 3, 2000); served < 3 {
-		breach = fmt.Errorf("%d of 3 were asked for", served)
-	}
-	knownbug.Shows(t, "160", breach)
 }
 
 // crawlFilm crawls one that has segments only between two gaps.

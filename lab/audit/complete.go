@@ -69,14 +69,19 @@ type budget struct {
 
 func (s *story) spend(of string, owner func(host int) int, maxPages, maxBytes int) budget {
 	b := budget{of, owner, cmp.Or(maxPages, math.MaxInt), cmp.Or(maxBytes, math.MaxInt), map[int]int{}, map[int]int{}, map[int]int{}}
+	links := map[int]int{}
 	for _, page := range s.final.Pages {
 		n := owner(page.Ref.Host())
 		if page.Ref.IsPage() {
-			// An embed may have been saved while this link was open, so only links count here.
-			if b.pages[n] >= b.maxPages || b.linkBytes[n] >= b.maxBytes {
-				s.breach(Limits, "saved %s after %d pages and %d bytes of its %s", s.site.URL(page.Ref), b.pages[n], b.linkBytes[n], of)
-			}
 			b.pages[n]++
+		}
+		// No such limit stops an embed or the target of a redirect, so only links count here.
+		if page.Ref.IsPage() && !s.site.IsTarget(page.Ref) {
+			isHeld := page.Ref.Class() == web.Redirect // It is saved after its target, and so after links that were asked for later.
+			if links[n] >= b.maxPages || b.linkBytes[n] >= b.maxBytes && !isHeld {
+				s.breach(Limits, "saved %s after %d links and %d bytes of its %s", s.site.URL(page.Ref), links[n], b.linkBytes[n], of)
+			}
+			links[n]++
 			b.linkBytes[n] += int(page.Bytes)
 		}
 		b.bytes[n] += int(page.Bytes)
@@ -105,7 +110,7 @@ func (s *story) checkHostLimits(implied, saved *refSet) (left int64) {
 			continue
 		}
 		spent := slices.IndexFunc(budgets, func(b budget) bool { return b.isSpent(ref) })
-		if spent >= 0 && ref.IsPage() {
+		if spent >= 0 && ref.IsPage() && !s.site.IsTarget(ref) {
 			left++
 			if code := budgets[spent].of + "_limit_reached"; !slices.Contains(warnings, code) {
 				warnings = append(warnings, code)

@@ -149,6 +149,8 @@ func (x *exchange) ordinary() bool {
 		return x.fail(failureOf(ref), 0)
 	case site.Status(ref) == 404:
 		return x.notFound()
+	case site.isSitemap(ref):
+		return x.respond(200, "Content-Type: application/xml\r\n", site.appendSitemap(nil))
 	case ref.Class() == Redirect:
 		return x.redirect(string(appendPath(nil, NewRef(Page, ref.Host(), ref.Number()))))
 	case ref.Class() == Image:

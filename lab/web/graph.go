@@ -101,6 +101,11 @@ func (g *Graph) entrance(host int, page int64) Ref {
 	return NewRef(Page, host, page)
 }
 
+// IsTarget reports whether r is a page that can be reached only through a redirect.
+func (g *Graph) IsTarget(r Ref) bool {
+	return r.Class() == Page && g.entrance(r.Host(), r.Number()) != r
+}
+
 // Children appends the links that r introduces. Every URL but the seed is the child of exactly one other.
 func (g *Graph) Children(to []Ref, r Ref) []Ref {
 	host, page := r.Host(), r.Number()
@@ -121,6 +126,9 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 	}
 	if page == 0 {
 		to = g.appendSubdomains(to, host)
+	}
+	if r == Seed && g.Sitemap > 0 {
+		to = append(to, sitemapRef())
 	}
 	if every(g.Private, page) {
 		to = append(to, NewRef(Private, host, page))
@@ -144,6 +152,9 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 // spread evenly, so that no cache of recent URLs can stand in for a seen-set, and one in five
 // leads to an earlier host.
 func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
+	if g.isSitemap(r) {
+		return g.appendListed(to)
+	}
 	full := len(to) + g.links()
 	to = g.Children(to, r)
 	if r.Class() == Page && r.Number() > 0 {
@@ -168,7 +179,7 @@ func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
 // Status is the status with which a healthy site answers r.
 func (g *Graph) Status(r Ref) int {
 	switch {
-	case r.ThirdParty() && (r.Class() == Image || r.Class() == Style || r.Class() == Robots):
+	case r.ThirdParty() && (r.Class() == Image || r.Class() == Style || r.Class() == Robots), g.isSitemap(r):
 		return 200
 	case r.Class() == Other || r.Host() >= max(1, g.Hosts) && !g.isSubdomain(r.Host()) || g.pageOf(r) >= g.pagesOn(r.Host()):
 		return 404
@@ -241,6 +252,8 @@ func appendPath(b []byte, r Ref) []byte {
 		return append(b, "/robots.txt"...)
 	case r.Class() == Page && r.Number() == 0:
 		return append(b, '/')
+	case r.Class() == Other && r == sitemapRef():
+		return append(b, sitemapPath...)
 	}
 	folder, extension := r.Class().affixes()
 	b = append(strconv.AppendInt(append(b, folder...), r.Number(), 10), '-')

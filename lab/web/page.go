@@ -57,7 +57,13 @@ func (p *prose) appendPage(b []byte, g *Graph, r Ref, links []Ref) []byte {
 		}
 		switch link.Class() {
 		case Image:
-			b = append(appendHref(append(b, `<img alt="" src="`...), g, r, link, rootRelative), `">`...)
+			isLinked := every(g.Images, r.Number()) && link == NewRef(Image, r.Host(), r.Number())
+			if isLinked {
+				b = append(appendHref(append(b, `<a href="`...), g, r, link, rootRelative), `">`...)
+			}
+			if b = append(appendHref(append(b, `<img alt="" src="`...), g, r, link, rootRelative), `">`...); isLinked {
+				b = append(b, "</a>"...)
+			}
 		case Style:
 			b = append(appendHref(append(b, `<link rel="stylesheet" href="`...), g, r, link, rootRelative), `">`...)
 		default:

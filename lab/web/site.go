@@ -55,7 +55,7 @@ type Site struct {
 	// One page in so many has each of these.
 	Redirects int // it can be reached only through a redirect
 	Private   int // it links to a page that robots.txt forbids
-	Images    int // it embeds an image
+	Images    int // it embeds an image, and first links to it, as a blog does
 	Flaky     int // it answers 503 to each crawl's first try
 	Failing   int // it links to a page that always fails
 	Changing  int // it is different for each crawl
@@ -63,6 +63,7 @@ type Site struct {
 	Posted    int // if it is built, it asks for that image by a POST with a header, and also tries one that changes something
 	Clicked   int // if it is built, it asks only once a button is pressed, and has another that changes something
 
+	Sitemap       int // its front page links to a sitemap, which names so many of the first pages and their images
 	Scripts       int // if 1, every page has a script that asks for nothing, as most real pages do
 	DeadHosts     int // each page of the first host links to so many new hosts that reset every connection
 	ThirdParties  int // if 1, its pages embed third parties as a real site's would
@@ -101,7 +102,7 @@ func (s *Site) parameters() []parameter {
 		{"x", (*int)(&s.Trouble)}, {"xa", &s.TroubleAfterS}, {"xf", &s.TroubleForS},
 		{"z", &s.Encoding}, {"q", &s.NameMS}, {"s", &s.Server}, {"c", &s.Cores}, {"w", &s.ThirdParties},
 		{"ry", (*int)(&s.Registry)}, {"eh", &s.EndlessHosts}, {"j", &s.Scripts}, {"jb", &s.Built}, {"g", &s.Changing},
-		{"jp", &s.Posted}, {"jc", &s.Clicked},
+		{"jp", &s.Posted}, {"jc", &s.Clicked}, {"sm", &s.Sitemap},
 	}
 }
 

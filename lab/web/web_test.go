@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -88,9 +89,16 @@ func linksOf(response *http.Response, body []byte) []string {
 	if to := response.Header.Get("Location"); to != "" {
 		add(to)
 	}
+	for _, loc := range regexp.MustCompile(`loc>(http[^<]+)<`).FindAllSubmatch(body, -1) {
+		add(string(loc[1]))
+	}
 	tokens := html.NewTokenizer(bytes.NewReader(body))
 	for strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") && tokens.Next() != html.ErrorToken {
-		for _, attribute := range tokens.Token().Attr {
+		token := tokens.Token()
+		for _, attribute := range token.Attr {
+			if token.Data == "a" && strings.HasSuffix(attribute.Val, ".png") { // The image inside it has the same URL.
+				continue
+			}
 			if attribute.Key == "href" || attribute.Key == "src" {
 				add(attribute.Val)
 			}
@@ -102,7 +110,7 @@ func linksOf(response *http.Response, body []byte) []string {
 func TestPagesLinkToExactlyWhatTheGraphSays(t *testing.T) {
 	for _, secure := range []int{0, 1} {
 		r := newRig(t)
-		g := Site{Name: "all", Pages: 60, Hosts: 25, Uneven: 1, Redirects: 4, Private: 5, Images: 3, TLS: secure}.Graph()
+		g := Site{Name: "all", Pages: 60, Hosts: 25, Uneven: 1, Redirects: 4, Private: 5, Images: 3, Sitemap: 40, TLS: secure}.Graph()
 		seen, parents := map[Ref]bool{Seed: true}, map[Ref]int{Seed: 1}
 		for queue := []Ref{Seed}; len(queue) > 0; queue = queue[1:] {
 			response, body := r.get(g.URL(queue[0]))

@@ -234,7 +234,7 @@ func (s Site) draw(name string, r *rand.Rand) web.Site {
 		Pages: s.Pages.draw(r), Hosts: s.Hosts.draw(r), Uneven: s.Uneven.draw(r), EndlessHosts: s.EndlessHosts.draw(r),
 		KB: s.KB.draw(r), Links: s.Links.draw(r), Fresh: s.Fresh.draw(r), TLS: s.TLS.draw(r),
 		LatencyMS: s.LatencyMS.draw(r), SlowAfterMS: s.SlowAfterMS.draw(r), SlowMS: s.SlowMS.draw(r),
-		Redirects: s.Redirects.draw(r), Private: s.Private.draw(r), Images: s.Images.draw(r), Flaky: s.Flaky.draw(r), RobotsKB: s.RobotsKB.draw(r),
+		Redirects: s.Redirects.draw(r), Private: s.Private.draw(r), Images: s.Images.draw(r), Sitemap: s.Sitemap.draw(r), Flaky: s.Flaky.draw(r), RobotsKB: s.RobotsKB.draw(r),
 		CrawlDelayS: s.CrawlDelayS.draw(r), LimitConnections: s.LimitConnections.draw(r), LimitDelayMS: s.LimitDelayMS.draw(r),
 		LimitPerSecond: s.LimitPerSecond.draw(r), KBPerSecond: s.KBPerSecond.draw(r), Failing: s.Failing.draw(r), DeadHosts: s.DeadHosts.draw(r),
 		Embeds: party, EmbeddedFiles: s.EmbeddedFiles.draw(r),

@@ -187,6 +187,7 @@ type Site struct {
 	Redirects        Range    `yaml:"redirects"`
 	Private          Range    `yaml:"private"`
 	Images           Range    `yaml:"images"`
+	Sitemap          Range    `yaml:"sitemap"`
 	Flaky            Range    `yaml:"flaky"`
 	CrawlDelayS      Range    `yaml:"crawl_delay_s"`
 	RobotsKB         Range    `yaml:"robots_kb"`

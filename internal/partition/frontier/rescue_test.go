@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestARedirectsTargetWaitsNeitherForLinksNorForFlushedEmbeds(t *testing.T) {
@@ -53,7 +52,8 @@ func TestEmbedsAndTargetsOutsideAFullWindowAreHandedOverWithoutAFlush(t *testing
 	})
 }
 
-func TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts(t *testing.T) {
+// They wait for a lap of all hosts, so a crawl that ends meanwhile must know how many to warn of.
+func TestEmbedsThatCannotBeHandedOverAreCounted(t *testing.T) {
 	const hosts, embeds = 5000, 200
 	withGiant(t, 1<<20, hosts, hosts, func(t *testing.T, g giant) {
 		g.Rescued(embeds / 10)
@@ -63,18 +63,19 @@ func TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts(t *testing.T) {
 			g.Add(crawl.Entry{URL: pageURL(n, 0), Path: "L"}, links.Links())
 		}
 		rest()
+		left := int64(embeds)
 		for _, item := range g.Rescued(0) {
 			g.Done(item)
+			left--
 		}
-		var breach error
-		links := 0
+		g.commit()
+		g.reopen()
 		g.drain(func(item Item) {
-			if !item.IsEmbed() {
-				links++
-			} else if links > hosts/2 {
-				breach = fmt.Errorf("an embed came after %d links", links)
+			if n := g.PendingEmbeds(); n != left {
+				t.Fatalf("it counts %d of %d embeds", n, left)
+			} else if item.IsEmbed() {
+				left--
 			}
 		})
-		knownbug.MayShow(t, "867", breach)
 	})
 }

@@ -110,13 +110,19 @@ func (q *Queue) SetRules(rules crawl.ScopeRules, rendering bool) (wider bool) {
 		wider, s.LeftByScripts = true, true
 		q.widen(true)
 	}
-	if slices.ContainsFunc(s.Exclusions, func(old uint64) bool { return !slices.Contains(exclusions, old) }) {
+	if q.LiftsExclusion(rules) {
 		wider = true
 		q.widen(s.LeftExcluded || rendering)
 	}
 	s.changed = s.changed || depth != s.MaxDepth || !slices.Equal(exclusions, s.Exclusions)
 	s.MaxDepth, s.Exclusions = depth, exclusions
 	return wider
+}
+
+// LiftsExclusion reports whether rules lack a pattern that those of the last SetRules had.
+func (q *Queue) LiftsExclusion(rules crawl.ScopeRules) bool {
+	exclusions := digests(rules.Exclude)
+	return slices.ContainsFunc(q.sweep.Exclusions, func(old uint64) bool { return !slices.Contains(exclusions, old) })
 }
 
 func (q *Queue) widen(matters bool) {

@@ -16,7 +16,7 @@ groups:
   - name: news
     count: 3
     until: 3s
-    site: {pages: 200..300, latency_ms: 60, images: 10, redirects: 15, private: 25}
+    site: {pages: 200..300, latency_ms: 60, images: 10, sitemap: 50, redirects: 15, private: 25}
     connections: 2
     delay_ms: 20
     weight: 2

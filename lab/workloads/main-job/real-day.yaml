@@ -22,7 +22,7 @@ groups:
     background: true
     delay_ms: 500..1500
     weight: 1..20
-    site: &real {third_parties: 1, tls: 1, encoding: 1..2, latency_ms: 50..800, images: 6, server: 20..20000}
+    site: &real {third_parties: 1, tls: 1, encoding: 1..2, latency_ms: 50..800, images: 6, sitemap: 50, server: 20..20000}
 
   # The small crawls have the default weight and politeness, and come to 300 a minute.
   - {name: small, per_minute: 231, delay_ms: 1000, site: {<<: *real, pages: 100..400, redirects: 40}}

@@ -14,7 +14,7 @@ groups:
   - name: small
     per_minute: 2880
     delay_ms: 1000
-    site: &real {third_parties: 1, tls: 1, encoding: 1..2, pages: 10..40, kb: 8, latency_ms: 50..800, images: 6, server: 20..20000}
+    site: &real {third_parties: 1, tls: 1, encoding: 1..2, pages: 10..40, kb: 8, latency_ms: 50..800, images: 6, sitemap: 50, server: 20..20000}
   - {name: platform, per_minute: 120, delay_ms: 1000, site: {<<: *real, server: 1}}
 
 faults:

@@ -14,7 +14,7 @@ groups:
   # Redirects, images, pages that robots.txt forbids, and pages that answer 503 once.
   - name: varied
     count: 3
-    site: {pages: 40, hosts: 3, latency_ms: 10, redirects: 7, private: 9, images: 5, flaky: 13}
+    site: {pages: 40, hosts: 3, latency_ms: 10, redirects: 7, private: 9, images: 5, sitemap: 50, flaky: 13}
     connections: 2
   - name: https
     count: 2

@@ -116,6 +116,7 @@ const warnings = {
   domain_limit_reached: "Links beyond a limit for each domain",
   backlog_full: "URLs for which the collection’s backlog had no room",
   depth_limit_reached: "Links beyond the limit of depth",
+  excluded_for_good: "URLs that a lifted exclusion has not brought back",
   crawl_limit_reached: "Links beyond the crawl's limit",
   host_given_up: "URLs of hosts that stayed down",
   embeds_given_up: "Embeds given up",
