@@ -91,6 +91,11 @@ func (e Entry) IsSeed() bool { return strings.TrimRight(e.Path, "R") == "" }
 // IsEmbed reports whether e is an embed, or was reached from one by redirects alone.
 func (e Entry) IsEmbed() bool { return strings.HasSuffix(strings.TrimRight(e.Path, "R"), "E") }
 
+// IsLink reports whether a link has led straight to e.
+func (e Entry) IsLink() bool {
+	return strings.HasSuffix(e.Path, string(HopLink)) || strings.HasSuffix(e.Path, string(HopFile))
+}
+
 // IsTarget reports whether a redirect has led to e.
 func (e Entry) IsTarget() bool { return strings.HasSuffix(e.Path, string(HopRedirect)) }
 

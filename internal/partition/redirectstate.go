@@ -53,11 +53,11 @@ type redirects struct {
 	likely  int // those of them that may well come back
 	awaited map[uint64]target
 	parked  []frontier.Item // targets whose redirects an earlier holder held
-	begun   map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
-	checks  []uint64        // the one that was used longest ago is first
-	listed  map[uint64]bool // the same
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
 
+	begun map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
+
+	knownChecks
 	heldByPlace
 
 	due       bool // something may have no more to wait for
@@ -67,6 +67,12 @@ type redirects struct {
 	reclaimed time.Time // when an inherited target last got its redirect
 	checked   time.Time // when a page last came back through a check
 	behind    bool      // see checksAwaitSieve
+}
+
+// knownChecks are the URLs that have turned out to be checks of cookies.
+type knownChecks struct {
+	checks []uint64        // the one that was used longest ago is first
+	listed map[uint64]bool // the same
 }
 
 func (s *redirects) size() int {
@@ -310,7 +316,7 @@ func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
 	if stored == nil {
 		return
 	}
-	*s = redirects{listed: map[uint64]bool{}, begun: map[uint64]bool{}}
+	*s = redirects{knownChecks: knownChecks{listed: map[uint64]bool{}}, begun: map[uint64]bool{}}
 	for _, key := range stored.Begun {
 		s.begun[key] = true
 	}

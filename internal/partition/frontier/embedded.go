@@ -12,7 +12,6 @@ package frontier
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -27,7 +26,7 @@ type lateEmbed struct {
 // admitLateEmbed takes the key that the embed gets if its link stays.
 func (f *Frontier) admitLateEmbed(e *lateEmbed, k key) {
 	link := f.young.itemOf(e.fingerprint)
-	if link == nil || !strings.HasSuffix(link.Path, string(crawl.HopLink)) || !f.hosts[link.host].isQueued(link) {
+	if link == nil || !link.IsLink() || !f.hosts[link.host].isQueued(link) {
 		f.number(k, nil)
 		f.number(key{}, againItem(e.Entry, e.why))
 		return
@@ -74,7 +73,7 @@ func (f *Frontier) withdraw(link *Item) {
 
 // isLinkToFile reports whether an item is a ticket once it has been flushed.
 func (i *Item) isLinkToFile() bool {
-	return i.lane == linkLane && i.Again == 0 && strings.HasSuffix(i.Path, string(crawl.HopLink)) && crawl.IsNamedLikeAFile(i.URL)
+	return i.lane == linkLane && i.Again == 0 && i.IsLink() && crawl.IsNamedLikeAFile(i.URL)
 }
 
 // markTickets is for the step in which the young URLs become flushed ones. A link that is taken may be fetched as it is, and so gets no mark.

@@ -57,10 +57,6 @@ type Stats struct {
 	Again, Shallower int64            // admitted and not Done, in the two queues of TakeAgain. They are not among the pending
 	Stopped          bool             // items are put off, and SetLists has said to leave them
 	Widened          bool             // the next commit will say so
-	Unsieved         int64            // links in the backlog, and those that are filed
-	UnsievedEmbeds   int64            // among the former. Some may turn out not to be new
-	Filed            int64            // about; these may wait for hours
-	Unread           bool             // seeds are left in the lists, and the backlog waits for them
 	Exhausted        bool             // nothing is pending, put off, unsieved or unread, apart from what SetLists has left
 	Dirty            bool             // a commit would hold something
 	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
@@ -69,9 +65,18 @@ type Stats struct {
 	Places           int            // in the window
 	Postponed        [Classes]int64 // hosts
 	HandFull         bool           // the URLs that are taken and not done use up their part of its memory
+	Unchecked
 	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
 	// and after the last the frontier should be opened again from its last commit.
 	Err error
+}
+
+// Unchecked is what a frontier has been given, and has yet to check against its seen-set.
+type Unchecked struct {
+	Unsieved       int64 // links in the backlog, and those that are filed
+	UnsievedEmbeds int64 // among the former. Some may turn out not to be new
+	Filed          int64 // about; these may wait for hours
+	Unread         bool  // seeds are left in the lists, and the backlog waits for them
 }
 
 // A Frontier is one crawl's queue and seen-set.
@@ -357,25 +362,27 @@ func (f *Frontier) Stats() Stats {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return Stats{
-		Discovered:     int64(f.young.end()) - f.ranks.uncounted,
-		Pending:        f.pending,
-		Again:          f.ranks.again,
-		Shallower:      f.ranks.shallower,
-		Stopped:        f.lists.skip && f.ranks.putOff > 0,
-		Widened:        f.delta.widened,
-		Unsieved:       f.unsieved(),
-		UnsievedEmbeds: int64(f.backlog.embeds),
-		Filed:          f.filed.links,
-		Unread:         f.lists.unread() != nil,
-		Exhausted:      f.pending == 0 && (f.ranks.putOff == 0 || f.lists.skip) && f.unsieved() == 0 && f.lists.unread() == nil,
-		Dirty:          f.dirty(),
-		Throttled:      f.throttled(),
-		Spilled:        f.spilled,
-		WindowFull:     f.isWindowFull(),
-		Places:         f.budget.windowHosts(),
-		Postponed:      f.window.postponed.hosts,
-		HandFull:       f.spilled && f.takenBytes > f.budget.windowBytes(),
-		Err:            f.err,
+		Unchecked: Unchecked{
+			Unsieved:       f.unsieved(),
+			UnsievedEmbeds: int64(f.backlog.embeds),
+			Filed:          f.filed.links,
+			Unread:         f.lists.unread() != nil,
+		},
+		Discovered: int64(f.young.end()) - f.ranks.uncounted,
+		Pending:    f.pending,
+		Again:      f.ranks.again,
+		Shallower:  f.ranks.shallower,
+		Stopped:    f.lists.skip && f.ranks.putOff > 0,
+		Widened:    f.delta.widened,
+		Exhausted:  f.pending == 0 && (f.ranks.putOff == 0 || f.lists.skip) && f.unsieved() == 0 && f.lists.unread() == nil,
+		Dirty:      f.dirty(),
+		Throttled:  f.throttled(),
+		Spilled:    f.spilled,
+		WindowFull: f.isWindowFull(),
+		Places:     f.budget.windowHosts(),
+		Postponed:  f.window.postponed.hosts,
+		HandFull:   f.spilled && f.takenBytes > f.budget.windowBytes(),
+		Err:        f.err,
 	}
 }
 
