@@ -146,6 +146,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 161 | [The user decides about a session](161-the-user-decides-about-a-session.md) |
 | 144 | [When an edition may go](144-when-an-edition-may-go.md) |
 | 163 | [A stored backlog](163-a-stored-backlog.md) |
+| 165 | [Embeds that are first met as links](165-embeds-first-met-as-links.md) |
+| 166 | [Limits stop only links, and every ending warns](166-limits-stop-only-links.md) |
+| 167 | [Pages that are new only in their pictures, and errors that are added as seeds](167-pictures-alone-and-added-errors.md) |
 | 168 | [`keep_days` takes only copies](168-keep-days-takes-only-copies.md) |
 | 169 | [The marks of pruned runs retire](169-marks-of-pruned-runs-retire.md) |
 | 170 | [Unknown means keep](170-unknown-means-keep.md) |

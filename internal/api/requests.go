@@ -98,12 +98,12 @@ type LimitsRequest struct {
 
 	MaxBytes        Nullable[int64] `json:"max_bytes,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link once the archive is this large. Null: no limit."`
 	MaxSeconds      Nullable[int64] `json:"max_seconds,omitzero" minimum:"1" maximum:"1000000000" doc:"Follow no further link after running this long. Null: no limit."`
-	MaxPagesPerHost Nullable[int64] `json:"max_pages_per_host,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each host, apart from embeds. Null: no limit."`
+	MaxPagesPerHost Nullable[int64] `json:"max_pages_per_host,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each host, apart from embeds and the targets of redirects. Null: no limit."`
 	MaxBytesPerHost Nullable[int64] `json:"max_bytes_per_host,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link to a host that has this much of the archive. Null: no limit."`
 
 	MaxLinkedFiles Nullable[int64] `json:"max_linked_files,omitzero" minimum:"0" maximum:"1e15" doc:"Ask for at most this many linked files outside the scope. Null, the default: 10,000, or 100 for each seed if that is more."`
 
-	MaxPagesPerDomain Nullable[int64] `json:"max_pages_per_domain,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each registered domain, such as example.co.uk with all its subdomains, apart from embeds. Null: no limit."`
+	MaxPagesPerDomain Nullable[int64] `json:"max_pages_per_domain,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each registered domain, such as example.co.uk with all its subdomains, apart from embeds and the targets of redirects. Null: no limit."`
 	MaxBytesPerDomain Nullable[int64] `json:"max_bytes_per_domain,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link to a registered domain that has this much of the archive. Null: no limit."`
 }
 

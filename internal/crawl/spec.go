@@ -103,7 +103,7 @@ type Limits struct {
 	// MaxLinkedFiles is nil if the crawl has the default: see LinkedFiles.
 	MaxLinkedFiles *int64 `json:"max_linked_files,omitzero"`
 
-	// These stop further links. The embeds of saved pages are still fetched.
+	// These stop further links. The embeds of saved pages and the targets of redirects are still fetched.
 	MaxBytes        *int64 `json:"max_bytes"`
 	MaxSeconds      *int64 `json:"max_seconds"`
 	MaxPagesPerHost *int64 `json:"max_pages_per_host"`

@@ -106,6 +106,11 @@ func (p *renderedCrawl) Warn(code crawl.WarningCode, count int64, example string
 	p.warn(code, count, example)
 }
 
+func (p *renderedCrawl) PassOver(url string) {
+	p.counts.Skips[string(crawl.SkipLookAlike)]++
+	p.warn(crawl.WarnNotRendered, 1, url)
+}
+
 func (p *renderedCrawl) Changed() {
 	p.changes.results++
 	p.cfg.Wake() // Links may have waited for a page that is now done.

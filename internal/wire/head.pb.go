@@ -617,7 +617,10 @@ type Position struct {
 	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                // some of its embeds may belong to pages of earlier crawls
 	Unsaved       Unsaved           `protobuf:"varint,122,opt,name=unsaved,proto3,enum=fairshare.Unsaved" json:"unsaved,omitempty"`
 	Shallower     map[uint64]uint32 `protobuf:"bytes,160,rep,name=shallower,proto3" json:"shallower,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.RetryKey: the depths of failures to which a better way was found later
-	Import        *Import           `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"`                                                                                    // only in a crawl that imports files, and so fetches no page
+	// The embeds and renders that saved pages still wait for, as the warnings that they become if the crawl ends here.
+	// Unlike all other counts, these can fall. They come on top of those in warnings.
+	Unfinished    []*Warning `protobuf:"bytes,165,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Import        *Import    `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"` // only in a crawl that imports files, and so fetches no page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +847,13 @@ func (x *Position) GetUnsaved() Unsaved {
 func (x *Position) GetShallower() map[uint64]uint32 {
 	if x != nil {
 		return x.Shallower
+	}
+	return nil
+}
+
+func (x *Position) GetUnfinished() []*Warning {
+	if x != nil {
+		return x.Unfinished
 	}
 	return nil
 }
@@ -2580,6 +2590,7 @@ type Redirects struct {
 	Awaited       []uint64               `protobuf:"fixed64,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"` // targets that have no outcome yet
 	Checks        []uint64               `protobuf:"fixed64,2,rep,packed,name=checks,proto3" json:"checks,omitempty"`   // of cookies. The frontier has seen them, but they are not saved
 	Linked        []uint64               `protobuf:"fixed64,3,rep,packed,name=linked,proto3" json:"linked,omitempty"`   // those of the awaited to which a link leads too
+	Begun         []uint64               `protobuf:"fixed64,165,rep,packed,name=begun,proto3" json:"begun,omitempty"`   // the links that have redirected, and have no outcome yet. No limit on links stops these any more
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2631,6 +2642,13 @@ func (x *Redirects) GetChecks() []uint64 {
 func (x *Redirects) GetLinked() []uint64 {
 	if x != nil {
 		return x.Linked
+	}
+	return nil
+}
+
+func (x *Redirects) GetBegun() []uint64 {
+	if x != nil {
+		return x.Begun
 	}
 	return nil
 }
@@ -4131,7 +4149,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xa3\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xd8\n" +
 	"\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
@@ -4167,7 +4185,10 @@ const file_head_proto_rawDesc = "" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +
 	"\x05mends\x18y \x01(\bR\x05mends\x12,\n" +
 	"\aunsaved\x18z \x01(\x0e2\x12.fairshare.UnsavedR\aunsaved\x12A\n" +
-	"\tshallower\x18\xa0\x01 \x03(\v2\".fairshare.Position.ShallowerEntryR\tshallower\x12*\n" +
+	"\tshallower\x18\xa0\x01 \x03(\v2\".fairshare.Position.ShallowerEntryR\tshallower\x123\n" +
+	"\n" +
+	"unfinished\x18\xa5\x01 \x03(\v2\x12.fairshare.WarningR\n" +
+	"unfinished\x12*\n" +
 	"\x06import\x18\x82\x01 \x01(\v2\x11.fairshare.ImportR\x06import\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
@@ -4339,11 +4360,12 @@ const file_head_proto_rawDesc = "" +
 	"\x05shown\x18\r \x01(\x03R\x05shown\x12\x1f\n" +
 	"\vfree_rounds\x18\x0e \x01(\x05R\n" +
 	"freeRounds\x12\x15\n" +
-	"\x06cpu_ms\x18\x0f \x01(\x03R\x05cpuMs\"U\n" +
+	"\x06cpu_ms\x18\x0f \x01(\x03R\x05cpuMs\"l\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
 	"\x06checks\x18\x02 \x03(\x06R\x06checks\x12\x16\n" +
-	"\x06linked\x18\x03 \x03(\x06R\x06linked\"z\n" +
+	"\x06linked\x18\x03 \x03(\x06R\x06linked\x12\x15\n" +
+	"\x05begun\x18\xa5\x01 \x03(\x06R\x05begun\"z\n" +
 	"\vSiteCookies\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
 	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
@@ -4581,60 +4603,61 @@ var file_head_proto_depIdxs = []int32{
 	13, // 15: fairshare.Position.needs:type_name -> fairshare.Need
 	1,  // 16: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
 	49, // 17: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
-	8,  // 18: fairshare.Position.import:type_name -> fairshare.Import
-	2,  // 19: fairshare.Import.list:type_name -> fairshare.Ref
-	10, // 20: fairshare.Import.open:type_name -> fairshare.ImportFile
-	2,  // 21: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	10, // 22: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	50, // 23: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	2,  // 24: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	12, // 25: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	11, // 26: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	12, // 27: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	12, // 28: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	21, // 29: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	44, // 30: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	35, // 31: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	36, // 32: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	35, // 33: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	35, // 34: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	44, // 35: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	31, // 36: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	29, // 37: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	28, // 38: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	25, // 39: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	23, // 40: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	45, // 41: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
-	22, // 42: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	24, // 43: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	27, // 44: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	26, // 45: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	2,  // 46: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	30, // 47: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	51, // 48: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	52, // 49: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	32, // 50: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 51: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 52: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 53: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 54: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	40, // 55: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 56: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	38, // 57: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 58: fairshare.Layout.spans:type_name -> fairshare.Ref
-	37, // 59: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 60: fairshare.Manifest.head:type_name -> fairshare.Head
-	37, // 61: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	42, // 62: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 63: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	24, // 64: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	34, // 65: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	33, // 66: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	19, // 18: fairshare.Position.unfinished:type_name -> fairshare.Warning
+	8,  // 19: fairshare.Position.import:type_name -> fairshare.Import
+	2,  // 20: fairshare.Import.list:type_name -> fairshare.Ref
+	10, // 21: fairshare.Import.open:type_name -> fairshare.ImportFile
+	2,  // 22: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	10, // 23: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	50, // 24: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	2,  // 25: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	12, // 26: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	11, // 27: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	12, // 28: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	12, // 29: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	21, // 30: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	44, // 31: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	35, // 32: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	36, // 33: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	35, // 34: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	35, // 35: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	44, // 36: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	31, // 37: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	29, // 38: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	28, // 39: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	25, // 40: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	23, // 41: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	45, // 42: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	22, // 43: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	24, // 44: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	27, // 45: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	26, // 46: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	2,  // 47: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	30, // 48: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	51, // 49: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	52, // 50: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	32, // 51: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 52: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 53: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 54: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 55: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	40, // 56: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 57: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	38, // 58: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 59: fairshare.Layout.spans:type_name -> fairshare.Ref
+	37, // 60: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 61: fairshare.Manifest.head:type_name -> fairshare.Head
+	37, // 62: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	42, // 63: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 64: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	24, // 65: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	34, // 66: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	33, // 67: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }

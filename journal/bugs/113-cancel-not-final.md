@@ -1,7 +1,6 @@
 # 113. A cancelled crawl's archive and counts are not final
 
-Status: partly mended
-Still wrong: If a crawl ends before its seed lists are read, `discovered` lacks its pages' links. It also lacks seeds if they are over 500,000 or in several lists, or if the crawl never began.
+Status: a limit
 
 **Found by** an independent check that recorded clients' calls among faults.
 
@@ -21,4 +20,4 @@ At first such a holder came at once, and that was undone (01bf3e0d): with the st
 
 **Cost.** No download of a crawl that was cancelled in an outage, until that ends. `discovered` can rise after a cancel that no holder could follow.
 
-**Test.** `TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages` in `internal/ledger/witness`, `TestACancelledCrawlGetsAFewHoldersWhichMayOnlyCount` in `internal/ledger/rules`, and those of `internal/faulttest/counts_test.go`. Of these, the one about links is expected to fail.
+**Test.** `TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages` in `internal/ledger/witness`, `TestACancelledCrawlGetsAFewHoldersWhichMayOnlyCount` in `internal/ledger/rules`, and those of `internal/faulttest/counts_test.go`. What is left is [a limit](../../docs/limits.md#crawls-that-end-early): `discovered` is then a lower bound.

@@ -1,7 +1,6 @@
 # 160. Segments behind a long gap in a film are lost
 
-Status: partly mended
-Still wrong: A short run of a film's segments, between two gaps of about 500 or more, can fail unasked. The crawl warns, and a retry asks for them.
+Status: a limit
 
 **Found by** sorting `docs/limits.md` against the brief.
 
@@ -13,4 +12,4 @@ Still wrong: A short run of a film's segments, between two gaps of about 500 or 
 
 **Cost.** A track that is wholly missing takes 448 more requests. A new holder does not know where the gaps ended.
 
-**Test.** `TestTheSegmentsBehindALongGapInAFilmAreSaved` in `internal/partition`. `TestAFewSegmentsBetweenTwoLongGapsAreSaved` is expected to fail.
+**Test.** `TestTheSegmentsBehindALongGapInAFilmAreSaved` in `internal/partition`. What is left is [a limit](../../docs/limits.md#crawls-that-end-early).

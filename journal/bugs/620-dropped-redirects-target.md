@@ -1,7 +1,6 @@
 # 620. The target of a redirect that a limit drops is counted
 
-Status: open
-Still wrong: If a limit for each host or domain drops a page that redirects, its target stays in `discovered`, and is saved or counts as `failed`.
+Status: mended
 
 **Found by** an independent check of limits against a model.
 
@@ -9,6 +8,6 @@ Still wrong: If a limit for each host or domain drops a page that redirects, its
 
 **Cause.** A redirect is held until its target has been asked, since that may be a check of cookies. If the limit is used up by then, the redirect is dropped, but its target has been admitted.
 
-**Fix.** None was attempted. Saving the redirect would let it stand for its page, and a count cannot fall.
+**Fix.** A limit no longer drops a link that has redirected ([entry 166](../166-limits-stop-only-links.md)).
 
-**Test.** `TestARedirectThatALimitDropsLeadsToNothingInTheCounts` in `internal/partition` is expected to fail.
+**Test.** `TestALimitLeavesNoTargetInTheCountsWithoutItsRedirect` in `internal/partition`.

@@ -10,6 +10,8 @@ Status: mended
 
 **Fix.** Both are kept.
 
+Since format 12 only a URL that got no response is fetched again ([entry 167](../167-pictures-alone-and-added-errors.md)).
+
 **Cost.** A few bytes in the index for each error.
 
-**Test.** `TestASeedIsFetchedEachTimeThatItIsAddedUntilABotFilterLetsItThrough` in `internal/coordinator/server`, and `TestAHolderFindsAndListsItsPagesHoweverManyAreSealed` in `internal/archive`.
+**Test.** `TestAHolderFindsAndListsItsPagesHoweverManyAreSealed` in `internal/archive`.

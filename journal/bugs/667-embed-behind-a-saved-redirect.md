@@ -1,7 +1,6 @@
 # 667. An embed is lost behind a redirect that was saved as a link
 
-Status: open
-Still wrong: If an embed's URL redirects and was first fetched as a link, its target is lost where a limit or `"robots": "links"` stops that link. Only the warning about links tells of it.
+Status: mended
 
 **Found by** an independent check that recorded clients' calls.
 
@@ -9,6 +8,6 @@ Still wrong: If an embed's URL redirects and was first fetched as a link, its ta
 
 **Cause.** A stopped link returns as an embed only if a page embeds that very URL. Here the page embeds the redirect, which is saved already, and nothing passes that on to its target.
 
-**Fix.** None was attempted. Two were considered. To mark the redirect as stopped too would save it twice, and reach only one step back. To read it again as an embed needs a mark for redirects in the seen-set, and readings after `max_bytes` or `max_seconds`, which end all readings today.
+**Fix.** No limit but `max_pages` stops the target of a redirect ([entry 166](../166-limits-stop-only-links.md)). And the first embed of a URL that was saved as a link has that read again as an embed ([entry 165](../165-embeds-first-met-as-links.md)), which also covers `"robots": "links"`. A target that robots.txt forbids under `obey` is [a limit](../../docs/limits.md#crawls-that-end-early).
 
-**Test.** `TestAnEmbedWhoseRedirectWasSavedAsALinkGetsItsTarget` in `internal/partition` is expected to fail.
+**Test.** `TestAnEmbedWhoseRedirectWasSavedAsALinkGetsItsTarget` and `TestOnlyMaxPagesStopsTheTargetOfARedirect` in `internal/partition`.

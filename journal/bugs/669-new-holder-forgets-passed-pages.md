@@ -1,7 +1,6 @@
 # 669. A new holder forgets the pages that were passed over
 
-Status: open
-Still wrong: After a crawl has moved to another worker, `not_rendered` can leave out pages that `"render": "auto"` had passed over, although later ones like them needed a browser.
+Status: mended
 
 **Found by** an independent reading of the code.
 
@@ -9,6 +8,6 @@ Still wrong: After a crawl has moved to another worker, `not_rendered` can leave
 
 **Cause.** A class of pages counts those that it has passed over, and warns once a sample finds something. Classes are not committed.
 
-**Fix.** None was attempted. The count alone would not do: whether a find speaks for those pages depends on the names that the class's scripts have sought, so the log needs those too.
+**Fix.** A page is warned of in the step that passes it over, so no class needs to remember it ([entry 166](../166-limits-stop-only-links.md)).
 
-**Test.** `TestANewHolderWarnsOfThePagesThatTheLastOnePassedOver` in `internal/partition` is expected to fail.
+**Test.** `TestANewHolderWarnsOfThePagesThatTheLastOnePassedOver` in `internal/partition`.

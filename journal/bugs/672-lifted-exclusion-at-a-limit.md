@@ -1,7 +1,6 @@
 # 672. At a limit, a lifted exclusion brings back no embeds
 
-Status: open
-Still wrong: If `exclude` is lifted when a crawl has reached `max_bytes` or `max_seconds`, or is about to, its saved pages stay without the embeds that were excluded.
+Status: mended
 
 **Found by** an independent check that recorded clients' calls.
 
@@ -9,6 +8,6 @@ Still wrong: If `exclude` is lifted when a crawl has reached `max_bytes` or `max
 
 **Cause.** By reading: these limits end the search of saved pages (`awaitsRereads`), since no link would be followed. But they stop no embeds, and only that search finds the excluded ones.
 
-**Fix.** None was attempted. [667](667-embed-behind-a-saved-redirect.md) needs such readings too.
+**Fix.** Saved pages are read again at a limit too ([entry 166](../166-limits-stop-only-links.md)).
 
-**Test.** `TestAnEmbedThatIsNoLongerExcludedIsFetchedEvenAtALimit` in `internal/faulttest` is expected to fail. Under a limit that it does not reach, the picture is fetched.
+**Test.** `TestAnEmbedThatIsNoLongerExcludedIsFetchedEvenAtALimit` in `internal/faulttest`.

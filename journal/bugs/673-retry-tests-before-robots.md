@@ -1,7 +1,6 @@
 # 673. A retry tests a host before it has read robots.txt
 
-Status: open
-Still wrong: While a site's robots.txt fails, a retry sends it a few `HEAD` requests for a page that the old crawl saved, although pages should wait.
+Status: mended
 
 **Found by** the audits of `mixed-day` and `mixed-storm` in `lab/check.sh`.
 
@@ -9,6 +8,6 @@ Still wrong: While a site's robots.txt fails, a retry sends it a few `HEAD` requ
 
 **Cause.** By the fix of [607](607-broken-pages-hold-crawl.md), a retry inherits its controls. `isStillAllowed` in `partition/head.go` takes a control for allowed if it has no rules, which is true only of a page that this crawl was served.
 
-**Fix.** None was attempted. To hold the test back must not count as a `HEAD` that showed nothing, or broken pages could hold a retry for an hour again.
+**Fix.** A page has no control while its host fails at robots.txt. No test is then due, so none counts as having shown nothing.
 
-**Test.** `TestARetryAsksForNoPageWhileItCannotReadRobots` in `internal/partition` is expected to fail.
+**Test.** `TestARetryAsksForNoPageWhileItCannotReadRobots` in `internal/partition`.

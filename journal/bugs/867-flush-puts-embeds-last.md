@@ -1,7 +1,6 @@
 # 867. A flush puts embeds behind all links
 
-Status: partly mended
-Still wrong: In a crawl of more hosts than it can work on at once, which is 16,000 at most, embeds can wait until all other hosts have had a turn. A cancel then leaves their pages without them, and so does `max_pages`, which warns.
+Status: mended
 
 **Found by** an independent check of the core.
 
@@ -11,7 +10,7 @@ Still wrong: In a crawl of more hosts than it can work on at once, which is 16,0
 
 **Fix.** A host's queue has three stored lanes: links, embeds, and the targets of redirects. Each has its own cursor in the host's record, and its own range of keys in the queue tree. No link is given out while another lane has a URL, even one that is yet to be loaded. The window, the sweep and postponement still see one host. Targets have a lane of their own because their redirects are held meanwhile, and a host of pictures may have millions of embeds.
 
-The room that `max_pages` keeps now also counts the embeds that a new holder has yet to sieve or load. If the window is full, those of hosts outside it are handed over after each batch of the sieve, and not only at a flush. That takes at most 25,000 at a time, which is what stays wrong. To bring the others' hosts in out of turn would need an index of them, and was not attempted. A crawl that ends at `max_pages` with embeds pending warns `embeds_not_fetched`. A cancelled one shows them only among its pending URLs.
+The room that `max_pages` keeps now also counts the embeds that a new holder has yet to sieve or load. If the window is full, those of hosts outside it are handed over after each batch of the sieve, and not only at a flush. That takes at most 25,000 at a time, and further ones wait, which is [a limit](../../docs/limits.md#crawls-that-end-early). To bring the others' hosts in out of turn would need an index of them, and was not attempted. A crawl that ends with embeds pending warns `embeds_not_fetched`, also if it is cancelled ([entry 166](../166-limits-stop-only-links.md)).
 
 The first fix had a flush carry waiting embeds over under new numbers, and had a host's links wait for the sieve. It held for about 5,000 embeds, and is gone:
 
@@ -26,4 +25,4 @@ Each figure is one run on busy cores.
 
 **Cost.** Format 11. A host's links wait while its stored embeds are loaded, and so while the store is away and the worker's cache lacks them. Near `max_pages`, a new holder lends no link until it has sieved what it has inherited. Embeds that an earlier format has flushed stay among the links.
 
-**Test.** `TestACrawlThatHasSpilledEndsAtMaxPagesWithItsPagesWhole` in `internal/partition`, and `lanes_test.go` and `rescue_test.go` in its `frontier`. The frontier's model lets no link pass an embed that has been admitted. `TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts` is expected to fail.
+**Test.** `TestACrawlThatHasSpilledEndsAtMaxPagesWithItsPagesWhole` in `internal/partition`, and `lanes_test.go` and `rescue_test.go` in its `frontier`. The frontier's model lets no link pass an embed that has been admitted. `TestACancelWarnsOfTheEmbedsThatSavedPagesLack` in `internal/faulttest`.

@@ -185,7 +185,7 @@ func (q *Queue) sample(c *class, page *wire.RenderPage) bool {
 		c.fruitless = CloseAfter - 1
 		return true
 	}
-	q.crawl.Warn(crawl.WarnNotRendered, 1, page.Url)
+	q.crawl.PassOver(page.Url)
 	return false
 }
 

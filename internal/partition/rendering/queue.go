@@ -53,6 +53,8 @@ type Crawl interface {
 	// AddFinds takes a round's links into the frontier, and returns how many of them are new.
 	AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64
 	Warn(code crawl.WarningCode, count int64, example string)
+	// PassOver counts a page that is not rendered because of its class, and warns of it.
+	PassOver(url string)
 	// Changed says that the next commit has something to hold, although no URL may have been settled.
 	Changed()
 	// AwaitCommit says that a call waits for the next commit.

@@ -1,0 +1,27 @@
+# 166. Limits stop only links, and every ending warns
+
+## The problem
+Five bugs came from limits that stopped more than links, or from endings that said nothing: [620](bugs/620-dropped-redirects-target.md), [667](bugs/667-embed-behind-a-saved-redirect.md), [669](bugs/669-new-holder-forgets-passed-pages.md), [672](bugs/672-lifted-exclusion-at-a-limit.md) and [867](bugs/867-flush-puts-embeds-last.md). An independent check found that 16 of 5,109 small crawls lacked an embed without a warning. It also found that a seed vanished if it was added at `max_seconds`.
+
+## The rules
+**A chain of redirects is one fetch.** Only `max_pages` stops a target. The limits of a host or a domain count a held redirect as saved, and so no longer lend its room. `redirectstop.go`, which parked and freed chains at a limit, is gone. The price is that targets can take a host past its limit. That also ends the report of five pages under `max_pages_per_domain` 4, which was never repeated: the manual now allows it for targets, and the checks count the other pages.
+
+Exempting only targets was tried first, and was not enough. A chain's first URL is asked for again after a check of cookies, with other pages' cookies, or by a new holder. A limit then dropped that URL, and the archive had a target to which nothing led. So each commit lists the links that have redirected and have no outcome yet.
+
+**Saved pages are read again at a limit too.** A reading whose page is missing used to be dropped once nothing was pending. At a limit its page may be a stopped link, which returns if the limit is lifted. So such readings stay, and the crawl may end once each has been tried since the last change. Shorter ways bring only links, and are not read while links are stopped.
+
+**The head says what saved pages still wait for.** A cancel needs no holder, so no holder can be asked then. Each commit has `unfinished`, with the pending embeds and renders. Those become warnings when the crawl has ended, in whatever way. They cannot be stored as warnings, since they fall.
+
+**`render: auto` warns of a page when it passes that over.** Before, a class remembered such pages until a later sample found something, and a new holder forgot them. Committing the classes would have kept a guess about which finds speak for which pages. The price is that most large crawls with a renderer now warn. `skips.look_alike_not_rendered` tells those pages from the ones that lacked a renderer.
+
+**Unread seeds count in `crawl_limit_reached`.** Reading them at the limit would make them pending too, but [bug 113](bugs/113-cancel-not-final.md) shows what three million would cost. The same count no longer includes stopped links that were saved as embeds.
+
+## Found on the way
+Listed seeds that an exclusion matches fail without a warning, since the user asked for that. They did not come back when it was lifted, and nothing said so. The crawl now warns `excluded_for_good`. To bring them back needs a stored queue of all excluded URLs, and would count each twice.
+
+## Tests that were replaced
+- `TestAnyWebOfRedirectsEndsWithEachURLCountedOnceAndWithinItsLimits` and the lab's audit of the limits for hosts and domains leave targets out of the count. The audit now also fails a crawl that lacks a saved redirect's target.
+- `TestAutoRendersOnlyWhereThatMayFindSomething` and `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor` wanted no warning, and now want the exact number of pages passed over. `judgeRenderWarnings` and the lab's audit allow exactly that number.
+- `lab/sites` allows `not_rendered` under `auto`. It still judges what replay lacks.
+- `TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts` was expected to fail. `TestEmbedsThatCannotBeHandedOverAreCounted` checks the count that warns of them.
+- The expected failures of bugs 113 and 160 are deleted, since those are limits.
