@@ -169,6 +169,7 @@ type newsroom struct {
 	full        atomic.Bool            // the store has room only for the ledger
 	refused     atomic.Pointer[string] // the store takes no object with this prefix
 	noSnapshots atomic.Bool            // the store takes none of the ledger
+	slowNotes   atomic.Bool            // each read of a note of erased crawls takes two minutes
 	slowTables  atomic.Bool            // each read of a collection's tables takes five seconds
 	slow        atomic.Bool            // each read of an archive takes a second
 
@@ -226,6 +227,8 @@ func (n *newsroom) restart(node string) {
 			return storetest.Fault{Err: io.ErrUnexpectedEOF}
 		} else if n.slowTables.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "collections/") {
 			return storetest.Fault{Delay: 5 * second, Err: ctx.Err()}
+		} else if n.slowNotes.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "erasing/") {
+			return storetest.Fault{Delay: 2 * time.Minute, Err: ctx.Err()}
 		} else if n.noSnapshots.Load() && call.Op == storetest.Put && strings.Contains(call.Name, "snapshot") {
 			return storetest.Fault{Err: io.ErrUnexpectedEOF}
 		} else if n.slow.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "warc/") {

@@ -43,11 +43,15 @@ func TestADeletedCrawlThatComesBackWithoutItsFilesWarnsAndIsNotReliedOn(t *testi
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		old := n.crawl(o, onlyNew)
+		for range 3 { // A table then lists its pages, and lookups need none of its files.
+			n.crawl(n.open(smallOutlet()), `"name": "other"`)
+		}
 		time.Sleep(10 * time.Minute)
 		n.noSnapshots.Store(true)
 		takeBack := n.noteLedger()
 		n.delete(old)
-		n.await("its files have gone", func() bool { return n.storedBytes("warc/") == 0 })
+		n.await("its files have gone", func() bool { return n.storedBytes("warc/"+old.ID) == 0 })
+		n.slowNotes.Store(true) // so that the run starts before the crawl is found
 		takeBack()
 		if next := n.crawl(o, onlyNew); next.Progress.Saved < old.Progress.Saved {
 			n.Errorf("a run that starts at once saves %d of %d pages", next.Progress.Saved, old.Progress.Saved)
