@@ -107,6 +107,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 55 | [Links that are only written out, and responses without an end](55-links-that-are-only-written-out.md) |
 | 60 | [One reader of seeds](60-one-reader-of-seeds.md) |
 | 62 | [New variations of ordinary sites](62-new-variations.md) |
+| 177 | [Linked files are leaves](177-linked-files.md) |
+| 178 | [Links that expire](178-links-that-expire.md) |
+| 179 | [Pictures in tiles](179-pictures-in-tiles.md) |
 
 | | Rendering |
 |---|---|

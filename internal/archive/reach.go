@@ -17,6 +17,7 @@ func ReachOf(spec *crawl.Spec) *wire.Reach {
 	rules := &spec.Scope
 	r := &wire.Reach{
 		Kind: rules.Kind, Seeds: digestOf(spec.Seeds...) + digestOf(spec.SeedList), MaxDepth: math.MaxInt32, Embeds: rules.Embeds, OnlyNew: spec.OnlyNew != nil,
+		LinkedFiles: rules.LinkedFiles == crawl.FilesAnyHost && rules.Kind != crawl.ScopePage,
 	}
 	if r.Kind == crawl.ScopePrefix && !slices.ContainsFunc(spec.Seeds, func(seed string) bool { return strings.Count(seed, "/") > len("///") }) {
 		r.Kind = crawl.ScopeHost
@@ -89,6 +90,7 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 		return false
 	}
 	narrower := slices.Index(kinds, own.GetKind()) < slices.Index(kinds, later.Kind) || own.GetKind() == crawl.ScopePrefix && otherSeeds
+	narrower = narrower || later.LinkedFiles && !own.GetLinkedFiles()
 	return !c.outside || !narrower && !lacksAny(own.GetInclude(), later.Include)
 }
 

@@ -56,6 +56,11 @@ func DepthOf(path string) uint32 {
 	return uint32(strings.Count(path, string(HopLink)) + strings.Count(path, string(HopFile)))
 }
 
+// FollowsLinksOf reports whether the kind and max_depth let any link of a page be followed.
+func (r ScopeRules) FollowsLinksOf(page Entry) bool {
+	return r.Kind != ScopePage && (r.MaxDepth == nil || int64(page.Depth) < int64(*r.MaxDepth))
+}
+
 // IsLeaf reports whether the crawl does not go on from a URL. A linked file is no leaf once the scope has widened to take it in.
 func (s *Scope) IsLeaf(e Entry) bool {
 	return (e.IsLinkedFile() || s.retry != nil && s.retry.WasLinkedFile(e)) && !s.covers([]byte(e.URL))
@@ -114,7 +119,7 @@ func (s *Scope) admitTargetOfFile(from Entry, link Link) (Link, Skip) {
 
 // ReasonToList returns the reason under which a report lists a link that was refused.
 func (s *Scope) ReasonToList(from Entry, link Link, why Skip) string {
-	if why == SkipScope && s.rules.LinkedFiles != FilesAnyHost && s.isFileLink(from, link) {
+	if why == SkipScope && s.rules.LinkedFiles != FilesAnyHost && s.rules.FollowsLinksOf(from) && s.isFileLink(from, link) {
 		return LeftOutFile
 	}
 	return string(why)

@@ -89,7 +89,7 @@ func (d Details) With(field Detail, value string) Details {
 
 // WithJudgement returns the details with those that Scope.Admit has given a link.
 func (d Details) WithJudgement(admitted Details) Details {
-	for _, field := range []Detail{Listed, LinkedFile, Expires} {
+	for _, field := range []Detail{Listed, CalledFile, LinkedFile, Expires} {
 		d = d.With(field, admitted.Get(field))
 	}
 	return d

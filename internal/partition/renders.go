@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/web/cookies"
@@ -89,6 +90,10 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 	left.ByScripts = left.Outside || len(reply.Skips) > 0
 	p.rereads.Note(left)
 	p.frontier.LeaveOut(reply.TooDeep)
+	if reply.Missing == 0 { // Each round reports them all.
+		p.noteLeftOut(reply.LeftOut, from.URL)
+		p.warnOfSchemes(from, leftout.Tally(reply.LeftOut).Sum(string(crawl.SkipScheme)))
+	}
 	for _, again := range reply.Again {
 		var link crawl.LinksBuilder
 		link.Add([]byte(again.Url), crawl.HopLink)

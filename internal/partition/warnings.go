@@ -71,6 +71,7 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 		p.warn(crawl.WarningCode(code), 1, e.URL)
 	}
 	p.warnOfUnfollowed(e, result)
+	p.warnOfSchemes(e, result.Skips[string(crawl.SkipScheme)])
 	if p.lacksHeaders(e, result.Status) {
 		p.warn(crawl.WarnHeadersNotSent, 1, e.URL)
 	}
@@ -99,18 +100,22 @@ func (p *Partition) warnOfStatus(e crawl.Entry, status int, redirects bool) {
 
 // warnOfUnfollowed notes a page at which the crawl stops, although its user wanted links followed.
 func (p *Partition) warnOfUnfollowed(e crawl.Entry, result *wire.Result) {
-	rules, isSeed := p.spec.Scope, p.spec.Retry.WasSeed(e)
-	if rules.Kind == crawl.ScopePage || rules.MaxDepth != nil && int(e.Depth) >= *rules.MaxDepth {
+	isSeed := p.spec.Retry.WasSeed(e)
+	if !p.spec.Scope.FollowsLinksOf(e) {
 		return
-	}
-	if n := result.Skips[string(crawl.SkipScheme)]; n > 0 {
-		p.warn(crawl.WarnScheme, n, e.URL)
 	}
 	switch withheld := result.Skips[string(crawl.SkipNofollow)] > 0; {
 	case withheld && isSeed:
 		p.warn(crawl.WarnSeedNofollow, 1, e.URL)
 	case withheld && (!e.IsEmbed() || !p.isThirdParty(weburl.Host(e.URL))):
 		p.warn(crawl.WarnNofollow, 1, e.URL)
+	}
+}
+
+// warnOfSchemes notes so many links of a page by ftp and the like, unless the user wants no links followed from that page.
+func (p *Partition) warnOfSchemes(page crawl.Entry, links int64) {
+	if links > 0 && p.spec.Scope.FollowsLinksOf(page) {
+		p.warn(crawl.WarnScheme, links, page.URL)
 	}
 }
 

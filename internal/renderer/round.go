@@ -12,6 +12,7 @@ import (
 	"unicode"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
@@ -41,6 +42,8 @@ type round struct {
 	matched time.Duration
 	bytes   int                     // of the URLs in the reply
 	known   map[browser.Link]bool   // to the crawl, or in this reply
+	files   map[string]bool         // see browser.Result.CalledFiles
+	written leftout.Tally           // the links by ftp and the like that the worker has counted in the page's text
 	savedIn map[browser.Link]string // their crawl.SavedIn
 
 	behindWall []crawl.Link // see passWall
@@ -129,7 +132,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 		j.archive.cfg.Log.Info("a round was cut short", "crawl", j.archive.job.Crawl, "url", j.Page.Url, "why", result.Cut)
 	}
 	if j.from.IsPassed() { // The old crawl has made its requests, and has warned of what it lacks.
-		result, j.Incomplete = browser.Result{Links: result.Links, Routes: result.Routes, Forward: result.Forward}, false
+		result, j.Incomplete = browser.Result{Links: result.Links, CalledFiles: result.CalledFiles, Routes: result.Routes, Forward: result.Forward}, false
 	}
 	if err := j.dropRetried(ctx, &result, old); err != nil {
 		return err
@@ -158,6 +161,7 @@ func (j *round) search(document record, session *signin.Session) (embeds []strin
 	saved, err := io.ReadAll(io.LimitReader(response, links.MaxBytes))
 	_, header, body := fetch.ParseSaved(saved, links.MaxBytes)
 	doc := links.Document{URL: j.from.URL, ContentType: strings.Join(header.Values("Content-Type"), ","), Body: body, Proceed: func() bool { return len(j.known) < browser.MaxLinks }}
+	doc.Unsupported = func(host []byte) { j.written.Count(host, string(crawl.SkipScheme), 1) }
 	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
 		if link := (browser.Link{URL: session.Hide(string(url)), Hop: hop}); len(url) <= crawl.MaxURLBytes && !j.known[link] {
 			j.known[link] = true
@@ -181,7 +185,11 @@ func (j *round) judge(url string, hop crawl.Hop) (crawl.Link, crawl.Skip) {
 		return crawl.Link{}, crawl.SkipExcluded
 	}
 	began := time.Now()
-	link, skip := j.scope.Admit(j.from, crawl.Link{URL: []byte(url), Hop: hop})
+	link := crawl.Link{URL: []byte(url), Hop: hop}
+	if j.files[url] {
+		link.Details = link.Details.With(crawl.CalledFile, "1")
+	}
+	link, skip := j.scope.Admit(j.from, link)
 	j.matched += time.Since(began)
 	return link, skip
 }
@@ -202,7 +210,8 @@ func series(url string) string {
 // report puts into the reply what the browser has found, as far as that is in scope and not known.
 func (j *round) report(result browser.Result) {
 	var fresh, tooDeep crawl.LinksBuilder
-	j.Skips = map[string]int64{}
+	j.Skips, j.files = map[string]int64{}, result.CalledFiles
+	left := result.Unsupported.Without(j.written)
 	add := func(link browser.Link, details crawl.Details) (inScope bool) {
 		admitted, skip := j.judge(link.URL, link.Hop)
 		admitted.Details = details.WithJudgement(admitted.Details)
@@ -212,6 +221,9 @@ func (j *round) report(result browser.Result) {
 			fresh.AddLink(admitted)
 		} else if !j.known[link] {
 			j.Skips[string(skip)]++
+			if len(admitted.URL) > 0 { // It has none if the round is beyond its bounds.
+				left.Count(weburl.HostBytes(admitted.URL), j.scope.ReasonToList(j.from, admitted, skip), 1)
+			}
 			if skip == crawl.SkipDepth && len(tooDeep.Links()) < crawl.MaxTooDeepBytes {
 				tooDeep.AddLink(admitted)
 			}
@@ -258,7 +270,7 @@ func (j *round) report(result browser.Result) {
 			linksInScope++
 		}
 	}
-	j.Links, j.TooDeep = fresh.Links(), tooDeep.Links()
+	j.Links, j.TooDeep, j.LeftOut = fresh.Links(), tooDeep.Links(), left
 	j.Sought, j.Sketch = result.Sought, result.Sketch
 	for _, url := range result.Routes {
 		// To a reader a route is a link, so depth, exclusions and a scope of one page apply to it.

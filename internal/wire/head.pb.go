@@ -3831,6 +3831,7 @@ type Reach struct {
 	MaxDepth      int64                  `protobuf:"varint,5,opt,name=max_depth,json=maxDepth,proto3" json:"max_depth,omitempty"`
 	Embeds        bool                   `protobuf:"varint,6,opt,name=embeds,proto3" json:"embeds,omitempty"`
 	OnlyNew       bool                   `protobuf:"varint,7,opt,name=only_new,json=onlyNew,proto3" json:"only_new,omitempty"`
+	LinkedFiles   bool                   `protobuf:"varint,177,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"` // from any host
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3910,6 +3911,13 @@ func (x *Reach) GetEmbeds() bool {
 func (x *Reach) GetOnlyNew() bool {
 	if x != nil {
 		return x.OnlyNew
+	}
+	return false
+}
+
+func (x *Reach) GetLinkedFiles() bool {
+	if x != nil {
+		return x.LinkedFiles
 	}
 	return false
 }
@@ -4484,7 +4492,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\v2\x15.fairshare.SealedFileR\x05files\x12\x1b\n" +
 	"\tsigned_in\x18\x06 \x01(\bR\bsignedIn\x12#\n" +
 	"\rwarns_damaged\x18\a \x01(\bR\fwarnsDamaged\x12&\n" +
-	"\x05reach\x18\b \x01(\v2\x10.fairshare.ReachR\x05reach\"\xb5\x01\n" +
+	"\x05reach\x18\b \x01(\v2\x10.fairshare.ReachR\x05reach\"\xd9\x01\n" +
 	"\x05Reach\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05seeds\x18\x02 \x01(\x06R\x05seeds\x12\x18\n" +
@@ -4492,7 +4500,8 @@ const file_head_proto_rawDesc = "" +
 	"\aexclude\x18\x04 \x03(\x06R\aexclude\x12\x1b\n" +
 	"\tmax_depth\x18\x05 \x01(\x03R\bmaxDepth\x12\x16\n" +
 	"\x06embeds\x18\x06 \x01(\bR\x06embeds\x12\x19\n" +
-	"\bonly_new\x18\a \x01(\bR\aonlyNew\"B\n" +
+	"\bonly_new\x18\a \x01(\bR\aonlyNew\x12\"\n" +
+	"\flinked_files\x18\xb1\x01 \x01(\bR\vlinkedFiles\"B\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x05R\vtotalWeight\"\xab\x01\n" +

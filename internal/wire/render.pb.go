@@ -299,6 +299,7 @@ type RenderReply struct {
 	Withheld      bool                   `protobuf:"varint,12,opt,name=withheld,proto3" json:"withheld,omitempty"`                                                                     // its controls asked for something that is not to be fetched
 	Walled        bool                   `protobuf:"varint,13,opt,name=walled,proto3" json:"walled,omitempty"`                                                                         // it is a notice in place of a page, which the crawl cannot pass
 	Consent       []*Cookie              `protobuf:"bytes,14,rep,name=consent,proto3" json:"consent,omitempty"`                                                                        // those that the browser has got by agreeing to such a notice
+	LeftOut       []*LeftOut             `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                                                        // a leftout.Tally of the links that only a browser finds, and that are not followed
 	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
 	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
 	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
@@ -407,6 +408,13 @@ func (x *RenderReply) GetConsent() []*Cookie {
 	return nil
 }
 
+func (x *RenderReply) GetLeftOut() []*LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
 func (x *RenderReply) GetSought() []byte {
 	if x != nil {
 		return x.Sought
@@ -459,7 +467,7 @@ const file_render_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12)\n" +
 	"\x04page\x18\x04 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\x12#\n" +
-	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\x93\x04\n" +
+	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xc3\x04\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x14\n" +
@@ -473,7 +481,8 @@ const file_render_proto_rawDesc = "" +
 	"incomplete\x12\x1a\n" +
 	"\bwithheld\x18\f \x01(\bR\bwithheld\x12\x16\n" +
 	"\x06walled\x18\r \x01(\bR\x06walled\x12+\n" +
-	"\aconsent\x18\x0e \x03(\v2\x11.fairshare.CookieR\aconsent\x12\x16\n" +
+	"\aconsent\x18\x0e \x03(\v2\x11.fairshare.CookieR\aconsent\x12.\n" +
+	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\x16\n" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
 	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12+\n" +
@@ -507,7 +516,8 @@ var file_render_proto_goTypes = []any{
 	(*Terms)(nil),           // 7: fairshare.Terms
 	(*RenderPage)(nil),      // 8: fairshare.RenderPage
 	(*Cookie)(nil),          // 9: fairshare.Cookie
-	(*Need)(nil),            // 10: fairshare.Need
+	(*LeftOut)(nil),         // 10: fairshare.LeftOut
+	(*Need)(nil),            // 11: fairshare.Need
 }
 var file_render_proto_depIdxs = []int32{
 	6,  // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
@@ -516,13 +526,14 @@ var file_render_proto_depIdxs = []int32{
 	8,  // 3: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
 	5,  // 4: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
 	9,  // 5: fairshare.RenderReply.consent:type_name -> fairshare.Cookie
-	10, // 6: fairshare.RenderReply.needs:type_name -> fairshare.Need
-	8,  // 7: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 6: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
+	11, // 7: fairshare.RenderReply.needs:type_name -> fairshare.Need
+	8,  // 8: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }

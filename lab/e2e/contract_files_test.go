@@ -16,7 +16,7 @@ func TestContractOfFiles(t *testing.T) {
 	together(t, d.operator, map[string]func(user){
 		"linked files": linkedFiles, "linked files and a seed list": linkedFilesOfAList, "files in scope only": filesInScopeOnly,
 		"the limit of linked files": limitOfLinkedFiles, "a file that is a page": fileThatIsAPage, "a retried file": retriedFile, "ftp": ftpLinks,
-		"links that have expired": expiredLinks, "pictures in tiles": picturesInTiles,
+		"links that have expired": expiredLinks, "pictures in tiles": picturesInTiles, "the files of a watch": filesOfAWatch,
 	})
 }
 
@@ -218,4 +218,15 @@ func picturesInTiles(u user) {
 	advised := u.submit(seed+"leaf1/info.json", hasty)
 	advised.finishes(host, "/leaf1/info.json"+tiles(2)+tiles(1), 0)
 	advised.warns(nil)
+}
+
+// filesOfAWatch follows the advice of linked_files_left_out in a crawl that takes only what its collection lacks.
+func filesOfAWatch(u user) {
+	const file = "http://attic.test/1.pdf"
+	u.call(201, "POST", "/v1/collections", `{"name": "files"}`)
+	seed := u.web.site("watched.test", routes{"/": linksTo("/old"), "/old": linksTo(file)})
+	for _, setting := range []string{"in_scope", "any_host", "any_host"} {
+		u.submit(seed, hasty, `"collection": "files", "only_new": {}, "scope": {"linked_files": "`+setting+`"}`).until("finished")
+	}
+	same(u.T, "requests for the file", len(u.web.requests("attic.test", "/1.pdf")), 1)
 }

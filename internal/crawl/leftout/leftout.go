@@ -44,6 +44,20 @@ func (t Tally) Sum(reason string) (links int64) {
 	return links
 }
 
+// Without returns the links that another tally has not counted.
+func (t Tally) Without(other Tally) (rest Tally) {
+	for _, row := range t {
+		links := row.Links
+		if i := slices.IndexFunc(other, func(o *wire.LeftOut) bool { return o.Host == row.Host && o.Reason == row.Reason }); i >= 0 {
+			links -= other[i].Links
+		}
+		if links > 0 {
+			rest.Count([]byte(row.Host), row.Reason, links)
+		}
+	}
+	return rest
+}
+
 // Merge adds a tally to a crawl's list, and returns the list.
 //
 // When the list is full, a new row replaces the smallest row of the reason that has the most rows. So a thousand hosts out of scope

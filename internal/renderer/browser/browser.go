@@ -28,6 +28,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
@@ -113,24 +114,26 @@ type Archive interface {
 
 // A Result is what a render found.
 type Result struct {
-	Missed     []Miss
-	Needed     []string       // the scripts that it asked for, and their data, whether or not it got them
-	Links      []Link         // of the final DOM
-	Forward    string         // where it first goes by itself
-	Misled     bool           // That may be no move, but an advertisement, or a branch for errors since its scripts had lacked something.
-	Cut        string         // the first bound or flaw that may have cost it content, although it could go on
-	Routes     []string       // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
-	Uncaptured []string       // examples of what no crawl can save, such as "POST https://example.org/graphql"
-	Withheld   []string       // examples of what its controls asked for, and might change something
-	Unclicked  bool           // It had more controls than there was time for.
-	Consent    *Consent       // It is a wall, to which the browser has agreed.
-	Walled     bool           // It is a wall, which the crawl cannot or must not pass.
-	Earlier    []string       // for the next round: a few KiB of the URLs that were missed so far
-	Sought     crawl.Names    // the words of the selectors, class names and ids by which its scripts looked for elements
-	Sketch     novelty.Sketch // of the final DOM
-	Pictures   int            // and other leaves that it asked for
-	ShownBytes int            // of the markup that was searched for links
-	CPU        time.Duration
+	Missed      []Miss
+	Needed      []string        // the scripts that it asked for, and their data, whether or not it got them
+	Links       []Link          // of the final DOM
+	CalledFiles map[string]bool // the URLs of those that it says are files
+	Unsupported leftout.Tally   // its links by ftp and the like
+	Forward     string          // where it first goes by itself
+	Misled      bool            // That may be no move, but an advertisement, or a branch for errors since its scripts had lacked something.
+	Cut         string          // the first bound or flaw that may have cost it content, although it could go on
+	Routes      []string        // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
+	Uncaptured  []string        // examples of what no crawl can save, such as "POST https://example.org/graphql"
+	Withheld    []string        // examples of what its controls asked for, and might change something
+	Unclicked   bool            // It had more controls than there was time for.
+	Consent     *Consent        // It is a wall, to which the browser has agreed.
+	Walled      bool            // It is a wall, which the crawl cannot or must not pass.
+	Earlier     []string        // for the next round: a few KiB of the URLs that were missed so far
+	Sought      crawl.Names     // the words of the selectors, class names and ids by which its scripts looked for elements
+	Sketch      novelty.Sketch  // of the final DOM
+	Pictures    int             // and other leaves that it asked for
+	ShownBytes  int             // of the markup that was searched for links
+	CPU         time.Duration
 }
 
 // A Miss is a request that the Archive answered with ErrMissing.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/links"
@@ -28,12 +29,17 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 	var sought links.NameSet
 	sought.Add([]byte(selectors))
 	r.found.Sought = sought.Names
+	if r.found.CalledFiles == nil {
+		r.found.CalledFiles = map[string]bool{}
+	}
 	var finder links.Finder
 	var sketcher novelty.Sketcher
 	document, _ := crawl.SplitRoute(r.page.URL)
 	sketcher.Begin(document)
 	defer func() { r.found.Sketch = sketcher.End(novelty.Outline{IsHTML: true}) }()
 	room := maxHeardBytes // A long base makes a long URL of each short reference.
+	var unsupported leftout.Tally
+	defer func() { r.found.Unsupported = unsupported }()
 	for _, doc := range documents {
 		base, err := weburl.Normalize(doc.URL)
 		if err != nil {
@@ -45,6 +51,7 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 		}
 		if !doc.foreign {
 			source.Reader = &sketcher
+			source.Unsupported = func(host []byte) { unsupported.Count(host, string(crawl.SkipScheme), 1) }
 		}
 		summary := finder.Find(source, func(url []byte, hop crawl.Hop) {
 			if room -= len(url); room < 0 {
@@ -52,6 +59,9 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 			}
 			if !doc.foreign {
 				sketcher.Link(url, hop)
+				if hop == crawl.HopLink && len(r.linked) < MaxLinks && string(weburl.HostBytes(url)) != weburl.Host(base) && finder.CallsItFile() {
+					r.found.CalledFiles[string(url)] = true
+				}
 			}
 			// What the page has requested is saved or missed already, perhaps with another time in its URL.
 			if hop == crawl.HopLink || !r.hasAsked(r.page.key(string(url))) && !urlwords.IsBeacon(url) {
