@@ -40,6 +40,7 @@ We kept two things of the old way, for the last eight runs only: the feeds of sk
 ## Wrong guesses
 - We let any crawl's capture take an embed off the list. The model test of collections then lost a picture: a retry had saved it, and was deleted. Only a watch's capture is kept for the earlier page, so only that counts now.
 - The search first trusted the latest run of an earlier format to name all the cut runs before it. A test of the upgrade then lacked 218 of 960 URLs. Several of its runs shared a second, and the index orders captures only by seconds, so "the latest" probably was not. Runs are now sorted by their exact times, and the search goes back until it meets a run that was not cut. We made both changes at once.
+- A run first took up only what lay in the scope that it had in memory, or what the same seeds had left. A watch with a seed list has neither once its list is edited, and would have lost its whole backlog. For such a watch, the origins at which it has saved a seed now stand for the scope.
 - The model asked twelve more times for a temporary redirect to a download. That would save a large file again each time if its address is signed. A redirect whose target the crawl has saved as a file now counts as done, as it did before.
 
 ## Tests that were replaced

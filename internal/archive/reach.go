@@ -86,6 +86,8 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 		return false
 	case further <= 0:
 		return true
+	case depth > laterDepth && own.GetMaxDepth() > later.MaxDepth: // The backlog may have the page's links too deep for the later crawl.
+		return false
 	case c.tooDeep && own.GetMaxDepth()-int64(depth) < further:
 		return false
 	}

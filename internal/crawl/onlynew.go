@@ -45,3 +45,6 @@ func (s *Spec) Base() string {
 
 // ReadsCollection reports whether the crawl may come to need records of other crawls in its collection.
 func (s *Spec) ReadsCollection() bool { return s.OnlyNew != nil || s.DedupAgainst == DedupCollection }
+
+// Includes reports whether one of the scope's include patterns takes in a URL.
+func (s *Scope) Includes(url string) bool { return s.matcher.Match(s.include, []byte(url)) }

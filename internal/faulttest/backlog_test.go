@@ -305,6 +305,48 @@ func TestAWatchCarriesOnFromACrawlThatWasMovedIntoItsCollection(t *testing.T) {
 	}
 }
 
+// A search takes up 4 MiB of links, and a log has room for 8 MiB of those that a host's limit drops.
+func TestLinksForWhichARunHasNoRoomReachTheBacklogLater(t *testing.T) {
+	long.Only(t)
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const lists, each = 32, 240
+		o, paths := n.openWithSection(0), []string{}
+		for list := range lists {
+			var links []string
+			for i := range each {
+				links = append(links, fmt.Sprintf("/%d/%d/%x", list, i, noise(fmt.Sprint(list, i))))
+			}
+			paths = append(paths, fmt.Sprint("/list/", list))
+			n.links(o, paths[list], links...)
+		}
+		n.links(o, "/", paths...)
+		n.edit(func() { o.special["/robots.txt"] = [2]string{"text/plain", ""} })
+		first := n.crawl(o, onlyNew+fmt.Sprintf(`, "limits": {"max_pages_per_host": %d}`, 1+lists))
+		if first.Progress.Failed != lists*each {
+			n.Fatalf("the first run has the progress %+v", first.Progress)
+		}
+		n.links(o, "/")
+		time.Sleep(time.Minute)
+		listed := func() int64 { // It saves only the seed.
+			c := n.crawl(o, onlyNew+`, "limits": {"max_pages_per_host": 1}`)
+			return c.Skips[crawl.SkipBacklog]
+		}
+		if listed(); listed() != lists*each {
+			n.Error("the backlog lacks links that found no room in the log")
+		}
+		time.Sleep(time.Minute)
+		n.lose("collections/", ".backlog")
+		n.restart("w0")
+		var counts []int64
+		for range 6 {
+			counts = append(counts, listed())
+		}
+		if counts[0] >= lists*each || counts[5] != lists*each {
+			n.Errorf("after the list was lost, the runs know of %v links, want %d in the end", counts, lists*each)
+		}
+	})
+}
+
 func TestABacklogKeepsTheDepthsOfItsLinks(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"max_depth": 2}`
@@ -314,6 +356,68 @@ func TestABacklogKeepsTheDepthsOfItsLinks(t *testing.T) {
 		n.crawl(o, watch)
 		n.wantAskedFor(o, "/story/20", true)
 		n.wantAskedFor(o, "/story/21", false)
+	})
+}
+
+func TestAWatchKeepsItsBacklogWhenItsSeedsChange(t *testing.T) {
+	for _, how := range []string{"own seeds", "a seed list", "a pattern"} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o, added, stranger := n.openWithSection(20), n.openWithSection(0), n.openWithSection(20)
+			watch := func(limit string, seeds ...string) {
+				given := fmt.Sprintf(`"seeds": ["%s"]`, strings.Join(seeds, `", "`))
+				if how == "a seed list" {
+					var list api.SeedList
+					n.call("POST /v1/seed-lists", strings.Join(seeds, "\n"), &list)
+					given = fmt.Sprintf(`"seed_list": %q`, list.ID)
+				} else if how == "a pattern" {
+					given += fmt.Sprintf(`, "scope": {"kind": "page", "include": [%q]}`, o.host+"/s")
+				}
+				var c api.Crawl
+				n.call("POST /v1/crawls", fmt.Sprintf(`{%s, "collection": "news", "limits": {%s}, %s}`, given, limit, onlyNew), &c)
+				n.ended(c)
+			}
+			n.crawl(stranger, cutShort)
+			n.edit(func() { o.broken["/img/1-1.jpg"] = 403 })
+			watch(`"max_pages": 14`, o.url("/"))
+			n.links(o, "/")
+			n.edit(func() { clear(o.broken); clear(stranger.asked) })
+			watch("", added.url("/"), o.url("/"))
+			if n.wantWhole(o, 1, 20); len(stranger.asked) > 0 {
+				n.Errorf("with %s, it has asked another site for %v", how, stranger.asked)
+			}
+		})
+	}
+}
+
+func TestWhatFailedDeepInAnotherCrawlIsFetchedWithinAWatchsDepth(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(0)
+		n.links(o, "/section", "/article")
+		n.links(o, "/article", "/story/1")
+		n.edit(func() { o.broken["/story/1"] = 403 })
+		n.crawl(o, `"name": "without a limit"`)
+		n.links(o, "/", "/article")
+		n.edit(func() { clear(o.broken) })
+		n.crawl(o, onlyNew+`, "scope": {"max_depth": 2}`)
+		n.wantWhole(o, 1, 1)
+	})
+}
+
+func TestWhatFailedInARetryHasItsDepthFromTheFirstCrawl(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const watch = onlyNew + `, "scope": {"max_depth": 3}`
+		o := n.openWithSection(0)
+		n.links(o, "/section", "/article")
+		n.links(o, "/article", "/second")
+		n.links(o, "/second", "/too-deep")
+		n.edit(func() { o.broken["/article"] = 403 })
+		c := n.crawl(o, watch)
+		n.edit(func() { o.broken = map[string]int{"/second": 403} })
+		n.call("POST /v1/crawls/"+c.ID+"/retry", "", &c)
+		n.ended(c)
+		n.edit(func() { clear(o.broken) })
+		n.crawl(o, watch)
+		n.wantAsked(o, "/second")
 	})
 }
 

@@ -23,8 +23,8 @@ const (
 // committed: a new holder begins again, and its frontier drops the URLs that it knows.
 type backlogRounds struct {
 	due, running bool
-	scope        *crawl.Scope // of the last round; nil before the first
-	perHost      int
+	scope        *crawl.Scope          // of the last round; nil before the first
+	perHost      int                   // zero until the second
 	taken        map[backlogs.Key]bool // a running round reads it
 	full         map[string]bool       // as in backlogs.Round
 	left         int64                 // as in the last backlogs.Pick
@@ -51,7 +51,8 @@ func takesUpBacklog(spec *crawl.Spec, at *wire.Position) bool {
 func (p *Partition) needsRound() bool {
 	a := &p.backlog
 	hasRunOut := func(host string) bool { return len(a.pages[host]) == 0 && !a.rounds.full[host] }
-	return p.takesUpBacklog() && a.bytes < maxHeldBytes/2 && (a.rounds.scope != p.terms.Scope || slices.ContainsFunc(a.rounds.hosts, hasRunOut))
+	hasWidened := a.rounds.scope != p.terms.Scope || p.terms.Scope.Listed() && a.rounds.perHost == 0 // More of its seeds have been saved.
+	return p.takesUpBacklog() && a.bytes < maxHeldBytes/2 && (hasWidened || slices.ContainsFunc(a.rounds.hosts, hasRunOut))
 }
 
 // A BacklogRound is a job that reads the collection's backlog. It must end in End, unless the partition is closed.
@@ -79,6 +80,13 @@ func (p *Partition) beginRound() *BacklogRound {
 		Watch:      backlogs.Watch{Seeds: archive.ReachOf(&p.spec).Seeds, Scope: p.terms.Scope},
 		OnlyEmbeds: isFirst, PerHost: r.perHost, Taken: r.taken, Full: maps.Clone(r.full),
 	}}
+}
+
+// HasSeedAt reports whether the crawl has saved a seed at an origin. For a crawl with seed lists, that stands for the scope.
+func (round *BacklogRound) HasSeedAt(origin string) bool {
+	round.p.mu.Lock()
+	defer round.p.mu.Unlock()
+	return round.p.history.hasAnswered(seedKey(origin))
 }
 
 // End takes what the round has picked, those of the entries that the collection lacks as leftovers, and the keys of the others.

@@ -15,7 +15,7 @@ A seed stops looking up an origin's links once it has enough of them to fill the
 An independent check found three faults in this fix, which are mended. The ledger dropped a conclusion that had no warning, so a run that had saved all that it had queued handed nothing on. And one bound for all hosts let links that were out of scope, or beyond their host's limit, hide the others. A port that was given up also took the backlog of its whole host with it.
 
 **That fix caused two more faults.**
-- `admitArrears` admits only as many links as a limit has room for, in the same order in every run. If all of those fail, no good page is queued to show that their host is well. Behind 12 links that answer 500, runs with `max_pages_per_host` 20 and `max_seconds` 20 saved none of 60 articles in 18 runs. Format 10 saved all in three. Without `max_seconds` they are saved, but a run takes 81 s and not 1. With `max_pages` 12 the first came in the tenth run. Articles that vanish meanwhile are lost.
+- A run admitted only as many links as a limit had room for, in the same order in every run. If all of those fail, no good page is queued to show that their host is well. Behind 12 links that answer 500, runs with `max_pages_per_host` 20 and `max_seconds` 20 saved none of 60 articles in 18 runs. Format 10 saved all in three. Without `max_seconds` they are saved, but a run takes 81 s and not 1. With `max_pages` 12 the first came in the tenth run. Articles that vanish meanwhile are lost.
 - `enoughLinks` is read once, at the seed. A run whose `max_pages` was raised from 50 to 1,000 finished at 514, without a warning, and left the rest to the next run. Format 10 saved 1,000.
 
 **Second fix.** The collection stores its backlog. A run reads it in rounds, only when it has nothing new left, and for as long as its limits have room. What it queues and does not save goes to the end. See [163](../163-a-stored-backlog.md).

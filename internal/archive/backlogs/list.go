@@ -18,7 +18,7 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -65,7 +65,11 @@ func (l List) Write(ctx context.Context, s store.Store, name string) (*wire.Ref,
 	if len(l) == 0 {
 		return nil, nil
 	}
-	stored := s2.EncodeBetter(nil, l)
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		return nil, err
+	}
+	stored := encoder.EncodeAll(l, nil)
 	return &wire.Ref{Object: name, Length: int64(len(stored)), Crc: pack.Checksum(0, stored)}, store.Write(ctx, s, name, stored)
 }
 
@@ -78,7 +82,12 @@ func Read(ctx context.Context, s store.Store, ref *wire.Ref) (List, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, err := s2.Decode(nil, stored)
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(2*MaxBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	list, err := decoder.DecodeAll(stored, nil)
 	if err != nil {
 		return nil, fmt.Errorf("the backlog %s: %w: %w", ref.Object, pack.ErrDamaged, err)
 	}
@@ -127,8 +136,10 @@ type Watch struct {
 
 // Owns reports whether a crawl with the same seeds has listed an entry, or whether the entry or its page lies in the watch's scope.
 // Patterns and max_depth may still leave it out.
-func (w Watch) Owns(e *Entry) bool {
-	return e.Seeds == w.Seeds || w.Scope.Covers(pageOf(e)) || !WayOf(e).IsEmbed() && w.Scope.Covers(e.Url)
+func (w Watch) Owns(e *Entry) bool { return e.Seeds == w.Seeds || liesIn(e, w.Scope.Covers) }
+
+func liesIn(e *Entry, scope func(url string) bool) bool {
+	return scope(pageOf(e)) || !WayOf(e).IsEmbed() && scope(e.Url)
 }
 
 func pageOf(e *Entry) string {

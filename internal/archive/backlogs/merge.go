@@ -27,6 +27,7 @@ type Remains struct {
 	Crawl   string
 	Created time.Time
 	Retry   *crawl.Retry // nil unless the crawl is a retry
+	Lead    uint32       // by how much a retry's depths are less than the first crawl's
 	TookUp  bool         // it had only_new and saved a seed, so it has read the backlog
 
 	Index   *archive.View
@@ -211,6 +212,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 			first = string(crawl.HopFile)
 		}
 		way.Path, isSeed = first+way.Path, way.Path == ""
+		way.Depth = max(way.Depth+m.Lead, crawl.DepthOf(way.Path))
 	}
 	old := m.old[keyOf(way.URL, way.IsEmbed())]
 	if isSeed {

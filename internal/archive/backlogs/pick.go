@@ -13,6 +13,9 @@ const roundURLs, roundBytes = 8192, 1 << 20
 // A Round says which entries a run wants next.
 type Round struct {
 	Watch
+	// Reaches, unless it is nil, tells what the run's patterns and seed lists add to its Scope. The leader knows neither,
+	// so it counts no rests for entries that lie only there. Such an entry is due, and is the run's own once it has been tried.
+	Reaches    func(url string) bool
 	OnlyEmbeds bool
 	PerHost    int             // links
 	Taken      map[Key]bool    // by earlier rounds
@@ -26,13 +29,20 @@ type Pick struct {
 	Hosts   []string // of those, apart from the full ones
 }
 
+func (r Round) isDue(e *Entry) bool {
+	if r.Owns(e) {
+		return e.Rest == 0
+	}
+	return r.Reaches != nil && liesIn(e, r.Reaches)
+}
+
 // Pick returns the first entries that are due and that admits accepts. It stops if proceed reports false.
 func (r Round) Pick(list List, admits func(*Entry) bool, proceed func() bool) (pick Pick) {
 	atHost, more, bytes := map[string]int{}, map[string]bool{}, 0
 	for e := range list.All() {
 		if !proceed() {
 			break
-		} else if e.Rest > 0 || !r.Owns(e) || r.Taken[KeyOf(e)] || !admits(e) {
+		} else if !r.isDue(e) || r.Taken[KeyOf(e)] || !admits(e) {
 			continue
 		}
 		host, isEmbed := weburl.Host(e.Url), WayOf(e).IsEmbed()

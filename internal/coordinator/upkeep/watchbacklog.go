@@ -182,7 +182,8 @@ func (k *backlogKeeper) add(ctx context.Context, entries []*backlogs.Entry, c le
 	remains.Crawl, remains.Created = c.ID, time.Unix(0, c.Record.Created)
 	if c.Spec.IsRetry() { // What it leaves is the business of whoever has the first crawl's seeds, which may lie in a list.
 		if first, err := k.indexer.catalog.Needed(ctx, "", c.Spec.Retry.Of[0]); err == nil {
-			remains.Seeds = archive.ReachOf(&first.Spec).Seeds
+			own, theirs := archive.ReachOf(&c.Spec), archive.ReachOf(&first.Spec)
+			remains.Seeds, remains.Lead = theirs.Seeds, uint32(max(0, theirs.MaxDepth-own.MaxDepth))
 		}
 	}
 	if remains.Index, err = k.indexer.index.Latest(ctx, k.indexer.catalog.ArchiveOf(c.ID)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -86,7 +87,7 @@ func (s *sifter) readBacklog(m *wire.CollectionManifest) (list backlogs.List, ma
 func (p *Pipeline) TakeUp(round *partition.BacklogRound) {
 	go p.asBacklog(1, func() {
 		s := &sifter{p, round.Terms, p.collection(&round.Terms.Spec), new(wire.Result), map[string]bool{}}
-		pick := s.pick(round.Round)
+		pick := s.pick(round)
 		var settled []backlogs.Key
 		for rest := pick.Entries; len(rest) > 0; {
 			n := 1
@@ -101,11 +102,16 @@ func (p *Pipeline) TakeUp(round *partition.BacklogRound) {
 	})()
 }
 
-func (s *sifter) pick(round backlogs.Round) (pick backlogs.Pick) {
+func (s *sifter) pick(round *partition.BacklogRound) (pick backlogs.Pick) {
 	list, _ := s.readBacklog(s.awaitBacklog(func(string) bool { return round.OnlyEmbeds })) // Only the first round waits.
 	defer s.memory.Charge(memory.Records, int64(len(list))).Release()
 	s.match(func(m crawl.Matcher, proceed func() bool) {
 		scope := s.terms.Scope.MatchingWith(m)
+		if scope.Listed() || scope.HasPatterns() {
+			round.Reaches = func(url string) bool {
+				return scope.Listed() && round.HasSeedAt(weburl.Origin(url)) || scope.Includes(url)
+			}
+		}
 		pick = round.Pick(list, func(e *backlogs.Entry) bool {
 			page, link := backlogs.LastStep(backlogs.WayOf(e))
 			_, skip := scope.Admit(page, link)
