@@ -18,7 +18,7 @@ Each of the five is right under `all`, which its warning advises. Under format 1
 ## What we do
 `partition/visitors.go` has the rule. A page goes without its seed's ids. The ids that it is given travel with its embeds' links, and with its place in the queue for rendering. A page that is turned away gets a visitor who walks there by `HEAD`. A cookie that is marked by `List.AsSettings` is no id, whatever it looks like.
 
-The cost is a session at the site for each page, about three times the requests at a site that refuses newcomers, and the three kinds of site in [the limits](../docs/limits.md#cookies-and-signed-in-crawls).
+The cost is a session at the site for each page, about three times the requests at a site that refuses newcomers, and the four kinds of site in [the limits](../docs/limits.md#cookies-and-signed-in-crawls).
 
 ## What the prototype got wrong
 - It dropped the ids of any redirect back to the referring page. That broke a check of cookies which is also a page. Now ids are held back only from the front page or a page that the link names, never from a check, and the target gets them if it turns its visitor away. So `/a?key=4711` still opens `/a`.
@@ -27,6 +27,7 @@ The cost is a session at the site for each page, about three times the requests 
 - It let the browser send its own cookies with every request of a script. That missed pictures and files that scripts load. Handing the ids to the links that a render finds covers all of them.
 - It took `edition=north-america` for an id, and so lost the seed's edition. Values that are made of plain words are now settings.
 - A site that hides its pages from strangers by a 404, an empty answer or a redirect to itself was lost without a warning. Those now get a walk, if the seed had a session.
+- A page that shows strangers a teaser of its own gave no warning. The crawl now warns if a page comes without its seed's id and is not given another, since that id may be a pass. That also warns at sites where only the front page starts a session. Asking again instead would have tripled the requests at those.
 
 ## Wrong guesses of our own
 - We first followed `hreflang` under `all` too. The site with translations then had its 12 plain pages in Welsh, which format 11 had saved in English. A crawl that is one visitor now leaves those links out, and warns.

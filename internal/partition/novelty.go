@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -64,7 +65,7 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	c.tracker.SetOverBudget(p.cfg.Memory.OverBudget())
 	page := novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links}
 	page.WithholdsCookies = len(result.Cookies) > 0 && !e.IsSeed() && !p.spec.SharesCookies()
-	page.MeetsSessions = p.meetsSessions(e, result)
+	page.MeetsSessions = p.meetsSessions(e, result.Cookies)
 	verdict := c.tracker.Judge(page)
 	p.countDropped(verdict.Dropped, e.URL)
 	if verdict.MayBeTrap {
@@ -95,7 +96,12 @@ func (p *Partition) judgeRendered(page *wire.RenderPage, reply *wire.RenderReply
 	if trail == "" && p.terms.Scope.JudgesContent() && len(reply.Sketch) > 0 && (isLast || hasLink(links)) {
 		e := from
 		e.Via, e.Details = page.Via, e.Details.With(crawl.Trail, string(page.Trail))
-		verdict := p.content.tracker.Judge(novelty.Page{Entry: e, Status: http.StatusOK, Sketch: reply.Sketch, Links: links, Rendered: true})
+		shown := novelty.Page{Entry: e, Status: http.StatusOK, Sketch: reply.Sketch, Links: links, Rendered: true}
+		shown.MeetsSessions = isLast && page.Blank && p.meetsSessions(e, cookies.Own(string(page.OwnIds))) // Any other page has been counted by its source.
+		verdict := p.content.tracker.Judge(shown)
+		if verdict.SameAnswers > 0 {
+			p.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
+		}
 		if links, trail = verdict.Links, verdict.Trail; !verdict.Barren {
 			page.OwnTrail = []byte(trail)
 		}

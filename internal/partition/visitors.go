@@ -85,18 +85,31 @@ func (p *Partition) warnOfLackedSession(now time.Time, t *task, result *wire.Res
 		return
 	}
 	details, isServed := t.item.Details, result.Status/100 == 2
-	hasWalked := len(cookies.Own(details.Get(crawl.OwnIDs))) > 0
-	var inDoubt bool
+	inDoubt := isServed && p.mayLackSeedsState(now, t, result)
 	if wasTurnedAway(t) { // It is turned away still, or has been let in by an id that other pages get too.
-		inDoubt = details.Get(crawl.OwnIDs) != "" && (result.WantsCookies || isServed && !hasWalked)
-	} else { // The seed may have put a language or a search into its session.
-		inDoubt = isServed && p.lackedIDs(now, t).HasSession() && slices.ContainsFunc(p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name), func(seed string) bool {
-			return urlwords.MayChoose(seed) && !repeatsChoice(t.item.URL, p.cookiesOf(now, t).Header(now, t.item.URL), seed)
-		})
+		own := details.Get(crawl.OwnIDs)
+		inDoubt = own+details.Get(crawl.WayToIDs) != "" && (result.WantsCookies || isServed && len(cookies.Own(own)) == 0)
 	}
 	if inDoubt {
 		p.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
 	}
+}
+
+// mayLackSeedsState reports whether a seed's session is more than what any newcomer gets. That is likely if the seed's URL
+// chooses a language or a search. It is possible if the site gives no such id to a page that comes without one.
+func (p *Partition) mayLackSeedsState(now time.Time, t *task, result *wire.Result) bool {
+	lacked := p.lackedIDs(now, t)
+	if !lacked.HasSession() {
+		return false
+	}
+	sent := p.cookiesOf(now, t)
+	got := sent.Merged(result.Cookies).Pairs(now, t.item.URL)
+	mayHoldState := func(c cookies.Pair) bool { return cookies.MayHoldState(c.Name) }
+	if !crawl.IsNamedLikeAFile(t.item.URL) && slices.ContainsFunc(lacked.Pairs(now, t.item.URL).Without(got), mayHoldState) {
+		return true
+	}
+	way := p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name) // Its later steps are the site's own redirects.
+	return len(way) > 0 && urlwords.MayChoose(way[0]) && !repeatsChoice(t.item.URL, sent.Header(now, t.item.URL), way[0])
 }
 
 // repeatsChoice reports whether a request has all of a seed's query, in its URL or as a cookie, or lies in the folder of a seed that has none.
@@ -108,8 +121,8 @@ func repeatsChoice(url, cookie, seed string) bool {
 	return strings.HasPrefix(url, strings.TrimSuffix(folder, "/")+"/")
 }
 
-// meetsSessions reports whether a page is one of several visitors at a site that gives out ids.
-func (p *Partition) meetsSessions(e crawl.Entry, result *wire.Result) bool {
+// meetsSessions reports whether a page is one of several visitors at a site that gives out ids. It takes the cookies that the page was given.
+func (p *Partition) meetsSessions(e crawl.Entry, given cookies.List) bool {
 	return p.terms.HasOwnVisitor(e) &&
-		(cookies.List(result.Cookies).HasSession() || p.cookies.For(cookies.FromSeed(e.Seed), weburl.Host(e.URL)).HasSession())
+		(given.HasSession() || p.cookies.For(cookies.FromSeed(e.Seed), weburl.Host(e.URL)).HasSession())
 }

@@ -77,7 +77,7 @@ func TestAPageThatIsTurnedAwayWalksFromItsSeedAndWarnsIfThatFails(t *testing.T) 
 				ways = append(ways, details.Get(crawl.WayToIDs))
 				return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details.With(crawl.WayToIDs, "").With(crawl.OwnIDs, c.walked.AsOwn()))}
 			case task.Url == list:
-				return linking(crawl.HopLink, record)
+				return b.setting(task, linking(crawl.HopLink, record), "id=1ist4711; Path=/")
 			case task.Url == record && details.Get(crawl.InnerCookies) == InnerCookiesKept:
 				return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, WantsCookies: true, Details: task.Details}
 			}
@@ -154,13 +154,16 @@ func TestASeedThatMayHaveChosenInItsSessionIsWarnedOf(t *testing.T) {
 		{"?lang=cy", "a", "lang=cy", false},
 		{"?lang=cy", "a", "_ga=GA1.2.4711", false},
 		{"news/", "a", "id=5eed4711", false},
+		{"news/", "teaser", "id=5eed4711", true}, // That page gets no id in the place of the seed's.
 	} {
 		b := newBench(t, func(spec *crawl.Spec) { spec.Seeds = []string{frontPage + c.seed} })
 		b.site = func(task *wire.Task) *wire.Result {
 			if task.Url == frontPage+c.seed {
 				return b.setting(task, linking(crawl.HopLink, frontPage+c.link), c.sets+"; Path=/")
+			} else if c.link == "teaser" || task.Robots {
+				return &wire.Result{Status: 200}
 			}
-			return &wire.Result{Status: 200}
+			return b.setting(task, &wire.Result{Status: 200}, "id=0ther4711; Path=/")
 		}
 		if b.runToEnd(); (b.warnings()[crawl.WarnCookiesForgotten] != "") != c.warns {
 			t.Errorf("%+v: it warns %v", c, b.warnings())

@@ -187,6 +187,8 @@ func (t *Tracker) Judge(saved Page) Verdict {
 	var verdict Verdict
 	if !p.Rendered {
 		t.noteAliases(p)
+	}
+	if !p.Rendered || p.MeetsSessions {
 		verdict.SameAnswers = t.countSameAnswer(p)
 	}
 	t.grade(p)

@@ -213,14 +213,16 @@ func TestTwoEqualAnswersAreNoticedAtASiteThatGivesOutIDs(t *testing.T) {
 		hasIDs bool
 		want   int64
 	}{{"/b", true, 2}, {"/a?id=2", true, 2}, {"/b?lang=en", true, 2}, {"/b", false, 0}, {"/a?lang=en", true, 0}, {"/a?utm_source=x", true, 0}} {
-		tracker, got := New(nil), int64(0)
-		for _, path := range []string{"/a", c.second} {
-			page := read(crawl.Entry{URL: site + path, Via: site + "/a", Path: "L"}, answer{title: "Help", extra: prose(1), links: series("/p%d", 0, 9)}, scope, nil)
-			page.MeetsSessions = c.hasIDs
-			got += tracker.Judge(page).SameAnswers
-		}
-		if got != c.want {
-			t.Errorf("%+v: %d URLs", c, got)
+		for _, isRendered := range []bool{false, true} {
+			tracker, got := New(nil), int64(0)
+			for _, path := range []string{"/a", c.second} {
+				page := read(crawl.Entry{URL: site + path, Via: site + "/a", Path: "L"}, answer{title: "Help", extra: prose(1), links: series("/p%d", 0, 9)}, scope, nil)
+				page.MeetsSessions, page.Rendered = c.hasIDs, isRendered
+				got += tracker.Judge(page).SameAnswers
+			}
+			if got != c.want {
+				t.Errorf("%+v, rendered: %t: %d URLs", c, isRendered, got)
+			}
 		}
 	}
 }
