@@ -67,3 +67,20 @@ func TestTheQueryOfALinkThatAScriptAddsIsInItsPagesEncoding(t *testing.T) {
 		}
 	}, "/town?t=%CE%EC%F1%EA")
 }
+
+func TestAScriptsGetHasTheIDThatItsPageWasGiven(t *testing.T) {
+	for _, data := range []string{"api/news", "news.json"} {
+		wantRendered(t, func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case "/":
+				w.Header().Set("Set-Cookie", "visit=5eed4711; HttpOnly")
+				fmt.Fprint(w, "<!DOCTYPE html><a href=/inner></a>")
+			case "/inner":
+				w.Header().Set("Set-Cookie", "visit=0ther4711; HttpOnly")
+				fmt.Fprintf(w, `<!DOCTYPE html><body><script>fetch("/%s" + "%s")`+thenLink, data[:2], data[2:])
+			case "/" + data:
+				fmt.Fprint(w, "story-", r.Header.Get("Cookie") == "visit=0ther4711")
+			}
+		}, "/story-true")
+	}
+}
