@@ -39,7 +39,7 @@ A change of a tenant's limits holds up the reads of that tenant's crawls, since 
 - `TestASetThatHasLostTheStoreAndAllWorkersAnswersNoUserUntilEitherIsBack` became `TestASetAnswersUsersForTwoMinutesWithoutTheStore`. Its twin for public pages in `faulttest` now waits two minutes, and keeps its workers.
 - `TestNoReadShowsAChangeThatARestoreUndoes`, an expected failure, became `reads_test.go` in `server`.
 - Three tests of `witness` replace a set that nothing can reach. Two now wait for the lease, and one says that the old set has stopped.
-- `TestNoChangeIsConfirmedUntilTheStoreHasIt` and `storeAway` in `lab/e2e` now demand the 503, and find the same answer in its result.
+- `TestNoChangeIsConfirmedUntilTheStoreHasIt`, and `storeAway` and `storeAndCoordinatorAway` in `lab/e2e` now demand the 503, and find the same answer in its result.
 - Row 78 of `lab/promises` accepts that 503 for a status only if it has a result, and a change of that crawl or of a tenant was open. The result must show the change.
 - `TestADeletedCrawlWithoutFilesOrAReplicaIsNoLongerCharged`, an expected failure, now demands that the crawl is kept, since nothing is erased while the evidence cannot be read.
 - The expected failures of 108, 119, 162 and 618 are deleted. They are limits.

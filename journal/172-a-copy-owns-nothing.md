@@ -16,7 +16,7 @@ Every ten seconds the leader stores a new empty object in its store, and then na
 
 ## What the first design missed
 - **Only the newest name may count.** A power loss can bring back a deleted name, and would have locked the owner out. Names therefore sort by time, and never go back.
-- **A fresh copy has the baton too**, and whichever cluster renewed first would win. So a new leader changes nothing in the replica until the baton is 15 s old. It may read meanwhile. The ledger store cannot wait like that, since the whole cluster would wait at each convening. That window of ten seconds is a limit.
+- **A fresh copy has the baton too**, and whichever cluster renewed first would win. So a new leader changes nothing in the replica until the baton is 15 s old. It may read meanwhile. For the ledger store the whole cluster would wait at each convening, so only coordinators at new addresses do. The rest is a limit.
 - **The replica may be away in the disaster.** So `--take-over` leaves a permit in the store, which the next renewal uses up.
 - **An upgraded cluster finds no baton.** It takes the replica, unless that has a recent mark of an earlier release which its store lacks.
 

@@ -94,6 +94,23 @@ func TestAConfirmedCancelHasTheFinalCounts(t *testing.T) {
 	})
 }
 
+func TestThePublicIsNotShownAPublicationThatTheStoreLacks(t *testing.T) {
+	forSeeds(t, 1, func(r *run) { r.users = nil }, func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		p := r.process(r.coordinators[0])
+		private, public := p.api.Handler(prometheus.NewRegistry()), p.newPublic()
+		statusOf(private, "POST /v1/collections", `{"name": "news"}`)
+		r.troubled = append(r.troubled, interval{r.now(), never})
+		defer r.impose(failWitness())()
+		statusOf(private, "PATCH /v1/collections/news", `{"access": "public"}`)
+		for path, want := range map[string]int{"/": 503, "/" + api.OperatorTenant + "/news/cdx?url=a.test": 503, "/museum/news/cdx?url=a.test": 404} {
+			if got := statusOf(public, "GET "+path, ""); got != want {
+				r.breach("%s gets %d", path, got)
+			}
+		}
+	})
+}
+
 // They may have been replaced, and their successors may have taken pages down.
 func TestCoordinatorsThatHaveLostTheStoreForTwoMinutesShowThePublicNothing(t *testing.T) {
 	forSeeds(t, 1, func(r *run) { r.users = nil }, func(r *run, _ *dice) {

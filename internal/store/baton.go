@@ -58,6 +58,15 @@ type Hold struct {
 	named     []string  // oldest first
 }
 
+// RivalsTurn returns how long it may take until another cluster that holds the same baton, and still runs, has renewed it.
+func (h Hold) RivalsTurn() time.Duration {
+	const longest = BatonInterval * 3 / 2
+	if h.Permitted {
+		return 0
+	}
+	return longest - min(max(time.Since(h.Renewed), 0), longest)
+}
+
 // Check fails with ErrNotOwner unless the cluster holds the baton, or nobody does, or the operator has ordered a take-over.
 func (b *Baton) Check(ctx context.Context) (h Hold, _ error) {
 	for object, err := range b.Shared.List(ctx, namedPrefix, "") {

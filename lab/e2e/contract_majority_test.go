@@ -49,7 +49,9 @@ func storeAndCoordinatorAway(in *installation) {
 	in.running["c3"].Process.Signal(syscall.SIGSTOP)
 	eventually(in.T, "the crawl is suspended", func() bool {
 		same(in.T, "the answer to a change", ask(in.API[0], in.token, "POST", suspend, "").status, 503)
-		return ask(in.API[0], in.token, "GET", "/v1/crawls/"+j.id, "").text("state") == "suspended"
+		status := ask(in.API[0], in.token, "GET", "/v1/crawls/"+j.id, "")
+		same(in.T, "it is shown as confirmed", status.text("state") == "suspended", false)
+		return status.text("type") == "urn:fairshare:problem:unconfirmed" && status.text("result.state") == "suspended"
 	})
 	in.running["c3"].Process.Signal(syscall.SIGCONT)
 	eventually(in.T, "the third coordinator has the change too", func() bool {

@@ -16,12 +16,8 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
-const (
-	// ownersTurn is how long an owner that still runs may take to renew its baton.
-	ownersTurn = store.BatonInterval * 3 / 2
-	// Up to format 11, a leader repeated a mark of its store in the replica instead, which counted for oldMarkLife.
-	oldMarks, oldMarkLife = "serves/" + store.MarkPrefix, 5 * time.Minute
-)
+// Up to format 11, a leader repeated a mark of its store in the replica instead, which counted for oldMarkLife.
+const oldMarks, oldMarkLife = "serves/" + store.MarkPrefix, 5 * time.Minute
 
 // An ownedReplica is a replica that is changed only within store.BatonInterval of finding that this cluster owns it.
 // The baton that a new leader finds may be in a fresh copy of the store too. So its first change waits until a rival would have renewed that.
@@ -50,9 +46,7 @@ func (o *ownedReplica) check(ctx context.Context) error {
 	if o.checked = began; err != nil {
 		o.checked = time.Time{}
 	} else if o.from.IsZero() {
-		if o.from = began; !hold.Permitted {
-			o.from = began.Add(ownersTurn - min(max(time.Since(hold.Renewed), 0), ownersTurn))
-		}
+		o.from = began.Add(hold.RivalsTurn())
 	}
 	return err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
@@ -86,9 +87,10 @@ func (r *request) showProblem(p *problem) {
 
 func (r *request) showCollections() error {
 	var listed []fields
+	read := ledger.BeginRead(r.cfg.Ledger, rules.Shown{Subjects: []rules.Subject{{Topic: rules.TopicPublished}}})
 	for after := ""; ; {
 		some, err := r.cfg.Ledger.Collections(r.ctx, "", after, collectionsListed)
-		if err = cmp.Or(err, r.cfg.Ledger.CheckContact(), r.account.pay(r.ctx, time.Duration(len(some))*listedCost)); err != nil {
+		if err = cmp.Or(err, r.cfg.Ledger.CheckContact(), read.Confirm(r.ctx, func() {}), r.account.pay(r.ctx, time.Duration(len(some))*listedCost)); err != nil {
 			return err
 		}
 		for _, c := range some {

@@ -138,7 +138,7 @@ func (r *request) serveLink(l link) (err error) {
 	if r.Method == http.MethodPost && l.view != asServed {
 		return errMethod
 	}
-	read := ledger.BeginRead(r.cfg.Ledger, rules.Shown{Tenant: r.tenant, Subjects: []rules.Subject{{Topic: rules.TopicPublic}}})
+	read := ledger.BeginRead(r.cfg.Ledger, rules.Shown{Tenant: r.tenant, Subjects: []rules.Subject{{Topic: rules.TopicPublic}, {Topic: rules.TopicPublished}}})
 	r.collection, err = r.published(r.ctx)
 	if err = cmp.Or(read.Confirm(r.ctx, func() {}), err); err != nil {
 		return err

@@ -22,7 +22,7 @@ func shownBy(rt route, r *http.Request, caller Caller) rules.Shown {
 	name := r.PathValue("id") + r.PathValue("name")
 	folder, _, _ := strings.Cut(strings.TrimPrefix(rt.path, "/v1/"), "/")
 	switch topic := rules.Topic(folder); {
-	case strings.HasPrefix(rt.path, wasapiPath), topic == rules.TopicCrawls && rt.basic:
+	case strings.HasPrefix(rt.path, wasapiPath), topic == rules.TopicCrawls && (rt.basic || rt.harmless && !rt.costly): // pages and links
 		shown.Subjects = []rules.Subject{{Topic: rules.TopicArchives, Name: name}}
 	case topic == rules.TopicCrawls, folder == "imports":
 		shown.Subjects = []rules.Subject{{Topic: rules.TopicCrawls, Name: name}}

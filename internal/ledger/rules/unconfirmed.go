@@ -24,7 +24,8 @@ const (
 	TopicCrawls      Topic = "crawls"      // their states, settings and labels, by id
 	TopicArchives    Topic = "archives"    // whether a crawl exists and so can be downloaded, by its id
 	TopicCollections Topic = "collections" // by name
-	TopicPublic      Topic = "public"      // what a tenant lets the public see
+	TopicPublic      Topic = "public"      // which captures a tenant lets the public see
+	TopicPublished   Topic = "published"   // which of its collections
 	TopicSchedules   Topic = "schedules"   // by id
 	TopicSeedLists   Topic = "seed-lists"
 	TopicBlocks      Topic = "blocks" // by id
@@ -151,9 +152,9 @@ func alteredBy(s *State, w kv.Write, owner string) Shown {
 		}
 	case keyCollection:
 		if w.Delete { // Its crawls are then shown without a collection.
-			return of(tenant, Subject{TopicCollections, rest}, Subject{TopicPublic, ""}, Subject{TopicCrawls, ""})
+			return of(tenant, Subject{TopicCollections, rest}, Subject{TopicPublished, ""}, Subject{TopicCrawls, ""})
 		}
-		return of(tenant, Subject{TopicCollections, rest}, Subject{TopicPublic, ""})
+		return of(tenant, Subject{TopicCollections, rest}, Subject{TopicPublished, ""})
 	case keySchedule:
 		if w.Delete {
 			return of(s.schedules.byID[name].Record.GetTenant(), Subject{TopicSchedules, name})

@@ -105,13 +105,28 @@ func (w *Witness) checkStore(ctx context.Context) error {
 }
 
 // checkBaton comes before the first write, so that a copy of the cluster leaves another copy's ledger store alone.
+// A fresh copy still has the baton. So coordinators at other addresses than their disks' last ones leave a rival the time to renew that.
 func (w *Witness) checkBaton(ctx context.Context) error {
 	if w.cfg.Baton == nil {
 		return nil
 	}
-	ctx, cancel := withTimeout(ctx, 0)
-	defer cancel()
-	_, err := w.cfg.Baton.Check(ctx)
+	check := func() (store.Hold, error) {
+		ctx, cancel := withTimeout(ctx, 0)
+		defer cancel()
+		return w.cfg.Baton.Check(ctx)
+	}
+	hold, err := check()
+	if err != nil || hold.RivalsTurn() == 0 {
+		return err
+	}
+	claim, err := w.objects.get(ctx, object{epoch: w.record.epoch(), kind: kindClaim})
+	if err != nil && !isLost(err) {
+		return err
+	} else if slices.ContainsFunc(claim.GetCoordinators(), func(address string) bool { return slices.Contains(w.cfg.Coordinators, address) }) {
+		return nil
+	}
+	wait.Sleep(ctx, hold.RivalsTurn())
+	_, err = check()
 	return err
 }
 

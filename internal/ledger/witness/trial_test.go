@@ -15,7 +15,10 @@ func TestATrialRestoreOnACopyOfTheStoreLeavesTheLiveLedgerStoreAlone(t *testing.
 		live.wrap = func(view store.Store) store.Store { return store.Apart(view, apart) }
 		live.restart(live.kv.Disk())
 		live.awaitService()
+		renew := func() { must(0, store.LedgerBaton(live.bucket, live.wrap(live.bucket)).Renew(live.ctx)) } // as its leader does
+		renew()
 		trial := live.another()
+		trial.kv.Convene(live.kv.Disk())
 		trial.bucket, trial.wrap = storetest.New(), live.wrap
 		for _, o := range live.bucket.Objects() {
 			if data, err := store.Read(live.ctx, live.bucket, o.Name); err == nil { // Garbage may just have gone.
@@ -23,8 +26,9 @@ func TestATrialRestoreOnACopyOfTheStoreLeavesTheLiveLedgerStoreAlone(t *testing.
 			}
 		}
 		h := live.submit()
-		must(0, store.LedgerBaton(live.bucket, live.wrap(live.bucket)).Renew(live.ctx))
-		trial.startAll()
+		trial.startAll() // It has the baton, until the next renewal.
+		time.Sleep(store.BatonInterval)
+		renew()
 		time.Sleep(10 * time.Minute)
 		live.saveMany(h, 3)
 		live.wantShown(h, crawl.Running, 3)
