@@ -10,7 +10,7 @@ An independent check put a manuscript of six pages into OpenSeadragon. The crawl
 | Fetch only the whole picture, and cut tiles in replay | Not built. Other replay tools could not do that, and many servers refuse the full size |
 | **Read the descriptor, as for films** | Chosen. All 288 tiles are saved, also without a renderer if a page links to the descriptor or a script names it |
 
-A IIIF server answers many spellings of a tile, and replay finds only the one that was saved. The spellings were checked by reading OpenSeadragon 4.1's tile sources. Only IIIF 2 was run against the real viewer. Listing the spellings of other viewers too would double the requests.
+A IIIF server answers many spellings of a tile, and replay finds only the one that was saved. I had OpenSeadragon 4.1.1 name every tile of 600 random descriptors, of IIIF 1 to 3, Deep Zoom and Zoomify. The package lists all 114,792 of those URLs. That check was run once, and is not among the tests. Listing the spellings of other viewers too would double the requests.
 
 ## The bounds
 A descriptor of 100 bytes can name 10^18 tiles. A picture gets 10,000, in whole levels from the smallest, so a picture that is cut still shows everywhere at some size.

@@ -39,18 +39,19 @@ func siteWithFiles(u user, host string) (seed, saved string) {
 		"/moved.pdf":  redirect(other + "/blob"),
 		"/back.pdf":   redirect("http://" + host + "/only-by-redirect"),
 		"/film.m3u8":  typed("application/x-mpegURL", "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n1.ts\n#EXT-X-ENDLIST\n"),
+		"/k3?w=9":     typed("image/png", "small"),
 		"/1.ts":       typed("video/mp2t", "piece"),
 		"*":           file,
 	})
 	u.web.site("other-than-"+host, routes{"/blob": file, "/frame": html(`<a href=/advert.pdf></a>`)})
 	seed = u.web.site(host, routes{
 		"/": html(`<base href="` + store + `"><a href=/a.PDF></a> <a href=/moved.pdf></a> <a href=/back.pdf></a> <a href=/film.m3u8></a> <a href=/private.pdf></a>
-			<a href="/get?name=b.docx"></a> <a href=/api/7/download></a> <a download href=/k1></a> <a href=/k2>Minutes (PDF)</a>
+			<a href="/get?name=b.docx"></a> <a href=/api/7/download></a> <a download href=/k1></a> <a href=/k2>Minutes (PDF)</a> <a href=/k3><img src="` + store + `/k3?w=9"></a> <a href=/>Download a reader</a>
 			<a href=/about>About</a> <a href="` + other + `/share?u=http://x.test/a.pdf"></a> <iframe src="` + other + `/frame"></iframe>`),
 		"/only-by-redirect": linksTo("/beyond"),
 	})
 	saved = "/ /only-by-redirect /beyond " + other + "/blob " + other + "/frame"
-	for path := range strings.FieldsSeq("/a.PDF /moved.pdf /back.pdf /film.m3u8 /1.ts /get?name=b.docx /api/7/download /k1 /k2") {
+	for path := range strings.FieldsSeq("/a.PDF /moved.pdf /back.pdf /film.m3u8 /1.ts /get?name=b.docx /api/7/download /k1 /k2 /k3 /k3?w=9") {
 		saved += " " + store + path
 	}
 	return seed, saved
@@ -65,11 +66,11 @@ func linkedFiles(u user) {
 	j.finishes(host, saved, 1)
 	j.get("").has(u.T, "scope.linked_files", "any_host", "limits.max_linked_files", 10000)
 	j.warns(map[string]string{"url_blocked": "1 http://store-of-council.test/private.pdf"})
-	same(u.T, "left out", j.linksLeftOut(), map[string]int{"store-of-council.test out_of_scope": 1, "other-than-council.test out_of_scope": 2})
+	same(u.T, "left out", j.linksLeftOut(), map[string]int{"store-of-council.test out_of_scope": 2, "other-than-council.test out_of_scope": 2})
 
 	u.submit(seed, hasty, unrendered, `"scope": {"exclude": ["store-of"]}`).finishes(host, "/ http://other-than-council.test/frame", 0)
 	single := u.submit(seed, hasty, unrendered, `"scope": {"kind": "page"}`)
-	single.finishes(host, "/ http://other-than-council.test/frame", 0)
+	single.finishes(host, "/ http://store-of-council.test/k3?w=9 http://other-than-council.test/frame", 0)
 	single.warns(nil)
 }
 
@@ -82,8 +83,8 @@ func linkedFilesOfAList(u user) {
 	}
 	submit(`{}`).finishes(host, saved, 1)
 	narrow := submit(`{"linked_files": "in_scope"}`)
-	narrow.finishes(host, "/ http://other-than-parish.test/frame", 0)
-	same(u.T, "files left out", narrow.linksLeftOut()["store-of-parish.test file_out_of_scope"], 9)
+	narrow.finishes(host, "/ http://store-of-parish.test/k3?w=9 http://other-than-parish.test/frame", 0)
+	same(u.T, "files left out", narrow.linksLeftOut()["store-of-parish.test file_out_of_scope"], 10)
 }
 
 func filesInScopeOnly(u user) {

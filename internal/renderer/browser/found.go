@@ -59,7 +59,7 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 			}
 			if !doc.foreign {
 				sketcher.Link(url, hop)
-				if hop == crawl.HopLink && len(r.linked) < MaxLinks && string(weburl.HostBytes(url)) != weburl.Host(base) && finder.CallsItFile() {
+				if hop == crawl.HopLink && len(r.linked) < MaxLinks && string(weburl.HostBytes(url)) != weburl.Host(base) && finder.CallsItFile(url) {
 					r.found.CalledFiles[string(url)] = true
 				}
 			}

@@ -40,7 +40,7 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 			s.addWith(url, hop, scope.DetailsOfTranslation())
 		default:
 			details := crawl.DetailsByLabel(url, label)
-			if crawl.SharedPrefix(url, origin) < len(origin) && s.finder.CallsItFile() { // Asking about every link would cost too much.
+			if crawl.SharedPrefix(url, origin) < len(origin) && s.finder.CallsItFile(url) { // Asking about every link would cost too much.
 				details = details.With(crawl.CalledFile, "1")
 			}
 			s.addWith(url, hop, details)

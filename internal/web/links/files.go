@@ -2,20 +2,30 @@ package links
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // CallsItFile reports whether the page says that the link which is being yielded leads to a file:
-// by the attributes download and type, or by its text.
-func (f *Finder) CallsItFile() bool {
-	if !f.anchor.present() {
+// by the attributes download and type, by its text, or by a thumbnail from the same host. No site's front page is a file.
+func (f *Finder) CallsItFile(url []byte) bool {
+	if !f.anchor.present() || weburl.RequestURI(string(url)) == "/" {
 		return false
 	}
 	text := f.scanner.text
 	before := text[max(0, f.anchor.start-labelReach):f.anchor.start]
-	after, _, _ := bytes.Cut(text[f.anchor.end:min(len(text), int(f.anchor.end)+labelReach)], []byte(">"))
-	return attributesNameFile(before[bytes.LastIndexByte(before, '<')+1:]) || attributesNameFile(after) || urlwords.LabelNamesFile(f.Label())
+	after, content, _ := bytes.Cut(text[f.anchor.end:min(len(text), int(f.anchor.end)+labelReach)], []byte(">"))
+	return attributesNameFile(before[bytes.LastIndexByte(before, '<')+1:]) || attributesNameFile(after) ||
+		isPictureFrom(content, weburl.HostBytes(url)) || urlwords.LabelNamesFile(f.Label())
+}
+
+// isPictureFrom reports whether the content of a link begins with an img element that names a host.
+func isPictureFrom(content, host []byte) bool {
+	tag, isTag := bytes.CutPrefix(trimSpace(content), []byte("<"))
+	tag, _, _ = bytes.Cut(tag, []byte(">"))
+	return isTag && isTagName(tag, "img") && bytes.Contains(tag, slices.Concat([]byte("//"), host))
 }
 
 func attributesNameFile(attributes []byte) bool {
