@@ -45,5 +45,5 @@ Their last links lie in the frontier's queue for what is put off, and come back 
 | `TestALinkThatGoesApartIsToldTheWayToIDsOfItsOwn`, `TestARequestThatGoesApartGetsItsOwnIDsFromTheSeedOrWarns` | `TestAPageThatIsTurnedAwayWalksFromItsSeedAndWarnsIfThatFails`, `TestAVisitorThatWalksGetsIDsOfItsOwnOrKeepsThoseThatItWasLent` |
 | `TestALanguagesLinkGetsWhatAnInnerPagePutInTheSessionAndChangesNoPlainPage` | `TestEachPageHasASessionOfItsOwnAndTheWarningsAdviceGetsTheRest` |
 | `TestACookieReachesBorrowersAndLaterHolders`, and check 69 of `lab/promises` | The same, with a cookie that is no id |
-| `cookies` in `TestContractOfFetching` | The same, with pages that differ, since equal ones now warn |
+| `cookies` in `TestContractOfFetching` | The same, with pages that differ, since equal ones now warn. It expects `cookies_forgotten` for the one page that is served without the seed's id |
 | a case of `TestHTML` | It now wants the translation |

@@ -146,7 +146,7 @@ func cookiesAreKept(u user) {
 	j.patch("{" + hasty + "}")
 	j.do("resume")
 	j.finishes(host, "/ /home /test /loop http://other.test/i "+numbered("/%d", 40), 0)
-	j.get("").has(u.T, "warnings", "[]")
+	j.warns(map[string]string{"cookies_forgotten": "1 " + seed + "test"}) // That page alone is served without the session.
 
 	other := u.submit(seed+"home", hasty)
 	other.finishes(host, "/home", 0)

@@ -15,7 +15,7 @@ type session struct {
 	seen     map[string]bool // paths
 }
 
-// keepingSessions serves pages with these links, in the language that ?l= has last chosen. If turnAway reports true, it has answered instead.
+// keepingSessions serves pages with these links, in the language that ?l= or ?lang= has last chosen. If turnAway reports true, it has answered instead.
 func keepingSessions(links map[string]string, turnAway func(http.ResponseWriter, *http.Request, *session) bool) routes {
 	var mu sync.Mutex
 	sessions := map[string]*session{}
@@ -29,7 +29,7 @@ func keepingSessions(links map[string]string, turnAway func(http.ResponseWriter,
 			w.Header().Set("Set-Cookie", id+"; Path=/")
 		}
 		s := sessions[id]
-		s.language, s.seen[r.URL.Path] = cmp.Or(r.URL.Query().Get("l"), s.language), true
+		s.language, s.seen[r.URL.Path] = cmp.Or(r.URL.Query().Get("l"), r.URL.Query().Get("lang"), s.language), true
 		if w.Header().Set("Content-Type", "text/html"); turnAway != nil && turnAway(w, r, s) {
 			return
 		}
@@ -120,7 +120,7 @@ func TestTheLastLinksOfFormat11AreSavedAfterTheUpgrade(t *testing.T) {
 	long(t)
 	t.Parallel()
 	web := newInternet(t)
-	const switches, pages = "/doc?l=cy&lang=cy /help?l=cy&lang=cy", 20
+	const switches, pages = "/doc?lang=cy /help?lang=cy", 200
 	links := map[string]string{"/": switches + " /0"}
 	for i := range pages - 1 {
 		links[fmt.Sprint("/", i)] = fmt.Sprint("/", i+1)
@@ -138,7 +138,7 @@ func TestTheLastLinksOfFormat11AreSavedAfterTheUpgrade(t *testing.T) {
 				return false
 			}))
 			j := u.submit(seed, `"politeness": {"delay_ms": 300}`, secrets[i])
-			j.saves(3)
+			j.saves(8)
 			j.do("suspend")
 			eventually(t, "its holder lets go", func() bool { return j.get("/partitions").at("partitions.0.worker") == nil })
 			saved, _ := j.archive()
