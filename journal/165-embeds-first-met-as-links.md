@@ -22,8 +22,8 @@ No crawl warned. Without pictures in the sitemap the last but one takes 13 s. Ea
 | the link | what happens |
 |---|---|
 | is young and waits | The embed takes its place, whatever its name. The index from a URL to its item fits in the padding of the seen-set's map |
-| is flushed, and named like a file | The flush has made it a ticket, with the mark that a stopped link gets. The embed goes to the URL's next key at once. The link follows when its turn comes, and so keeps its place in the crawl's order |
-| is a seed, taken, saved, or flushed and named like a page | The embed is queued to be read again. It counts as pending until the archive has the URL, so an early end warns. If the URL was a redirect, its target becomes an embed |
+| is flushed, and is named like a file or is the media of a sitemap or feed | The flush has made it a ticket, with the mark that a stopped link gets. The embed goes to the URL's next key at once. The link follows when its turn comes, and so keeps its place in the crawl's order |
+| is any other: a seed, taken, saved, or a flushed page | The embed is queued to be read again. It counts as pending until the archive has the URL, so an early end warns. If the URL was a redirect, its target becomes an embed. A young link that is known to be saved, and to be no redirect, needs no reading |
 
 A page's links to files also go behind its other links. Otherwise a visit would take a post and its pictures from a sitemap together, before the post's answer had come.
 
@@ -31,12 +31,15 @@ The name of a URL decides only the order here, and never what is saved.
 
 ## Cost
 - Each URL that is both linked and embedded is looked up once in the crawl's index. That was so before if the embed came first.
-- Each flushed link to a file takes two more keys in the seen-set, and two more passes through the sieve.
+- Each flushed link to a file takes two more keys in the seen-set, and one more pass through the sieve.
 - CPU was not measured. The lab's sites now link to their pictures, and four workloads have a sitemap, so the benchmarks will show it.
 
 ## What went wrong
 - The new reason to read a page again is the eighth bit. Added to the kind `requeued` it was taken for a mark, and URLs were given out twice. The frontier's model found that.
 - A robots.txt that was looked up for an embed counted as an embed of a linked URL. Crawls with many hosts then waited for thousands of readings.
+- At first the flush sent its marks through the sieve. With a sitemap of 12,000 posts and `max_pages` 300, 36 of 167 posts lacked their picture, since the crawl went on while the marks waited. The flush now writes them itself, and none lacks it.
+- Names alone missed the pictures of a feed at `/pic?id=7`: under `max_pages_per_host` 100, 49 posts were saved in place of 98. The parser now says which links of a list are media.
+- The same crawl under `max_pages` warned of 149 embeds that were saved, because their readings had not come yet.
 
 ## Tests that were replaced
 - `TestEachURLIsFetchedOnceAndReadAgainForEachBetterWay` wanted each URL by its first way. It now wants the embed in place of a link that waits, and still counts every reading.

@@ -112,6 +112,14 @@ func SplitRoute(url string) (document, route string) {
 	return document, route
 }
 
+// Media is a detail of a link that a sitemap or a feed gives as a picture, a sound or a film.
+const Media Detail = 66
+
+// MayBeEmbedded reports whether a link is of the kind that pages often embed too. That decides only when it is fetched.
+func MayBeEmbedded[URL string | []byte](url URL, details Details) bool {
+	return details.Get(Media) != "" || IsNamedLikeAFile(url)
+}
+
 // IsNamedLikeAFile reports whether a normalised URL's path ends in an extension that pages do not have.
 func IsNamedLikeAFile[URL string | []byte](url URL) bool {
 	uri := weburl.RequestURI(url)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -12,9 +13,10 @@ import (
 // A blog has posts with a picture each, which is first met as a link. Its home page lists the posts.
 type blog struct {
 	posts    int
-	picture  string // the format of its URL
-	inList   bool   // the home page names each picture before its post, as a sitemap or a feed may. Otherwise the post links to it
-	redirect bool   // the picture has moved
+	picture  string        // the format of its URL
+	inList   bool          // the home page names each picture before its post, as a sitemap or a feed may. Otherwise the post links to it
+	details  crawl.Details // of that link
+	redirect bool          // the picture has moved
 }
 
 func (g blog) post(n int) string { return fmt.Sprint("http://h0.test/post/", n) }
@@ -37,7 +39,7 @@ func (g blog) serve(b *bench) (asLinks *int) {
 		case task.Url == homePage:
 			for n := range g.posts {
 				if g.inList {
-					links.Add(fmt.Appendf(nil, g.picture, n), crawl.HopLink)
+					links.AddLink(crawl.Link{URL: fmt.Appendf(nil, g.picture, n), Hop: crawl.HopLink, Details: g.details})
 				}
 				links.Add([]byte(g.post(n)), crawl.HopLink)
 			}
@@ -64,6 +66,7 @@ func TestAPictureThatIsFirstMetAsALinkIsFetchedAsAnEmbed(t *testing.T) {
 		"on its page, without a name": {posts: 300, picture: unnamed},
 		"on its page, and moved":      {posts: 300, picture: named, redirect: true},
 		"in a list":                   {posts: 300, picture: named, inList: true},
+		"as a flushed list's media":   {posts: 5000, picture: unnamed, inList: true, details: crawl.Details("").With(crawl.Media, "1")},
 		"in a list that is flushed":   {posts: 5000, picture: named, inList: true},
 	} {
 		for limit, set := range map[string]func(*crawl.Limits){
@@ -103,5 +106,18 @@ func TestMaxPagesWarnsOfAnEmbedThatWaitsAsASeed(t *testing.T) {
 	b.runToEnd()
 	if w := b.head.Position.Warnings; len(w) != 1 || w[0].Code != string(crawl.WarnEmbedsLeft) || w[0].Count != 1 || w[0].Example != picture {
 		t.Errorf("it has saved %v, and warns %v", b.archived(), w)
+	}
+}
+
+func TestMaxPagesDoesNotWarnOfEmbedsThatWereSavedAsLinks(t *testing.T) {
+	for _, delayMS := range []int64{0, 1000} {
+		b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxPages, s.Politeness.DelayMS = new(int64(101)), delayMS })
+		blog{posts: 300, picture: "http://h0.test/picture?id=%d", inList: true}.serve(b)
+		for b.ending == nil { // It runs without any commit, and so without any reading.
+			if b.advance(100 * time.Millisecond); !b.visit() && b.p.counts.Saved == 101 {
+				b.commit()
+			}
+		}
+		b.wantWarningCounts(nil)
 	}
 }

@@ -177,7 +177,9 @@ func (t *task) goesFirst() bool {
 // filesLast puts a page's links to files behind its other links. A sitemap names each post and then its
 // pictures. In this order the post is saved, and has made embeds of them, before their turn as links can come.
 func filesLast(links crawl.Links) crawl.Links {
-	isFile := func(link crawl.Link) bool { return link.Hop == crawl.HopLink && crawl.IsNamedLikeAFile(link.URL) }
+	isFile := func(link crawl.Link) bool {
+		return link.Hop == crawl.HopLink && crawl.MayBeEmbedded(link.URL, link.Details)
+	}
 	var files crawl.LinksBuilder
 	others := links.Without(func(link crawl.Link) bool {
 		if !isFile(link) {

@@ -29,6 +29,10 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		p.chargeLimits(t, result, p.follow(t.item.Entry, result))
 	}
 	p.returnFromTwin(t.item.Entry, result)
+	if result.Status/100 != 3 {
+		p.frontier.DoneForGood(t.item)
+		p.rereads.SavedForGood(t.item.Entry)
+	}
 	p.settle(t)
 	p.counts.Saved++
 	p.countSkips(result.Skips)

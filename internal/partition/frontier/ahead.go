@@ -44,8 +44,9 @@ func (s *sieve) admitEmbeds(j *job) error {
 	for i, b := range blocks {
 		err := s.visit(j, b, func(l link) {
 			if l.isEmbed() {
-				one.Reset()
-				one.AddLink(l.Link)
+				if one.Reset(); !l.own {
+					one.AddLink(l.Link)
+				}
 				batch.append(l.kind, l.from, one.Links(), 1, limits)
 			}
 		})

@@ -171,7 +171,7 @@ func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
 
 // isEmbed reports whether a link leads to an embed to fetch, whatever seeds are still to be read.
 func (l link) isEmbed() bool {
-	return (l.Hop == crawl.HopEmbed || l.Hop == crawl.HopRedirect && l.from.IsEmbed()) &&
+	return (l.Hop == crawl.HopEmbed || (l.Hop == crawl.HopRedirect || l.own) && l.from.IsEmbed()) &&
 		!l.Unchecked && (l.kind == toFollow || l.kind == foundAgain) && l.Details.Get(crawl.SavedIn) == ""
 }
 
@@ -226,6 +226,10 @@ func (b *backlog) append(kind linkKind, e *crawl.Entry, links crawl.Links, count
 			b.open.embeds++
 			b.embeds++
 		}
+	}
+	if len(links) == 0 && e.IsEmbed() && ownLink(kind, e).isEmbed() {
+		b.open.embeds++
+		b.embeds++
 	}
 	b.links += count
 	b.memoryBytes += int64(len(b.open.plain) - before)

@@ -4,11 +4,12 @@ package frontier
 // The URL must then go first, as any embed does. What happens depends on where its link is by then:
 //
 //   - A young link that still waits is withdrawn, and the embed takes its place.
-//   - A flushed link cannot be found by its URL. So if it is named like a file, the flush turns it into a ticket. A ticket
+//   - A flushed link cannot be found by its URL. So if it seems to lead to a file, the flush turns it into a ticket. A ticket
 //     only keeps a place in the queue, and the seen-set sends embeds of its URL on to the next key (see unsaved.go).
 //     When its turn comes the link goes to that key too, and whichever of the two came first is fetched.
-//   - Any other link stays as it is: it is a seed, is taken or done, or is flushed and named like a page. The embed
+//   - Any other link stays as it is: it is a seed, is taken or done, or is flushed and seems to be a page. The embed
 //     is queued with the reason NowAnEmbed, and counts among PendingEmbeds until the caller has found its URL saved.
+//     That is left out if the link is known to be saved, and to be no redirect.
 
 import (
 	"slices"
@@ -25,10 +26,19 @@ type lateEmbed struct {
 
 // admitLateEmbed takes the key that the embed gets if its link stays.
 func (f *Frontier) admitLateEmbed(e *lateEmbed, k key) {
-	link := f.young.itemOf(e.fingerprint)
+	u := f.young.urlOf(e.fingerprint)
+	link := u.item
 	if link == nil || !link.IsLink() || !f.hosts[link.host].isQueued(link) {
-		f.number(k, nil)
-		f.number(key{}, againItem(e.Entry, e.why))
+		var v verdict // The embed's own verdict may be older than the last flush.
+		f.young.seen.eachRank(e.fingerprint, func(has crawl.Rank) { v = v.with(has, e.Rank(), false) })
+		switch f.number(k, nil); {
+		case v&wasStopped != 0:
+			f.addOwn(toFollow, nextKey(e.Entry, false))
+		case !u.isFinal:
+			f.number(key{}, againItem(e.Entry, e.why))
+		case e.why&Shallower != 0:
+			f.number(key{}, againItem(e.Entry, Shallower))
+		}
 		return
 	}
 	if e.Details.Get(crawl.PutOff) == "" {
@@ -73,16 +83,28 @@ func (f *Frontier) withdraw(link *Item) {
 
 // isLinkToFile reports whether an item is a ticket once it has been flushed.
 func (i *Item) isLinkToFile() bool {
-	return i.lane == linkLane && i.Again == 0 && i.IsLink() && crawl.IsNamedLikeAFile(i.URL)
+	return i.lane == linkLane && i.Again == 0 && i.IsLink() && crawl.MayBeEmbedded(i.URL, i.Details)
 }
 
-// markTickets is for the step in which the young URLs become flushed ones. A link that is taken may be fetched as it is, and so gets no mark.
-func (f *Frontier) markTickets() {
+// ticketMarks returns the keys that mark the young links to files as tickets, for the step in which
+// those become flushed. A link that is taken may be fetched as it is, and so gets no mark.
+func (f *Frontier) ticketMarks() (marks []key) {
 	for _, u := range f.young.urls {
 		if u.item != nil && u.item.isLinkToFile() && f.hosts[u.item.host].isQueued(u.item) {
-			f.mark(stopped, u.item.Entry)
+			fingerprint := u.key.ranked(u.item.Rank()) // That takes the rank out again.
+			marks = append(marks, fingerprint.ranked(crawl.RankPutOff))
 		}
 	}
+	return marks
+}
+
+// DoneForGood is Done for a URL that was saved and is no redirect. An embed of it can then add nothing.
+func (f *Frontier) DoneForGood(item Item) {
+	f.locked(func() {
+		if f.done(item); item.number >= f.young.first {
+			f.young.urls[item.number-f.young.first].isFinal = true
+		}
+	})
 }
 
 // redeem reports whether an item that has just been taken is a ticket. If so, it sends its link to the front of the queue under the next key.

@@ -104,8 +104,11 @@ func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 			f.addRun(k, run{tables: tables[k], below: f.young.end()})
 		}
 	}
-	f.markTickets()
+	marks := f.ticketMarks()
 	f.young = young{first: f.young.end()}
+	for _, mark := range marks {
+		f.number(mark, nil)
+	}
 	f.flushedEpoch, f.editedHosts, f.noteBytes = epoch, 0, 0
 	depthBytes := f.depthBytes()
 	for _, h := range f.hosts {

@@ -171,6 +171,8 @@ type young struct {
 type youngURL struct {
 	key  key   // in the seen-set; zero for an item that is to be read again
 	item *Item // nil when it is done
+
+	isFinal bool // see DoneForGood; not stored
 }
 
 func (y *young) add(u youngURL) {
@@ -184,12 +186,12 @@ func (y *young) add(u youngURL) {
 	}
 }
 
-// itemOf returns a URL's item to fetch, if that is young and not done.
-func (y *young) itemOf(fingerprint key) *Item {
+// urlOf returns the youngURL that has had a URL's item to fetch, or else the zero value.
+func (y *young) urlOf(fingerprint key) youngURL {
 	if place := y.seen.first[fingerprint.least()].item; place > 0 {
-		return y.urls[place-1].item
+		return y.urls[place-1]
 	}
-	return nil
+	return youngURL{}
 }
 
 func (y *young) finish(number uint64) {

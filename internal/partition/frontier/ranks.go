@@ -236,7 +236,7 @@ func (f *Frontier) number(k key, item *Item) {
 		return
 	}
 	item.number, item.lane = f.young.end(), laneOf(item)
-	f.young.add(youngURL{k, item})
+	f.young.add(youngURL{key: k, item: item})
 	f.count(item, 1)
 	if item.countsAsEmbed() {
 		if f.embeds++; f.spilled {

@@ -260,6 +260,20 @@ func (q *Queue) Settled(e crawl.Entry) {
 	})
 }
 
+// SavedForGood says that a URL has been saved, and is no redirect. An embed of it by no shorter way then has nothing to add.
+func (q *Queue) SavedForGood(e crawl.Entry) {
+	if q.frontier.Stats().Again > int64(len(q.hand)) {
+		q.Fill()
+	}
+	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool {
+		needless := item.Again == frontier.NowAnEmbed && isFor(item, e)
+		if needless {
+			q.frontier.Done(*item)
+		}
+		return needless
+	})
+}
+
 func isFor(item *frontier.Item, e crawl.Entry) bool {
 	return item.URL == e.URL && item.Key() == e.Key()
 }

@@ -40,6 +40,9 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 			s.addWith(url, hop, scope.DetailsOfTranslation())
 		default:
 			details := crawl.DetailsByLabel(url, label)
+			if s.finder.IsMedia() {
+				details = details.With(crawl.Media, "1")
+			}
 			if crawl.SharedPrefix(url, origin) < len(origin) && s.finder.CallsItFile(url) { // Asking about every link would cost too much.
 				details = details.With(crawl.CalledFile, "1")
 			}

@@ -30,6 +30,8 @@ const (
 	embedURL
 	likelyEmbedURL // by a convention that not every site keeps to
 	previewURL     // likewise, and the page does not show it: see isPreview
+	mediaURL       // a linkURL that a sitemap or a feed gives as a picture, a sound or a film
+	mediaText      // a feedURL that is such
 	sourceSet
 	imageOrSet // it can be read as either
 	refresh

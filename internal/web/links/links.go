@@ -98,6 +98,7 @@ type Finder struct {
 	yield    func(url []byte, hop crawl.Hop)
 	anchor   span // the href of the link that is being yielded
 	preview  bool // see IsPreview
+	media    bool // see IsMedia
 	menu     menu
 	nofollow bool
 	summary  Summary // what is known of it so far
@@ -249,15 +250,17 @@ func (f *Finder) findInMarkup(body []byte, format format) {
 // follow reports the URLs in r. The base and the charset, which may come after it, must be known.
 func (f *Finder) follow(r ref) {
 	switch r.syntax {
-	case linkURL:
-		f.anchor = r.span
+	case linkURL, mediaURL:
+		f.anchor, f.media = r.span, r.syntax == mediaURL
 		f.reportLink(f.attribute(f.reference(r.span)))
-		f.anchor = span{}
+		f.anchor, f.media = span{}, false
 	case translationURL:
 		f.reportTranslation(f.attribute(f.reference(r.span)))
-	case feedURL:
+	case feedURL, mediaText:
 		if url := f.xmlText(r.cut(maxRefBytes)); len(url) > 0 {
+			f.media = r.syntax == mediaText
 			f.report(url, crawl.HopLink)
+			f.media = false
 		}
 	case feedText:
 		f.findInFeedText(f.xmlText(r.span))

@@ -99,8 +99,12 @@ func (s *htmlScanner) feedElement(name []byte, t *tag, end int) int {
 		syntax = feedURL
 	}
 	if syntax != nothing {
+		link := linkURL
+		if namesMedia(name, t.rel.in(s.text)) {
+			link = mediaURL
+		}
 		for _, at := range [...]span{t.href, t.xlinkHref, t.url, t.src, t.poster, t.data} {
-			s.add(at, linkURL)
+			s.add(at, link)
 		}
 		s.add(t.srcset, linkSet)
 	}
@@ -112,13 +116,25 @@ func (s *htmlScanner) feedElement(name []byte, t *tag, end int) int {
 	switch content := text.in(s.text); {
 	case !whole, len(content) == 0: // If it was cut short, so perhaps was the URL.
 	case syntax == feedURL:
-		s.add(text, feedURL)
+		if namesMedia(name, nil) {
+			syntax = mediaText
+		}
+		s.add(text, syntax)
 		return int(text.end)
 	case syntax == feedText && (isURLList(content) || bytes.ContainsAny(content, "<&")):
 		s.add(text, feedText)
 	}
 	return end
 }
+
+// namesMedia is true of enclosures, and of the extensions' elements, such as image:loc or media:content. It is false of links to pages and lists.
+func namesMedia(name, rel []byte) bool {
+	local := localName(name)
+	return equalFold(local, "enclosure") || hasWord(rel, "enclosure") || len(local) < len(name) && !equalFold(local, "link")
+}
+
+// IsMedia reports whether the link that Find is yielding is one that a sitemap or a feed gives as a picture, a sound or a film.
+func (f *Finder) IsMedia() bool { return f.media }
 
 // elementText returns what lies before the next tag, and whether one follows.
 func (s *htmlScanner) elementText(at int) (text span, whole bool) {
@@ -188,7 +204,11 @@ func (f *Finder) xmlText(at span) []byte {
 // findInFeedText searches the value of a feed's element or key that may be a URL, or HTML, or neither.
 func (f *Finder) findInFeedText(text []byte) {
 	if bytes.IndexByte(text, '<') >= 0 {
-		f.findInEnclosed(text, func(crawl.Hop) crawl.Hop { return crawl.HopLink })
+		f.findInEnclosed(text, func(hop crawl.Hop) crawl.Hop {
+			f.media = hop == crawl.HopEmbed
+			return crawl.HopLink
+		})
+		f.media = false
 	} else if isURLList(text) && !slices.ContainsFunc(text, isSpace) {
 		f.report(text, crawl.HopLink)
 	}
