@@ -26,15 +26,14 @@ type lateEmbed struct {
 
 // admitLateEmbed takes the key that the embed gets if its link stays.
 func (f *Frontier) admitLateEmbed(e *lateEmbed, k key) {
-	u := f.young.urlOf(e.fingerprint)
-	link := u.item
+	link, isFinal := f.young.itemOf(e.fingerprint)
 	if link == nil || !link.IsLink() || !f.hosts[link.host].isQueued(link) {
 		var v verdict // The embed's own verdict may be older than the last flush.
 		f.young.seen.eachRank(e.fingerprint, func(has crawl.Rank) { v = v.with(has, e.Rank(), false) })
 		switch f.number(k, nil); {
 		case v&wasStopped != 0:
 			f.addOwn(toFollow, nextKey(e.Entry, false))
-		case !u.isFinal:
+		case !isFinal:
 			f.number(key{}, againItem(e.Entry, e.why))
 		case e.why&Shallower != 0:
 			f.number(key{}, againItem(e.Entry, Shallower))
@@ -102,7 +101,7 @@ func (f *Frontier) ticketMarks() (marks []key) {
 func (f *Frontier) DoneForGood(item Item) {
 	f.locked(func() {
 		if f.done(item); item.number >= f.young.first {
-			f.young.urls[item.number-f.young.first].isFinal = true
+			f.young.isFinal[item.number-f.young.first] = true
 		}
 	})
 }

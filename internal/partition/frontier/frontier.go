@@ -164,6 +164,7 @@ type background struct {
 type young struct {
 	first     uint64 // the number of urls[0]
 	urls      []youngURL
+	isFinal   []bool // for each of urls: see DoneForGood. It is not stored
 	seen      keySet
 	itemBytes int64
 }
@@ -171,12 +172,10 @@ type young struct {
 type youngURL struct {
 	key  key   // in the seen-set; zero for an item that is to be read again
 	item *Item // nil when it is done
-
-	isFinal bool // see DoneForGood; not stored
 }
 
 func (y *young) add(u youngURL) {
-	y.urls = append(y.urls, u)
+	y.urls, y.isFinal = append(y.urls, u), append(y.isFinal, false)
 	var place uint32
 	if u.item != nil {
 		y.itemBytes, place = y.itemBytes+u.item.bytes(), uint32(len(y.urls))
@@ -186,12 +185,12 @@ func (y *young) add(u youngURL) {
 	}
 }
 
-// urlOf returns the youngURL that has had a URL's item to fetch, or else the zero value.
-func (y *young) urlOf(fingerprint key) youngURL {
+// itemOf returns a URL's item to fetch, if that is young and not done, and whether it has been done for good.
+func (y *young) itemOf(fingerprint key) (_ *Item, isFinal bool) {
 	if place := y.seen.first[fingerprint.least()].item; place > 0 {
-		return y.urls[place-1]
+		return y.urls[place-1].item, y.isFinal[place-1]
 	}
-	return youngURL{}
+	return nil, false
 }
 
 func (y *young) finish(number uint64) {
