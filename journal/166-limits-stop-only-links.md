@@ -20,8 +20,8 @@ Exempting only targets was tried first, and was not enough. A chain's first URL 
 Listed seeds that an exclusion matches fail without a warning, since the user asked for that. They did not come back when it was lifted, and nothing said so. The crawl now warns `excluded_for_good`. To bring them back needs a stored queue of all excluded URLs, and would count each twice.
 
 ## Tests that were replaced
-- `TestAnyWebOfRedirectsEndsWithEachURLCountedOnceAndWithinItsLimits` and the lab's audit of the limits for hosts and domains leave targets out of the count. The audit now also fails a crawl that lacks a saved redirect's target.
-- `TestAutoRendersOnlyWhereThatMayFindSomething` and `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor` wanted no warning, and now want the exact number of pages passed over. `judgeRenderWarnings` and the lab's audit allow exactly that number.
+- `TestAnyWebOfRedirectsEndsWithEachURLCountedOnceAndWithinItsLimits`, `judgeHostLimit` and the lab's audit of the limits for hosts and domains leave targets out of the count. The last two now also fail a crawl that lacks a saved redirect's target.
+- `TestAutoRendersOnlyWhereThatMayFindSomething` and `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor` wanted no warning, and now want the exact number of pages passed over. `judgeRenderWarnings` and the lab's audit allow exactly that number. The former also lets a cancelled crawl warn of the pages that it has not rendered.
 - `lab/sites` allows `not_rendered` under `auto`. It still judges what replay lacks.
 - `TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts` was expected to fail. `TestEmbedsThatCannotBeHandedOverAreCounted` checks the count that warns of them.
 - The expected failures of bugs 113 and 160 are deleted, since those are limits.

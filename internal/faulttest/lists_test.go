@@ -96,17 +96,24 @@ func TestLimitForEachHostIsExactAmidAStormOfFaults(t *testing.T) {
 	}, anyStorm)
 }
 
-// judgeHostLimit checks that no host has too many pages, and that a link is missing only at a host that is full.
+// judgeHostLimit checks that no host has too many pages apart from the targets of redirects, and that a link is missing only at a host that is full.
 func (u *user) judgeHostLimit(final api.Crawl, saved, failed map[string]bool) {
 	limit, pages := *u.spec.Limits.MaxPagesPerHost, map[string]int64{}
 	for url := range saved {
 		pages[weburl.Host(url)]++
 	}
+	targets := map[string]int64{}
+	for n := 1; n < u.site.pages; n++ {
+		if url := u.site.url(n); saved[url] && u.site.kind((n-1)/fanOut) == moved {
+			targets[weburl.Host(url)]++
+		}
+	}
 	for n := range u.site.pages {
 		url, parent := u.site.url(n), (n-1)/fanOut
 		linked := n == 0 || saved[u.site.url(parent)]
+		isTarget := n > 0 && u.site.kind(parent) == moved
 		excused := final.State == crawl.Cancelled || final.Reason != nil || u.excluded && u.site.kind(n) == optional
-		if got := pages[weburl.Host(url)]; got > limit || linked && got < limit && !saved[url] && !failed[url] && !excused {
+		if got := pages[weburl.Host(url)]; got-targets[weburl.Host(url)] > limit || linked && (got < limit || isTarget) && !saved[url] && !failed[url] && !excused {
 			u.c.breach("%s has %d pages of the host of %s, and a limit of %d", u.id, got, url, limit)
 			return
 		}
