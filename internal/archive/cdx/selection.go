@@ -30,16 +30,19 @@ type Selection struct {
 	bytes int
 
 	admitted, admittedBytes int    // also of those that are no longer kept
+	added, addedBytes       int    // those of them that came by Add
 	stoppedAt               string // the first key that a walk did not need
 }
 
 // Add takes captures in the order of their keys. It reports false once no later one can be in the answer.
 func (s *Selection) Add(c Capture) (more bool) {
 	q := s.Query
-	if inOrder := q.closest.IsZero() && !q.reverse; inOrder && (len(s.kept) >= q.limit || s.bytes >= MaxBytes) {
+	if inOrder := q.closest.IsZero() && !q.reverse; inOrder && (s.added >= q.limit || s.addedBytes >= MaxBytes) {
 		return false
 	}
+	lines, bytes := s.admitted, s.admittedBytes
 	s.Keep(c)
+	s.added, s.addedBytes = s.added+s.admitted-lines, s.addedBytes+s.admittedBytes-bytes
 	return true
 }
 

@@ -56,7 +56,9 @@ type Crawl struct {
 
 	Retried      bool // its CDXJ, also in a WACZ, leaves out the records that a retry replaces
 	Deduplicated bool // it may have revisits
-	// Originals, unless it is nil, locates the crawls in which its revisits have their originals.
+	OnlyNew      bool // it may leave embeds to other crawls
+	Needs        archive.Needs // what it has left to them so far: see embeds.go
+	// Originals, unless it is nil, locates the crawls that have those embeds, and the originals of its revisits.
 	// Its WARC, WACZ and CDXJ then have those records too: see originals.go.
 	Originals func(crawl string) archive.Source
 	// Earlier are the crawls that it retries, oldest first, if those three are to have their records too: see parts.go.
@@ -72,6 +74,9 @@ type Crawl struct {
 
 // HasMore reports whether its WARC, WACZ and CDXJ have more than its own records.
 func (c Crawl) HasMore() bool { return c.Originals != nil || len(c.Earlier) > 0 }
+
+// Borrows reports whether it may need the records of other crawls to be replayed.
+func (c Crawl) Borrows() bool { return c.Deduplicated || c.OnlyNew }
 
 // A Format is a kind of output.
 type Format string
@@ -142,6 +147,8 @@ type job struct {
 	view  *archive.View // of its own records, which are the last part
 	parts []crawlPart
 	apart bool // Each part is a file of its own, whose digests are known without reading it.
+
+	embeds *resolved // nil unless its output has embeds of other crawls
 
 	// These are nil but for an import whose output needs its originals.
 	collection *collection.Reader

@@ -21,7 +21,7 @@ import (
 const maxBorrowedBytes = layoutCacheBytes * 3 / 4
 
 // ErrTooManyOriginals refuses an output.
-var ErrTooManyOriginals = errors.New("the import has too many originals in other crawls; download those crawls too, each without originals")
+var ErrTooManyOriginals = errors.New("the crawl relies on too many records of other crawls; download those crawls too, each without originals")
 
 // resolved is what the collection has for an import's revisits.
 type resolved struct {

@@ -23,9 +23,16 @@ type lookup struct {
 }
 
 // Lookup returns the lines of a crawl's latest CDXJ that a query asks for, and of those of its Earlier crawls.
+// If the crawl has Originals, the embeds that it has left to other crawls are among them.
 // After an exact match that is a revisit comes the line of its original, from the CDXJ of the crawl that has that.
 func (e *Exporter) Lookup(ctx context.Context, c Crawl, q cdx.Query, name Namer) ([]byte, error) {
 	l := &lookup{cdx.Selection{Query: q}, name}
+	if c.Originals != nil {
+		if err := (job{Exporter: e, ctx: ctx, crawl: c}).lookUpEmbeds(l); err != nil {
+			return nil, err
+		}
+		c.Originals = nil
+	}
 	if q.IsExact() && len(c.Earlier) == 0 {
 		err := e.lookUpExactly(ctx, c, l)
 		return l.Text(), err
@@ -35,6 +42,28 @@ func (e *Exporter) Lookup(ctx context.Context, c Crawl, q cdx.Query, name Namer)
 		err = j.scan(l)
 	}
 	return l.Text(), err
+}
+
+// lookUpEmbeds adds the lines of the embeds that a crawl has left to others. Each names the crawl that has its record.
+func (j job) lookUpEmbeds(l *lookup) error {
+	embeds, err := j.borrowEmbeds(j.crawl.Needs, j.crawl.Version, nil)
+	if embeds == nil {
+		return err
+	}
+	from, until := l.Query.Keys()
+	for row := range index.Each(index.From(embeds.borrowed, from)) {
+		if row.Key >= until {
+			break
+		}
+		e := index.Decode(row.Value)
+		original := originalOf(e)
+		if err := j.compute(func() {
+			l.Keep(cdx.Capture{Line: l.line(e.Payload("").Crawl, original), Time: original.Time, Offset: original.Offset})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lookUpExactly need not sort the unsealed entries of a running crawl, unless the URL has very many.

@@ -35,6 +35,8 @@ func (j job) rows(from string) index.Rows {
 		return rows
 	} else if j.resolved != nil {
 		return index.Merge(rows, j.resolved.indexRows(from))
+	} else if j.embeds != nil {
+		rows = index.Merge(rows, index.From(j.embeds.borrowed, from))
 	}
 	byValue := func(a, b index.Row) int { return strings.Compare(a.Value, b.Value) }
 	return func(yield func([]index.Row, error) bool) {

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,15 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 	if err != nil {
 		return nil, err
 	}
+	if c.Originals != nil && format != FormatText {
+		needs, err := j.needsAt(version)
+		if err == nil {
+			j.embeds, err = j.borrowEmbeds(needs, version, giveUp)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	release, err := j.beginResolving()
 	if err != nil {
 		return nil, err
@@ -74,8 +84,8 @@ func (j job) output(format Format, version int64) (*Output, error) {
 	j.apart = format == FormatWACZ && c.Originals == nil
 	o := &Output{Version: version, job: j, format: format, stop: func() {}, release: func() {}}
 	urls, sum := c.URLs, crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried, c.Text != nil))
-	if j.resolved != nil {
-		sum += j.resolved.digest
+	if borrowed := cmp.Or(j.resolved, j.embeds); borrowed != nil {
+		sum += borrowed.digest
 	}
 	for _, earlier := range c.Earlier {
 		urls, sum = urls+earlier.URLs, crc32.Update(sum, crc32.IEEETable, fmt.Append(nil, earlier.ID, earlier.Version))

@@ -37,7 +37,9 @@ func (s *Server) lookUp(ctx context.Context, caller Caller, in *cdxInput) (*huma
 	if err != nil {
 		return nil, err
 	}
-	c.Originals = nil // Their lines name the crawls that have them.
+	if !caller.readsOnly { // Only a replay tool is led to the embeds that the crawl has left to others.
+		c.Originals = nil
+	}
 	query, err := cdxQuery(in.Params)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func (s *Server) exportableAs(ctx context.Context, caller Caller, id string, for
 	return s.exportableWith(ctx, caller, id, originals.Value)
 }
 
-// exportableWith can add what the crawl needs to stand alone: the originals of its revisits, and the crawls that it retries.
+// exportableWith can add what the crawl needs to stand alone: the originals of its revisits, the embeds that it has left to other crawls, and the crawls that it retries.
 func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, originals bool) (export.Crawl, error) {
 	c, err := s.ownedWhole(ctx, caller, id)
 	if err != nil {
@@ -65,7 +65,7 @@ func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, o
 		return out, nil
 	}
 	out.Earlier, err = s.retriedBy(ctx, c)
-	if out.Deduplicated || c.Spec.IsImport() || slices.ContainsFunc(out.Earlier, func(c export.Crawl) bool { return c.Deduplicated }) {
+	if out.Borrows() || c.Spec.IsImport() || slices.ContainsFunc(out.Earlier, export.Crawl.Borrows) {
 		out.Originals = s.originalsOf(out.Tenant)
 	}
 	return out, err
@@ -105,6 +105,7 @@ func (s *Server) exportableOf(c ledger.Crawl, latest archive.Source) export.Craw
 		ID: c.ID, Tenant: c.Record.Tenant, Created: manifest.Created, Seeds: c.Spec.Seeds, Skips: skipsOf(c),
 		LeftOut: leftout.Rows(position.GetLeftOut()), Ended: crawl.State(c.Record.State).Ended(),
 		URLs: position.GetSaved() + position.GetFailed(), Version: manifest.Size(), Deduplicated: c.Spec.DedupAgainst != "",
+		OnlyNew: c.Spec.OnlyNew != nil, Needs: position.GetNeeds(),
 		Source: func(ctx context.Context) (archive.Manifest, error) {
 			if !asked.Swap(true) {
 				return manifest, nil

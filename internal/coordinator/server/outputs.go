@@ -82,7 +82,7 @@ type OutputInput struct {
 	Signature string `query:"signature" doc:"From a download link, in place of a token."`
 	Version   int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length."`
 	AsOf      string `query:"as_of" maxLength:"2000" doc:"For a report, from its Content-Location: the skips and seeds that it showed then."`
-	Originals choice `query:"originals" doc:"Has a WARC, WACZ or CDXJ stand alone: with the records of the crawls that this one retries before its own, and the originals of its revisits after them. It is the default only for a retry's WACZ."`
+	Originals choice `query:"originals" doc:"Has a WARC, WACZ or CDXJ stand alone: with the records of the crawls that this one retries before its own, and after them the originals of its revisits and the embeds that it has left to earlier runs. It is the default only for a retry's WACZ."`
 	Retried   bool   `query:"retried" doc:"For a WACZ or CDXJ that is replayed together with a retry: its index leaves out the responses that were cut short or have an error that may pass."`
 	Text      bool   `query:"text" doc:"For a WACZ: its list of pages has their text, which a viewer can search."`
 	Prefer    string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
