@@ -155,6 +155,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 168 | [`keep_days` takes only copies](168-keep-days-takes-only-copies.md) |
 | 169 | [The marks of pruned runs retire](169-marks-of-pruned-runs-retire.md) |
 | 170 | [Unknown means keep](170-unknown-means-keep.md) |
+| 174 | [A private collection replays by a link whose secret only our frame has](174-replay-links.md) |
+| 175 | [Each capture has one exact address](175-one-exact-address.md) |
+| 176 | [A picture is replayed in the nearest saved size](176-a-picture-in-another-size.md) |
 | 109 | [Runs give way, schedules change, and events wait in the store](109-runs-give-way.md) |
 | 115 | [A late copy, and a new holder's quick probes](115-a-late-copy-and-quick-probes.md) |
 

@@ -18,6 +18,15 @@ type Block struct {
 	BlockRequest
 	CreatedAt time.Time `json:"created_at"`
 	CreatedBy string    `json:"created_by,omitempty" doc:"The name of the token that made it."`
+	// Coverage is nil in a list, since counting reads the collections' indexes.
+	*Coverage
+}
+
+// Coverage says what a block covers in all of its tenant's collections, private ones too. A list of blocks leaves it out.
+type Coverage struct {
+	Captures   int      `json:"captures" required:"false" doc:"How many captures it covers now, in all your collections. If that is 0, check the URL and the dates. A list leaves this out."`
+	CountedAll bool     `json:"counted_all" required:"false" doc:"False if there were too many to count, or an index could not be read. The block may then cover more."`
+	Examples   []string `json:"examples" required:"false" nullable:"false" doc:"Up to five of their URLs. They may differ from url in their spelling, or in a parameter that looks like a session's id."`
 }
 
 // BlockList is all of the caller's blocks, oldest first.

@@ -42,6 +42,13 @@ type Collection struct {
 	PublicURL *string        `json:"public_url" doc:"Null while it is private, or if the cluster serves no public links."`
 }
 
+// ReplayLink stands for a collection's public_url for a while, also if the collection is private.
+type ReplayLink struct {
+	URL         string    `json:"url" doc:"Open it, or add /TIME/URL or any other path that a public_url takes."`
+	ExpiresAt   time.Time `json:"expires_at"`
+	SignedInURL string    `json:"signed_in_url,omitempty" doc:"For your own browser. Opened within a minute, it leads to url, and that browser is then shown withheld crawls too."`
+}
+
 // CollectionQuery selects a page of the collections that a caller owns.
 type CollectionQuery struct {
 	Tenant string `query:"tenant" doc:"For the operator: only this tenant's collections."`
@@ -64,11 +71,12 @@ type PageQuery struct {
 
 // Page is a capture that a reader would open.
 type Page struct {
-	URL       string    `json:"url"`
-	Time      time.Time `json:"ts"`
-	Timestamp string    `json:"timestamp" doc:"The same time, as links and /cdx write it."`
-	Title     string    `json:"title"`
-	Crawl     string    `json:"crawl"`
+	URL            string    `json:"url"`
+	Time           time.Time `json:"ts"`
+	Timestamp      string    `json:"timestamp" doc:"The same time, as links and /cdx write it."`
+	ExactTimestamp string    `json:"exact_timestamp" doc:"In a link, it always gives this very capture."`
+	Title          string    `json:"title"`
+	Crawl          string    `json:"crawl"`
 }
 
 // PageList is a part of the pages that a search has found, newest first.
@@ -87,4 +95,6 @@ type Capture struct {
 	Length    string `json:"length"`
 	Offset    string `json:"offset"`
 	Filename  string `json:"filename"`
+
+	ExactTimestamp string `json:"exact_timestamp"`
 }

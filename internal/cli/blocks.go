@@ -25,16 +25,35 @@ func blockCommand() *cobra.Command {
 	flags.StringVar(&r.Tenant, "tenant", "", "for the operator: block them in the collections of the tenant with this `name`")
 	choices(create, "match", "exact", "prefix", "host", "domain")
 	list := &cobra.Command{Use: "list", Short: "List blocks", Args: cobra.NoArgs}
+	show := &cobra.Command{Use: "show BLOCK", Short: "Show a block, and how many captures it covers", Args: cobra.ExactArgs(1)}
 	remove := &cobra.Command{Use: "delete BLOCK", Short: "Lift a block", Args: cobra.ExactArgs(1)}
 	return parent("block", "Take captures down from your public collections",
 		withCall(create, func(ctx context.Context, c *client.Client, args []string) (api.Block, error) {
 			r.URL = args[0]
 			return c.CreateBlock(ctx, r)
-		}, func(w io.Writer, b api.Block) { showBlocks(w, api.BlockList{Blocks: []api.Block{b}}) }),
+		}, showBlock),
+		withCall(show, func(ctx context.Context, c *client.Client, args []string) (api.Block, error) {
+			return c.Block(ctx, args[0])
+		}, showBlock),
 		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.BlockList, error) {
 			return c.ListBlocks(ctx)
 		}, showBlocks),
 		removing(remove, (*client.Client).DeleteBlock, "%s is lifted"))
+}
+
+func showBlock(w io.Writer, b api.Block) {
+	showBlocks(w, api.BlockList{Blocks: []api.Block{b}})
+	switch covered := cmp.Or(b.Coverage, new(api.Coverage)); {
+	case !covered.CountedAll:
+		row(w, "It covers at least "+plural(covered.Captures, "capture")+". Not all could be counted.")
+	case covered.Captures == 0:
+		row(w, "It covers no capture in your collections. Check its URL, --match and dates. It will cover later captures that fit.")
+	default:
+		row(w, "It covers "+plural(covered.Captures, "capture")+", such as:")
+		for _, url := range covered.Examples {
+			row(w, "  "+url)
+		}
+	}
 }
 
 func showBlocks(w io.Writer, list api.BlockList) {

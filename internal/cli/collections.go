@@ -56,7 +56,7 @@ func collectionCommand() *cobra.Command {
 		withCall(show, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
 			return c.Collection(ctx, args[0])
 		}, showCollection),
-		capturesCommand(), pagesCommand(), removing(remove, (*client.Client).DeleteCollection, "%s is deleted"))
+		capturesCommand(), pagesCommand(), replayLinkCommand(), removing(remove, (*client.Client).DeleteCollection, "%s is deleted"))
 }
 
 func addCollectionFlags(cmd *cobra.Command, patch *api.CollectionPatch) {
@@ -157,7 +157,7 @@ func capturesCommand() *cobra.Command {
 		row(w, "TIME", "STATUS", "TYPE", "CRAWL", "URL")
 		for _, c := range captures {
 			id, _, _ := strings.Cut(c.Filename, ".")
-			row(w, c.Timestamp, c.Status, clip(cmp.Or(c.MIME, "-"), 30), id, link.to(c.Timestamp, c.URL))
+			row(w, c.Timestamp, c.Status, clip(cmp.Or(c.MIME, "-"), 30), id, link.to(c.ExactTimestamp, c.URL))
 		}
 		if len(captures) == params.Limit {
 			row(w, "There may be more; raise --limit.")
@@ -191,7 +191,7 @@ func pagesCommand() *cobra.Command {
 	}, func(w io.Writer, list api.PageList) {
 		row(w, "TIME", "TITLE", "URL")
 		for _, page := range list.Pages {
-			row(w, page.Timestamp, clip(cmp.Or(page.Title, "-"), 60), link.to(page.Timestamp, page.URL))
+			row(w, page.Timestamp, clip(cmp.Or(page.Title, "-"), 60), link.to(page.ExactTimestamp, page.URL))
 		}
 		if list.Next != nil {
 			row(w, "There may be more; --limit 0 lists all.")

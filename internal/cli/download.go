@@ -19,7 +19,7 @@ import (
 
 const outputUsage = "the `file` to write: a .warc.gz, .wacz, .cdxj, .log, .jsonl (the pages' text) or .json (the report), or - for a WARC on standard output (default ID.warc.gz)"
 
-const originalsUsage = "add the records that its revisits refer to, and the crawls that it retries, so that the download stands alone (default: only for a retry)"
+const originalsUsage = "add the records that its revisits refer to, the embeds that it has left to earlier runs, and the crawls that it retries, so that the download stands alone (default: only for a retry)"
 
 const textUsage = "put the pages' text into a .wacz, so that a viewer can search it"
 

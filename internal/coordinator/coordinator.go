@@ -139,7 +139,8 @@ func (c *Coordinator) Server() *server.Server { return c.server }
 
 // NewPublic returns a handler for the public origin.
 func (c *Coordinator) NewPublic() *public.Server {
-	return public.New(public.Config{Origin: c.parts.Public, ViewerURL: c.parts.ReplayURL, Ledger: c.ledger, Catalog: c.catalog, Log: c.parts.Log})
+	links := public.ReplayLinks{Origin: c.parts.Public, Ledger: c.ledger, Secret: c.parts.Secret, OperatorToken: c.parts.OperatorToken}
+	return public.New(public.Config{Origin: c.parts.Public, Links: links, ViewerURL: c.parts.ReplayURL, Ledger: c.ledger, Catalog: c.catalog, Log: c.parts.Log})
 }
 
 // Register serves the calls of other nodes.

@@ -51,6 +51,7 @@ const (
 	WarnBacklogFull      WarningCode = "backlog_full"
 	WarnStillExcluded    WarningCode = "excluded_for_good"
 	WarnFileBroken       WarningCode = "file_broken"
+	WarnFileInParts      WarningCode = "file_in_parts"
 	WarnFileMissing      WarningCode = "file_missing"
 	WarnDamaged          WarningCode = "damaged"
 )
@@ -174,6 +175,9 @@ func (c WarningCode) Advice() string {
 		return "The collection's backlog had no room for these unsaved URLs, so its watches will not fetch them. To get them, crawl the seeds once without only_new and without limits."
 	case WarnStillExcluded:
 		return "These URLs came up in the queue while a pattern in scope.exclude matched them, and lifting a pattern does not bring such URLs back. Add those that you want as seeds, or crawl again."
+	case WarnFileInParts:
+		return "The imported records of these URLs have only a part of their file: less than their head says, or a range. Parts are not joined, and nothing mends these captures. " +
+			"Links show a whole capture in their place if the collection has one, so crawl the URLs into the same collection."
 	case WarnFileBroken:
 		return "These files are kept as they came, but not all of each could be indexed. The import's list of files says where each is broken. If you have a sound copy, import that."
 	case WarnFileMissing:

@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestKeepDaysTakesNothingInFavourOfACrawlOutsideItsSchedule(t *testing.T) {
@@ -75,12 +74,10 @@ func TestTheExactLinkOfAnEmbedsErrorShowsItAlthoughALaterRunHasTheEmbed(t *testi
 		n.crawl(o, onlyNew)
 		n.edit(func() { delete(o.broken, path) })
 		n.crawl(o, onlyNew)
-		stamp := regexp.MustCompile(`\d{14}`).FindString(n.ask(&n.public, "GET /library/news/cdx?fl=timestamp&filter==status:404&url="+o.url(path), "").Body.String())
-		var breach error
+		stamp := regexp.MustCompile(`\d{23}`).FindString(n.ask(&n.public, "GET /library/news/cdx?fl=exact_timestamp&filter==status:404&url="+o.url(path), "").Body.String())
 		if answer := n.ask(&n.public, "GET /library/news/"+stamp+"id_/"+o.url(path), ""); answer.Code != http.StatusNotFound || answer.Header().Get("Memento-Datetime") == "" {
-			breach = fmt.Errorf("the capture of %q answers %d", stamp, answer.Code)
+			n.Errorf("the capture of %q answers %d", stamp, answer.Code)
 		}
-		knownbug.Shows(n.T, "265", breach)
 		n.replay(o, "1999", path)
 	})
 }

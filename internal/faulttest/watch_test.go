@@ -3,6 +3,7 @@ package faulttest
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -69,8 +70,11 @@ func TestAJSONFeedIsFetchedByEveryRunAndANewTrackingParameterMakesNoArticleNew(t
 			}
 		}
 		answer := n.ask(&n.public, "GET /library/news/2000id_/"+o.url("/a?utm_id=2"), "")
-		if answer.Body.String() != "Floods" {
-			n.Errorf("the link that was not fetched replays as %d %.200q", answer.Code, answer.Body)
+		if answer.Code != http.StatusNotFound || !strings.Contains(answer.Body.String(), o.url("/a?utm_id=1")) {
+			n.Errorf("the link that was not fetched does not offer the saved page: %d %q", answer.Code, answer.Body)
+		}
+		if saved := n.ask(&n.public, "GET /library/news/2000id_/"+o.url("/a?utm_id=1"), "").Body.String(); saved != "Floods" {
+			n.Errorf("the saved page replays as %.200q", saved)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 # 161. The later of two captures in one second has no link
 
-Status: partly mended
-Still wrong: Of two captures of a URL in one second, the timestamps of `/cdx`, and so pywb and the dashboard's links, reach only the earlier. The page's dates and its TimeMap link to both.
+Status: mended
 
 **Found by** sorting `docs/limits.md` against the brief.
 
@@ -9,10 +8,8 @@ Still wrong: Of two captures of a URL in one second, the timestamps of `/cdx`, a
 
 **Cause.** Memento and the replay tools name a second, and our links follow them.
 
-**Fix.** The dates and the TimeMap list each further capture of a second that has another body or status. Its link has nine more digits, which are a checksum of those two. Milliseconds would not do, since most imported records have none, and a serial number would change when a capture is deleted.
-
-`/cdx` keeps the 14 digits that its format has, so its readers still cannot tell the two apart.
+**Fix.** Every capture has an exact timestamp, with nine more digits that are a checksum of its status and digest. The dates, the TimeMap, the dashboard and the field `exact_timestamp` of `/cdx` use it. Milliseconds would not do, since most imported records have none, and a serial number would change when a capture is deleted. See [175](../175-one-exact-address.md).
 
 **Cost.** None for other links.
 
-**Test.** `TestEachOfTwoCapturesInOneSecondHasALink` in `internal/coordinator/public`. Its part with `/cdx` is expected to fail.
+**Test.** `TestEachOfTwoCapturesInOneSecondHasALink` in `internal/coordinator/public`.

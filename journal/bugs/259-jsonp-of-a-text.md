@@ -1,7 +1,8 @@
 # 259. jQuery's JSONP does not replay a bare text
 
-Status: partly mended
-Still wrong: In View, jQuery's JSONP does not replay if its data is a bare text, although it is saved. It does by a link to cite.
+Status: a limit
+
+In View, jQuery's JSONP does not replay if its data is a bare text, although it is saved. It does by a link to cite. [docs/limits.md](../../docs/limits.md#other-tools) says so.
 
 **Found by** an independent check of clients and connectors.
 
@@ -13,4 +14,4 @@ Still wrong: In View, jQuery's JSONP does not replay if its data is a bare text,
 
 **Cost.** None.
 
-**Test.** `TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn` in `lab/e2e`, which also has View's expected failure.
+**Test.** `TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn` in `lab/e2e`, for links to cite.

@@ -1,7 +1,6 @@
 # 265. The link to an embed's error shows a later capture
 
-Status: open
-Still wrong: If an embed was saved as an error or cut short, and a later crawl has it whole, the link to the first capture shows the later one, with that one's date.
+Status: mended
 
 **Found by** an independent check of the clients.
 
@@ -9,8 +8,8 @@ Still wrong: If an embed was saved as an error or cut short, and a later crawl h
 
 **Cause.** So that pages replay whole, `choose` puts a later capture in the place of an embed's error, whoever asks.
 
-**Fix.** One was tried, and failed: [an `id_` link with the capture's own second got the error](../experiments/265-exact-links-are-not-mended.patch). But a tool asks for embeds with their page's timestamp, which is often that very second. Three tests then found pages without the embeds that later runs had fetched. The error needs a link of its own, as in [161](161-two-captures-in-a-second.md).
+**Fix.** The error has an exact link of its own, and 14 digits mean the nearest good capture. See [175](../175-one-exact-address.md). An earlier try [gave the error to an `id_` link with the capture's own second](../experiments/265-exact-links-are-not-mended.patch). That failed, since a tool asks for embeds with their page's timestamp, which is often that very second.
 
 **Cost.** None.
 
-**Test.** `TestTheExactLinkOfAnEmbedsErrorShowsItAlthoughALaterRunHasTheEmbed` in `internal/faulttest` is expected to fail.
+**Test.** `TestTheExactLinkOfAnEmbedsErrorShowsItAlthoughALaterRunHasTheEmbed` in `internal/faulttest`.

@@ -1,7 +1,8 @@
 # 411. In some browsers, one collection's pages can set cookies for all
 
-Status: partly mended
-Still wrong: In a browser without credentialless frames, pages of two collections that are open at the same time can share cookies.
+Status: a limit
+
+In a browser without credentialless frames, pages of two collections that are open at the same time can share cookies. [docs/limits.md](../../docs/limits.md#other-tools) says so.
 
 **Found by** the browser test of public replay.
 
@@ -15,4 +16,4 @@ Still wrong: In a browser without credentialless frames, pages of two collection
 
 **Cost.** In such a browser, opening a link clears the cookies of the archive's whole registered domain, also those of other replayed pages.
 
-**Test.** `TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn` in `lab/e2e`, with Chromium's attribute taken away. Its part with two tabs is expected to fail. Firefox and Safari were not tried.
+**Test.** `TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn` in `lab/e2e`, with Chromium's attribute taken away, for pages that are opened one after the other. Firefox and Safari were not tried.

@@ -1,7 +1,6 @@
 # 415. Scripts in all languages get one language's data
 
-Status: partly mended
-Still wrong: If scripts ask one URL for data in several languages, by a header, all the answers are saved, but a page can replay with another language's.
+Status: mended
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,8 +8,8 @@ Still wrong: If scripts ask one URL for data in several languages, by a header, 
 
 **Cause.** `crawl.Apart` told scripts' requests apart only by the kind of answer that they want.
 
-**Fix.** It also has the language that any header names, and a visitor's answer does not stand in for that. Replay tools look a GET up by its URL and its time alone, so a WACZ cannot tell them more. Our own replay could, which was not attempted.
+**Fix.** `crawl.Apart` also has the language that any header names, and a visitor's answer does not stand in for that. Our replay prefers the capture of the same visit that has the request's language. Other tools look a GET up by its URL and its time alone, which `docs/limits.md` says.
 
 **Cost.** One capture for each language.
 
-**Test.** `TestEachLanguageThatScriptsAskForGetsItsOwnAnswer` in `internal/renderer`. `TestReplayTellsTheLanguagesOfOneURLApart` in `internal/archive/index` is expected to fail.
+**Test.** `TestEachLanguageThatScriptsAskForGetsItsOwnAnswer` in `internal/renderer`, `TestAScriptGetsTheAnswerInItsLanguage` in `internal/coordinator/public`, and in a browser `TestAPrivateWatchIsReplayedByALinkWhoseSecretNoScriptGets` in `lab/e2e`.

@@ -1,7 +1,6 @@
 # 423. An article's `newsid` is taken for a session
 
-Status: partly mended
-Still wrong: Pages that differ only in an id of 32 characters whose name ends in `sid` are one URL to `/cdx`, to the API's lists of captures and to pywb. Unless the name is a common one such as `newsid`, a block of one also covers all, and the link of an unsaved one shows another.
+Status: mended
 
 **Found by** an independent check of ordinary sites.
 
@@ -9,8 +8,8 @@ Still wrong: Pages that differ only in an id of 32 characters whose name ends in
 
 **Cause.** The index has pywb's keys, which drop `sid=` and 32 characters also from the end of a longer name.
 
-**Fix.** Links, dates, TimeMaps and blocks compare such parameters themselves, if the name is known to be a thing's (`index.LostIDs`). Links first did so for every name but those of known sessions, and 32 of 42 links of a shop with `XTCsid` then got 404. Blocks also missed such pages, since a key turns `newsid=MD5&cat=1` into `newcat=1`. They now keep a known id, and also try a URL without any other. The keys must stay, since pywb computes them to look a URL up.
+**Fix.** Links, dates and TimeMaps take a capture only if its URL is a spelling of the one that was asked for (`index.SamePage`). Otherwise they answer 404, and offer the similar capture. See [175](../175-one-exact-address.md). Blocks still cover such URLs unless the name is known to be a thing's, and a block's answer names the URLs that it covers. The keys must stay, since pywb computes them to look a URL up.
 
-**Cost.** A block of `/show` also covers `/show?campusid=` with an MD5, as it would a session's.
+**Cost.** One more click at a shop whose session id has an unlisted name, such as `XTCsid`. A block of `/show` also covers `/show?campusid=` with an MD5.
 
-**Test.** `TestAnIDWhoseNameEndsInSidTellsPagesApart` and `TestABlockOfOneIDSparesAnotherUnlessThatMayBeASessions` in `internal/coordinator/public`. The second has the expected failure. `TestNoNameThatEndsInSidLetsAPageEscapeItsBlock` is there too.
+**Test.** `TestAURLNeverGetsTheBodyOfAnotherButIsOfferedIt`, `TestABlockSaysHowManyCapturesItCovers` and `TestNoNameThatEndsInSidLetsAPageEscapeItsBlock` in `internal/coordinator/public`.

@@ -1,7 +1,6 @@
 # 424. An imported file's parts are not joined
 
-Status: open
-Still wrong: An imported file that another program fetched in parts, as wget does when it resumes, is served part by part and never whole. Nothing warns.
+Status: mended
 
 **Found by** an independent check of clients and connectors.
 
@@ -9,6 +8,6 @@ Still wrong: An imported file that another program fetched in parts, as wget doe
 
 **Cause.** An import indexes each response as it is. It does not note that a body is shorter than its head says, and a 206 is a capture like any other.
 
-**Fix.** Not attempted. A capture's place in the index is one record, so replay would have to find the other parts, and prove by their validators that they are of one version.
+**Fix.** An import marks a body that is shorter than its head says, and a range that is not the whole file, as truncated, and warns `file_in_parts`. A link of 14 digits then prefers a whole capture. Parts are not joined: replay would have to prove by their validators that they are of one version. Earlier imports must be made again to get the mark.
 
-**Test.** `TestAnImportedFileThatWasFetchedInTwoPartsIsServedWhole` in `internal/coordinator/public` is expected to fail.
+**Test.** `TestAnImportWarnsOfAFileInPartsAndAWholeCaptureTakesItsPlace` in `internal/coordinator/public`.

@@ -1,7 +1,8 @@
 # 425. A script's data replays in its page's place
 
-Status: partly mended
-Still wrong: pywb can replay a page as the data that its script got from the same URL, although both are saved.
+Status: a limit
+
+pywb can replay a page as the data that its script got from the same URL, although both are saved. [docs/limits.md](../../docs/limits.md#other-tools) says so.
 
 **Found by** an independent check of clients and connectors.
 
@@ -13,4 +14,4 @@ Still wrong: pywb can replay a page as the data that its script got from the sam
 
 **Cost.** Earlier imports must be made again to get the mark.
 
-**Test.** `TestAnImportedPageIsNotHiddenByItsScriptsData` in `internal/coordinator/public`, which also has the expected failure.
+**Test.** `TestAnImportedPageIsNotHiddenByItsScriptsData` in `internal/coordinator/public`, for our own links.

@@ -1,7 +1,8 @@
 # 969. The viewer garbles addresses on pages that are not in UTF-8
 
-Status: open
-Still wrong: On pages that are not in UTF-8, ReplayWeb.page does not find pictures and links with other letters than ASCII's in their addresses, although they are saved.
+Status: a limit
+
+On pages that are not in UTF-8, ReplayWeb.page does not find pictures and links with other letters than ASCII's in their addresses, although they are saved. [docs/limits.md](../../docs/limits.md#other-tools) says so.
 
 **Found by** an independent check of clients and connectors.
 
@@ -13,4 +14,4 @@ Still wrong: On pages that are not in UTF-8, ReplayWeb.page does not find pictur
 
 **Cost.** None.
 
-**Test.** `TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn` in `lab/e2e`, as a known bug.
+**Test.** None, since the fault lies in the viewer.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -170,58 +169,26 @@ const app = `<title>App</title><link rel="stylesheet" href="/style.css"><img src
 	document.body.append([getComputedStyle(document.body).color, document.images[0].naturalWidth, ...parts].join("|"));
 }</script>`
 
-func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
-	t.Parallel()
-	binary, dir := program(t), t.TempDir()
+// serveViewer returns the address of a copy of ReplayWeb.page.
+func serveViewer(t *testing.T) string {
 	if os.Getenv("FAIRSHARE_REQUIRE_TOOLS") == "" {
 		t.Skip("needs FAIRSHARE_REQUIRE_TOOLS=1, with Chromium, and npm to fetch ReplayWeb.page")
 	}
 	unpack := exec.Command("sh", "-ec", "npm pack --prefer-offline --silent replaywebpage@2.5.3; tar -xzf *.tgz")
-	unpack.Dir = dir
+	unpack.Dir = t.TempDir()
 	noError(t, unpack.Run())
-	viewer := httptest.NewServer(http.FileServer(http.Dir(filepath.Join(dir, "package"))))
-	defer viewer.Close()
-	t.Run("as up serves it", func(t *testing.T) { replayInABrowser(t, binary, "localhost", "--replay-url", viewer.URL) })
-	t.Run("behind a proxy", func(t *testing.T) {
-		replayInABrowser(t, binary, "archive.localhost", "--replay-url", viewer.URL, "--public-url", "http://archive.localhost")
-	})
-	t.Run("View, for comparison", func(t *testing.T) { viewPaddedText(t, binary, viewer.URL) })
+	viewer := httptest.NewServer(http.FileServer(http.Dir(filepath.Join(unpack.Dir, "package"))))
+	t.Cleanup(viewer.Close)
+	return viewer.URL
 }
 
-func viewPaddedText(t *testing.T, binary, viewer string) {
-	web := newInternet(t)
-	seed := web.site("padded.test", routes{
-		"/": html(`<body><script>onload = async () => {
-			const name = "jQuery360" + String(Math.random()).replace(/\D/g, "") + "_" + Date.now();
-			window[name] = (data) => document.body.append(data);
-			for (const path of ["/text", "/list"]) {
-				await new Promise((done) => document.body.append(Object.assign(document.createElement("script"), {src: path + "?callback=" + name, onload: done, onerror: done})));
-			}
-		}</script>`),
-		"*": func(w http.ResponseWriter, r *http.Request) {
-			data := map[string]string{"/text": `("a text")`, "/list": `(["a list"])`}[r.URL.Path]
-			respond(200, r.FormValue("callback")+data, "Content-Type", "text/javascript")(w, r)
-		},
+func TestALinkToCiteIsReplayedInABrowserAtAnOriginOfItsOwn(t *testing.T) {
+	t.Parallel()
+	binary, viewer := program(t), serveViewer(t)
+	t.Run("as up serves it", func(t *testing.T) { replayInABrowser(t, binary, "localhost", "--replay-url", viewer) })
+	t.Run("behind a proxy", func(t *testing.T) {
+		replayInABrowser(t, binary, "archive.localhost", "--replay-url", viewer, "--public-url", "http://archive.localhost")
 	})
-	u := deploy(t, binary, t.TempDir(), web, "--workers", "1", "--browser", "auto").operator(t).tenant("City Library", "")
-	j := u.submit(seed, hasty)
-	j.until("finished")
-	wacz := j.get("/wacz").body
-	archive := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for _, name := range []string{"Allow-Origin", "Allow-Headers", "Expose-Headers"} {
-			w.Header().Set("Access-Control-"+name, "*")
-		}
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(wacz))
-	}))
-	defer archive.Close()
-	reader := newReader(t, "127.0.0.1")
-	reader.open(viewer + "/?source=" + archive.URL + "/padded.wacz#url=" + seed)
-	reader.sees("a list")
-	var uncalled error
-	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "a text") {
-		uncalled = fmt.Errorf("jQuery's callback has not got its text: %s", shown)
-	}
-	showsKnownBug(t, "259", uncalled)
 }
 
 // quirks works only if a response's own fields, a stray percent sign, a written time and jQuery's callback are all replayed.
@@ -245,10 +212,6 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 		"/": html(app), "/style.css": respond(200, "body { color: teal }", "Content-Type", "text/css"), "/next": html("<title>Next</title>the next page"),
 		"/graphql": func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) }, "*": respond(200, "fresh data"),
 	})
-	latin := web.site("latin.test", routes{
-		"/": respond(200, "<img src='/Gr\xfc\xdfe.svg'><script>onload = () => document.body.append('width ' + document.images[0].naturalWidth)</script>", "Content-Type", "text/html; charset=iso-8859-1"),
-		"*": respond(200, `<svg xmlns="http://www.w3.org/2000/svg" width="7" height="7"/>`, "Content-Type", "image/svg+xml"),
-	})
 	odd := web.site("quirks.test", routes{
 		"/": respond(200, "wait", "Content-Type", "text/html", "Refresh", "0; url=http://quirks.test/page"), "/page": html(quirks),
 		"/posts": respond(200, "[]", "X-Pages", "3", "Link", `</posts?page=2>; rel="next"`),
@@ -269,18 +232,10 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 	other := u.call(201, "POST", "/v1/collections", `{"name": "other", "access": "public"}`).text("public_url")
 	u.submit(seed, hasty, `"collection": "apps"`).until("finished")
 	u.submit(seed+"next", hasty, `"collection": "other"`).until("finished")
-	u.submit(latin, hasty, `"collection": "apps"`).until("finished")
 	u.submit(odd, hasty, `"collection": "apps"`).until("finished")
 	asked := len(web.requests("app.test", "")) + len(web.requests("pictures.test", ""))
 
 	reader := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
-	reader.open(p + "/" + latin)
-	reader.sees("width")
-	var broken error
-	if shown := reader.inPage(`document.body.innerText`); !strings.Contains(shown, "width 7") {
-		broken = fmt.Errorf("a page in Latin-1 shows its picture with the %s", shown)
-	}
-	showsKnownBug(t, "969", broken)
 	reader.open(p + "/" + odd)
 	reader.sees(`3|true|true|(["/events"])|/padded`)
 	reader.sees("got a text")
@@ -308,20 +263,6 @@ func replayInABrowser(t *testing.T, binary, domain string, flags ...string) {
 		older.open(other + "/" + seed + "next")
 		older.sees("the next page")
 		same(t, "what another collection shares without credentialless frames", older.inPage(`[origin === "`+own+`", document.cookie].join()`), "false,")
-
-		tab, closeTab := chromedp.NewContext(older.ctx)
-		defer closeTab()
-		beside := older
-		beside.ctx = tab
-		must(chromedp.Call(tab, page.AddScriptToEvaluateOnNewDocument, asOlder))
-		beside.open(p + "/" + seed + "next")
-		beside.sees("the next page")
-		beside.inPage(`document.cookie = "planted=4; path=/; domain=` + domain + `"`)
-		if shared := older.inPage(`document.cookie`); shared != "" && os.Getenv("FAIRSHARE_KNOWN_BUGS") == "fail" {
-			t.Errorf("known bug 411: a tab of another collection has set %s", shared)
-		} else {
-			t.Logf("expected failure, known bug 411: a tab of another collection has set %q", shared)
-		}
 	}
 	request := must(http.NewRequest("GET", u.Public[0]+"/City%20Library/other/", nil))
 	request.Host = strings.TrimPrefix(own, "http://")
@@ -345,7 +286,9 @@ func replayALaterCaptureOfOneSecond(u user, reader reader, home string) {
 	u.call(201, "POST", "/v1/imports?collection=other&name=twins.warc", file, "Content-Type", "application/octet-stream")
 	var stamp string
 	eventually(u.T, "the later one is listed", func() bool {
-		stamp = regexp.MustCompile(`\d{23}`).FindString(string(ask(u.Public[0], "", "GET", "/City%20Library/other/timemap/link/http://old.test/", "").body))
+		if stamps := regexp.MustCompile(`\d{23}`).FindAllString(string(ask(u.Public[0], "", "GET", "/City%20Library/other/timemap/link/http://old.test/", "").body), -1); len(stamps) == 2 {
+			stamp = stamps[1]
+		}
 		return stamp != ""
 	})
 	reader.open(home + "/" + stamp + "/http://old.test/")

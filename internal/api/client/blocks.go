@@ -13,6 +13,11 @@ func (c *Client) CreateBlock(ctx context.Context, r api.BlockRequest) (api.Block
 	return call[api.Block](ctx, c, request{method: http.MethodPost, path: "/v1/blocks", header: newKey(), body: r})
 }
 
+// Block returns a block, with what it covers.
+func (c *Client) Block(ctx context.Context, id string) (api.Block, error) {
+	return get[api.Block](ctx, c, "/v1/blocks/"+url.PathEscape(id))
+}
+
 // ListBlocks returns all of the caller's blocks, oldest first.
 func (c *Client) ListBlocks(ctx context.Context) (api.BlockList, error) {
 	return get[api.BlockList](ctx, c, "/v1/blocks")

@@ -45,6 +45,11 @@ func (c *Client) DeleteCollection(ctx context.Context, name string) error {
 	return c.remove(ctx, collectionPath(name))
 }
 
+// ReplayLink makes a link that replays a collection. With signedIn, the answer also has an address that signs a browser in.
+func (c *Client) ReplayLink(ctx context.Context, name string, signedIn bool) (api.ReplayLink, error) {
+	return call[api.ReplayLink](ctx, c, request{method: http.MethodPost, path: collectionPath(name) + "/replay-link?signed_in=" + strconv.FormatBool(signedIn)})
+}
+
 // Pages returns a part of a search of a collection's pages.
 func (c *Client) Pages(ctx context.Context, name string, q api.PageQuery) (api.PageList, error) {
 	query := url.Values{"q": {q.Words}, "limit": {strconv.Itoa(q.Limit)}, "cursor": {q.Cursor}}

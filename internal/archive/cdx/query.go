@@ -21,16 +21,17 @@ const maxLines, usualLines = 10_000, 1000
 
 // Params are a query as its client sends it.
 type Params struct {
-	URL     string   `query:"url" maxLength:"8192" doc:"Required. URLs that a replay tool takes for the same match too, such as those with www. or another scheme."`
-	Match   string   `query:"matchType" enum:"exact,prefix,host,domain" doc:"The default is domain for a url that begins with *., prefix for one that ends with *, and otherwise exact."`
-	From    string   `query:"from" doc:"A time such as 20270131120000, or the start of one. Earlier captures are left out."`
-	To      string   `query:"to" doc:"Later captures are left out. So 2027 takes in all of that year."`
-	Closest string   `query:"closest" doc:"The captures that are nearest to this time come first."`
-	Sort    string   `query:"sort" enum:"closest,reverse" doc:"Without closest, reverse gives the last lines first."`
-	Filters []string `query:"filter,explode" maxItems:"16" doc:"FIELD:TEXT keeps the lines whose field contains the text, =FIELD:TEXT those where it is the text, and ~FIELD:PATTERN those where it begins with a match. A ! in front keeps the others."`
-	Fields  string   `query:"fl" maxLength:"200" doc:"Only these fields, separated by commas."`
-	Output  string   `query:"output" enum:"cdxj,json" doc:"With json, each line is one object."`
-	Limit   int      `query:"limit" minimum:"1" doc:"A collection gives all lines by default. For a crawl, or with closest, the default is 1,000, and the most is 10,000 or about 4 MiB."`
+	URL      string   `query:"url" maxLength:"8192" doc:"Required. URLs that a replay tool takes for the same match too, such as those with www. or another scheme."`
+	Match    string   `query:"matchType" enum:"exact,prefix,host,domain" doc:"The default is domain for a url that begins with *., prefix for one that ends with *, and otherwise exact."`
+	From     string   `query:"from" doc:"A time such as 20270131120000, or the start of one. Earlier captures are left out."`
+	To       string   `query:"to" doc:"Later captures are left out. So 2027 takes in all of that year."`
+	Closest  string   `query:"closest" doc:"The captures that are nearest to this time come first."`
+	Sort     string   `query:"sort" enum:"closest,reverse" doc:"Without closest, reverse gives the last lines first."`
+	Filters  []string `query:"filter,explode" maxItems:"16" doc:"FIELD:TEXT keeps the lines whose field contains the text, =FIELD:TEXT those where it is the text, and ~FIELD:PATTERN those where it begins with a match. A ! in front keeps the others."`
+	Collapse string   `query:"collapse" maxLength:"40" doc:"A field such as digest, or the start of one such as timestamp:8. A line is left out if the line before it has the same value. For a crawl, only the first 10,000 lines are looked at."`
+	Fields   string   `query:"fl" maxLength:"200" doc:"Only these fields, separated by commas."`
+	Output   string   `query:"output" enum:"cdxj,json" doc:"With json, each line is one object."`
+	Limit    int      `query:"limit" minimum:"1" doc:"A collection gives all lines by default. For a crawl, or with closest, the default is 1,000, and the most is 10,000 or about 4 MiB."`
 }
 
 // WithRequest mends a raw query of the form request=REQUEST?url=URL&..., in which a POST's REQUEST takes the place of its URL.
@@ -70,6 +71,7 @@ type Query struct {
 	fields   []string // nil for all
 	asJSON   bool
 	limit    int // of one Selection
+	collapser
 
 	// These are for an answer in several parts: see walks.go.
 	wanted int     // lines, in this part and the later ones
@@ -99,6 +101,15 @@ func (p Params) Query() (Query, error) {
 			return q, blame("filter", "%v", err)
 		}
 		q.filters = append(q.filters, f)
+	}
+	if p.Collapse != "" {
+		var err error
+		if q.collapser, err = newCollapser(p.Collapse, q.wanted); err != nil {
+			return q, blame("collapse", "%v", err)
+		} else if p.Closest != "" {
+			return q, blame("collapse", "it compares lines in the order of their times, so it cannot be had with closest")
+		}
+		q.limit, q.wanted = maxLines, math.MaxInt // The client's limit counts only the lines that are left.
 	}
 	for name := range strings.FieldsFuncSeq(p.Fields, func(r rune) bool { return r == ',' }) {
 		field, err := fieldNamed(name)

@@ -88,10 +88,13 @@ func (q Query) distance(c Capture) int64 {
 	return max(ms, -ms)
 }
 
-// Text returns the answer.
+// Text returns the answer. It may be called once.
 func (s *Selection) Text() (text []byte) {
 	s.trim()
 	for _, c := range s.kept {
+		if !s.Query.keeps(c.Line) {
+			continue
+		}
 		text = append(text, s.Query.format(c.Line)...)
 		if c.Original != "" {
 			text = append(text, s.Query.format(c.Original)...)

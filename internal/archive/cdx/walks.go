@@ -58,7 +58,7 @@ func (s *Selection) Begin(w Walk) (enough func(key string) bool) {
 	}
 }
 
-// Rest returns the query for the next part of the answer, if there is one.
+// Rest comes after Text. It returns the query for the next part of the answer, if there is one.
 func (s *Selection) Rest() (_ Query, more bool) {
 	rest := s.Query
 	rest.wanted, rest.resume = rest.wanted-s.admitted, strings.Clone(s.stoppedAt)
@@ -66,7 +66,7 @@ func (s *Selection) Rest() (_ Query, more bool) {
 		last := s.kept[len(s.kept)-1]
 		rest.wanted, rest.resume, rest.after = s.Query.wanted-len(s.kept), index.ByURL+last.key()+" "+last.Time.Format(index.TimeLayout), last
 	}
-	return rest, rest.closest.IsZero() && rest.wanted > 0 && rest.resume != ""
+	return rest, rest.closest.IsZero() && rest.wanted > 0 && !rest.isFull() && rest.resume != ""
 }
 
 // IsRest reports whether the query is for a later part of an answer.

@@ -15,7 +15,8 @@ func (e *Exporter) Collection(tenant string, source collection.Source, archives 
 	return r
 }
 
-// CDXJLine returns the line of an entry, given the key of its row.
+// CDXJLine returns the line of an entry with its exact timestamp, given the key of its row.
 func CDXJLine(key string, e *index.Entry, filename string) string {
-	return string(appendCDXJ(make([]byte, 0, 512), key, e, filename))
+	line := appendCDXJ(make([]byte, 0, 512), key, e, filename)
+	return string(line[:len(line)-len("}\n")]) + `, "exact_timestamp": "` + e.ExactTimestamp() + "\"}\n"
 }

@@ -54,9 +54,10 @@ type Crawl struct {
 	Version    int64          // the length of its WARC
 	Source     archive.Source // gives that version or a later one
 
-	Retried      bool // its CDXJ, also in a WACZ, leaves out the records that a retry replaces
-	Deduplicated bool // it may have revisits
-	OnlyNew      bool // it may leave embeds to other crawls
+	Retried      bool          // its CDXJ, also in a WACZ, leaves out the records that a retry replaces
+	Exact        bool          // the lines of its lookups have their exact timestamps
+	Deduplicated bool          // it may have revisits
+	OnlyNew      bool          // it may leave embeds to other crawls
 	Needs        archive.Needs // what it has left to them so far: see embeds.go
 	// Originals, unless it is nil, locates the crawls that have those embeds, and the originals of its revisits.
 	// Its WARC, WACZ and CDXJ then have those records too: see originals.go.

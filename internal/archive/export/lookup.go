@@ -19,14 +19,15 @@ func WARCName(crawl string, _ *index.Entry) string { return warcName(Crawl{ID: c
 // A lookup is one query of a crawl's index.
 type lookup struct {
 	cdx.Selection
-	name Namer
+	name  Namer
+	exact bool // its lines have their exact timestamps
 }
 
 // Lookup returns the lines of a crawl's latest CDXJ that a query asks for, and of those of its Earlier crawls.
 // If the crawl has Originals, the embeds that it has left to other crawls are among them.
 // After an exact match that is a revisit comes the line of its original, from the CDXJ of the crawl that has that.
 func (e *Exporter) Lookup(ctx context.Context, c Crawl, q cdx.Query, name Namer) ([]byte, error) {
-	l := &lookup{cdx.Selection{Query: q}, name}
+	l := &lookup{cdx.Selection{Query: q}, name, c.Exact}
 	if c.Originals != nil {
 		if err := (job{Exporter: e, ctx: ctx, crawl: c}).lookUpEmbeds(l); err != nil {
 			return nil, err
@@ -120,5 +121,8 @@ func (l *lookup) add(crawl string, e index.Entry) bool {
 }
 
 func (l *lookup) line(crawl string, e index.Entry) string {
+	if l.exact {
+		return CDXJLine(e.URLKey(), &e, l.name(crawl, &e))
+	}
 	return string(appendCDXJ(nil, e.URLKey(), &e, l.name(crawl, &e)))
 }

@@ -31,6 +31,9 @@ const (
 	// KindRevisit is an imported revisit. Its original may come with any other import, so it is looked for only when it is needed.
 	KindRevisit = "revisit"
 
+	// TruncatedPart marks an imported response whose record does not say that it lacks a part of its file.
+	TruncatedPart = "part"
+
 	maxHeaderBytes     = 256 << 10
 	startBytes         = 256 << 10 // of a block are looked at
 	maxForeignURLBytes = 7 << 10
@@ -134,6 +137,9 @@ func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 			payload = digest
 			digest.Write(body)
 		}
+		if e.Truncated == "" && isPart(e, fieldsOf(head)) {
+			e.Truncated = TruncatedPart
+		}
 	}
 	if _, err := io.Copy(payload, rest); err != nil || block.left > 0 {
 		return nil, cmp.Or(err, ErrCutShort)
@@ -148,6 +154,17 @@ func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 	}
 	f.pair(record)
 	return e, flaw
+}
+
+// isPart reports whether a response has only a part of its file: less than its head says, or a range.
+func isPart(e *Entry, head fieldMap) bool {
+	if e.Status == http.StatusPartialContent {
+		return !strings.EqualFold(head.get("Content-Range"), fmt.Sprintf("bytes 0-%d/%d", e.Bytes-1, e.Bytes))
+	}
+	// A browser's archive may keep the length of a compressed body that it has unpacked. That body is no shorter, unless it is tiny.
+	stated, err := strconv.ParseInt(head.get("Content-Length"), 10, 64)
+	isCoded := head.get("Transfer-Encoding") != "" || head.get("Content-Encoding") != "" && stated < 1<<10
+	return err == nil && e.Status/100 == 2 && e.Status != http.StatusNoContent && e.Bytes < stated && !isCoded
 }
 
 func skipNewlines(text *bufio.Reader) (n int, _ error) {

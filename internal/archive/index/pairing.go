@@ -69,6 +69,9 @@ func (f *Foreign) pair(next exchangePart) {
 		if request.Method != "" {
 			capture.Method, capture.BodyDigest, capture.Query, capture.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
 		}
+		if request.Method == http.MethodHead && capture.Truncated == TruncatedPart { // Its head only says how long a GET's body is.
+			capture.Truncated = ""
+		}
 		f.unpaired = slices.Delete(f.unpaired, i, i+1)
 	} else if next.capture != nil || next.request != nil {
 		f.unpaired = append(f.unpaired, next)

@@ -33,6 +33,10 @@ func (o Origin) Cited(link string) (c Citation, ok bool) {
 	if tenant, name := namesOf(c.Collection); label(at.host) == labelOf(tenant, name) {
 		c.Tenant, c.Collection, rest = tenant, name, withoutModifier(rest)
 	}
+	if c.Tenant == linkTenant {
+		claimed := claimOf(c.Collection)
+		c.Tenant, c.Collection = claimed.tenant, claimed.name
+	}
 	l, _ := parseLink(rest) // One that is malformed has no URL.
 	c.URL, c.Elsewhere = l.url, at.host != o.host && label(at.host) != labelOf(c.Tenant, c.Collection)
 	return c, at.host != "" && (!c.Elsewhere || o.sharesMachineWith(at) || wholeURL.MatchString(rest) || bareURL.MatchString(rest))

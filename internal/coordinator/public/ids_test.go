@@ -5,24 +5,37 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 )
 
-func TestAnIDWhoseNameEndsInSidTellsPagesApart(t *testing.T) {
+func TestAURLNeverGetsTheBodyOfAnotherButIsOfferedIt(t *testing.T) {
 	url := func(name, digit string) string { return "http://a.test/show?" + name + "=" + strings.Repeat(digit, 32) }
 	l := open(t)
 	p := l.publish("news", api.AccessPublic)
 	l.imported("news",
 		[5]string{"response", url("newsid", "a"), "01-01", "200 OK", "the first"},
 		[5]string{"response", url("newsid", "b"), "01-02", "200 OK", "the second"},
+		[5]string{"response", url("campusid", "a"), "01-02", "200 OK", "a campus"},
 		[5]string{"response", url("sid", "a"), "01-02", "200 OK", "a forum"},
-		[5]string{"response", url("XTCsid", "a"), "01-02", "200 OK", "a shop"})
-	for _, way := range []string{"/2020id_/", "/timemap/link/", "/*/", "/"} {
-		get(t, 404, p+way+url("newsid", "c"))
+		[5]string{"response", url("XTCsid", "a"), "01-02", "200 OK", "a shop"},
+		[5]string{"response", "http://a.test/cart;jsessionid=1A", "01-02", "200 OK", "a cart"},
+		[5]string{"response", "http://a.test/story?utm_source=feed", "01-02", "200 OK", "a story"},
+		[5]string{"response", "http://a.test/watch?v=AbC&t=1", "01-02", "200 OK", "a film"})
+	host, captures := public.ViewersPlace("City Library", "news")
+	viewer := p[:strings.Index(p, "/City")] + captures + "2020id_/"
+	for asked, similar := range map[string]string{
+		url("newsid", "c"): url("newsid", "")[:20], url("campusid", "c"): url("campusid", "a"), url("XTCsid", "c"): url("XTCsid", "a"),
+		"http://a.test/story?utm_source=mail": "story?utm_source=feed", "http://a.test/watch?v=abc&t=1": "watch?v=AbC",
+	} {
+		for _, way := range []string{"/2020id_/", "/2020/", "/timemap/link/", "/*/", "/"} {
+			get(t, 404, p+way+asked).says(similar, 1).has("Memento-Datetime", "")
+		}
+		get(t, 404, viewer+asked, "Host", host)
 	}
 	get(t, 200, p+"/timemap/link/"+url("newsid", "a")).says(url("newsid", "b"), 0)
-	get(t, 200, p+"/2021id_/"+url("NewsID", "A")).says("the first", 1)
 	get(t, 200, p+"/2020id_/"+url("sid", "c")).says("a forum", 1)
-	get(t, 200, p+"/2020id_/"+url("XTCsid", "c")).says("a shop", 1)
+	get(t, 200, p+"/2020id_/http://a.test/cart;jsessionid=2B").says("a cart", 1)
+	get(t, 200, p+"/2020id_/https://www.a.test/w%61tch/?t=1&v=AbC").says("a film", 1)
 
 	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: url("newsid", "a"), Match: "exact"}))
 	get(t, 451, p+"/2020id_/"+url("newsid", "a"))

@@ -22,6 +22,9 @@ func placesFor(l link, target *url.URL) int64 {
 		if url := asked.Get("url"); cmp.Or(asked.Get("matchType"), "exact") == "exact" && !strings.Contains(url, "*") {
 			lineBytes = 800 + 4*len(url)
 		}
+		if asked.Has("collapse") { // The limit then says nothing of how many lines are held.
+			asked.Del("limit")
+		}
 		return int64(1 + min(min(max(cmp.Or(limitOf(asked), 1000), 0), 1<<20)*lineBytes, 3*cdx.MaxBytes)>>20)
 	case front, dates:
 		return 4
@@ -43,14 +46,14 @@ func (r *request) serveLines() error {
 	asked := parametersOf(r.URL)
 	params := cdx.Params{
 		URL: asked.Get("url"), Match: asked.Get("matchType"), From: asked.Get("from"), To: asked.Get("to"), Closest: asked.Get("closest"),
-		Sort: asked.Get("sort"), Filters: asked["filter"], Fields: asked.Get("fl"), Output: asked.Get("output"), Limit: limitOf(asked),
+		Sort: asked.Get("sort"), Filters: asked["filter"], Collapse: asked.Get("collapse"), Fields: asked.Get("fl"), Output: asked.Get("output"), Limit: limitOf(asked),
 	}
 	choices := map[string][]string{
 		"matchType": {"", "exact", "prefix", "host", "domain"}, "sort": {"", "closest", "reverse"}, "output": {"", "cdxj", "json"},
-		"url": nil, "from": nil, "to": nil, "closest": nil, "filter": nil, "fl": nil, "limit": nil,
+		"url": nil, "from": nil, "to": nil, "closest": nil, "filter": nil, "collapse": nil, "fl": nil, "limit": nil,
 	}
 	for name, values := range asked {
-		if allowed, known := choices[name]; !known || len(values) > 16 || allowed != nil && !slices.Contains(allowed, values[0]) || name == "limit" && params.Limit < 1 {
+		if allowed, known := choices[name]; !known || len(values) > 16 || allowed != nil && !slices.Contains(allowed, values[0]) || name == "limit" && params.Limit < 1 || name == "collapse" && len(values) > 1 {
 			return badRequest(fmt.Sprintf("This index does not take %.40s=%.40s.", name, values[0]))
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
@@ -24,8 +26,16 @@ const (
 // A link is what follows a collection's public_url and a slash.
 type link struct {
 	view  view
-	stamp string // may be cut short, or have a mark: see seconds.go
+	stamp string // may be cut short, or be exact: see exact.go
 	url   string // normalised
+}
+
+// time returns the start of the link's timestamp, or the present if it has none.
+func (l link) time() time.Time {
+	if l.stamp == "" {
+		return time.Now()
+	}
+	return cdx.StartOf(l.stamp[:min(len(l.stamp), len(stampLayout))])
 }
 
 var (

@@ -8,16 +8,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/post"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const (
@@ -32,7 +29,7 @@ func inLink(url string) string { return index.Printable(api.InLink(url), `<>"`) 
 func (r *request) mementoURL(c *collection.Capture) string { return r.urlAt(c, stampOf(c.Time)) }
 
 func (r *request) urlAt(c *collection.Capture, stamp string) string {
-	return r.home() + "/" + stamp + "/" + inLink(c.URL)
+	return r.home() + "/" + stamp + "/" + inLink(c.ReplayURL())
 }
 
 func (r *request) mementoLink(c *collection.Capture, stamp, relation string) string {
@@ -81,13 +78,13 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 		relation string
 		at       time.Time
 	}{{"last ", time.Now().Add(sameVisit)}, {"first ", time.Unix(0, 0)}} {
-		switch other, found, err := r.captures.Nearest(ctx, l.url, end.at, withIDsOf(l.url, r.isListed)); {
+		switch other, found, err := r.captures.Nearest(ctx, l.url, end.at, ofPage(l.url, r.isListed)); {
 		case err != nil:
 			return err
 		case !found || r.mementoURL(&other) == r.mementoURL(c):
 			relation = end.relation + relation
 		default:
-			ends = append(ends, r.mementoLink(&other, stampOf(other.Time), end.relation+"memento"))
+			ends = append(ends, r.mementoLink(&other, other.ExactTimestamp(), end.relation+"memento"))
 		}
 	}
 	r.setLinks(l.url, append(ends, r.mementoLink(c, stampOf(c.Time), relation))...)
@@ -95,81 +92,17 @@ func (r *request) serveTimeGate(ctx context.Context, l link) (err error) {
 	return nil
 }
 
-// choose returns the capture that a link means. The index takes variants of a URL for the same, such as those with www. or in
-// upper case, but one may redirect to another or be another page. So they only stand in where the URL itself is missing.
-func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time, filter collection.Filter) (*collection.Capture, error) {
-	url, name := wanted.ReplayURL(), wanted.Name()
-	filter = withIDsOf(wanted.URL, filter)
-	// Each search that finds nothing has seen all the variants, and so knows how good the best of them is.
-	for worst := 0; worst <= unlike; {
-		next := unlike + 1
-		c, found, err := r.captures.Nearest(ctx, url, at, func(c *collection.Capture) (bool, error) {
-			keep, err := filter(c)
-			if d := difference(c, name); keep && d > worst {
-				keep, next = false, min(next, d)
-			}
-			return keep, err
-		})
-		if worst = next; err != nil {
-			return nil, err
-		} else if !found {
-			continue
-		} else if err := r.checkRecords(ctx, ranOnlyAt(at, c.Time)); err != nil {
-			return nil, err
-		}
-		if mended, found, err := r.captures.Mended(ctx, &c, filter); err != nil || found {
-			return &mended, err
-		}
-		return r.behindNotice(ctx, &c, filter)
-	}
-	return nil, cmp.Or[error](r.checkRecords(ctx, anyCrawl), errNotArchived)
-}
-
-// withIDsOf keeps other pages out of a filter that share a URL's key, since that takes their ids for sessions.
-func withIDsOf(url string, filter collection.Filter) collection.Filter {
-	ids := index.LostIDs(url)
-	return func(c *collection.Capture) (bool, error) {
-		if !slices.Equal(index.LostIDs(c.URL), ids) {
-			return false, nil
-		}
-		return filter(c)
-	}
-}
-
-// unlike is the greatest difference.
-const unlike = 4
-
-// difference says how ill a capture fits a request's name. A variant's redirect may lead back to that, and its error may be its own.
-func difference(c *collection.Capture, name string) (d int) {
-	own := c.Name()
-	if own == name {
-		return 0
-	}
-	if pathAndQuery(own) != pathAndQuery(name) {
-		d += 2
-	}
-	if c.Status/100 != 2 {
-		d++
-	}
-	return 1 + d
-}
-
-func pathAndQuery(name string) string {
-	path, query, _ := strings.Cut(weburl.RequestURI(name), "?")
-	return strings.TrimSuffix(path, "/") + "?" + query
-}
-
 // secondsApart works for times whose distance no time.Duration can hold.
 func secondsApart(a, b time.Time) int64 { return max(a.Unix()-b.Unix(), b.Unix()-a.Unix()) }
 
 // eachCapture calls see with those of a URL that are listed, oldest first, within a period that is the start of a timestamp. It fails if there is none.
-func (r *request) eachCapture(ctx context.Context, url, period string, see func(c *collection.Capture, stamp string) error) error {
+func (r *request) eachCapture(ctx context.Context, url, period string, see func(*collection.Capture) error) error {
 	if err := r.checkRecords(ctx, anyCrawl); err != nil {
 		return err
 	}
 	var outcome error = errNotArchived
 	var inSecond []collection.Capture
-	from, isOwn := index.URLPrefix(url)+period, withIDsOf(url, r.exists)
+	from, isOwn := index.URLPrefix(url)+period, ofPage(url, r.exists)
 	for c, err := range r.captures.Scan(ctx, from, from+"~", false) {
 		if err == nil {
 			err = r.account.pay(ctx, 0)
@@ -203,8 +136,8 @@ func (r *request) serveTimeMap(l link) error {
 	r.reply.Header().Set("Link", fmt.Sprintf(`%s; anchor="%s"`, r.linksOf(l.url, "timemap")[2], inLink(l.url)))
 	text := bufio.NewWriterSize(r.reply, pieceBytes)
 	start := strings.Join(r.linksOf(l.url, "self"), ",\n")
-	err := r.eachCapture(r.ctx, l.url, "", func(c *collection.Capture, stamp string) error {
-		_, err := text.WriteString(start + ",\n" + r.mementoLink(c, stamp, "memento"))
+	err := r.eachCapture(r.ctx, l.url, "", func(c *collection.Capture) error {
+		_, err := text.WriteString(start + ",\n" + r.mementoLink(c, c.ExactTimestamp(), "memento"))
 		start = ""
 		return err
 	})
@@ -219,10 +152,7 @@ func (r *request) wantsPage() bool { return strings.Contains(r.Header.Get("Accep
 
 // serveMemento answers 451 where the capture that the link means is blocked, and never shows another in its place.
 func (r *request) serveMemento(ctx context.Context, l link) error {
-	at, wanted := time.Now(), index.Named(l.url)
-	if l.stamp != "" {
-		at = cdx.StartOf(l.stamp)
-	}
+	at, wanted := l.time(), index.Named(l.url)
 	var body []byte
 	if r.Method == http.MethodPost {
 		var err error
@@ -232,12 +162,11 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 		r.account.owed.Add(int64(len(body)) * 20 * int64(byteCost))
 		wanted.SetPost(r.Header.Get("Content-Type"), string(body))
 	}
-	c, err := r.marked(ctx, l)
+	c, err := r.exactly(ctx, l)
 	if err == errNotArchived {
-		c, err = r.choose(ctx, wanted, at, r.exists)
-	}
-	if err == nil && l.view == replayed && !r.wantsPage() && len(l.stamp) == len(stampLayout) && l.stamp != stampOf(c.Time) {
-		c, err = r.orScripts(ctx, wanted, l.stamp, c)
+		if c, err = r.choose(ctx, wanted, at, r.exists); err == nil && c.Method == "" && !r.wantsPage() {
+			c, err = r.inLanguage(ctx, wanted, at, c)
+		}
 	}
 	if err == errNotArchived && len(body) > 0 {
 		earlier := *wanted
@@ -248,8 +177,8 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 	if err == errNotArchived {
 		c, err = r.namesake(ctx, wanted, at)
 	}
-	if r.forViewer && !r.wantsPage() {
-		c, err = r.standIn(ctx, wanted, at, c, err)
+	if err == errNotArchived && r.forViewer && !r.wantsPage() && !r.blocks.covers(l.url, at) {
+		c, err = r.standIn(ctx, wanted, at)
 	}
 	if err == errNotArchived {
 		c, err = r.guess(ctx, wanted, at)
@@ -266,12 +195,12 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 
 func (r *request) serveCapture(c *collection.Capture, l link) error {
 	stamp := stampOf(c.Time)
-	if l.stamp == markedStampOf(c) {
+	if len(l.stamp) == index.ExactDigits && c.HasTimestamp(l.stamp) {
 		stamp = l.stamp
 	}
 	r.setLinks(c.URL, r.mementoLink(c, stamp, "memento"))
 	framed := l.view == replayed && c.Status/100 != 3
-	if framed && (l.stamp != stamp || inLink(l.url) != inLink(c.URL)) {
+	if framed && (l.stamp != stamp || !isAt(c, l.url)) {
 		r.redirect(http.StatusFound, r.urlAt(c, stamp))
 		return nil
 	}

@@ -51,6 +51,15 @@ func (o Origin) replaying(tenant, name string) (_ Origin, ok bool) {
 	return Origin{o.scheme, labelOf(tenant, name) + "." + u.Host}, true
 }
 
+// framing returns the origin at which a browser gets the frame of a replay link. That is the Origin itself, unless that is local.
+// Then it must be of the same site as the origin that replays (see needsOwnSite), and yet another, since its address has the secret.
+func (o Origin) framing(id string) Origin {
+	if replaying, _ := o.replaying(linkTenant, id); o.isLocal() {
+		return Origin{o.scheme, "link." + replaying.host}
+	}
+	return o
+}
+
 func (o Origin) isLocal() bool {
 	name := (&url.URL{Host: o.host}).Hostname()
 	return name == "localhost" || net.ParseIP(name).IsLoopback()

@@ -65,7 +65,7 @@ func (r *request) show(status int, page string, data any) error {
 
 // showOfCollection gives a page links without a host, which work at any coordinator.
 func (r *request) showOfCollection(status int, page string, data fields) error {
-	data["Home"], data["Title"] = pathOf(r.tenant, r.name), cmp.Or(r.collection.Title, r.name)
+	data["Home"], data["Title"] = r.path(), cmp.Or(r.collection.Title, r.name)
 	return r.show(status, page, data)
 }
 
@@ -81,6 +81,15 @@ func (r *request) showProblem(p *problem) {
 		header.Set("Retry-After", "1")
 	case errMethod:
 		header.Set("Allow", "GET, HEAD")
+	case errDeadLink:
+		header.Set("WWW-Authenticate", `Bearer realm="fairshare"`)
+	}
+	if r.wantsData {
+		header.Set("Content-Type", "application/problem+json")
+		header.Set("X-Content-Type-Options", "nosniff")
+		r.reply.WriteHeader(p.status)
+		_ = json.NewEncoder(r.reply).Encode(fields{"status": p.status, "title": p.Title, "detail": p.Detail}) // as below
+		return
 	}
 	_ = r.show(p.status, "problem", p) // It fails only if the reader has gone.
 }
@@ -112,10 +121,10 @@ type listing struct {
 
 func (r *request) listingOf(c *collection.Capture, stamp string) listing {
 	r.account.owed.Add(int64(listedCost))
-	home := pathOf(r.tenant, r.name)
+	home := r.path()
 	return listing{
 		URL: c.URL, Title: c.Title, Status: c.Status, Date: c.Time.Format(time.DateTime) + " UTC",
-		Link: home + "/" + stamp + "/" + inLink(c.URL), Dates: home + "/*/" + inLink(c.URL),
+		Link: home + "/" + stamp + "/" + inLink(c.ReplayURL()), Dates: home + "/*/" + inLink(c.ReplayURL()),
 	}
 }
 
@@ -129,7 +138,7 @@ func (r *request) showFront(ctx context.Context) error {
 	}
 	var pages []listing
 	for _, c := range found {
-		pages = append(pages, r.listingOf(&c, stampOf(c.Time)))
+		pages = append(pages, r.listingOf(&c, c.ExactTimestamp()))
 	}
 	var elements crawl.Metadata
 	_ = json.Unmarshal(r.collection.Metadata, &elements) // It is empty, or was checked.
@@ -151,13 +160,13 @@ func (r *request) showDates(ctx context.Context, l link) error {
 	var periods []period
 	within := l.stamp[:min(len(l.stamp), len(stampLayout))]
 	length, last := min(max(4, len(within)/2*2+2), len(stampLayout)), ""
-	err := r.eachCapture(ctx, l.url, within, func(c *collection.Capture, stamp string) error {
+	err := r.eachCapture(ctx, l.url, within, func(c *collection.Capture) error {
 		if len(captures) <= capturesListed {
-			captures = append(captures, r.listingOf(c, stamp))
+			captures = append(captures, r.listingOf(c, c.ExactTimestamp()))
 		}
 		if start := stampOf(c.Time)[:length]; start != last {
 			name := cdx.StartOf(start).Format(time.DateTime)[:4+(length-4)*3/2]
-			last, periods = start, append(periods, period{Name: name, Link: pathOf(r.tenant, r.name) + "/" + start + "*/" + l.url})
+			last, periods = start, append(periods, period{Name: name, Link: r.path() + "/" + start + "*/" + l.url})
 		}
 		periods[len(periods)-1].Count++
 		return nil
@@ -174,9 +183,12 @@ func (r *request) showDates(ctx context.Context, l link) error {
 
 // showFrame has the status of an archived error, as RFC 7089 asks.
 func (r *request) showFrame(c *collection.Capture, stamp string) error {
-	data := fields{"Capture": r.listingOf(c, stamp), "Loader": "", "Plain": pathOf(r.tenant, r.name) + "/" + stamp + "id_/" + inLink(c.URL)}
+	data := fields{"Capture": r.listingOf(c, stamp), "Loader": "", "Plain": r.path() + "/" + stamp + "id_/" + inLink(c.ReplayURL())}
 	if loader := r.loaderURL(); loader != "" {
-		data["Loader"] = loader + "#" + stamp + "/" + inLink(c.URL)
+		data["Loader"] = loader + "#" + stamp + "/" + inLink(c.ReplayURL())
+	}
+	if r.secret != "" {
+		data["Captures"] = r.path() + "/" + relayedBelow
 	}
 	if c.Status >= http.StatusBadRequest {
 		return r.showOfCollection(int(c.Status), "frame", data)

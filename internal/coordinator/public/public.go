@@ -1,5 +1,6 @@
 // Package public serves the collections that are not private to readers who have no token: as plain pages, as links
 // that replay a page (viewer.go), by the Memento protocol of RFC 7089 (memento.go), and as an index for pywb.
+// A replay link opens any collection in the same ways, for a while (replaylink.go).
 //
 // It has a port of its own, since archived pages must not share an origin with the dashboard (origin.go). A request first
 // gets its part of what all readers may cost (bounds.go). It then passes a barrier of the ledger, so it knows every
@@ -45,6 +46,7 @@ const (
 // Config is what a Server works with.
 type Config struct {
 	Origin    Origin
+	Links     ReplayLinks
 	ViewerURL string // of a copy of ReplayWeb.page, or empty
 	Ledger    *ledger.Ledger
 	Catalog   catalog.Catalog
@@ -79,8 +81,12 @@ type request struct {
 	cut     context.CancelCauseFunc
 	account *account
 
+	origin       Origin // of the links in the answer
 	tenant, name string
-	forViewer    bool // it comes from the viewer's service worker
+	secret       string // of the replay link by which it comes, if any
+	hasToken     bool   // it comes by a replay link, and from a user who is signed in
+	wantsData    bool   // it comes from a program, which cannot read a page about a problem
+	forViewer    bool   // it comes from the viewer's service worker
 	collection   *wire.CollectionRecord
 	captures     *collection.Reader
 	originals    *collection.Originals
@@ -90,7 +96,7 @@ type request struct {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
-	r := &request{Server: s, Request: in, account: s.bounds.accountFor(in)}
+	r := &request{Server: s, Request: in, origin: s.cfg.Origin, account: s.bounds.accountFor(in)}
 	r.ctx, r.cut = context.WithCancelCause(context.WithValue(kv.Polling(in.Context()), accountKey{}, r.account))
 	defer r.cut(nil)
 	r.reply = newReply(w, in)
@@ -113,6 +119,7 @@ func (r *request) route() error {
 	}
 	tenant, name, rest := splitPath(target)
 	l, malformed := parseLink(rest)
+	r.wantsData = l.view == lines
 	if err := r.account.enter(r.ctx, placesFor(l, r.URL)); err != nil {
 		wait.Sleep(r.ctx, time.Second) // A refusal is not paid for.
 		return err
@@ -127,6 +134,8 @@ func (r *request) route() error {
 		return nil
 	case r.URL.Path == "/":
 		return r.showCollections()
+	case tenant == linkTenant:
+		return r.serveReplayLink(name, rest)
 	case malformed != nil, name == "":
 		return errNoSuchPage
 	}
@@ -143,7 +152,12 @@ func (r *request) serveLink(l link) (err error) {
 	if err = cmp.Or(read.Confirm(r.ctx, func() {}), err); err != nil {
 		return err
 	}
-	if r.collection.Access != api.AccessPublic {
+	if r.secret != "" {
+		if r.hasToken, err = r.cfg.Links.isSignedIn(r.ctx, r.Request, r.secret); err != nil {
+			return err
+		}
+	}
+	if r.collection.Access != api.AccessPublic || r.secret != "" {
 		r.reply.Header().Set("X-Robots-Tag", "noindex")
 	}
 	r.blocks, r.captures = r.blocksOf(r.tenant), r.openCaptures()
@@ -151,6 +165,13 @@ func (r *request) serveLink(l link) (err error) {
 	defer r.watch()()
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
+	if err = r.serveView(ctx, l); err == errNotArchived && l.url != "" && r.Method != http.MethodPost && !r.reply.hasBegun() {
+		return r.offerSimilar(ctx, l)
+	}
+	return err
+}
+
+func (r *request) serveView(ctx context.Context, l link) error {
 	switch l.view {
 	case front:
 		return r.showFront(ctx)
@@ -166,13 +187,31 @@ func (r *request) serveLink(l link) (err error) {
 	return r.serveMemento(ctx, l)
 }
 
-// home is the collection's public_url.
-func (r *request) home() string { return r.cfg.Origin.URL(r.tenant, r.name) }
+// home is the collection's public_url, or the replay link that stands for that.
+func (r *request) home() string { return r.origin.String() + r.path() }
+
+// path is that of home. Archived scripts can read what the viewer is told, so that never has a link's secret.
+func (r *request) path() string {
+	if r.secret != "" && !r.forViewer {
+		return pathOf(linkTenant, r.secret)
+	}
+	return pathOf(r.replayedAs())
+}
+
+// replayedAs returns the names by which the origin that replays the pages knows the collection.
+func (r *request) replayedAs() (tenant, name string) {
+	if r.secret != "" {
+		return linkTenant, idOf(r.secret)
+	}
+	return r.tenant, r.name
+}
 
 // published does not tell a private collection from none.
 func (r *request) published(ctx context.Context) (*wire.CollectionRecord, error) {
 	if err := r.cfg.Ledger.CheckContact(); err != nil {
 		return nil, err
+	} else if r.secret != "" {
+		return r.cfg.Links.open(ctx, r.secret)
 	}
 	c, err := r.cfg.Ledger.Collection(ctx, r.tenant, r.name)
 	if access := c.Record.GetAccess(); errors.Is(err, ledger.ErrNotFound) || err == nil && access != api.AccessPublic && access != api.AccessUnlisted {

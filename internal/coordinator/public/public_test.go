@@ -117,6 +117,8 @@ func (l library) save(collection, urls string, change ...func(*api.CrawlRequest)
 	return done
 }
 
+func onlyNew(r *api.CrawlRequest) { must(0, json.Unmarshal([]byte(`{"only_new": {}}`), r)) }
+
 func (l library) stamp(c api.Crawl, url string) string {
 	return must(l.CapturesOf(l.t.Context(), c.ID, url))[0].Timestamp
 }
@@ -140,6 +142,11 @@ func begin(t *testing.T, url string, headers ...string) (response *http.Response
 		return response.StatusCode != http.StatusServiceUnavailable
 	})
 	return response
+}
+
+// noRetry returns the head of an answer, which may be an archived 503.
+func noRetry(url string) (*http.Response, error) {
+	return http.DefaultTransport.RoundTrip(must(http.NewRequest(http.MethodHead, url, nil)))
 }
 
 func get(t *testing.T, status int, url string, headers ...string) answer {
@@ -182,28 +189,28 @@ func TestCapturesAreFoundByTheMementoProtocol(t *testing.T) {
 	l := open(t)
 	p := l.publish("news", api.AccessPublic)
 	first, second := l.stamp(l.save("news", frontPage), frontPage), l.stamp(l.save("news", frontPage), frontPage)
+	exact := exactIn(t, p+"/cdx?url="+frontPage)
 	link := func(stamp string) string { return p + "/" + stamp + "/" + frontPage }
 	memento := func(stamp, relation string) string {
-		return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, link(stamp), relation, httpDate(stamp))
+		return fmt.Sprintf(`<%s>; rel="%s"; datetime="%s"`, link(stamp), relation, httpDate(stamp[:14]))
 	}
 	links := fmt.Sprintf(`<%[2]s>; rel="original", <%[1]s/%[2]s>; rel="timegate", <%[1]s/timemap/link/%[2]s>; rel="timemap"; type="application/link-format", `, p, frontPage)
 
 	get(t, 302, p+"/"+frontPage).has("Location", link(second), "Vary", "accept-datetime", "Memento-Datetime", "",
-		"Link", links+memento(first, "first memento")+", "+memento(second, "last memento"))
+		"Link", links+memento(exact[0], "first memento")+", "+memento(second, "last memento"))
 	get(t, 302, p+"/news.test", "Accept-Datetime", httpDate("19990101000000")).has("Location", link(first))
 	get(t, 400, p+"/"+frontPage, "Accept-Datetime", "yesterday")
 	get(t, 200, link(first)).says("Edition 1", 1).has("Memento-Datetime", httpDate(first), "Link", links+memento(first, "memento"))
 	get(t, 302, link("2999")).has("Location", link(second), "Memento-Datetime", "")
 	get(t, 200, p+"/1999id_/"+frontPage).says("Edition 1", 1).has("Memento-Datetime", httpDate(first))
 	get(t, 200, p+"/timemap/link/"+frontPage).has("Content-Type", "application/link-format").
-		says(`rel="self"`, 1).says(memento(first, "memento")+",\n"+memento(second, "memento")+"\n", 1)
+		says(`rel="self"`, 1).says(memento(exact[0], "memento")+",\n"+memento(exact[1], "memento")+"\n", 1)
 	for _, way := range []string{"/", "/2027/", "/2027id_/", "/timemap/link/", "/*/"} {
 		get(t, 404, p+way+"http://news.test/never").has("Memento-Datetime", "")
 	}
 
 	get(t, 200, p+"/cdx?url=news.test&closest=&sort=closest&limit=100").says("test,news)/ ", 2).says(".warc", 0)
-	get(t, 400, p+"/cdx?url=news.test&collapse=digest")
-	get(t, 200, p+"/*/"+frontPage).says(first+"/"+frontPage, 1).says(second+"/"+frontPage, 1)
+	get(t, 200, p+"/*/"+frontPage).says(exact[0]+"/"+frontPage, 1).says(exact[1]+"/"+frontPage, 1)
 	get(t, 200, p+"/").says("Edition 2 &lt;b&gt;", 1).says("<b>", 0)
 	get(t, 200, p+"/?q=sports").says("Edition", 0)
 	get(t, 200, link(first), "Accept", "text/html").says("<iframe", 1).has("Memento-Datetime", httpDate(first))
@@ -277,7 +284,7 @@ func TestOnlyWhatIsPublishedIsServed(t *testing.T) {
 	get(t, 200, theirs+"/2027id_/"+frontPage)
 	must(other.UpdateCollection(t.Context(), "news", api.CollectionPatch{Access: new(api.AccessPrivate)}))
 	absent(theirs, frontPage)
-	if get(t, 404, theirs+"/cdx?url=news.test").body != get(t, 404, theirs+"-none/").body {
+	if get(t, 404, theirs+"/cdx?url=news.test").body != get(t, 404, theirs+"-none/cdx?url=news.test").body || get(t, 404, theirs+"/").body != get(t, 404, theirs+"-none/").body {
 		t.Error("a private collection can be told from none")
 	}
 }
@@ -348,12 +355,14 @@ func TestTheViewerGetsAnEmbedAsARetrySavedIt(t *testing.T) {
 	const picture = frontPage + "long"
 	failed := l.stamp(l.save("news", picture, func(r *api.CrawlRequest) { r.Limits.MaxBodyBytes = new(int64(1024)) }), picture)
 	l.save("news", picture)
-	get(t, 200, p.String()+"/"+failed+"id_/"+picture).says("the end", 0)
+	get(t, 200, p.String()+"/"+failed+"id_/"+picture).says("the end", 1)
+	exact := exactIn(t, p.String()+"/cdx?url="+picture)[0]
+	get(t, 200, p.String()+"/"+exact+"id_/"+picture).says("the end", 0)
 
 	host, path := public.ViewersPlace("City Library", "news")
 	link := "http://" + p.Host + path + failed + "id_/" + picture
 	get(t, 200, link, "Host", host).says("the end", 1)
-	get(t, 200, link, "Host", host, "Accept", "text/html").says("the end", 0)
+	get(t, 200, strings.Replace(link, failed, exact, 1), "Host", host, "Accept", "text/html").says("the end", 0)
 	elsewhere, _ := public.ViewersPlace("other", "news")
 	get(t, 404, link, "Host", elsewhere)
 	get(t, 404, link)
@@ -362,7 +371,6 @@ func TestTheViewerGetsAnEmbedAsARetrySavedIt(t *testing.T) {
 func TestADeletedCrawlLeavesOnlyTheEmbedsThatLaterOnesNeed(t *testing.T) {
 	l := open(t)
 	const article, picture = frontPage + "illustrated", frontPage + "picture"
-	onlyNew := func(r *api.CrawlRequest) { must(0, json.Unmarshal([]byte(`{"only_new": {}}`), r)) }
 	signedIn := func(r *api.CrawlRequest) { r.Headers = crawl.Headers{"Authorization": "secret"} }
 
 	at := l.publish("alone", api.AccessPublic) + "/1999id_/"
@@ -384,10 +392,13 @@ func TestADeletedCrawlLeavesOnlyTheEmbedsThatLaterOnesNeed(t *testing.T) {
 }
 
 // imported adds records, each of a type, a URL, a day in 2020, a status with any fields, and a body.
-func (l library) imported(collection string, records ...[5]string) {
+func (l library) imported(collection string, records ...[5]string) api.Crawl {
 	var file strings.Builder
 	for _, r := range records {
-		block := fmt.Sprintf("HTTP/1.1 %s\r\nContent-Type: text/html\r\n", r[3])
+		block := fmt.Sprintf("HTTP/1.1 %s\r\n", r[3])
+		if !strings.Contains(block, "Content-Type") {
+			block += "Content-Type: text/html\r\n"
+		}
 		if !strings.Contains(block, "Content-Length") {
 			block += fmt.Sprintf("Content-Length: %d\r\n", len(r[4]))
 		}
@@ -407,7 +418,7 @@ func (l library) imported(collection string, records ...[5]string) {
 		defer response.Body.Close()
 		return response.StatusCode/100 == 2 && json.NewDecoder(response.Body).Decode(&made) == nil
 	})
-	l.cluster.Await(l.t, made.ID)
+	return l.cluster.Await(l.t, made.ID)
 }
 
 func TestAVariantOfAURLNeverHidesItsOwnCapture(t *testing.T) {

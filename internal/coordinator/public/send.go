@@ -85,11 +85,7 @@ func (r *request) send(c *collection.Capture, l link) error {
 
 // guessed is for a URL that an earlier release took for another name of a page, since some like it had looked alike.
 func (r *request) guessed(c *collection.Capture, target string) *problem {
-	if !r.forViewer { // That rewrites links itself.
-		target = r.home() + "/" + stampOf(c.Time) + "/" + inLink(target)
-	}
-	return &problem{status: http.StatusNotFound, Title: errNotArchived.Title, Similar: target,
-		Detail: "This address was never fetched. The crawl took it for another name of a page that it had saved, which may not be the same."}
+	return r.offer(c, target, "This address was never fetched. The crawl took it for another name of a page that it had saved, which may not be the same.")
 }
 
 func (r *request) open(c *collection.Capture) (fetch.Saved, error) {

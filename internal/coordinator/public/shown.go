@@ -21,9 +21,11 @@ import (
 )
 
 // exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures,
-// apart from the embeds on which a released one relies.
+// apart from the embeds on which a released one relies. A user who is signed in is shown all.
 func (r *request) exists(c *collection.Capture) (bool, error) {
-	r.account.owed.Add(int64(rowCost))
+	if r.account.owed.Add(int64(rowCost)); r.hasToken {
+		return true, nil
+	}
 	signedIn, err := r.wasSignedIn(c)
 	if err != nil || !signedIn || r.cfg.Ledger.IsReleased(c.Crawl) {
 		return err == nil, err

@@ -38,17 +38,17 @@ func withoutModifier(rest string) string {
 
 // loaderURL returns nothing if the cluster has no viewer.
 func (r *request) loaderURL() string {
-	origin, ok := r.cfg.Origin.replaying(r.tenant, r.name)
+	origin, ok := r.cfg.Origin.replaying(r.replayedAs())
 	if !ok || r.cfg.ViewerURL == "" {
 		return ""
 	}
-	return origin.String() + loaderPath + slugOf(r.tenant, r.name)
+	return origin.String() + loaderPath + slugOf(r.replayedAs())
 }
 
 // needsOwnSite reports whether a browser must get the frame from the collection's own origin too. Each name
 // below localhost is a site of its own, and browsers may deny a service worker to one site in another's frame.
 func (r *request) needsOwnSite() bool {
-	return r.cfg.Origin.isLocal() && r.loaderURL() != "" && !r.cfg.Origin.isReplayingAt(r.Host) && r.Header.Get("Sec-Fetch-Dest") == "document"
+	return r.secret == "" && r.cfg.Origin.isLocal() && r.loaderURL() != "" && !r.cfg.Origin.isReplayingAt(r.Host) && r.Header.Get("Sec-Fetch-Dest") == "document"
 }
 
 // serveViewer answers at the origins that replay. Each has one collection, and knows of no other.
@@ -70,6 +70,9 @@ func (r *request) serveViewer(target string) error {
 	case loaderPath: // It must lie in our frame, which keeps its cookies apart.
 		if r.Header.Get("Sec-Fetch-Dest") == "document" {
 			break
+		} else if r.tenant == linkTenant { // It clears no cookies, since one of them may have signed its user in.
+			r.reply.Header().Set("Content-Security-Policy", "frame-ancestors "+r.cfg.Origin.framing(r.name).String())
+			return r.show(http.StatusOK, "loader", fields{"Slug": slug, "Captures": relayedPath + slug + "/", "Home": r.home() + "/"})
 		} else if !r.cfg.Origin.isLocal() {
 			r.reply.Header().Set("Content-Security-Policy", "frame-ancestors "+r.cfg.Origin.String())
 		}

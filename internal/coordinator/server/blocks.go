@@ -21,7 +21,7 @@ func (s *Server) addBlockRoutes() {
 	add(s, route{id: "create-block", access: admin, notesKey: true, method: http.MethodPost, path: "/v1/blocks", status: http.StatusCreated,
 		summary: "Keep some captures out of all your public collections. Their links answer 451, and the files stay as they are"}, s.createBlock)
 	add(s, route{id: "list-blocks", access: reader, method: http.MethodGet, path: "/v1/blocks", summary: "List blocks"}, s.listBlocks)
-	add(s, route{id: "get-block", access: reader, method: http.MethodGet, path: "/v1/blocks/{id}", summary: "Get a block"}, s.getBlock)
+	add(s, route{id: "get-block", access: reader, method: http.MethodGet, path: "/v1/blocks/{id}", summary: "Get a block, and how many captures it covers"}, s.getBlock)
 	add(s, route{id: "delete-block", access: admin, method: http.MethodDelete, path: "/v1/blocks/{id}", summary: "Lift a block"}, s.deleteBlock)
 	add(s, route{id: "release-crawl", access: admin, method: http.MethodPost, path: "/v1/crawls/{id}/release",
 		summary: "Let the captures of a crawl that has a session or headers be public, if its collection is"}, s.setReleased(true))
@@ -58,7 +58,26 @@ func (s *Server) createBlock(ctx context.Context, caller Caller, in *createBlock
 	if block, err = s.cfg.Ledger.CreateBlock(ctx, block, caller.Key); err != nil {
 		return nil, err
 	}
-	return &created[api.Block]{Location: "/v1/blocks/" + block.Id, Body: describeBlock(block)}, nil
+	return &created[api.Block]{Location: "/v1/blocks/" + block.Id, Body: s.describeCovering(ctx, block)}, nil
+}
+
+// countTime is how long an answer waits for the count of what a block covers.
+const countTime = 3 * time.Second
+
+// describeCovering never fails, since the block holds whether or not its captures can be counted.
+func (s *Server) describeCovering(ctx context.Context, block *wire.Block) api.Block {
+	const mostCollections, capturesPerCall = 1000, 1000
+	ctx, cancel := context.WithTimeout(ctx, countTime)
+	defer cancel()
+	collections, err := s.cfg.Ledger.Collections(ctx, block.Tenant, "", mostCollections)
+	coverage, all := public.NewCoverage(block), err == nil && len(collections) < mostCollections
+	for _, c := range collections {
+		all = coverage.Add(ctx, s.Captures(c)) && all
+	}
+	s.limiters.of(block.Tenant, reads).charge(callsPerLookup + len(collections) + coverage.LookedAt/capturesPerCall)
+	shown := describeBlock(block)
+	shown.Coverage = &api.Coverage{Captures: coverage.Captures(), CountedAll: all, Examples: append([]string{}, coverage.Examples...)}
+	return shown
 }
 
 // aimBlock gives a block its tenant, and takes one of the archive's own links for the page that it shows.
@@ -160,7 +179,7 @@ func (s *Server) getBlock(ctx context.Context, caller Caller, in *idPath) (*repl
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(describeBlock(block), nil)
+	return replyWith(s.describeCovering(ctx, block), nil)
 }
 
 func (s *Server) deleteBlock(ctx context.Context, caller Caller, in *idPath) (*struct{}, error) {

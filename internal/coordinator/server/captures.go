@@ -29,6 +29,7 @@ func (s *Server) addCaptureRoutes() {
 		details: "A line's filename begins with the id of its crawl, whose /warc?name=FILENAME serves the record by Range."}, s.lookUpInCollection)
 	add(s, route{id: "search-pages", access: reader, method: http.MethodGet, path: "/v1/collections/{name}/pages",
 		summary: "Find a collection's pages by words in their titles and URLs, newest first"}, s.searchPages)
+	s.addCollectionLinkRoute()
 }
 
 // Captures returns a reader of a collection that has just been read from the ledger. It is for one call.
@@ -98,7 +99,7 @@ func (s *Server) searchPages(ctx context.Context, caller Caller, in *pagesInput)
 	}
 	list := api.PageList{Pages: make([]api.Page, len(found)), Next: optional(next)}
 	for i, c := range found {
-		list.Pages[i] = api.Page{URL: c.URL, Time: c.Time, Timestamp: c.Time.Format(index.TimeLayout), Title: c.Title, Crawl: c.Crawl}
+		list.Pages[i] = api.Page{URL: c.URL, Time: c.Time, Timestamp: c.Time.Format(index.TimeLayout), ExactTimestamp: c.ExactTimestamp(), Title: c.Title, Crawl: c.Crawl}
 	}
 	return replyWith(list, err)
 }

@@ -30,6 +30,7 @@ type cdxInput struct {
 	CrawlPath
 	cdx.Params
 	Originals bool `query:"originals" doc:"For a retry: also search the crawls that it retries. A read token always does."`
+	Exact     bool `query:"exact" doc:"Add exact_timestamp to each line, as a collection's index does."`
 }
 
 func (s *Server) lookUp(ctx context.Context, caller Caller, in *cdxInput) (*huma.StreamResponse, error) {
@@ -40,6 +41,7 @@ func (s *Server) lookUp(ctx context.Context, caller Caller, in *cdxInput) (*huma
 	if !caller.readsOnly { // Only a replay tool is led to the embeds that the crawl has left to others.
 		c.Originals = nil
 	}
+	c.Exact = in.Exact
 	query, err := cdxQuery(in.Params)
 	if err != nil {
 		return nil, err

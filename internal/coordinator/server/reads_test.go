@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -64,7 +65,7 @@ func (o *outage) start() {
 	})
 	o.tasks.Go(func() { _ = l.Run(o.ctx, data) })
 	time.Sleep(2 * time.Second)
-	o.ledger, o.api = l, New(Config{
+	o.ledger, o.api = l, New(Config{Exports: export.New(o.objects),
 		Ledger: l, CheckContact: l.CheckContact, Catalog: catalog.Catalog{Ledger: l, Cache: cache, Store: o.objects}, Store: o.objects,
 		Observer: monitor.NewObserver(l, func() bool { return false }), Secret: "secret", Log: log,
 	}).Handler(prometheus.NewRegistry())

@@ -134,8 +134,7 @@ var (
 	saysScript = regexp.MustCompile(`(?m)^(Hx-[\w-]+|X-Requested-With): `)
 	wantsData  = regexp.MustCompile(`(?m)^Accept: (application/([\w.-]+\+)?json|application/xml|text/(xml|javascript|csv|vnd\.))`)
 
-	asksInLanguage = regexp.MustCompile(`(?m)^(?:[\w-]+-)?(?:Lang|Language|Locale|Culture): ([A-Za-z][A-Za-z_-]{1,11})`)
-	cookieLine     = regexp.MustCompile(`(?m)^Cookie: .*\n`)
+	cookieLine = regexp.MustCompile(`(?m)^Cookie: .*\n`)
 )
 
 // mayBePage reports whether visitors may get a page at a URL that a script asks for.
@@ -168,21 +167,17 @@ func apart(url string, details crawl.Details) crawl.Details {
 
 // variantOf tells in which language a script asks, and whether with cookies of its own.
 func variantOf(headers string) (variant string) {
-	if found := asksInLanguage.FindStringSubmatch(headers); found != nil {
-		variant = "-in-" + strings.ToLower(found[1])
-	}
+	variant = crawl.InLanguage(crawl.LanguageAskedFor(headers))
 	if cookieLine.MatchString(headers) && !signin.ProvesCookie(headers) {
-		variant += withCookies
+		variant += crawl.WithCookies
 	}
 	return variant
 }
 
-const withCookies = "-cookie"
-
 // needsOwnAnswer is false of a page for which only the cookies differ, or a router would have each page fetched twice.
 func needsOwnAnswer(apart crawl.Details, isPage bool) bool {
 	variant := variantOf(apart.Get(crawl.ScriptHeaders))
-	return variant != "" && !(isPage && variant == withCookies)
+	return variant != "" && !(isPage && variant == crawl.WithCookies)
 }
 
 // scriptHeaders returns crawl.ScriptHeaders.

@@ -19,10 +19,11 @@ import (
 	"github.com/chromedp/cdproto/storage"
 	"github.com/chromedp/cdproto/target"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-const width, height = 1280, 800
+const width, height = crawl.WindowWidth, crawl.WindowHeight
 
 // A window has a browser context, which shares no cookies, storage, cache or process with any other.
 type window struct {

@@ -229,6 +229,7 @@ func (x *indexer) commitStep(last bool) error {
 		end := spans[len(spans)-1]
 		end.Continued, end.LooseEntries = false, e.Append(end.LooseEntries)
 	}
+	cut := slices.DeleteFunc(slices.Clone(x.step.entries), func(e *index.Entry) bool { return e.Truncated != index.TruncatedPart })
 	captures, file := int64(len(x.step.entries)), proto.CloneOf(x.file)
 	x.step, x.overdue = step{}, 0
 	x.rest()
@@ -237,6 +238,9 @@ func (x *indexer) commitStep(last bool) error {
 		p.Import.SignedIn = p.Import.SignedIn || x.foreign.SawSignedIn
 		if captures > 0 {
 			p.Import.First, p.Import.Last = min(cmp.Or(p.Import.First, first), first), max(p.Import.Last, latest)
+		}
+		for _, e := range cut {
+			warn(p, crawl.WarnFileInParts, e.URL)
 		}
 		p.Import.Open = slices.DeleteFunc(p.Import.Open, func(f *wire.ImportFile) bool { return f.Number == file.Number })
 		if last {

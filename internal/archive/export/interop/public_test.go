@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
@@ -83,7 +84,11 @@ func TestPywbAndAMementoClientNeedOnlyACollectionsPublicURL(t *testing.T) {
 		t.Errorf("a blocked page: status %d", status)
 	}
 
-	want := fmt.Sprintf("http://news.test/ %[1]s %[1]s %[2]s\n%[1]s %[2]s", links[0], links[1])
+	var exact []string
+	for _, c := range must(cluster.Operator.Captures(t.Context(), "news", cdx.Params{URL: "http://news.test/", Limit: 2})) {
+		exact = append(exact, p+"/"+c.ExactTimestamp+"/http://news.test/")
+	}
+	want := fmt.Sprintf("http://news.test/ %[1]s %[1]s %[3]s\n%[2]s %[3]s", links[0], exact[0], exact[1])
 	if got := run(t, python(t, dir, "python", "-c", findMementos, p+"/", links[1])); !strings.Contains(got, want) {
 		t.Errorf("the Memento client found\n%s\nand not\n%s", got, want)
 	}

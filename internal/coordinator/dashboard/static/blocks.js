@@ -1,8 +1,8 @@
 // Blocks: takedowns from all of a tenant's published collections.
 
-import { create, may, order, ownerOf, path } from "./api.js";
+import { call, create, may, order, ownerOf, path } from "./api.js";
 import { blocksNear, withScheme } from "./captures.js";
-import { h } from "./dom.js";
+import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, field, row, select } from "./forms.js";
 import { directory, empty, rowAction } from "./widgets.js";
@@ -11,11 +11,14 @@ const matches = { exact: "Only this URL", prefix: "URLs that begin with it", hos
 const day = (text) => text.replace(/^(\d{4})(\d\d)(\d\d)(000000|235959)?$/, "$1-$2-$3");
 const period = ({ from, to }) => [from && `from ${day(from)}`, to && `up to ${day(to)}`].filter(Boolean).join(" ") || "all";
 
-export function blocksPage(main, { me, signal }) {
+export function blocksPage(main, { me, query, signal }) {
   let all = [];
+  const covered = h("div", { role: "status" });
+  const showCoverage = (block) => render(covered, coverageOf(block));
+  const count = (id) => call("GET", path`/v1/blocks/${id}`).then(showCoverage, (problem) => render(covered, h("p", { class: "error" }, problem.message)));
   const refresh = directory(main, {
     title: "Blocks",
-    add: may(me, "admin") && { label: "Add block", open: () => addBlock({}, refresh) },
+    add: may(me, "admin") && { label: "Add block", open: () => addBlock({}, (block) => { showCoverage(block); refresh(); }) },
     url: "/v1/blocks", signal,
     rowsOf: (body) => (all = body.blocks.reverse()),
     nameOf: (block) => `${block.url} ${block.reason} ${block.id}`,
@@ -25,12 +28,26 @@ export function blocksPage(main, { me, signal }) {
       me.operator && { label: "Tenant", class: "tenant", cell: (block) => block.tenant },
       { label: "Captures", class: "wraps", cell: period },
       { label: "Reason", class: "wraps", cell: (block) => [block.reason, h("small", {}, `${block.created_by}, ${format.day(block.created_at)}`)] },
-      may(me, "admin") && { label: "Actions", class: "tools", cell: (block) => rowAction("Lift", block.url, () => liftBlock(block, all, me, refresh)) },
+      { label: "Actions", class: "tools", cell: (block) => [
+        rowAction("Count", block.url, () => count(block.id)),
+        may(me, "admin") && rowAction("Lift", block.url, () => liftBlock(block, all, me, () => { render(covered); refresh(); })),
+      ] },
     ],
   });
+  main.firstChild.after(covered);
+  if (query.has("made")) count(query.get("made"));
 }
 
-export function addBlock({ url, tenant }, changed = () => { location.hash = "/blocks"; }) {
+function coverageOf({ url, captures, counted_all, examples }) {
+  if (counted_all && captures === 0) {
+    return h("p", { class: "notice" }, `The block of ${url} covers no capture in your collections. Check its URL, what it blocks, and its dates. It will cover later captures that fit.`);
+  }
+  const count = `${counted_all ? "" : "at least "}${format.count(captures)} ${captures === 1 ? "capture" : "captures"}`;
+  return h("section", { class: "card" }, h("p", {}, `The block of ${url} covers ${count}${examples.length > 0 ? ", such as those of:" : "."}`),
+    h("ul", { class: "patterns" }, examples.map((example) => h("li", {}, h("code", {}, example)))));
+}
+
+export function addBlock({ url, tenant }, changed = ({ id }) => { location.hash = path`/blocks?made=${id}`; }) {
   async function submit(read) {
     const body = { url: withScheme(read.text("url")), from: read.text("from") || null, to: read.text("to") || null, reason: read.text("reason") };
     changed(await create("/v1/blocks", { body: { ...body, ...read.changes((each) => ({ match: each.text("match") })) }, tenant }));

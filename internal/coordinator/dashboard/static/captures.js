@@ -1,6 +1,6 @@
 // Looking into an archive: finding a URL's captures, replaying one, and citing it.
 
-import { call, path } from "./api.js";
+import { call, ownerOf, path } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { copyField, dialog, field, form } from "./forms.js";
@@ -28,7 +28,24 @@ const openElsewhere = (url) => open(url, "_blank", "noopener,noreferrer");
 
 export const view = async (me, id, capture) => openElsewhere((await replayLink(me, id, capture)).url);
 
-const citation = ({ public_url }, { timestamp, url }) => `${public_url}/${timestamp}/${url.replace(/^[^?]*/, (start) => start.replace(/%(?![\da-f]{2})/gi, "%25"))}`; // as api.InLink
+// addressOf is what follows a collection's address in the link to exactly one capture. A POST is found under the URL that pywb gives it.
+function addressOf({ exact_timestamp, url, method, requestBody }) {
+  if (method) url += `${url.includes("?") ? "&" : "?"}__wb_method=${method}${requestBody ? `&${requestBody}` : ""}`;
+  return `${exact_timestamp}/${url.replace(/^[^?]*/, (start) => start.replace(/%(?![\da-f]{2})/gi, "%25"))}`;
+}
+
+const citation = ({ public_url }, capture) => `${public_url}/${addressOf(capture)}`;
+
+// The viewer needs a host name with HTTPS, or this very machine.
+export const replaysCollections = ({ public_url, replay_url }) => Boolean(replay_url && public_url)
+  && /^https:\/\/(?![\d.]+(:|$)|\[)|^https?:\/\/(127\.[\d.]+|\[::1\]|([\w.-]+\.)?localhost)(:|$)/.test(URL.parse(public_url).origin);
+
+// viewCollection opens any collection as its public pages would be, but with its withheld crawls.
+export async function viewCollection(me, collection, capture) {
+  const link = await call("POST", path`/v1/collections/${collection.name}/replay-link?signed_in=true`, { tenant: ownerOf(collection, me) });
+  openElsewhere(`${link.signed_in_url}/${capture ? addressOf(capture) : ""}`);
+}
+
 const citationField = (collection, capture) => copyField("Link to cite", citation(collection, capture), "Anyone can open it, for as long as the collection is published and the page is not blocked.");
 
 const siteOf = (url) => `.${URL.parse(withScheme(url.replace(/^\*\.|\*$/g, "")))?.hostname.replace(/^www\d*\.|\.$/g, "")}`;
@@ -56,6 +73,7 @@ export function captureActions(me, collection, capture) {
   async function show() {
     const { withheld, deleted } = await crawl();
     if (collection?.public_url && !withheld) return openElsewhere(citation(collection, capture));
+    if (collection && replaysCollections(me)) return viewCollection(me, collection, capture);
     if (deleted) throw new Error("Its crawl has been deleted. The capture is kept, and can be viewed once the collection is unlisted or public.");
     await view(me, capture.crawl, capture);
   }
@@ -73,7 +91,7 @@ async function lookUp(index, tenant, query) {
   });
 }
 
-export const indexOfCrawl = (id) => path`/v1/crawls/${id}/cdx?originals=true`;
+export const indexOfCrawl = (id) => path`/v1/crawls/${id}/cdx?originals=true&exact=true`;
 
 // findCard looks URLs up in the index of a crawl or of a collection. It returns an element, and a function that looks one up.
 export function findCard({ index, tenant, actionsOf, lacks }) {

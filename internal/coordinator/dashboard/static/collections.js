@@ -2,7 +2,7 @@
 
 import { call, create, may, mayAddTo, order, path, poll } from "./api.js";
 import { addBlock } from "./blocks.js";
-import { captureActions, findCard } from "./captures.js";
+import { captureActions, findCard, replaysCollections, viewCollection } from "./captures.js";
 import { h, render } from "./dom.js";
 import { nameFor } from "./fields.js";
 import * as format from "./format.js";
@@ -83,6 +83,7 @@ function header(collection, context, changed) {
         button("Import archives", () => importFiles(collection.name, tenant, changed)),
         button("Change", () => editCollection(collection, context, changed)),
       ],
+      replaysCollections(me) && button("View", () => viewCollection(me, collection).catch((problem) => dialog({ title: "That did not work", verb: "Close" }, h("p", {}, problem.message)))),
       collection.public_url && button("Share", () => shareCollection(collection)),
       may(me, "admin") && button("Delete", () => deleteCollection(collection, tenant), { class: "danger" })));
 }

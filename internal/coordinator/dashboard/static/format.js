@@ -135,6 +135,7 @@ const warnings = {
   tiles_left_out: "Pictures with too many tiles",
   linked_file_is_page: "Linked files that turned out to be pages",
   unsupported_scheme: "Links by ftp or the like",
+  file_in_parts: "Captures with only a part of their file",
   file_broken: "Files that are broken",
   file_missing: "Files that could not be fetched",
   damaged: "Damaged parts of the archive",

@@ -29,6 +29,7 @@ page.addEventListener("load", () => {
   const [, stamp, url] = page.contentDocument?.URL.match(/\/\.w\/[^/]+\/(\d{14})\w*\/(.*)/) ?? [];
   if (url && !page.contentWindow.wbinfo) tell({ url, stamp });
 });
+navigator.serviceWorker?.addEventListener("message", ({ data, ports }) => data.wanted && parent.postMessage(data, "*", [...ports]));
 tell({ alive: true });
 start().catch((error) => {
   console.error(error);

@@ -15,12 +15,26 @@
     return saved ? new Response(new Blob([name, body.slice(saved.length)]), response) : response;
   };
 
+  // Under a replay link this origin may read no capture. A loader hands the request on to its frame, which may.
+  const fetchByFrame = async (resource, { method, headers, body } = {}) => {
+    const windows = await self.clients.matchAll({ type: "window", includeUncontrolled: true });
+    const loaders = windows.filter(({ url }) => new URL(url).pathname.startsWith("/.loader/"));
+    const loader = loaders.find(({ visibilityState }) => visibilityState === "visible") ?? loaders[0];
+    if (!loader) return new Response(null, { status: 401 });
+    const { port1, port2 } = new MessageChannel();
+    const path = resource.replace(/^.*?\/\.relayed\/[^/]+\//, "");
+    loader.postMessage({ wanted: { path, method, headers: [...new Headers(headers)], body } }, [port2]);
+    const { data } = await new Promise((resolve) => { port1.onmessage = resolve; });
+    port1.close();
+    return new Response([204, 205, 304].includes(data.status) ? null : data.body, data);
+  };
+
   self.fetch = async (resource, options) => {
-    const [, start, slugAndStamp, url] = String(resource).match(/^([^/]*\/\/[^/]+\/\.captures\/([^/]+\/\d*)id_\/)(.*)/) ?? [];
+    const [, start, way, slugAndStamp, url] = String(resource).match(/^([^/]*\/\/[^/]+\/\.(captures|relayed)\/([^/]+\/\d*)id_\/)(.*)/) ?? [];
     if (!start) return fetchAsIs(resource, options);
     // Servers and proxies refuse a path with a stray percent sign.
     const stray = /^[^?]*%(?![0-9a-f]{2})/i.test(url);
-    const response = await fetchAsIs(stray ? start + encodeURIComponent(url) : resource, options);
+    const response = await (way === "relayed" ? fetchByFrame : fetchAsIs)(stray ? start + encodeURIComponent(url) : resource, options);
     if (stray) Object.defineProperty(response, "url", { value: "" }); // or the viewer would take that for a redirect
 
     // On the wire a site's fields are renamed, since they would act on our origin and on proxies. Here they only reach the viewer.

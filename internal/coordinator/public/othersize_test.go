@@ -1,0 +1,79 @@
+package public_test
+
+import (
+	"bytes"
+	"fmt"
+	"image"
+	"image/png"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
+)
+
+const isPicture = "200 OK\r\nContent-Type: image/png"
+
+// asViewer returns what asks for a path of a.test as the viewer does.
+func asViewer(t *testing.T, p string) func(status int, path string, headers ...string) answer {
+	host, captures := public.ViewersPlace("City Library", "art")
+	return func(status int, path string, headers ...string) answer {
+		t.Helper()
+		return get(t, status, p[:strings.Index(p, "/City")]+captures+"20200101000000id_/http://a.test"+path, append(headers, "Host", host)...)
+	}
+}
+
+func TestAPagesPictureIsAnsweredInTheNearestSavedSize(t *testing.T) {
+	l := open(t)
+	p := l.publish("art", api.AccessPublic)
+	path := func(form, name, size string) string {
+		return strings.NewReplacer("NAME", name, "SIZE", size).Replace(form)
+	}
+	var records [][5]string
+	for _, form := range public.Sizes() {
+		for _, name := range []string{"ant", "Cat", "dog"} {
+			for size, day := range map[string]string{"320": "01-01", "1280": "01-01", "1900": "09-01"} {
+				records = append(records, [5]string{"response", "http://a.test" + path(form, name, size), day, isPicture, name + size})
+			}
+		}
+	}
+	l.imported("art", append(records,
+		[5]string{"response", "http://a.test/logo.png", "01-01", isPicture, "the logo"},
+		[5]string{"response", "http://a.test/data?w=100", "01-01", "200 OK", "no picture"})...)
+	viewer := asViewer(t, p)
+	for _, form := range public.Sizes() {
+		viewer(200, path(form, "Cat", "1920")).says("Cat1280", 1)
+		viewer(200, path(form, "Cat", "400")).says("Cat320", 1)
+		viewer(404, path(form, "cat", "1920"))
+		viewer(404, path(form, "cow", "1920"))
+		viewer(404, path(form, "Cat", "1920"), "Accept", "text/html")
+		get(t, 404, p+"/20200101000000id_/http://a.test"+path(form, "Cat", "1920"))
+	}
+	for _, sized := range []string{"/logo@2x.png", "/logo-300x200.png", "/logo.png?w=300&dpr=1.5"} {
+		viewer(200, sized).says("the logo", 1)
+	}
+	viewer(404, "/data?w=200")
+
+	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "http://a.test/a/Cat.jpg?w=320"}))
+	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "http://a.test/a/dog.jpg?w=1920"}))
+	viewer(451, "/a/Cat.jpg?w=1920")
+	viewer(451, "/a/dog.jpg?w=1920")
+	viewer(200, "/a/ant.jpg?w=1920")
+}
+
+func TestABareNumberIsASizeOnlyIfEachSavedPictureBearsThatOut(t *testing.T) {
+	l := open(t)
+	p := l.publish("art", api.AccessPublic)
+	var records [][5]string
+	for path, width := range map[string]int{"/300/a.png": 300, "/600/a.png": 600, "/b-1280.png": 1, "/show?id=799": 800, "/show?id=800": 800, "/2019/c.png": 600} {
+		var file bytes.Buffer
+		must(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, width, 1))))
+		records = append(records, [5]string{"response", "http://a.test" + path, "01-01", isPicture, fmt.Sprint(&file, path)})
+	}
+	l.imported("art", records...)
+	viewer := asViewer(t, p)
+	viewer(200, "/500/a.png").says("/600/a.png", 1)
+	viewer(200, "/b-1920.png").says("/b-1280.png", 1)
+	viewer(404, "/show?id=801")
+	viewer(404, "/2020/c.png")
+}
