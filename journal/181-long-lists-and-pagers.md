@@ -7,7 +7,7 @@
 - *Keep the tab alive while the crawl fetches.* That is the real remedy, since the work now grows with the square of the list. It is a later change.
 - *Do not count a round in which the page shows more than before.* Chosen. Links in scope alone would leave out galleries and comments, so pictures and each KiB of markup count too.
 
-A hostile page can always show more. So rounds are free only until they have used 180 s of CPU, and each is charged at least a second. A page with clicks could already take 500 s. The list of 30 batches is now whole, and its check took 22 s with its control.
+A hostile page can always show more. So rounds are free only until they have used 180 s of CPU, and each is charged at least a second. A page with clicks could already take 500 s. The list of 30 batches is now whole, and its check took 22 s with its control. A list of 95 batches was whole too, in 229 s on a busy machine.
 
 The bound of 100 queries of one path warned `not_captured`, and so advised `posts: all`. It now warns `render_incomplete`. Under `posts: all`, `not_captured` has another advice.
 
