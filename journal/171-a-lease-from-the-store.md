@@ -33,6 +33,9 @@ A read must wait for the changes that it shows, and for no others. The options:
 The note is written where every user's transaction already passes, so no route can forget it. A route says what it shows by the folder of its path, and an unknown folder shows everything of its tenant.
 A poll costs two looks at its own tenant's notes, of which there are usually none. The notes are not copied to the store, so they cost no request there. No time was measured.
 
+A change waits for as long as a slow store makes progress. Reads first did the same, and a recorded load saw them take over 5 s, so a read now gives up after 4 s.
+A note also keeps what an earlier unconfirmed note of its key said, or a new token would hide a change of the limits.
+
 A change of a tenant's limits holds up the reads of that tenant's crawls, since their settings are shown within those limits. A download is checked before it opens, because an open stream cannot be dropped.
 
 ## Tests that were replaced
@@ -40,6 +43,6 @@ A change of a tenant's limits holds up the reads of that tenant's crawls, since 
 - `TestNoReadShowsAChangeThatARestoreUndoes`, an expected failure, became `reads_test.go` in `server`.
 - Three tests of `witness` replace a set that nothing can reach. Two now wait for the lease, and one says that the old set has stopped.
 - `TestNoChangeIsConfirmedUntilTheStoreHasIt`, and `storeAway` and `storeAndCoordinatorAway` in `lab/e2e` now demand the 503, and find the same answer in its result.
-- Row 78 of `lab/promises` accepts that 503 for a status only if it has a result, and a change of that crawl or of a tenant was open. The result must show the change.
+- Row 78 of `lab/promises` accepts that 503 for a status only if it has a result, and a change of that crawl or its tenant was open. Only such a status may wait 4 s, so the clients now wait 5 s for a status instead of 2. The result must show the change.
 - `TestADeletedCrawlWithoutFilesOrAReplicaIsNoLongerCharged`, an expected failure, now demands that the crawl is kept, since nothing is erased while the evidence cannot be read.
 - The expected failures of 108, 119, 162 and 618 are deleted. They are limits.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
@@ -12,11 +13,12 @@ type Read struct {
 	ledger *Ledger
 	shown  rules.Shown
 	before rules.Mark
+	began  time.Time
 }
 
 // BeginRead takes what the answer will show.
 func BeginRead(l *Ledger, shown rules.Shown) Read {
-	r := Read{ledger: l, shown: shown}
+	r := Read{ledger: l, shown: shown, began: time.Now()}
 	r.before = r.lastUnconfirmed()
 	return r
 }
@@ -25,8 +27,9 @@ func (r Read) lastUnconfirmed() rules.Mark {
 	return view(r.ledger, func(s *rules.State) rules.Mark { return rules.LastUnconfirmed(s, r.shown) })
 }
 
-// Confirm returns nil once the store has every change that the answer shows. It waits as long as Ledger.Confirm does, and calls
-// beforeWaiting first. It fails with ErrConvened if the answer may come from a ledger that has since been restored.
+// Confirm returns nil once the store has every change that the answer shows. It waits as Ledger.Confirm does, but even
+// for a store that is merely slow only until confirmTimeout after the read began. It calls beforeWaiting first.
+// It fails with ErrConvened if the answer may come from a ledger that has since been restored.
 func (r Read) Confirm(ctx context.Context, beforeWaiting func()) error {
 	change := r.lastUnconfirmed()
 	if change.Group != r.before.Group {
@@ -35,5 +38,7 @@ func (r Read) Confirm(ctx context.Context, beforeWaiting func()) error {
 		return nil
 	}
 	beforeWaiting()
+	ctx, cancel := context.WithTimeout(ctx, max(confirmTimeout-time.Since(r.began), lastChance))
+	defer cancel()
 	return r.ledger.awaitConfirmed(ctx, change)
 }

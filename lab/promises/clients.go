@@ -336,7 +336,7 @@ func (c *crawl) call(op, path string) exchange {
 
 func (r *run) get(c *crawl, at int) {
 	x := c.call("get", "")
-	x.At, x.read, x.seconds = at, readCrawl, 2
+	x.At, x.read, x.seconds = at, readCrawl, 5 // A status may wait 4 s for the store.
 	if answer := r.send(x); len(answer.Crawls) > 0 {
 		c.latest.Store(&answer.Crawls[0])
 		if answer.Crawls[0].ended() {

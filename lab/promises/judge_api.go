@@ -315,8 +315,10 @@ func (j *judge) judgeStoreAway() {
 				slices.ContainsFunc(j.Faults, func(f *Fault) bool { return f.T0 < call.T1 && f.T1 > call.T0-15 && !harmless(f) }) {
 				continue
 			}
-			inForce := call.unconfirmed() && (call.Op != "get" || j.showsOpenChange(call, away.T0))
-			if inForce {
+			inForce := call.unconfirmed() && call.Op != "get"
+			if call.Op == "get" && (call.unconfirmed() || call.T1-call.T0 >= within) && j.showsOpenChange(call, away.T0) {
+				inForce, within = len(call.Unsafe) == 1, 4.5
+			} else if inForce {
 				j.judgeInForce(call, min(call.T1, call.T0+within), away.T1)
 				if call.T0 < away.T0+5 { // Its effect does not wait, but its answer gives a silent store 4 s.
 					within += 3
@@ -327,10 +329,11 @@ func (j *judge) judgeStoreAway() {
 	}
 }
 
-// showsOpenChange reports whether a status has a result, and a change of its crawl or its tenant was unconfirmed when it was asked for.
+// showsOpenChange reports whether a change of a status's crawl may have been unconfirmed while that was asked for.
 func (j *judge) showsOpenChange(get *Call, outage float64) bool {
-	return len(get.Unsafe) == 1 && slices.ContainsFunc(j.Calls, func(change *Call) bool {
-		concerns := change.Crawl == get.Crawl || change.Op == "submit" && change.Site == get.Unsafe[0].Site || strings.HasPrefix(change.Path, "/v1/tenants/")
+	views := slices.Concat(get.Crawls, get.Unsafe)
+	return len(views) == 1 && slices.ContainsFunc(j.Calls, func(change *Call) bool {
+		concerns := change.Crawl == get.Crawl || change.Op == "submit" && change.Site == views[0].Site || change.Path == "/v1/tenants/"+get.As
 		return concerns && change.Method != "GET" && change.T0 < get.T1 && change.T1 > outage-15 && (!change.definite() || change.T1 > get.T0)
 	})
 }
@@ -338,7 +341,7 @@ func (j *judge) showsOpenChange(get *Call, outage float64) bool {
 // judgeInForce requires the reads in [from, to] to show an unconfirmed suspend or cancel. judgeStarts sees to a submission.
 func (j *judge) judgeInForce(call *Call, from, to float64) {
 	c := j.lives[call.Crawl]
-	if c == nil || call.Op == "submit" || call.Op == "get" {
+	if c == nil || call.Op == "submit" {
 		return
 	}
 	for _, w := range c.writes["state"] {

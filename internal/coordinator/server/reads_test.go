@@ -154,6 +154,18 @@ func TestAReadWaitsForTheChangesThatItShowsAndForNoOthers(t *testing.T) {
 	}
 }
 
+func TestALaterChangeOfATenantDoesNotHideThatOfItsLimits(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		status := "GET /v1/crawls/" + o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)
+		o.setStore(storetest.ErrInjected)
+		o.unconfirmed("operator", "POST /v1/tenants/library/token", "")
+		o.want(200, "operator", status, "")
+		o.unconfirmed("operator", "PATCH /v1/tenants/library", `{"min_delay_ms": 5000}`)
+		o.unconfirmed("operator", "POST /v1/tenants/library/token", "")
+		o.unconfirmed("operator", status, "")
+	})
+}
+
 func TestAReadIsAnsweredAsSoonAsASlowStoreHasTheChange(t *testing.T) {
 	simulateOutage(t, func(o *outage) {
 		o.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: time.Second} })
@@ -165,6 +177,22 @@ func TestAReadIsAnsweredAsSoonAsASlowStoreHasTheChange(t *testing.T) {
 			t.Error("the read was answered before the store could have the change")
 		}
 		change.Wait()
+	})
+}
+
+func TestAReadWaitsNoMoreThanFourSecondsForAStoreThatMakesSlowProgress(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		o.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: 1500 * time.Millisecond} })
+		var changes sync.WaitGroup
+		for _, name := range []string{"earlier", "later"} { // The second must wait for the store's next object.
+			changes.Go(func() { o.want(201, "library", "POST /v1/collections", `{"name": "`+name+`"}`) })
+			time.Sleep(200 * time.Millisecond)
+		}
+		began := time.Now()
+		if o.unconfirmed("library", "GET /v1/collections/later", ""); time.Since(began) > 4100*time.Millisecond {
+			t.Errorf("the read has waited for %v", time.Since(began))
+		}
+		changes.Wait()
 	})
 }
 

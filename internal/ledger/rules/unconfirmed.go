@@ -114,8 +114,16 @@ func AsUsersChange(t *Tx, owner string, decide func() error) error {
 	}
 	for _, w := range t.txn.Then[first:] {
 		if altered := alteredBy(t.State, w, owner); len(altered.Subjects) > 0 {
+			key := keyUnconfirmed + altered.Tenant + "\x00" + w.Key
+			if earlier := t.changeNotes[altered.Tenant][key]; !t.HasWitnessed(earlier.revision) { // The new note stands for both.
+				for _, subject := range earlier.altered.Subjects {
+					if !slices.Contains(altered.Subjects, subject) {
+						altered.Subjects = append(altered.Subjects, subject)
+					}
+				}
+			}
 			value, _ := json.Marshal(altered) // It has only strings.
-			t.putBytes(keyUnconfirmed+altered.Tenant+"\x00"+w.Key, value)
+			t.putBytes(key, value)
 		}
 	}
 	return nil
@@ -130,12 +138,15 @@ func alteredBy(s *State, w kv.Write, owner string) Shown {
 	switch kind {
 	case keyCrawl:
 		record := written(w, new(wire.CrawlRecord))
-		if old := s.crawls[name]; w.Delete && old != nil {
-			record = old.record
+		var old *wire.CrawlRecord
+		if c := s.crawls[name]; c != nil {
+			old = c.record
 		}
-		altered := of(record.GetTenant(), Subject{TopicCrawls, name})
-		if in := s.collections.byID[record.GetCollection()]; in != nil {
-			altered.Subjects = append(altered.Subjects, Subject{TopicCollections, in.Name})
+		altered := of(cmp.Or(record.Tenant, old.GetTenant()), Subject{TopicCrawls, name})
+		for _, id := range slices.Compact([]string{record.Collection, old.GetCollection()}) {
+			if in := s.collections.byID[id]; in != nil {
+				altered.Subjects = append(altered.Subjects, Subject{TopicCollections, in.Name})
+			}
 		}
 		return altered
 	case keyLabel:
@@ -171,8 +182,11 @@ func alteredBy(s *State, w kv.Write, owner string) Shown {
 		return of(name, Subject{TopicWebhooks, ""})
 	case keyTokensChanged:
 		return of(name, Subject{TopicTokens, ""})
-	case keyTenant: // Crawls are shown within their tenant's limits.
-		return of(name, Subject{TopicTenants, name}, Subject{TopicCrawls, ""})
+	case keyTenant:
+		if proto.Equal(written(w, new(wire.TenantRecord)).Limits, s.tenants[name].GetLimits()) {
+			return of(name, Subject{TopicTenants, name})
+		}
+		return of(name, Subject{TopicTenants, name}, Subject{TopicCrawls, ""}) // Crawls are shown within those limits.
 	case keyHost:
 		return of(OperatorTenant, Subject{TopicHosts, ""})
 	}
