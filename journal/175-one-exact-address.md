@@ -20,7 +20,7 @@ Likewise, a link took any capture with the same key in the index. A key drops le
 - **The TimeGate still leads to 14 digits**, since it also means the nearest good capture.
 
 ## Tests that were replaced
-All but the last two are in `internal/coordinator/public`.
+All but the last three are in `internal/coordinator/public`.
 
 | test | asserted | asserts now |
 |---|---|---|
@@ -32,3 +32,4 @@ All but the last two are in `internal/coordinator/public`.
 | `TestOnlyWhatIsPublishedIsServed` | a private `/cdx` equals a missing front page | it equals a missing `/cdx`, and the front pages are equal too |
 | `TestAJSONFeedIsFetchedByEveryRun…` in `faulttest` | a skipped link replays as the saved page | its 404 links to the saved page |
 | `TestPywbAndAMementoClient…` in `export/interop` | 14 digits in the TimeMap | the exact links |
+| `TestACollectionCanBeKeptFromTheCommandLine` in `cli` | `collection captures` links by 14 digits | by 23 |

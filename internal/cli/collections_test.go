@@ -29,8 +29,12 @@ func TestACollectionCanBeKeptFromTheCommandLine(t *testing.T) {
 	prints(`news +operator +private +1 `, "collection list")
 	prints(`200 +text/html +`+id+` +http://a.test/3/3\n.*/3/2\nThere may be more`, "collection captures news a.test/3/* -n 2")
 	prints(`^TIME[^\n]*\n[^\n]*http://a.test/3/2\n$`, "collection pages news 3/2")
+	prints(`^http://\S+/\.link/[\w.-]+/http://a.test/3/2\n$`, "collection replay-link news http://a.test/3/2")
+	prints(`^http://\S+/\.sign-in/[\w.-]+\n$`, "collection replay-link news --signed-in")
+	prints(`It covers 1 capture, such as:\n +http://a.test/3/1\n$`, "block create a.test/3/1")
+	prints(`It covers no capture`, "block create a.test/4/1")
 	prints("link", "collection set news --access unlisted")
-	prints(`/news/\d{14}/http://a.test/3/2\n`, "collection captures news a.test/3/2")
+	prints(`/news/\d{23}/http://a.test/3/2\n`, "collection captures news a.test/3/2")
 	text := filepath.Join(t.TempDir(), "a.jsonl")
 	sh.run(0, "download", id, "-o", text)
 	if lines, _ := os.ReadFile(text); strings.Count(string(lines), `"text": `) != 3 {

@@ -27,6 +27,7 @@ const (
 	// One search leaps so often, and compares so many sizes. Its reader pays for each leap.
 	maxLeaps, maxSizes = 1000, 32
 	leapCost           = 20 * time.Microsecond
+	parseCost          = 200 * time.Nanosecond // of each byte of a URL, each time that its sizes are looked for
 	// maxPictureBytes is the length of the longest URL for which other sizes are looked for.
 	maxPictureBytes = 2 << 10
 	// A picture's size is looked for in its first pictureHeadBytes.
@@ -42,6 +43,7 @@ func (r *request) otherSize(ctx context.Context, url string, at time.Time) (*col
 	key := strings.TrimSuffix(index.URLPrefix(url), " ")
 	s := sizeSearch{ctx: ctx, captures: r.captures, account: r.account}
 	for _, tried := range append([]bareNumber{{}}, pictureOf(key, bareNumber{}).bareNumbers()...) {
+		r.account.owed.Add(int64(len(url)) * int64(parseCost))
 		wanted := pictureOf(index.PageOf(url), tried)
 		if pixels, density := wanted.size(); pixels+density == 0 {
 			continue
@@ -73,7 +75,7 @@ func (r *request) picturesAt(ctx context.Context, urls []string, at time.Time, t
 			continue
 		} else if err != nil {
 			return nil, err
-		} else if tried.nth > 0 && !r.hasSide(c, pictureOf(index.PageOf(c.URL), tried)) {
+		} else if tried.nth > 0 && !r.hasSides(c, pictureOf(index.PageOf(c.URL), tried).sides()) {
 			return nil, nil
 		}
 		found = append(found, c)
@@ -81,13 +83,9 @@ func (r *request) picturesAt(ctx context.Context, urls []string, at time.Time, t
 	return found, nil
 }
 
-// hasSide reports whether the number that is tried in a picture's URL is its real width or height, or the width of the crawl's window.
-func (r *request) hasSide(c *collection.Capture, p picture) bool {
-	if p.tried.part >= len(p.parts) {
-		return false
-	}
-	side := int(p.parts[p.tried.part].pixels)
-	if side == crawl.WindowWidth {
+// hasSides reports whether the numbers that are tried in a picture's URL are its real width or height, or those of the crawl's window.
+func (r *request) hasSides(c *collection.Capture, sides []int) bool {
+	if slices.Equal(sides, []int{crawl.WindowWidth}) || slices.Equal(sides, []int{crawl.WindowWidth, crawl.WindowHeight}) {
 		return true
 	}
 	saved, _, err := r.resolve(c)
@@ -95,7 +93,7 @@ func (r *request) hasSide(c *collection.Capture, p picture) bool {
 		return false
 	}
 	real, _, err := image.DecodeConfig(io.LimitReader(saved.Payload, pictureHeadBytes))
-	return err == nil && (real.Width == side || real.Height == side)
+	return err == nil && len(sides) > 0 && !slices.ContainsFunc(sides, func(side int) bool { return side != real.Width && side != real.Height })
 }
 
 func (r *request) nearestSize(found []*collection.Capture, url string, wanted picture, at time.Time) (*collection.Capture, error) {
@@ -167,7 +165,7 @@ func (s *sizeSearch) walk(start string, i int) error {
 func (s *sizeSearch) first(from, until string) (*collection.Capture, error) {
 	if s.leaps++; s.leaps > maxLeaps || len(s.urls) >= maxSizes {
 		return nil, nil
-	} else if err := s.account.pay(s.ctx, leapCost); err != nil {
+	} else if err := s.account.pay(s.ctx, leapCost+time.Duration(len(from))*parseCost); err != nil {
 		return nil, err
 	}
 	for c, err := range s.captures.Scan(s.ctx, from, until, false) {

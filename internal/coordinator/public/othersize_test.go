@@ -65,7 +65,10 @@ func TestABareNumberIsASizeOnlyIfEachSavedPictureBearsThatOut(t *testing.T) {
 	l := open(t)
 	p := l.publish("art", api.AccessPublic)
 	var records [][5]string
-	for path, width := range map[string]int{"/300/a.png": 300, "/600/a.png": 600, "/b-1280.png": 1, "/show?id=799": 800, "/show?id=800": 800, "/2019/c.png": 600} {
+	for path, width := range map[string]int{
+		"/300/a.png": 300, "/600/a.png": 600, "/b-1280.png": 1, "/show?id=799": 800, "/show?id=800": 800, "/2019/c.png": 600,
+		"/1280/800/d.png": 1, "/e_1280_800.png": 1, "/f/1280/123.png": 1,
+	} {
 		var file bytes.Buffer
 		must(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, width, 1))))
 		records = append(records, [5]string{"response", "http://a.test" + path, "01-01", isPicture, fmt.Sprint(&file, path)})
@@ -74,6 +77,9 @@ func TestABareNumberIsASizeOnlyIfEachSavedPictureBearsThatOut(t *testing.T) {
 	viewer := asViewer(t, p)
 	viewer(200, "/500/a.png").says("/600/a.png", 1)
 	viewer(200, "/b-1920.png").says("/b-1280.png", 1)
+	viewer(200, "/1920/1080/d.png").says("/1280/800/d.png", 1)
+	viewer(200, "/e_1920_1080.png").says("/e_1280_800.png", 1)
+	viewer(404, "/f/1920/124.png")
 	viewer(404, "/show?id=801")
 	viewer(404, "/2020/c.png")
 }

@@ -57,7 +57,40 @@ type picture struct {
 }
 
 // A bareNumber is the place of a number that nothing marks as a size: the how manyth of which part. The zero value is none.
-type bareNumber struct{ part, nth int }
+type bareNumber struct {
+	part, nth int
+	// paired takes the next number for a height, as in /1920/1080/a.jpg and a_1920_1080.jpg. That is the next of the same part, or else the first of the next.
+	paired bool
+}
+
+// maxTried is how many bare numbers of a URL are tried, from its end.
+const maxTried = 4
+
+// triedIn returns the places of the tried numbers in a text that stands for one of the parts.
+func (p picture) triedIn(i int, text string) [][]int {
+	numbers, t := bareNumbersIn(text), p.tried
+	switch {
+	case t.nth == 0:
+	case i == t.part && t.nth <= len(numbers) && t.paired:
+		return numbers[t.nth-1 : min(t.nth+1, len(numbers))]
+	case i == t.part && t.nth <= len(numbers):
+		return numbers[t.nth-1 : t.nth]
+	case i == t.part+1 && t.paired && t.nth == len(bareNumbersIn(p.parts[t.part].text)):
+		return numbers[:min(1, len(numbers))]
+	}
+	return nil
+}
+
+// sides returns the values of the tried numbers.
+func (p picture) sides() (sides []int) {
+	for i, each := range p.parts {
+		for _, at := range p.triedIn(i, each.text) {
+			side, _ := strconv.Atoi(each.text[at[0]:at[1]]) // These are a few digits.
+			sides = append(sides, side)
+		}
+	}
+	return sides
+}
 
 // pictureOf takes one bare number for a size too, unless that is zero.
 func pictureOf(key string, tried bareNumber) picture {
@@ -88,11 +121,12 @@ func (p picture) partAt(i int, text string) part {
 		return p.parts[i].text
 	}
 	own, isFolder := part{text: text, inQuery: p.parts[i].inQuery, head: text}, inPath(i+1) != ""
-	switch numbers := bareNumbersIn(text); {
-	case p.tried.part == i && p.tried.nth > 0 && p.tried.nth <= len(numbers):
-		at := numbers[p.tried.nth-1]
-		own.pixels, own.bare = own.take(at[0], at[1]), text[:at[0]]+"#"+text[at[1]:] // No key has that, so no URL without a number fits.
-		own.head = text[:at[0]]
+	switch tried := p.triedIn(i, text); {
+	case len(tried) > 0:
+		own.bare = text
+		for _, at := range slices.Backward(tried) {
+			own.pixels, own.bare = own.pixels+own.take(at[0], at[1]), own.bare[:at[0]]+"#"+own.bare[at[1]:] // No key has that, so no URL without a number fits.
+		}
 	case own.inQuery && quality.MatchString(text):
 		own.take(0, len(text))
 	case own.inQuery && sizeParameter.MatchString(text),
@@ -114,10 +148,12 @@ func bareNumbersIn(text string) [][]int {
 func (p picture) bareNumbers() (places []bareNumber) {
 	for i, each := range slices.Backward(p.parts) {
 		for n := len(bareNumbersIn(each.text)); n > 0 && !each.hasSize; n-- {
-			places = append(places, bareNumber{i, n})
+			if places = append(places, bareNumber{part: i, nth: n}); len(places) > 1 && places[len(places)-2].part <= i+1 {
+				places = append(places, bareNumber{i, n, true})
+			}
 		}
 	}
-	return places
+	return places[:min(len(places), 2*maxTried-1)]
 }
 
 // take notes that a stretch of the text is a size, and returns the sum of its numbers.

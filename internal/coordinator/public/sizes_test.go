@@ -50,6 +50,7 @@ func FuzzPicture(f *testing.F) {
 	f.Fuzz(func(t *testing.T, path string) {
 		page := index.PageOf("http://a.test/" + path)
 		for _, tried := range append(pictureOf(page, bareNumber{}).bareNumbers(), bareNumber{}) {
+			pictureOf(index.PageOf("http://a.test/"+path[len(path)/2:]), tried).sides() // A saved URL need not have the same parts.
 			for _, each := range pictureOf(page, tried).parts {
 				if each.hasSize && (!strings.HasPrefix(each.text, each.head) || !isDigit(each.text[len(each.head)])) {
 					t.Errorf("no number follows the head of %+v", each)

@@ -26,7 +26,7 @@ export function blocksPage(main, { me, query, signal }) {
     columns: [
       { label: "URL", class: "lead", cell: (block) => [h("span", { title: block.url }, block.url), h("small", {}, matches[block.match])] },
       me.operator && { label: "Tenant", class: "tenant", cell: (block) => block.tenant },
-      { label: "Captures", class: "wraps", cell: period },
+      { label: "Dates", class: "wraps", cell: period },
       { label: "Reason", class: "wraps", cell: (block) => [block.reason, h("small", {}, `${block.created_by}, ${format.day(block.created_at)}`)] },
       { label: "Actions", class: "tools", cell: (block) => [
         rowAction("Count", block.url, () => count(block.id)),
@@ -43,7 +43,7 @@ function coverageOf({ url, captures, counted_all, examples }) {
     return h("p", { class: "notice" }, `The block of ${url} covers no capture in your collections. Check its URL, what it blocks, and its dates. It will cover later captures that fit.`);
   }
   const count = `${counted_all ? "" : "at least "}${format.count(captures)} ${captures === 1 ? "capture" : "captures"}`;
-  return h("section", { class: "card" }, h("p", {}, `The block of ${url} covers ${count}${examples.length > 0 ? ", such as those of:" : "."}`),
+  return h("section", { class: "card" }, h("p", {}, `The block of ${url} covers ${count}${examples.length > 0 ? ". The first URLs are:" : "."}`),
     h("ul", { class: "patterns" }, examples.map((example) => h("li", {}, h("code", {}, example)))));
 }
 
