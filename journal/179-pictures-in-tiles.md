@@ -12,6 +12,8 @@ An independent check put a manuscript of six pages into OpenSeadragon. The crawl
 
 A IIIF server answers many spellings of a tile, and replay finds only the one that was saved. I had OpenSeadragon 4.1.1 name every tile of 600 random descriptors, of IIIF 1 to 3, Deep Zoom and Zoomify. The package lists all 114,792 of those URLs. That check was run once, and is not among the tests. Listing the spellings of other viewers too would double the requests.
 
+OpenSeadragon reads no descriptor for Zoomify, and takes the other formats inline too. So objects in a page's own scripts are read if they have only literals. One page gets 20,000 such tiles, so that they leave room for its links.
+
 ## The bounds
 A descriptor of 100 bytes can name 10^18 tiles. A picture gets 10,000, in whole levels from the smallest, so a picture that is cut still shows everywhere at some size.
 

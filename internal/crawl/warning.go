@@ -166,8 +166,8 @@ func (c WarningCode) Advice() string {
 		return "These links state a time at which they expire, and their sites refused them. Retry the crawl, which asks for their pages again to get fresh links. " +
 			"If the fresh links are refused too, the site does not admit the crawler to these files, or its pages name links that have expired already."
 	case WarnTiles:
-		return "These files describe pictures with more tiles than a crawl takes, so the pictures lack their largest sizes. Or they are IIIF manifests that are broken or have over 10,000 pictures. " +
-			"The pictures of one manifest share 200,000 tiles. To get up to 10,000 tiles for a picture, give its own info.json as a seed. Nothing gets more than that."
+		return "These files or pages describe pictures with more tiles than a crawl takes, so the pictures lack their largest sizes. Or they are IIIF manifests that are broken or have over 10,000 pictures. " +
+			"The pictures of one manifest share 200,000 tiles. To get up to 10,000 tiles for a picture, give its own descriptor, such as its info.json, as a seed. Nothing gets more than that."
 	case WarnScheme:
 		return "Pages link to files by ftp or another scheme that the crawler does not speak. The example is a page that has such links, and the report lists their hosts. " +
 			"No setting fetches them. If a host offers the same files by https, give those addresses as seeds."

@@ -136,7 +136,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	doc := links.Document{
 		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed, Inherited: p.Charset,
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
-		IsSeed: from.IsSeed(), Stream: x.ReadContent, Fetched: x.Began, Unrendered: p.Unrendered,
+		IsSeed: from.IsSeed(), Stream: x.ReadContent, Fetched: x.Began, Unrendered: p.Unrendered, ListsInlineTiles: true,
 	}
 	var checks *crawl.Scope
 	if !scope.HasPatterns() {

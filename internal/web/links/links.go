@@ -62,6 +62,8 @@ type Document struct {
 	ObeyNofollow bool
 	// Unrendered says that no browser will run it, so that its Summary needs no Names.
 	Unrendered bool
+	// ListsInlineTiles has the tiles reported that a page's own scripts describe. Whoever runs those scripts has no use for them.
+	ListsInlineTiles bool
 	// Proceed, unless nil, is called now and then during slow work. If it reports false, the search is cut short.
 	Proceed func() bool
 	// Unsupported, unless nil, is given the UnsupportedHost of each link and embed that has one.
@@ -90,20 +92,21 @@ type Summary struct {
 // A Finder searches one document at a time, and keeps its memory for the next.
 // The zero value is ready to use.
 type Finder struct {
-	scanner  htmlScanner
-	resolver weburl.Resolver
-	base     string // the resolver's
-	charset  charset
-	doc      Document
-	yield    func(url []byte, hop crawl.Hop)
-	anchor   span // the href of the link that is being yielded
-	preview  bool // see IsPreview
-	media    bool // see IsMedia
-	menu     menu
-	nofollow bool
-	summary  Summary // what is known of it so far
-	steps    int     // since the latest pause
-	stopped  bool    // by Document.Proceed
+	scanner     htmlScanner
+	resolver    weburl.Resolver
+	base        string // the resolver's
+	charset     charset
+	doc         Document
+	yield       func(url []byte, hop crawl.Hop)
+	anchor      span // the href of the link that is being yielded
+	preview     bool // see IsPreview
+	media       bool // see IsMedia
+	menu        menu
+	nofollow    bool
+	summary     Summary // what is known of it so far
+	inlineTiles int     // that have been reported
+	steps       int     // since the latest pause
+	stopped     bool    // by Document.Proceed
 
 	inTranslation bool // see IsTranslation
 
@@ -118,7 +121,7 @@ type Finder struct {
 // and with repeats. The headers' come last. The URL is valid only during the call.
 func (f *Finder) Find(doc Document, yield func(url []byte, hop crawl.Hop)) Summary {
 	f.doc, f.yield = doc, yield
-	f.steps, f.stopped = 0, false
+	f.steps, f.stopped, f.inlineTiles = 0, false, 0
 	f.nofollow = slices.ContainsFunc(doc.RobotsTag, saysNofollow)
 	defer f.forget()
 	if format := formatOf(doc.URL, doc.ContentType); format != formatOther {
@@ -315,7 +318,9 @@ func (f *Finder) follow(r ref) {
 	case styleElement:
 		f.findInCSS(f.charset.toUTF8(r.in(f.scanner.text)), f.reportEmbed)
 	case scriptElement:
-		f.findInScript(f.charset.toUTF8(r.cut(maxScriptBytes).in(f.scanner.text)))
+		script := f.charset.toUTF8(r.cut(maxScriptBytes).in(f.scanner.text))
+		f.findInScript(script)
+		f.findTilesInScript(script)
 		f.summary.CutShort = f.summary.CutShort || mayNameURLs(f.scanner.text[r.cut(maxScriptBytes).end:r.end])
 	case importMap:
 		f.findInImportMap(f.charset.toUTF8(r.in(f.scanner.text)))

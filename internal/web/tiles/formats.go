@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"encoding/xml"
 	"io"
+	"strings"
 )
 
 // listJSON reports whether the document describes one picture.
@@ -28,6 +29,29 @@ func (l *lister) listJSON(body []byte) bool {
 	return true
 }
 
+// ListObject reports at most so many tiles of a picture that a page describes in a script. The Body is that object as JSON, in one of
+// the forms that OpenSeadragon takes, and the URL is the page's.
+func ListObject(d Descriptor, most int) Summary {
+	var object struct {
+		imageInfo
+		deepZoom
+		Type, TilesURL string
+	}
+	_ = json.Unmarshal(d.Body, &object) // as in listJSON
+	l := lister{Descriptor: d, room: int64(min(most, MaxTiles))}
+	l.resolver.SetBase(d.URL)
+	switch {
+	case !l.Proceed(len(d.Body)):
+	case object.Type == "zoomifytileservice" && object.TilesURL != "":
+		l.listZoomify(zoomify{Across: object.Width, Down: object.Height, Side: object.TileSize}, object.TilesURL)
+	case object.Folder != "":
+		l.listDeepZoom(object.deepZoom)
+	case object.OldID+object.ID != "" && strings.Contains(string(object.Context), "image"):
+		l.listIIIF(object.imageInfo)
+	}
+	return l.summary
+}
+
 func (l *lister) listXML(body []byte) {
 	var d struct {
 		XMLName xml.Name
@@ -47,6 +71,6 @@ func (l *lister) listXML(body []byte) {
 	case "Image":
 		l.listDeepZoom(d.deepZoom)
 	case "IMAGE_PROPERTIES":
-		l.listZoomify(d.zoomify)
+		l.listZoomify(d.zoomify, "")
 	}
 }

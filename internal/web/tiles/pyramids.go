@@ -55,7 +55,7 @@ type zoomify struct {
 const tilesPerGroup = 256
 
 // listZoomify begins with the level that fits into one tile.
-func (l *lister) listZoomify(z zoomify) {
+func (l *lister) listZoomify(z zoomify, folder string) {
 	whole, side := sizeOf(z.Across, z.Down), cmp.Or(z.Side, 256)
 	if !whole.isSound() {
 		return
@@ -68,7 +68,7 @@ func (l *lister) listZoomify(z zoomify) {
 	var before int64 // tiles, in the smaller levels
 	for level, grid := range grids {
 		l.listLevel(grid, func(column, row int64) string {
-			return fmt.Sprintf("TileGroup%d/%d-%d-%d.jpg", (before+row*grid.w+column)/tilesPerGroup, level, column, row)
+			return fmt.Sprintf("%sTileGroup%d/%d-%d-%d.jpg", folder, (before+row*grid.w+column)/tilesPerGroup, level, column, row)
 		})
 		before += grid.w * grid.h
 	}
