@@ -246,7 +246,7 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
 		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.LedgerStore, Log: cfg.Log, Restart: cfg.Restart, Advice: cfg.Advice,
-		TakeOver: takeOver(cfg, c.parts.Store),
+		TakeOver: takeOver(cfg, c.parts.Store), Witnessed: true,
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)

@@ -39,6 +39,8 @@ type Config struct {
 	Secret   string
 	Store    store.Store
 	Log      *slog.Logger
+	// Witnessed says that a witness will call TriedOpening, for which a restore then waits.
+	Witnessed bool
 	// TakeOver gives the cluster its replica and its ledger store. It is nil if the cluster has neither.
 	TakeOver func(context.Context) error `json:"-"`
 	// Restart is RestartProcess if the process is the member's own. If it is nil, a full disk ends the process.

@@ -114,7 +114,7 @@ func (m *Member) allowRestore(ctx context.Context, order RestoreOrder) error {
 	m.cfg.Log.Warn("ledger: the operator wants the cluster restored from the store")
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status.Restore, m.status.Restoring, m.waiverUntil = true, true, time.Now().Add(waiverLifetime)
+	m.status.Restore, m.status.Restoring, m.waiverUntil = true, m.cfg.Witnessed, time.Now().Add(waiverLifetime)
 	m.convening.FormerStopped = order.FormerStopped
 	return nil
 }
