@@ -37,8 +37,10 @@ func trim(text string) string {
 
 func unquote(word string) string {
 	opener, size := utf8.DecodeRuneInString(word)
-	if closer := closers[opener]; closer != "" && strings.HasSuffix(word[size:], closer) {
-		return trim(word[size : len(word)-len(closer)])
+	if closer := closers[opener]; closer != "" {
+		if inner, closed := strings.CutSuffix(word[size:], closer); closed && !strings.Contains(inner, `"`) {
+			return trim(inner)
+		}
 	}
 	return word
 }
@@ -61,15 +63,18 @@ func mayBeHeading(cell string) bool {
 var dottedWord = regexp.MustCompile(`[^\s\d.][.:]\pL\pL|^\S*\d\.\pL\pL`)
 
 // readCell returns the seed in a line or a cell, and whether there was more beside it.
-// In a table or in quotes, separators are the seed's own.
-func readCell(cell string, inTable bool) (seed string, noted bool, err error) {
-	delimited := inTable || unquote(cell) != cell
+// In a table, in quotes or in a text that its user has called a list, separators are the seed's own.
+func readCell(cell string, kind Format) (seed string, noted bool, err error) {
+	delimited := kind == Table || unquote(cell) != cell
 	cell = unquote(cell)
 	seed = cell
 	if strings.ContainsFunc(cell, isUnusual) || strings.HasPrefix(cell, "-") {
-		if seed, err = withoutNote(cell, delimited); err != nil {
+		if seed, err = withoutNote(cell, delimited, kind); err != nil {
 			return "", false, err
 		}
+	}
+	if strings.Count(seed, `"`)%2 == 1 {
+		return "", false, fmt.Errorf("%.100q has a stray double quote; take that out, or write %%22 if it is part of the URL", seed)
 	}
 	noted = seed != cell
 	if seed, err = crawl.SpellSeed(seed); err == nil && strings.ContainsAny(seed, "(-") {
@@ -87,7 +92,7 @@ func isUnusual(r rune) bool {
 	return r <= ' ' || r > unicode.MaxASCII
 }
 
-func withoutNote(cell string, delimited bool) (string, error) {
+func withoutNote(cell string, delimited bool, kind Format) (string, error) {
 	if err := refuseRule(cell); err != nil {
 		return "", err
 	}
@@ -97,7 +102,7 @@ func withoutNote(cell string, delimited bool) (string, error) {
 		cell = cell[strings.Index(cell, words[first]):]
 	}
 	seed, err := beforeNote(cell)
-	if columns := strayColumns.FindStringSubmatch(seed); columns != nil && !delimited {
+	if columns := strayColumns.FindStringSubmatch(seed); columns != nil && !delimited && kind != List {
 		seed = columns[1] + columns[2]
 	}
 	_, rest, _ := strings.Cut(cell, seed)

@@ -14,8 +14,8 @@ import (
 const mostStrangers = 2
 
 var (
-	errTableInList = errors.New("here the list seems to go on as a table; give the two apart, or put each URL that has a separator of its own in double quotes")
-	errListInTable = errors.New("here the table seems to go on as a list; give the two apart, or put each URL in double quotes in the seeds' column")
+	errTableInList = errors.New("here the list seems to go on as a table; give the two apart, with nothing between a closing quote and the next cell, or name the format list if the separators belong to the URLs")
+	errListInTable = errors.New("here the table seems to go on as a list; give the two apart, or name the format table if the separators part columns")
 )
 
 // checkKind refuses a row that would be misread if it is of the other kind, as it or its neighbours suggest.
@@ -36,8 +36,9 @@ func (r *Reader) checkKind(row row) error {
 
 var (
 	// labels matches what follows the first separator of a row, if that has a word or a date, and otherwise only numbers.
-	labels = regexp.MustCompile(`^(\d*[,;|])*(\pL+|\d{4}-\d\d-\d\d)([,;|][\pL\d-]*)*$`)
-	dated  = regexp.MustCompile(`\pL[,;|]\d{4}-\d\d-\d\d([,;|]|$)`)
+	labels     = regexp.MustCompile(`^(\d*[,;|])*(\pL+|\d{4}-\d\d-\d\d)([,;|][\pL\d-]*)*$`)
+	dated      = regexp.MustCompile(`\pL[,;|]\d{4}-\d\d-\d\d([,;|]|$)`)
+	quotedCell = regexp.MustCompile(`^"[^"]*"[\s\pZ]*[,;|]`)
 	// ids matches what news sites put behind a title, such as nId,712.
 	ids = regexp.MustCompile(`^\p{Ll}+\p{Lu}\pL*,\d+$`)
 )
@@ -45,6 +46,9 @@ var (
 // mayBeOfTable is for a line of a list.
 func mayBeOfTable(row row) (may, is bool) {
 	line := trim(row.cells[0])
+	if strings.HasPrefix(line, `"`) && quotedCell.MatchString(line) {
+		return true, true
+	}
 	end := strings.IndexAny(line, ",;|")
 	if end < 0 || unquote(line) != line || strayColumns.MatchString(line) || !isSeed(line[:end]) || strings.ContainsAny(line[:end], "# ") {
 		return false, false

@@ -15,11 +15,11 @@ const separators = "\t,;|"
 type layout struct {
 	separator rune
 	column    int
-	width     int  // the cells of a usual row
-	named     int  // and of the header
-	hasOthers bool // other columns have something too
-	hasTails  bool // and that may look like the end of a URL
-	isPlain   bool // few rows could be one URL
+	width     int      // the cells of a usual row
+	named     int      // and of the header
+	others    []string // the names of the other columns that have a heading or a value
+	hasTails  bool     // their cells may look like the end of a URL
+	isPlain   bool     // few rows could be one URL
 }
 
 // A sample is the start of a text, read as a table with one separator.
@@ -47,11 +47,14 @@ func sampleOf(start string, separator rune) sample {
 	return s
 }
 
-// layoutOf takes the separator that plainly parts the most rows, if any does.
-func layoutOf(start string) (layout, error) {
-	var best sample
-	var doubt error
-	most := 0
+// layoutOf takes the separator that plainly parts the most rows, if any does. Failing that, a text reads both ways
+// if a separator lies inside what could be a URL in most of its rows. Only the format can then decide.
+func layoutOf(start string, format Format) (layout, error) {
+	if format == List {
+		return layout{}, nil
+	}
+	var best, doubtful sample
+	most, mostInDoubt := 0, 0
 	for _, separator := range separators {
 		if !strings.ContainsRune(start, separator) {
 			continue
@@ -59,17 +62,24 @@ func layoutOf(start string) (layout, error) {
 		s := sampleOf(start, separator)
 		if parted := s.count(s.isPlainlyParted); parted > most && 3*parted >= len(s.rows) && 2*s.count(hasColumns) > len(s.rows) {
 			best, most = s, parted
-		} else if len(s.rows) > 0 && s.count(endsInWord) == len(s.rows) {
-			doubt = fmt.Errorf("a %q may part columns here, or belong to the URLs; add a first line that names the columns, or put each URL in double quotes", separator)
+		} else if n := s.count(readsBothWays); n > mostInDoubt && (2*n > len(s.rows) || format == Table) {
+			doubtful, mostInDoubt = s, n
 		}
 	}
-	if most == 0 {
-		return layout{}, doubt
+	if most == 0 && mostInDoubt == 0 {
+		return layout{}, nil
+	} else if most == 0 {
+		best = doubtful
 	}
-	if best.mayBeTitledList() {
-		return layout{}, fmt.Errorf("a %q may part columns here, or belong to the URLs; put # and a space before a title, or put each URL in double quotes", best.separator)
+	if format != Table && (most == 0 || best.mayBeTitledList()) {
+		return layout{}, fmt.Errorf("a %q may part columns here, or belong to the URLs; name the format, which is list if it belongs to them and table if not (--seeds-format, or ?format=)", best.separator)
 	}
 	return best.layout()
+}
+
+// readsBothWays reports whether a row is a seed and further cells, and also a longer seed.
+func readsBothWays(cells []string) bool {
+	return hasColumns(cells) && isSeed(cells[0]) && !strings.ContainsFunc(trim(cells[0]), unicode.IsSpace) && !hasScheme(trim(cells[1]))
 }
 
 // mayBeTitledList reports whether the header may be a title or a comment, above URLs with separators of their own.
@@ -115,14 +125,6 @@ func (s sample) isPlainlyParted(cells []string) bool {
 // urlTail matches what follows a separator that is a URL's own: a parameter, more of the path, or a file's name.
 var urlTail = regexp.MustCompile(`^_|[=%&]|\D/|/$|\.[a-z]{2,5}$|^-?\d+\.\d+z?$`)
 
-var word = regexp.MustCompile(`^(\pL+|\d{4}-\d\d-\d\d)$`)
-
-// endsInWord reports whether a row could as well be a URL and a label, such as /news,weekly.
-func endsInWord(cells []string) bool {
-	seed := trim(cells[0])
-	return hasColumns(cells) && !strings.ContainsAny(seed, "?# ") && word.MatchString(trim(cells[len(cells)-1]))
-}
-
 // layout finds the seeds' column, and notes what a usual row is like.
 func (s sample) layout() (l layout, err error) {
 	var widths []int
@@ -131,19 +133,31 @@ func (s sample) layout() (l layout, err error) {
 	}
 	slices.Sort(widths)
 	l = layout{separator: s.separator, named: len(s.header), width: max(len(s.header), widths[(len(widths)-1)/2])}
-	filled := map[int]bool{}
-	for _, cells := range s.rows {
-		for i, cell := range cells {
-			if trim(cell) != "" {
-				filled[i] = true
-			}
-		}
-	}
-	l.hasOthers = len(filled) > 1
 	l.hasTails = 2*s.count(hasTail) > len(s.rows) || s.count(func(cells []string) bool { return hasTail(cells) && !mayBeOneURL(cells) }) > 0
 	l.isPlain = 3*s.count(mayBeOneURL) < len(s.rows)
 	l.column, err = s.seedColumn(slices.Max(widths))
+	l.others = s.namesBeside(l.column, max(l.named, slices.Max(widths)))
 	return l, err
+}
+
+// namesBeside returns the heading of each column but one, or its number if it has only values.
+func (s sample) namesBeside(taken, width int) (names []string) {
+	filled := make([]bool, width)
+	for _, cells := range s.rows {
+		for i, cell := range cells {
+			filled[i] = filled[i] || trim(cell) != ""
+		}
+	}
+	for i := range width {
+		switch heading := cellAt(s.header, i); {
+		case i == taken:
+		case heading != "":
+			names = append(names, fmt.Sprintf("%.40q", heading))
+		case filled[i]:
+			names = append(names, fmt.Sprint("column ", i+1))
+		}
+	}
+	return names
 }
 
 // mayHaveSplitSeed reports whether a row has cells too many, which may be the rest of an unquoted URL.

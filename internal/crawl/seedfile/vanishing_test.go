@@ -1,0 +1,87 @@
+package seedfile
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// readAsListOnceRefused is for a text that reads both ways. It follows the advice of the refusal.
+func readAsListOnceRefused(text string) (seeds, notes []string, err error) {
+	if _, _, err := read(strings.NewReader(text)); !strings.Contains(fmt.Sprint(err), "name the format") {
+		return nil, nil, fmt.Errorf("without a format, the error is %v", err)
+	}
+	return read(List.Mark(strings.NewReader(text)))
+}
+
+func TestATextThatReadsBothWaysIsReadAsItsUserSays(t *testing.T) {
+	for text, asTable := range map[string]string{
+		"http://a.org/?p=1|x|x\nhttp://b.org/?p=1|x|x":                   "http://a.org/?p=1 http://b.org/?p=1",
+		"http://a.org/0,1518,74,00.html\nhttp://a.org/1,1518,75,00.html": "http://a.org/0 http://a.org/1",
+		"http://a.org/page,report.pdf\nhttp://a.org/news,7":              "http://a.org/page http://a.org/news",
+		"http://a.org/x.jsp;jsessionid=1":                                "http://a.org/x.jsp",
+	} {
+		if seeds, _, err := readAsListOnceRefused(text); strings.ReplaceAll(strings.Join(seeds, "\n"), "%7C", "|") != text {
+			t.Errorf("as a list, %q gives %q, %v", text, seeds, err)
+		}
+		if seeds, _, err := read(Table.Mark(strings.NewReader(text))); strings.Join(seeds, " ") != asTable {
+			t.Errorf("as a table, %q gives %q, %v", text, seeds, err)
+		}
+	}
+}
+
+func TestAURLOutsideTheSeedsColumnIsNamedByItsLine(t *testing.T) {
+	const table = "Name,Seed,Note\nA,http://a.org/,\"was\nhttp://old.org/\"\nB,,http://b.org/\nC,http://c.org/,\"see\nthis,http://d.org/\"\n"
+	if _, _, err := read(strings.NewReader(table)); !strings.Contains(fmt.Sprint(err), "line 5: a double quote") {
+		t.Errorf("the error is %v", err)
+	}
+	_, notes, err := read(Table.Mark(strings.NewReader(table)))
+	if all := strings.Join(notes, "; "); !strings.Contains(all, "that column (line 4)") || !strings.Contains(all, "another column (lines 3, 6)") {
+		t.Errorf("the notes are %q, %v", notes, err)
+	}
+}
+
+func TestEachURLOfAnUntidyTableGivesASeedANoteOrAnError(t *testing.T) {
+	accepted := 0
+	for seed := range uint64(20_000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		pick := func(from ...string) string { return from[random.IntN(len(from))] }
+		separator, cells := pick(",", ";", "|", "\t"), make([]string, 2+random.IntN(3))
+		column := random.IntN(len(cells))
+		var text string
+		if random.IntN(2) == 0 {
+			header := slices.Repeat([]string{"Note"}, len(cells))
+			header[column] = "URL"
+			text = strings.Join(header, separator) + "\n"
+		}
+		var want []string
+		for row := range 1 + random.IntN(6) {
+			for i := range cells {
+				if cells[i] = pick("x", "7", "", "Town hall", `"Town hall"`, `"a`+separator+` b"`, `"say ""hi"""`); random.IntN(6) == 0 {
+					cells[i] = pick(`"Best" news`, `7" singles`, `"open`, `shut"`, `"x" `, ` "x"`, `"a "b" `+separator+` c" `, `"a "b"`+separator+` c"`, "\"two\nlines\"")
+				}
+			}
+			want = append(want, fmt.Sprintf("http://s%d.org/%s", row, pick("", "news", "?p=1", "a.html")))
+			cells[column] = fmt.Sprintf(pick("%s", "%s", "%s", `"%s"`, `"%s"`, `"%s" `), want[row])
+			text += strings.Join(cells, separator) + "\n"
+		}
+		seeds, notes, err := read(strings.NewReader(text))
+		if _, named := errors.AsType[*LineError](err); named {
+			continue
+		}
+		want = slices.DeleteFunc(want, func(url string) bool {
+			line := 1 + strings.Count(text[:strings.Index(text, url)], "\n")
+			return !slices.Contains(seeds, url) && regexp.MustCompile(fmt.Sprintf(`\(lines? (\d+, )*%d\b`, line)).MatchString(strings.Join(notes, "\n"))
+		})
+		if accepted++; !slices.Equal(seeds, want) {
+			t.Errorf("seed %d: %q gives %q, with the notes %q", seed, text, seeds, notes)
+		}
+	}
+	if accepted < 5000 {
+		t.Errorf("only %d tables were accepted", accepted)
+	}
+}
