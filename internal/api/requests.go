@@ -109,11 +109,12 @@ type LimitsRequest struct {
 
 // PolitenessRequest sets crawl.Politeness.
 type PolitenessRequest struct {
-	DelayMS      *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The least time between pages, and the longest rest. Default 1,000. Sent without embed_delay_ms, it sets both."`
-	EmbedDelayMS *int64  `json:"embed_delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The shortest rest after a response, at most delay_ms. Default 30."`
-	Connections  *int    `json:"connections,omitzero" minimum:"1" maximum:"64" doc:"Requests open to one host. Default 1."`
-	Robots       *string `json:"robots,omitzero" enum:"obey,links,ignore" nullable:"false" doc:"With links, robots.txt is obeyed for seeds and links, but not for embeds. Default obey."`
-	Nofollow     *string `json:"nofollow,omitzero" enum:"obey,ignore" nullable:"false" doc:"Whether a page that says nofollow stops its links while robots.txt is obeyed. Default obey."`
+	DelayMS        *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The least time between pages, and the longest rest. Default 1,000. Sent without embed_delay_ms, it sets both."`
+	EmbedDelayMS   *int64  `json:"embed_delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The shortest rest after a response, at most delay_ms. Default 30."`
+	KeepEmbedDelay bool    `json:"keep_embed_delay,omitzero" doc:"Let delay_ms leave embed_delay_ms as it is, unless that would exceed it."`
+	Connections    *int    `json:"connections,omitzero" minimum:"1" maximum:"64" doc:"Requests open to one host. Default 1."`
+	Robots         *string `json:"robots,omitzero" enum:"obey,links,ignore" nullable:"false" doc:"With links, robots.txt is obeyed for seeds and links, but not for embeds. Default obey."`
+	Nofollow       *string `json:"nofollow,omitzero" enum:"obey,ignore" nullable:"false" doc:"Whether a page that says nofollow stops its links while robots.txt is obeyed. Default obey."`
 }
 
 // TenantRequest asks for a new tenant.
@@ -230,8 +231,12 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	p.Limits.MaxLinkedFiles.applyTo(&spec.Limits.MaxLinkedFiles)
 	p.Limits.MaxPagesPerDomain.applyTo(&spec.Limits.MaxPagesPerDomain)
 	p.Limits.MaxBytesPerDomain.applyTo(&spec.Limits.MaxBytesPerDomain)
+	rest := p.Politeness.DelayMS
+	if rest != nil && p.Politeness.KeepEmbedDelay {
+		rest = new(min(*rest, spec.Politeness.EmbedDelay().Milliseconds()))
+	}
 	overlay(&spec.Politeness.DelayMS, p.Politeness.DelayMS)
-	spec.Politeness.EmbedDelayMS = cmp.Or(p.Politeness.EmbedDelayMS, p.Politeness.DelayMS, spec.Politeness.EmbedDelayMS)
+	spec.Politeness.EmbedDelayMS = cmp.Or(p.Politeness.EmbedDelayMS, rest, spec.Politeness.EmbedDelayMS)
 	overlay(&spec.Politeness.Connections, p.Politeness.Connections)
 	overlay(&spec.Politeness.Robots, p.Politeness.Robots)
 	overlay(&spec.Politeness.Nofollow, p.Politeness.Nofollow)

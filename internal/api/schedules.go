@@ -9,7 +9,7 @@ import (
 
 // ScheduleRequest asks for a crawl to be made again and again.
 type ScheduleRequest struct {
-	Cron     string       `json:"cron" maxLength:"256" example:"0 3 * * MON" doc:"Minute, hour, day of the month, month and day of the week; or @hourly, @daily, @weekly, @monthly or @yearly."`
+	Cron     string       `json:"cron" maxLength:"256" example:"0 3 * * MON" doc:"Minute, hour, day of the month, month and day of the week; or @hourly, @daily, @weekly, @monthly, @quarterly or @yearly."`
 	Timezone string       `json:"timezone,omitzero" maxLength:"256" example:"Europe/Berlin" doc:"An IANA name. Default UTC."`
 	Crawl    CrawlRequest `json:"crawl"`
 	Dedup    bool         `json:"dedup,omitzero" doc:"Deduplicate each run against the last that finished with a seed saved. The first uses the crawl's dedup_against, if any."`
@@ -20,6 +20,7 @@ type ScheduleRequest struct {
 // SchedulePatch changes the runs that are yet to be made. What it leaves out stays.
 type SchedulePatch struct {
 	Cron     *string           `json:"cron,omitzero" maxLength:"256" nullable:"false"`
+	CronWas  *string           `json:"cron_was,omitzero" maxLength:"256" nullable:"false" doc:"The cron line as you read it. If it has changed since, the PATCH gets 409 and changes nothing."`
 	Timezone *string           `json:"timezone,omitzero" minLength:"1" maxLength:"256" nullable:"false"`
 	Crawl    *CrawlChange      `json:"crawl,omitzero" doc:"Here too, what is left out stays."`
 	CrawlWas *CrawlWas         `json:"crawl_was,omitzero" doc:"Parts of the crawl as you read them. If one has changed since, the PATCH gets 409 and changes nothing."`
@@ -56,28 +57,37 @@ func (c CrawlChange) ApplyTo(spec *crawl.Spec) {
 
 // CrawlWas has those parts of a schedule's crawl that a change replaces as a whole.
 type CrawlWas struct {
-	Seeds    []string       `json:"seeds,omitzero"`
-	Include  []string       `json:"include,omitzero" maxItems:"1000"`
-	Exclude  []string       `json:"exclude,omitzero" maxItems:"1000"`
-	Metadata crawl.Metadata `json:"metadata,omitzero"`
+	Seeds        []string       `json:"seeds,omitzero"`
+	SeedsVersion string         `json:"seeds_version,omitzero" maxLength:"256" doc:"Unlike seeds, this covers the whole of a long list."`
+	Include      []string       `json:"include,omitzero" maxItems:"1000"`
+	Exclude      []string       `json:"exclude,omitzero" maxItems:"1000"`
+	Metadata     crawl.Metadata `json:"metadata,omitzero"`
 }
 
 // Schedule is a schedule's request and what has become of it.
 type Schedule struct {
-	ID        string     `json:"id"`
-	Tenant    string     `json:"tenant"`
-	Cron      string     `json:"cron"`
-	Timezone  string     `json:"timezone"`
-	Crawl     crawl.Spec `json:"crawl" doc:"What the next run will be."`
-	SeedCount int        `json:"seed_count" doc:"Of a list of seeds, crawl shows only the first."`
-	Dedup     bool       `json:"dedup"`
-	Paused    bool       `json:"paused"`
-	KeepDays  *float64   `json:"keep_days"`
-	CreatedAt time.Time  `json:"created_at"`
-	CreatedBy string     `json:"created_by" doc:"The name of the token that made it."`
-	NextRunAt *time.Time `json:"next_run_at" doc:"Null while it is paused."`
-	LastRun   *Run       `json:"last_run,omitzero" doc:"The latest that was due. Absent before the first."`
-	LastCrawl *string    `json:"last_crawl" doc:"The id of the latest crawl that it made."`
+	ID           string     `json:"id"`
+	Tenant       string     `json:"tenant"`
+	Cron         string     `json:"cron"`
+	Timezone     string     `json:"timezone"`
+	Crawl        crawl.Spec `json:"crawl" doc:"What the next run will be, within the tenant's present limits."`
+	SeedCount    int        `json:"seed_count" doc:"Of a list of seeds, crawl shows only the first."`
+	SeedsVersion string     `json:"seeds_version" doc:"Changes whenever the seeds do."`
+	Dedup        bool       `json:"dedup"`
+	Paused       bool       `json:"paused"`
+	KeepDays     *float64   `json:"keep_days"`
+	CreatedAt    time.Time  `json:"created_at"`
+	CreatedBy    string     `json:"created_by" doc:"The name of the token that made it."`
+	NextRunAt    *time.Time `json:"next_run_at" doc:"Null while it is paused."`
+	LastRun      *Run       `json:"last_run,omitzero" doc:"The latest that was due. Absent before the first."`
+	LastCrawl    *string    `json:"last_crawl" doc:"The id of the latest crawl that it made."`
+}
+
+// ScheduleSeeds is one page of a schedule's seeds, in their order.
+type ScheduleSeeds struct {
+	Seeds   []string `json:"seeds" nullable:"false"`
+	Version string   `json:"seeds_version" doc:"Send it in crawl_was when you replace the seeds."`
+	Next    *string  `json:"next" doc:"The cursor of the next page, or null after the last. It gets 409 if the seeds have changed."`
 }
 
 // Run says what happened when a schedule was due.

@@ -72,7 +72,7 @@ func (s *Server) reserve(ctx context.Context, caller Caller, deed string, holds 
 	})
 }
 
-const publishing = "change what a collection holds that is not private"
+const publishing = "add to a public or unlisted collection, or change its crawls, since that publishes pages"
 
 func isPublished(t *rules.Tx, tenant, collection string) bool {
 	return cmp.Or(t.AccessTo(tenant, collection), api.AccessPrivate) != api.AccessPrivate

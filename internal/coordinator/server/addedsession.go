@@ -15,7 +15,10 @@ import (
 const noSessionNote = "The session goes only to seeds that the token which gave it adds itself, up to 1,000 at a time, and not by a seed list."
 
 // A shortText keeps what is written to it, until that is more than a crawl may begin with.
-type shortText struct{ bytes.Buffer }
+type shortText struct {
+	bytes.Buffer
+	format seedfile.Format
+}
 
 func (t *shortText) Write(p []byte) (int, error) {
 	t.Buffer.Write(p[:min(len(p), max(0, maxBodyBytes+1-t.Len()))])
@@ -38,7 +41,7 @@ func signedInOrigins(c ledger.Crawl, caller Caller, text *shortText, list string
 	} else if list != "" || text.Len() > maxBodyBytes || caller.identity() != c.Spec.SessionOf {
 		return nil, []string{noSessionNote}
 	}
-	for seed, err := range seedfile.NewReader(text).Seeds() {
+	for seed, err := range seedfile.NewReader(text.format.Mark(text)).Seeds() {
 		if err != nil {
 			return nil, nil // Storing them has failed likewise.
 		}

@@ -108,7 +108,13 @@ func hidePassword(spec *crawl.Spec) error {
 
 // apply is a rules.ScheduleEdit.
 func (c *scheduleChange) apply(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
+	if c.CronWas != nil && *c.CronWas != record.Cron {
+		return nil, time.Time{}, errChanged("times")
+	}
 	if was, now := c.CrawlWas, shownSpec(spec); was != nil {
+		if was.SeedsVersion != "" && was.SeedsVersion != seedsVersion(record, spec) {
+			return nil, time.Time{}, errChanged("seeds")
+		}
 		err := cmp.Or(checkListWas("seeds", was.Seeds, now.Seeds), checkListWas("inclusions", was.Include, now.Scope.Include),
 			checkListWas("exclusions", was.Exclude, now.Scope.Exclude), checkMetadataWas(was.Metadata, now.Metadata))
 		if err != nil {

@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -82,4 +84,69 @@ func TestMetadataThatHasChangedSinceItWasReadIsNotReplaced(t *testing.T) {
 		operator.want(409, "PATCH "+path, `{"metadata": {"rights": "B"}, "metadata_was": {}}`)
 		operator.want(200, "PATCH "+path, `{"metadata": {}, "metadata_was": {"title": ["A"]}}`)
 	}
+}
+
+func TestAllSeedsOfAScheduleCanBeReadAndAreNotReplacedOnceTheyHaveChanged(t *testing.T) {
+	cluster, operator := start(t)
+	var seeds []string
+	for i := range 9000 {
+		seeds = append(seeds, fmt.Sprintf("http://a.test/a-page-with-a-long-name/%d", i))
+	}
+	body := func(seeds []string) string { return `{"seeds": ["` + strings.Join(seeds, `", "`) + `"]}` }
+	made := operator.want(201, "POST /v1/schedules", `{"cron": "@quarterly", "crawl": `+body(seeds)+`}`)
+	path, version := made.Header.Get("Location"), made.json["seeds_version"].(string)
+	var read, cursors []string
+	for cursor, more := "", true; more; cursors = append(cursors, cursor) {
+		page := operator.want(200, "GET "+path+"/seeds?cursor="+cursor, "").json
+		for _, seed := range page["seeds"].([]any) {
+			read = append(read, seed.(string))
+		}
+		cursor, more = page["next"].(string)
+	}
+	if !slices.Equal(read, seeds) || len(cursors) < 2 {
+		t.Fatalf("%d pages have %d seeds", len(cursors), len(read))
+	}
+	was := `, "crawl_was": {"seeds_version": "` + version + `"}}`
+	operator.want(200, "PATCH "+path, `{"crawl": `+body(append(seeds, "b.test/"))+was).has(t, `{"seed_count": 9001}`)
+	operator.want(409, "PATCH "+path, `{"crawl": `+body(append(seeds, "c.test/"))+was)
+	operator.want(409, "GET "+path+"/seeds?cursor="+cursors[0], "")
+	operator.want(422, "GET "+path+"/seeds?cursor=x", "")
+	operator.want(409, "PATCH "+path, `{"cron": "@daily", "cron_was": "@weekly"}`)
+	operator.as(cluster.Tenant(t, "neighbour")).want(404, "GET "+path+"/seeds", "")
+}
+
+func TestAScheduleShowsWhatLowerLimitsLeaveAndKeepsWhatWasAskedFor(t *testing.T) {
+	cluster, operator := start(t)
+	owner := operator.as(cluster.Tenant(t, "owner"))
+	path := owner.want(201, "POST /v1/schedules",
+		`{"cron": "0 3 29 2 *", "crawl": {"seeds": ["http://a.test/"], "politeness": {"delay_ms": 100, "embed_delay_ms": 50, "connections": 8, "robots": "ignore"}}}`).Header.Get("Location")
+	shows := func(a answer, want string) {
+		t.Helper()
+		answer{json: a.json["crawl"].(map[string]any)["politeness"].(map[string]any), raw: a.raw}.has(t, want)
+	}
+	operator.want(200, "PATCH /v1/tenants/owner", `{"min_delay_ms": 3000, "max_connections": 2, "may_ignore_robots": false}`)
+	const lowered = `{"delay_ms": 3000, "embed_delay_ms": 3000, "connections": 2, "robots": "obey"}`
+	shows(owner.want(200, "GET "+path, ""), lowered)
+	shows(owner.want(200, "PATCH "+path, `{"crawl": {"seeds": ["http://b.test/"]}}`), lowered)
+	owner.want(422, "PATCH "+path, `{"crawl": {"politeness": {"connections": 8}}}`)
+	operator.want(200, "PATCH /v1/tenants/owner", `{"min_delay_ms": null, "max_connections": 64, "may_ignore_robots": true}`)
+	shows(owner.want(200, "GET "+path, ""), `{"delay_ms": 100, "embed_delay_ms": 50, "connections": 8, "robots": "ignore"}`)
+	shows(owner.want(200, "PATCH "+path, `{"crawl": {"politeness": {"delay_ms": 900, "keep_embed_delay": true}}}`), `{"delay_ms": 900, "embed_delay_ms": 50}`)
+	shows(owner.want(200, "PATCH "+path, `{"crawl": {"politeness": {"delay_ms": 20, "keep_embed_delay": true}}}`), `{"delay_ms": 20, "embed_delay_ms": 20}`)
+	owner.want(422, "PATCH "+path, `{"crawl": {"politeness": {"embed_delay_ms": 21}}}`)
+}
+
+func TestATextThatReadsBothWaysNeedsItsFormat(t *testing.T) {
+	_, operator := start(t)
+	const text = "http://a.test/news,weekly\nhttp://a.test/sport,daily\n"
+	running := operator.want(201, "POST /v1/crawls", `{"seeds": ["`+localtest.Seed("a.test", 100_000)+`"]}`).Header.Get("Location")
+	for path, status := range map[string]int{"/v1/seed-lists/preview": 200, "/v1/seed-lists": 201, running + "/seeds": 200} {
+		operator.want(422, "POST "+path, text)
+		operator.want(422, "POST "+path+"?format=json", text)
+		operator.want(status, "POST "+path+"?format=list", text)
+		if a := operator.want(status, "POST "+path+"?format=table", text); !strings.Contains(string(a.raw), "column 2") {
+			t.Errorf("%s answers %s", path, a.raw)
+		}
+	}
+	operator.want(200, "POST /v1/seed-lists/preview?format=list", text).has(t, `{"seeds": ["http://a.test/news,weekly", "http://a.test/sport,daily"]}`)
 }

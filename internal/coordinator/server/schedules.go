@@ -23,6 +23,8 @@ func (s *Server) addScheduleRoutes() {
 		summary: "List schedules, newest first"}, s.listSchedules)
 	add(s, route{id: "get-schedule", method: http.MethodGet, path: "/v1/schedules/{id}", access: reader,
 		summary: "Get a schedule, and what became of its last run"}, s.getSchedule)
+	add(s, route{id: "list-schedule-seeds", method: http.MethodGet, path: "/v1/schedules/{id}/seeds", access: reader,
+		summary: "List all the seeds of a schedule"}, s.listScheduleSeeds)
 	add(s, route{id: "update-schedule", method: http.MethodPatch, path: "/v1/schedules/{id}", access: curator, notesKey: true,
 		summary: "Change or pause a schedule. The runs that it has made carry on as they are"}, s.updateSchedule)
 	add(s, route{id: "delete-schedule", method: http.MethodDelete, path: "/v1/schedules/{id}", access: admin,
@@ -95,10 +97,10 @@ func firstRun(record *wire.ScheduleRecord) (time.Time, error) {
 }
 
 func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
-	spec, err := s.Spec()
+	spec, err := s.NextSpec()
 	shown := api.Schedule{
 		ID: s.ID, Tenant: s.Record.Tenant, Cron: s.Record.Cron, Timezone: s.Record.Timezone, Crawl: shownSpec(spec), Dedup: s.Record.Dedup,
-		SeedCount: max(int(s.Listed), len(spec.Seeds)),
+		SeedCount: max(int(s.Listed), len(spec.Seeds)), SeedsVersion: seedsVersion(s.Record, spec),
 		CreatedBy: cmp.Or(s.Record.CreatedBy, s.Record.Tenant), CreatedAt: timeOf(s.Record.Created), Paused: s.Record.Paused, LastCrawl: optional(s.Runs.Crawl),
 	}
 	if !s.Record.Paused {

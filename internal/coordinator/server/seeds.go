@@ -111,14 +111,17 @@ func (u *Upload) Read(p []byte) (int, error) {
 // drain comes before a refusal. Many clients see only a broken connection if they get an answer while they are sending.
 func (u *Upload) drain() { _, _ = io.Copy(io.Discard, u) }
 
-type createSeedListInput struct {
+// SeedUpload is a text of seeds. Like Upload, it is exported for huma.
+type SeedUpload struct {
 	Upload
+	Format seedfile.Format `query:"format" enum:"list,table" doc:"Needed only for a text that can be read both ways. In a list, commas, semicolons and bars belong to the URLs. In a table, they part columns."`
 }
 
-func (s *Server) createSeedList(ctx context.Context, caller Caller, in *createSeedListInput) (*reply[api.SeedList], error) {
+func (s *Server) createSeedList(ctx context.Context, caller Caller, in *SeedUpload) (*reply[api.SeedList], error) {
 	defer in.drain()
 	digest := sha256.New()
-	list, err := s.CreateSeedList(ctx, caller, io.TeeReader(&in.Upload, digest))
+	digest.Write([]byte(in.Format))
+	list, err := s.CreateSeedList(ctx, caller, in.Format.Mark(io.TeeReader(&in.Upload, digest)))
 	if errors.Is(err, ledger.ErrRefused) && caller.Key != "" { // The first try may have taken the room.
 		_, _ = io.Copy(digest, &in.Upload) // A text that breaks off has another digest.
 		if id, record := s.cfg.Ledger.SeedListOfKey(caller.Tenant, caller.Key+string(digest.Sum(nil))); record != nil {
@@ -197,10 +200,10 @@ func blameText(seeds int64, err error) error {
 	return err
 }
 
-func (s *Server) previewSeedList(_ context.Context, _ Caller, in *struct{ Upload }) (*reply[api.SeedPreview], error) {
+func (s *Server) previewSeedList(_ context.Context, _ Caller, in *SeedUpload) (*reply[api.SeedPreview], error) {
 	defer in.drain()
 	var preview api.SeedPreview
-	file := seedfile.NewReader(&in.Upload)
+	file := seedfile.NewReader(in.Format.Mark(&in.Upload))
 	for seed, err := range file.Seeds() {
 		if err != nil {
 			return nil, blameText(preview.Count, err)
@@ -265,7 +268,7 @@ func (s *Server) DeleteSeedList(ctx context.Context, caller Caller, id string) e
 
 type addSeedsInput struct {
 	CrawlPath
-	Upload
+	SeedUpload
 }
 
 // addSeeds tells JSON from text by its first byte, as no URL begins with a brace.
@@ -277,7 +280,7 @@ func (s *Server) addSeeds(ctx context.Context, caller Caller, in *addSeedsInput)
 	caller = caller.asking("seeds")
 	body := bufio.NewReader(&in.Upload)
 	if start, _ := body.Peek(body.Size()); !strings.HasPrefix(strings.TrimSpace(string(start)), "{") {
-		return replyWith(s.AddSeeds(ctx, caller, in.ID, body, ""))
+		return replyWith(s.AddSeeds(ctx, caller, in.ID, in.Format.Mark(body), ""))
 	}
 	var request api.SeedsRequest
 	decoder := json.NewDecoder(io.LimitReader(body, maxBodyBytes))
@@ -305,8 +308,9 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 		return api.Crawl{}, err
 	}
 	content := sha256.New()
-	var short shortText
-	text = io.TeeReader(io.MultiReader(strings.NewReader(list), text), io.MultiWriter(content, &short))
+	short := shortText{format: seedfile.FormatOf(text)}
+	content.Write([]byte(short.format))
+	text = short.format.Mark(io.TeeReader(io.MultiReader(strings.NewReader(list), text), io.MultiWriter(content, &short)))
 	named := list
 	ended := crawl.State(c.Record.State).Ended()
 	var notes []string

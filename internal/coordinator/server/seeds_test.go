@@ -51,7 +51,7 @@ func TestBadSeedListIsRefusedWithItsLine(t *testing.T) {
 func TestEveryWayInReadsATableAndSaysWhatItTook(t *testing.T) {
 	_, u := start(t)
 	const table = "Title,URL\rThe Gazette,http://b.test/\rThe Post,c.test\r"
-	const notes = `["took the seeds from column 2, and passed over the other columns", "passed over the heading \"URL\""]`
+	const notes = `["took the seeds from column 2, and passed over the other columns: \"Title\"", "passed over the heading \"URL\""]`
 	u.want(200, "POST /v1/seed-lists/preview", table).has(t, `{"count": 2, "seeds": ["http://b.test/", "c.test/"], "notes": `+notes+`}`)
 	u.want(201, "POST /v1/seed-lists", table).has(t, `{"seeds": 2, "notes": `+notes+`}`)
 	id := u.want(201, "POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q]}`, localtest.Seed("a.test", 100_000))).json["id"].(string)

@@ -25,10 +25,19 @@ type Schedule struct {
 	ID     string
 	Record *wire.ScheduleRecord
 	Runs   *wire.ScheduleRuns
-	Listed int64 // seeds in its list; only State.Schedule and State.Schedules set it
+
+	// Only State.Schedule and State.Schedules set these.
+	Listed int64 // seeds in its list
+	limits *wire.TenantLimits
 }
 
-// Spec returns the spec of its runs.
+// NextSpec returns what the next run will get: Spec within the tenant's present limits.
+func (s Schedule) NextSpec() (crawl.Spec, error) {
+	spec, err := s.Spec()
+	return withinBounds(spec, s.limits), err
+}
+
+// Spec returns the spec that users have asked for. It may exceed limits that the operator has lowered since.
 func (s Schedule) Spec() (spec crawl.Spec, err error) {
 	err = json.Unmarshal(s.Record.Spec, &spec)
 	if s.Record.Dedup && spec.Collection != "" {
@@ -105,6 +114,7 @@ func (s *scheduleState) index(schedule Schedule, edit func(*sortedSet, string), 
 func (s *State) Schedule(id string) (Schedule, error) {
 	if schedule, ok := s.schedules.byID[id]; ok {
 		schedule.Listed = s.seedLists[schedule.Record.GetSeedList()].GetSeeds()
+		schedule.limits = s.tenants[schedule.Record.GetTenant()].GetLimits()
 		return schedule, nil
 	}
 	return Schedule{}, ErrNoSchedule
@@ -138,6 +148,9 @@ func (t *Tx) CreateSchedule(s Submission, record *wire.ScheduleRecord, first tim
 	record = proto.CloneOf(record)
 	record.Tenant, record.Created = s.Tenant, t.env.Now.UnixNano()
 	runs := &wire.ScheduleRuns{Due: first.UnixNano()}
+	if err := checkBounds(s.Spec, t.tenant(s.Tenant).GetLimits()); err != nil {
+		return "", err
+	}
 	if err := t.setCrawl(record, runs, s); err != nil {
 		return "", err
 	}
@@ -147,12 +160,9 @@ func (t *Tx) CreateSchedule(s Submission, record *wire.ScheduleRecord, first tim
 	return s.ID, nil
 }
 
-// setCrawl checks the crawl that a schedule is to make from now on, and puts it there.
+// setCrawl checks the crawl that a schedule is to make from now on, apart from its bounds, and puts it there.
 func (t *Tx) setCrawl(record *wire.ScheduleRecord, runs *wire.ScheduleRuns, s Submission) error {
 	tenant := t.tenant(s.Tenant)
-	if err := checkBounds(s.Spec, tenant.GetLimits()); err != nil {
-		return err
-	}
 	if _, err := t.collectionID(s.Tenant, s.Spec.Collection); err != nil {
 		return err
 	}
@@ -200,7 +210,12 @@ func (t *Tx) EditSchedule(id, request string, edit ScheduleEdit) error {
 	s, first, err := edit(record, spec)
 	if err == nil && s != nil {
 		s.Tenant = record.Tenant
-		err = t.setCrawl(record, runs, *s)
+		if rest := s.Spec.Politeness.EmbedDelayMS; rest != nil { // The user may have seen a delay that the limits had raised.
+			s.Spec.Politeness.DelayMS = max(s.Spec.Politeness.DelayMS, *rest)
+		}
+		if err = checkEditBounds(old, edit, t.tenant(s.Tenant).GetLimits()); err == nil {
+			err = t.setCrawl(record, runs, *s)
+		}
 	}
 	if err != nil {
 		return err
@@ -213,6 +228,21 @@ func (t *Tx) EditSchedule(id, request string, edit ScheduleEdit) error {
 	t.put(keyRuns+id, runs)
 	t.noteRequest(request, record.Tenant, CrawlIDPrefix(t.env.Now))
 	return nil
+}
+
+// checkEditBounds refuses only what the edit itself asks for beyond a tenant's limits. Other settings that
+// exceed them stay in the schedule, and its runs get those settings again if the operator raises the limits.
+func checkEditBounds(old Schedule, edit ScheduleEdit, limits *wire.TenantLimits) error {
+	old.limits = limits
+	shown, err := old.NextSpec()
+	if err != nil {
+		return err
+	}
+	s, _, err := edit(proto.CloneOf(old.Record), shown)
+	if err != nil || s == nil {
+		return err
+	}
+	return checkBounds(s.Spec, limits)
 }
 
 // DeleteSchedule leaves the crawls that a schedule has made as they are.

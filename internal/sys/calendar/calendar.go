@@ -33,6 +33,9 @@ func Parse(line, zone string) (Calendar, error) {
 	if strings.Contains(line, "=") || strings.HasPrefix(line, "@every") { // The library panics at a bare "TZ=".
 		return Calendar{}, fmt.Errorf("%q is not a cron line, like \"0 3 * * MON\": TZ= and @every are not supported", line)
 	}
+	if line == "@quarterly" {
+		line = "0 0 1 */3 *"
+	}
 	parsed, err := cron.ParseStandard(line)
 	if err != nil {
 		return Calendar{}, fmt.Errorf("%q is not a cron line, like \"0 3 * * MON\": %w", line, err)
