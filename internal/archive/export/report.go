@@ -30,7 +30,7 @@ type ReportHead struct {
 	Crawl       string               `json:"crawl"`
 	Skips       map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason, as of now or of as_of."`
 	LeftOut     []leftout.HostLinks  `json:"left_out,omitempty" doc:"The links that were not followed, by host and reason: up to 32 rows, the largest first. Without ?top=, only once the crawl has ended."`
-	Total       index.Counts         `json:"total" doc:"URLs excluded while queued leave no record, so they count as failed here and in no table."`
+	Total       index.Counts         `json:"total" doc:"URLs excluded while queued leave no record, so they count as failed here and in no table. Unlike a crawl's progress, it does not count a seed that was saved by http as failed by https."`
 	Version     int64                `json:"version" doc:"The length of the WARC that is reported on."`
 	ReadBytes   int64                `json:"read_bytes" doc:"How much of that is counted. It can be less only with ?top=, while an archive from an older release is being indexed."`
 	Approximate bool                 `json:"approximate" doc:"Only with ?top=: there are thousands of seeds, hosts, domains or types, and their counts may be too low."`
@@ -49,6 +49,7 @@ type SeedRow struct {
 	Row
 	Status   int64  `json:"status" doc:"Of the seed itself; 0 until it has been tried."`
 	Redirect string `json:"redirect,omitempty"`
+	ByHTTP   bool   `json:"by_http,omitzero" doc:"The seed was given without a scheme, and https got no answer. So this row is about its URL with http."`
 }
 
 // endedWithLeftOut ends a Crawl.Now. A whole report must have the same bytes whenever it is asked for as of the same moment, and
@@ -105,7 +106,20 @@ func (c Crawl) seedRow(t index.Keyed) SeedRow {
 	if number >= int64(len(c.Seeds)) {
 		name = cmp.Or(t.URL, name)
 	}
-	return SeedRow{Row{name, t.Counts}, t.Status, t.Redirect}
+	if t.Twin == "" && index.AreTwins(name, t.Redirect) { // An index from before format 12 takes every twin for a redirect.
+		t.Twin, t.Redirect = t.Redirect, ""
+	}
+	row := SeedRow{Row: Row{name, t.Counts}, Status: t.Status, Redirect: t.Redirect}
+	switch {
+	case t.Twin == "":
+	case t.Status/100 == 3:
+		row.Redirect = cmp.Or(t.Redirect, t.Twin)
+	case t.Status <= 0 && t.Saved > 0:
+		row.Name, row.Status, row.Redirect, row.ByHTTP = t.Twin, t.TwinStatus, t.SecondRedirect, true
+	case t.Status == 0:
+		row.Status = t.TwinStatus
+	}
+	return row
 }
 
 // emptySeeds returns a row without counts for each of the first n seeds, so that those that have led nowhere yet are listed too.
@@ -149,7 +163,7 @@ func (j job) reportHead(ranking index.Ranking, top int) (head ReportHead, err er
 	for _, sum := range ranking[index.Sum] { // at most one
 		total = sum.Counts
 	}
-	total.Failed += j.crawl.Skips[crawl.FailExcluded]
+	total.Failed = max(0, total.Failed-j.crawl.Skips[crawl.FailScheme]) + j.crawl.Skips[crawl.FailExcluded]
 	head = ReportHead{
 		Crawl: j.crawl.ID, Skips: j.crawl.Skips, Total: total, Version: j.view.Version, ReadBytes: j.view.Version,
 		Statuses: rowsOf(ranking.Top(index.Statuses, top)),
@@ -234,14 +248,14 @@ func renderTotals(j job, c *chunk, rows []index.Row) {
 	number := func(name string, n int64) { c.data = strconv.AppendInt(append(c.data, name...), n, 10) }
 	for i, stored := range rows {
 		t, isSeed := index.Keyed{Key: stored.Key, Total: index.DecodeTotal(stored.Value)}, stored.Key[:1] == index.Seeds
-		name := t.Key[1:]
+		seed := SeedRow{Row: Row{Name: t.Key[1:]}}
 		if isSeed {
-			name = j.crawl.seedRow(t).Name
+			seed = j.crawl.seedRow(t)
 		}
 		if i > 0 || c.key != "" {
 			c.data = append(c.data, ',')
 		}
-		c.data = appendQuoted(append(c.data, "\n{\"name\":"...), name)
+		c.data = appendQuoted(append(c.data, "\n{\"name\":"...), seed.Name)
 		number(`,"saved":`, t.Saved)
 		number(`,"errors":`, t.Errors)
 		number(`,"failed":`, t.Failed)
@@ -251,10 +265,13 @@ func renderTotals(j job, c *chunk, rows []index.Row) {
 			number(`,"revisits":`, t.Revisits)
 		}
 		if isSeed {
-			number(`,"status":`, t.Status)
+			number(`,"status":`, seed.Status)
 		}
-		if t.Redirect != "" {
-			c.data = appendQuoted(append(c.data, `,"redirect":`...), t.Redirect)
+		if seed.Redirect != "" {
+			c.data = appendQuoted(append(c.data, `,"redirect":`...), seed.Redirect)
+		}
+		if seed.ByHTTP {
+			c.data = append(c.data, `,"by_http":true`...)
 		}
 		c.data = append(c.data, '}')
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
@@ -73,7 +74,7 @@ func (b *Batch) Add(start, end int64, stored []byte) error {
 func (b *Batch) addLocked(e *Entry, encoded string) {
 	b.entries, b.end = append(b.entries, encoded), e.End()
 	b.bytes += int64(len(encoded)) + bytesPerEntry
-	if e.IsError() {
+	if e.IsError() && e.Failure != string(crawl.FailScheme) {
 		b.errors = append(b.errors, encoded)
 	}
 }

@@ -43,20 +43,33 @@ type Total struct {
 	Counts
 	Status        int64
 	URL, Redirect string
+
+	// The twin is the seed's URL with http in place of https. It is asked for if the seed redirects to it, or was a bare name and got no answer.
+	TwinStatus           int64
+	Twin, SecondRedirect string
+}
+
+// AreTwins reports whether plain is the URL secure, with http in place of https.
+func AreTwins(secure, plain string) bool {
+	return strings.HasPrefix(secure, "https:") && strings.HasPrefix(plain, "http:") && secure[len("https"):] == plain[len("http"):]
 }
 
 func (t *Total) add(later Total) {
 	c, d := t.Counts, later.Counts
 	t.Counts = Counts{c.Saved + d.Saved, c.Errors + d.Errors, c.Failed + d.Failed, c.Robots + d.Robots, c.Bytes + d.Bytes, c.Revisits + d.Revisits}
 	t.Status, t.URL, t.Redirect = cmp.Or(later.Status, t.Status), cmp.Or(later.URL, t.URL), cmp.Or(later.Redirect, t.Redirect)
+	t.TwinStatus, t.Twin, t.SecondRedirect = cmp.Or(later.TwinStatus, t.TwinStatus), cmp.Or(later.Twin, t.Twin), cmp.Or(later.SecondRedirect, t.SecondRedirect)
 }
 
-func (t *Total) fields() ([7]*int64, [2]*string) {
-	return [...]*int64{&t.Saved, &t.Errors, &t.Failed, &t.Robots, &t.Bytes, &t.Status, &t.Revisits}, [...]*string{&t.URL, &t.Redirect}
+func (t *Total) fields() ([8]*int64, [4]*string) {
+	return [...]*int64{&t.Saved, &t.Errors, &t.Failed, &t.Robots, &t.Bytes, &t.Status, &t.Revisits, &t.TwinStatus}, [...]*string{&t.URL, &t.Redirect, &t.Twin, &t.SecondRedirect}
 }
 
 func (t *Total) encode() string {
 	numbers, texts := t.fields()
+	if t.Twin+t.SecondRedirect == "" {
+		return string(appendFields(make([]byte, 0, 64), numbers[:7], texts[:2]))
+	}
 	return string(appendFields(make([]byte, 0, 64), numbers[:], texts[:]))
 }
 
@@ -80,18 +93,24 @@ func (t Tally) Count(e *Entry) {
 		return
 	}
 	total := Total{Counts: countsOf(e)}
-	t.add(Sum, "", total)
+	if t.add(Sum, "", total); e.Failure == string(crawl.FailScheme) {
+		return // Its twin stands in for it.
+	}
 	t.add(Hosts, weburl.Host(e.URL), total)
 	t.add(Domains, crawl.RegisteredDomain(weburl.Host(e.URL)), total)
 	if e.Failure == "" {
 		t.add(Statuses, strconv.FormatInt(e.Status, 10), total)
 		t.add(Types, strings.ToLower(cmp.Or(e.MIME, NoMIME)), total)
 	}
-	switch e.Hops {
-	case "":
+	switch redirect := string(crawl.HopRedirect); {
+	case e.Hops == "":
 		total.Status, total.URL = e.Status, e.URL
-	case string(crawl.HopRedirect):
+	case e.Hops == redirect && AreTwins(e.Via, e.URL):
+		total.TwinStatus, total.Twin = e.Status, e.URL
+	case e.Hops == redirect:
 		total.Redirect = e.URL
+	case e.Hops == redirect+redirect && strings.HasPrefix(e.Via, "http:"):
+		total.SecondRedirect = e.URL
 	}
 	t.add(NumberKey(Seeds, e.Seed), "", total)
 }

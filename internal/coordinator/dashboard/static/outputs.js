@@ -5,8 +5,7 @@ import { call, path, poll } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, field } from "./forms.js";
-import { wentByHTTP } from "./seeds.js";
-import { card, excluded, facts, failure, failures, heading, stats, table } from "./widgets.js";
+import { card, excluded, facts, failure, heading, stats, table } from "./widgets.js";
 
 const activityRows = 8;
 const reportRows = 25;
@@ -91,7 +90,7 @@ export function reportPage(main, { id, signal }) {
       heading("Report", h("a", { class: "button", href: `#${path`/crawls/${id}`}` }, "Back to the crawl"),
         h("button", { onclick: () => chooseDownload(id, report.total.revisits > 0) }, "Download…")),
       totals(report),
-      countTable("Seed", report.seeds, { label: "Status", class: "number", cell: (seed) => (wentByHTTP(seed) && seed.saved > 0 ? "by http" : seed.status < 0 ? "failed" : String(seed.status || "–")) }),
+      countTable("Seed", report.seeds, { label: "Status", class: "number", cell: (seed) => (seed.status < 0 ? "failed" : String(seed.status || "–")) }),
       countTable("Domain", report.domains),
       countTable("Host", report.hosts),
       countTable("Status", report.statuses),
@@ -104,10 +103,11 @@ function totals({ total, skips, version, read_bytes: read, approximate }) {
   return h("section", { class: "card", "aria-label": "Totals" },
     stats(["Saved", format.count(total.saved)], ["Of those, errors", format.count(total.errors)],
       total.revisits > 0 && ["Unchanged", format.count(total.revisits)],
-      ["Failed", format.count(failures({ total, skips }))], excluded({ skips }) > 0 && ["Excluded", format.count(excluded({ skips }))],
+      ["Failed", format.count(total.failed - excluded({ skips }))], excluded({ skips }) > 0 && ["Excluded", format.count(excluded({ skips }))],
       ["Content", format.bytes(total.bytes)]),
     h("p", { class: read < version ? "notice" : "hint" },
       read < version && `Still counting: ${format.bytes(read)} of ${format.bytes(version)} read. `,
+      "Content is the size of the bodies as sites sent them. The archive’s size differs, since it is compressed and also holds requests and headers. ",
       `Each table shows up to ${reportRows} rows, busiest first. `,
       approximate && "With so many hosts, their counts may be too low. ",
       "The report that you can download has every row."));
@@ -116,7 +116,8 @@ function totals({ total, skips, version, read_bytes: read, approximate }) {
 function countTable(label, rows, extra) {
   const count = (label, key) => ({ label, class: "number", cell: (row) => format.count(row[key]) });
   return rows.length > 0 && table([
-    { label, class: "lead", cell: (row) => [h("span", { title: row.name }, row.name), row.redirect && h("small", {}, `redirects to ${row.redirect}`)] },
+    { label, class: "lead", cell: (row) => [h("span", { title: row.name }, row.name),
+      row.by_http && h("small", {}, "by http, since https got no answer"), row.redirect && h("small", {}, `redirects to ${row.redirect}`)] },
     extra, count("Saved", "saved"), count("Errors", "errors"), count("Failed", "failed"),
     { label: "Content", class: "number", cell: (row) => format.bytes(row.bytes) },
   ], rows, (row) => row.name);

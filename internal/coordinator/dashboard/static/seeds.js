@@ -24,9 +24,6 @@ const upload = (text, tenant) => ask("/v1/seed-lists", text, tenant).catch((prob
 // A form has room for so many seeds. A longer list is best given as the file that it came from.
 const mostRecovered = 50_000;
 
-// wentByHTTP reports whether a row of a report is that of a seed without a scheme, for which https has failed.
-export const wentByHTTP = ({ name, status, redirect }) => status <= 0 && name.startsWith("https:") && Boolean(redirect);
-
 // seedsOf returns a crawl's seeds, and how many it cannot tell. The crawl shows only those of its request.
 // The others, which were added or lay in a list, are in its report once they have been tried.
 export async function seedsOf(crawl) {
@@ -36,7 +33,7 @@ export async function seedsOf(crawl) {
     const report = await call("GET", path`/v1/crawls/${crawl.id}/report` + (crawl.seed_count <= 1000 ? "?top=1000" : ""), { timeoutMs: 120_000 });
     const given = new Set(urls.map((url) => url.replace(/\/$/, ""))); // The report adds a scheme to those that have none.
     const others = report.seeds.filter(({ name }) => /^https?:/.test(name) && !given.has(name.replace(/^https?:\/\/|\/$/g, "")));
-    urls = [...new Set([...urls, ...others.map((seed) => (wentByHTTP(seed) ? seed.name.slice("https://".length) : seed.name))])];
+    urls = [...new Set([...urls, ...others.map((seed) => (seed.by_http ? seed.name.slice("http://".length) : seed.name))])];
   }
   return { urls, lacking: Math.max(crawl.seed_count - urls.length, 0) };
 }

@@ -44,7 +44,7 @@ export const excluded = ({ skips }) => skips.excluded_while_queued ?? 0;
 
 // Nor did it with a seed without a scheme that one scheme has served.
 const harmless = (crawl) => excluded(crawl) + (crawl.skips.other_scheme ?? 0);
-export const failures = (crawl) => (crawl.progress ?? crawl.total).failed - harmless(crawl);
+export const failures = (crawl) => crawl.progress.failed - harmless(crawl);
 
 // goal is how many URLs will be dealt with, as far as anyone knows yet.
 export const goal = ({ progress, limits }) => Math.min(progress.discovered, (limits.max_pages ?? Infinity) + progress.failed);
