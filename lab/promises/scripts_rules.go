@@ -85,7 +85,7 @@ func (s *scene) aliases() {
 		found := slices.DeleteFunc(slices.Clone(recs), func(r *Rec) bool { return r.Type != "response" || r.URL != name })
 		s.must(145, len(found) == 1, "crawl %s has %d responses for %s", id, len(found), name)
 		status, asked := found[0].Status, len(s.web.hitsAt(name)) > 0
-		s.check(145, i == 0 && status == 200 || i > 0 && status == 302 && !asked, "crawl %s has %s as a %d (asked for: %v)", id, name, status, asked)
+		s.check(145, i < 2 && status == 200 || i >= 2 && status == 302 && !asked, "crawl %s has %s as a %d (asked for: %v)", id, name, status, asked)
 	}
 	s.check(32, c.Progress.Saved == 2*pages && c.Progress.Discovered == 2*pages, "crawl %s has met %d URLs, and finished with %+v", id, 2*pages, c.Progress)
 	s.remove(29, "/v1/crawls/"+id)

@@ -86,6 +86,26 @@ func Without(url string, drop func(Parameter) bool) string {
 // Untracked returns a URL without the well-known parameters for the source of a click.
 func Untracked(url string) string { return Without(url, Parameter.tracks) }
 
+// TrackingDifference returns the names of the tracking parameters that two URLs do not have alike.
+func TrackingDifference(a, b string) (names []string) {
+	values := map[string][2]string{}
+	for i, url := range []string{a, b} {
+		for p := range Parameters(url) {
+			if both := values[p.Name]; p.tracks() {
+				both[i] += url[p.Start+1:p.End] + "&"
+				values[p.Name] = both
+			}
+		}
+	}
+	for name, both := range values {
+		if both[0] != both[1] {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Bare is Untracked, and also leaves out the well-known parameters for a session's id.
 func Bare(url string) string {
 	return Without(url, func(p Parameter) bool { return p.tracks() || p.namesSession(url) })

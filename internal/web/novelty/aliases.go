@@ -1,14 +1,22 @@
 package novelty
 
-// This file finds the URLs that are only other names of a saved page: they differ from it in well-known parameters for
-// the source of a click, or for a session's id. No run of pages that look alike makes any other parameter idle.
-// A URL without such parameters is always fetched.
+// This file finds the URLs that are only other names of a saved page. Such a URL differs from the page's in well-known
+// parameters, for the source of a click or for a session's id. A parameter's name says only what to compare: the site's
+// answers decide whether it is idle. A URL without such parameters is always fetched.
 
 import (
+	"encoding/binary"
+	"strings"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
+
+// What an origin has shown of a tracking parameter. One pair of URLs that got the same answer makes the parameter idle.
+// One pair that got different answers outweighs any number of those.
+const idleParameter, heededParameter = "idle", "heeded"
 
 // Original returns the saved URL of which this one is only another name, if the Tracker remembers one.
 func (t *Tracker) Original(url string) (original string, ok bool) {
@@ -17,36 +25,80 @@ func (t *Tracker) Original(url string) (original string, ok bool) {
 		return "", false
 	}
 	untracked := urlwords.Untracked(url)
-	if original, ok = t.savedAs(untracked); !ok && untracked != bare {
+	first, ok := t.savedAs(untracked)
+	if original = first.url; !ok && untracked != bare {
 		original, ok = t.originals.get(xxh3.HashString(bare) + sessionsKey)
 	}
-	return original, ok && original != url && urlwords.Bare(original) == bare
+	if !ok || original == url || urlwords.Bare(original) != bare {
+		return "", false
+	}
+	differing := urlwords.TrackingDifference(url, original)
+	for _, name := range differing {
+		if shown, _ := t.originals.get(parameterKey(url, name)); shown != idleParameter {
+			return "", false
+		}
+	}
+	return original, len(differing) > 0 || untracked != urlwords.Untracked(original)
 }
 
-// savedAs returns the first saved URL that differs from one without tracking parameters only in those.
-func (t *Tracker) savedAs(untracked string) (url string, ok bool) {
-	url, ok = t.originals.get(xxh3.HashString(untracked))
-	if ok && url == "" {
-		return untracked, true
+func parameterKey(url, name string) uint64 {
+	return mix(xxh3.HashString(weburl.Origin(url))+trackingKey, xxh3.HashString(name))
+}
+
+// A firstName is the first saved URL among those that differ only in tracking parameters.
+type firstName struct {
+	url    string
+	answer uint32 // see page.answer
+}
+
+// answerMark begins a note that has an answer. Before format 12 a note had only the URL.
+const answerMark = "\x00"
+
+// savedAs takes a URL without tracking parameters.
+func (t *Tracker) savedAs(untracked string) (first firstName, ok bool) {
+	first.url, ok = t.originals.get(xxh3.HashString(untracked))
+	if rest, hasAnswer := strings.CutPrefix(first.url, answerMark); hasAnswer && len(rest) >= 4 {
+		first = firstName{rest[4:], binary.LittleEndian.Uint32([]byte(rest[:4]))}
 	}
-	return url, ok && urlwords.Untracked(url) == untracked
+	if ok && first.url == "" {
+		return firstName{untracked, first.answer}, true
+	}
+	return first, ok && urlwords.Untracked(first.url) == untracked
+}
+
+// answer is the same for responses with the same words, numbers, links and embeds.
+// It is zero if the sketch does not have all that the page shows.
+func (p *page) answer() uint32 {
+	if p.flags&(isUnread|isShell) != 0 {
+		return 0
+	}
+	sum := mix(mix(uint64(p.identity), uint64(p.source)), uint64(p.Status))
+	for _, numbers := range p.figures.pairs() {
+		if numbers&figureClass == longFigure {
+			sum = mix(sum, uint64(numbers))
+		}
+	}
+	return uint32(sum) | 1
 }
 
 // noteAliases remembers a saved page for its other names.
 func (t *Tracker) noteAliases(p *page) {
 	url := p.Entry.URL
-	if !p.isServed() || p.Truncated || p.flags&isChallenge != 0 || p.Entry.Key() != url {
+	if p.Truncated || p.flags&isChallenge != 0 || p.Entry.Key() != url {
 		return
 	}
 	untracked, bare := urlwords.Untracked(url), urlwords.Bare(url)
-	if _, ok := t.savedAs(untracked); ok {
+	if first, ok := t.savedAs(untracked); ok {
+		t.compare(first, p)
+		return
+	} else if !p.isServed() {
 		return
 	}
-	if url == untracked {
-		t.originals.put(xxh3.HashString(untracked), "")
-	} else {
-		t.originals.put(xxh3.HashString(untracked), url)
+	note := binary.LittleEndian.AppendUint32([]byte(answerMark), p.answer())
+	if url != untracked {
+		note = append(note, url...)
 	}
+	t.originals.put(xxh3.HashString(untracked), string(note))
 	if untracked == bare {
 		return
 	}
@@ -57,5 +109,21 @@ func (t *Tracker) noteAliases(p *page) {
 	}
 	if name := xxh3.HashString(bare); p.flags&isUnread == 0 && !t.marks.keep(mix(name+witnessKey, uint64(content))) {
 		t.originals.put(name+sessionsKey, url)
+	}
+}
+
+// compare notes what two answers show of the tracking parameters in which their URLs differ.
+func (t *Tracker) compare(first firstName, second *page) {
+	answer := second.answer()
+	if first.answer == 0 || answer == 0 {
+		return
+	}
+	for _, name := range urlwords.TrackingDifference(first.url, second.Entry.URL) {
+		key := parameterKey(first.url, name)
+		if answer != first.answer {
+			t.originals.put(key, heededParameter)
+		} else if _, known := t.originals.get(key); !known {
+			t.originals.put(key, idleParameter)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 )
 
@@ -103,9 +104,9 @@ func TestPagesAreNotFetchedAgainForEachSession(t *testing.T) {
 }
 
 func TestPagesAreNotFetchedAgainForEachSource(t *testing.T) {
-	for format, most := range map[string]int64{"utm_source=related&utm_content=%d": 41, "fbclid=x%d": 41, "herkunft=story-%d": 801, "ref=%d": 801, "src=rel&pos=s%d": 801} {
+	for format, most := range map[string]int64{"utm_source=related&utm_content=%d": 42, "fbclid=x%d": 42, "herkunft=story-%d": 801, "ref=%d": 801, "src=rel&pos=s%d": 801} {
 		check := checkAliases
-		if most > 41 {
+		if most > 42 {
 			check = hasNoAliases
 		}
 		specimen{format, func(r request) answer {
@@ -114,6 +115,55 @@ func TestPagesAreNotFetchedAgainForEachSource(t *testing.T) {
 			return answer{title: r.Path, real: r.Path, links: each(1, 21, func(i int) string { return fmt.Sprintf("/story/%d?"+format, (n+i)%40, n) })}
 		}, 41, most}.check(t, check)
 	}
+}
+
+func TestATrackingParameterThatASiteHeedsMakesNoAlias(t *testing.T) {
+	for name, differing := range map[string]func(value int) answer{
+		"words":         func(n int) answer { return answer{title: "Offer", extra: prose(n)} },
+		"the value":     func(n int) answer { return answer{title: fmt.Sprint("Offer ", n)} },
+		"a long number": func(n int) answer { return answer{title: fmt.Sprint("Offer ", 1_000_000+7*n)} },
+		"a link": func(n int) answer {
+			return answer{title: "Offer", extra: `<a href="http://b.test/` + word(n) + `">Buy</a>`}
+		},
+		"a picture": func(n int) answer { return answer{title: "Offer", extra: `<img src="/` + word(n) + `.png">`} },
+		"a file":    func(n int) answer { return answer{bytes: word(n)} },
+	} {
+		specimen{name, home(func(r request) answer {
+			if r.Path != "/offer" {
+				return answer{bytes: r.Path}
+			}
+			a := differing(r.number("utm_content"))
+			a.real = r.RequestURI()
+			return a
+		}, series("/offer?utm_content=%d", 0, 8)...), 8, 17}.check(t, hasNoAliases)
+	}
+}
+
+func TestEachOriginShowsForEachParameterWhetherItIsIdle(t *testing.T) {
+	tracker := New(nil)
+	save := func(url, content string) {
+		tracker.Judge(Page{Entry: crawl.Entry{URL: url, Path: "L"}, Status: 200, Sketch: OfFile(content)})
+		tracker = New([][]byte{tracker.Take(true)})
+	}
+	want := func(url, original string) {
+		t.Helper()
+		if got, ok := tracker.Original(url); ok != (original != "") || ok && got != original {
+			t.Errorf("%s stands for %q (%v), want %q", url, got, ok, original)
+		}
+	}
+	for _, url := range []string{"http://a.test/1", "http://a.test/2", "http://b.a.test/1", "http://a.test/3?gclid=1", "http://a.test/4?PHPSESSID=1", "http://a.test/4?PHPSESSID=2"} {
+		save(url, "same")
+	}
+	want("http://a.test/1?utm_source=x", "")
+	want("http://a.test/4?PHPSESSID=3", "http://a.test/4?PHPSESSID=2")
+	save("http://a.test/1?utm_source=x", "same")
+	want("http://a.test/2?utm_source=y", "http://a.test/2")
+	for _, url := range []string{"http://b.a.test/1?utm_source=y", "http://a.test/2?utm_source=y&utm_term=z", "http://a.test/3?utm_source=y", "http://a.test/4?PHPSESSID=3&utm_term=z"} {
+		want(url, "")
+	}
+	save("http://a.test/2?utm_source=y&utm_term=z", "other")
+	save("http://a.test/1?utm_source=y&utm_term=z", "same")
+	want("http://a.test/1?utm_source=z", "")
 }
 
 func TestAnIDThatOnlyLooksLikeASessionsIsKept(t *testing.T) {

@@ -191,7 +191,7 @@ func (t *Tracker) sift(p *page) (_ crawl.Links, dropped int64) {
 		}
 		key := p.key(linkKey, xxh3.Hash(link.URL))
 		if !t.marks.has(key) && !isInEdition(link.URL, edition) && !t.admit(p, link.URL) {
-			if saved, _ := t.savedAs(string(link.URL)); saved != string(link.URL) && !isTwin(link.URL, p.Entry.URL, edition) {
+			if saved, _ := t.savedAs(string(link.URL)); saved.url != string(link.URL) && !isTwin(link.URL, p.Entry.URL, edition) {
 				dropped++
 			}
 			return true

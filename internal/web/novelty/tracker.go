@@ -75,6 +75,7 @@ const (
 	wordlessKey
 	wordlessDepthKey
 	wordlessFilesKey
+	trackingKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.

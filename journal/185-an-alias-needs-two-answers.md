@@ -1,0 +1,18 @@
+# 185. An alias needs two answers
+
+**The problem.** Once `/offer?utm_content=1` was saved, `/offer?utm_content=2` became a redirect to it without a request. At a site that chooses its page by that parameter, the archive had one page of eight, and seven redirects that the site never gave. A URL with a confirmed session id also passed with any tracking parameter.
+
+**The rule.** A parameter's name says only which URLs to compare. When two fetched URLs differ only in tracking parameters, their answers are evidence about each parameter in which they differ, at that origin. Equal answers make it idle. Different answers make it heeded, and that outweighs all equal ones. A URL is an alias only if every parameter in which it differs from the saved URL is idle.
+
+| option | requests for 40 stories under 800 names | why not |
+|---|---|---|
+| the name alone | 41 | writes redirects that nothing has confirmed |
+| **two answers for each origin and parameter** | 42 | |
+| two answers for each page | about 81, not built | doubles the requests of every site that tags its links. It would get a site right that heeds the parameter on only some pages, which is now in `docs/limits.md` |
+
+**What "alike" means.** Session ids compare a page's template, which leaves out numbers and the words of its URL. That would take "Offer 1" and "Offer 2" for one page. So tracking parameters compare words, numbers, links and embeds. Only clocks and tokens may differ. A page that scripts build gives no evidence, since its scripts can read the parameter. A site with a random advertisement in its HTML therefore gets a request for each name, which costs time and loses nothing.
+
+**Tests that were replaced.**
+- `TestPagesAreNotFetchedAgainForEachSource` allows 42 requests in place of 41.
+- `TestAPageIsFetchedOnceAndEachOfItsNamesHasOneRecord` is now `TestOnlyOnePageOfASiteIsFetchedTwiceAndEachOfItsNamesHasOneRecord`.
+- The script `aliases` of `lab/promises` wants the first two names fetched, in place of the first.
