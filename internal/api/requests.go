@@ -32,6 +32,7 @@ type CrawlRequest struct {
 	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Secret headers for the seeds' hosts."`
 	Session    json.RawMessage   `json:"session,omitzero" doc:"Cookies and localStorage, as Playwright's storage state or as the text of such a file, or as an object with that text in file. In an object, the lists secret and public name the values that pages' scripts must not get, and those that they may. It is never shown, and its secrets are not archived."`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers and the session over https only to a site whose certificate is valid. Default true."`
+	KeepAlive  *bool             `json:"keep_alive,omitzero" doc:"Send several requests on one connection. With false, a site that answers a request twice cannot give one page the content of another. Default true."`
 
 	OnlyNew    Nullable[OnlyNewRequest] `json:"only_new,omitzero" doc:"Apart from seeds, sitemaps and feeds, fetch only what its collection lacks."`
 	Collection string                   `json:"collection,omitzero" maxLength:"100" doc:"The name of one of your collections."`
@@ -60,6 +61,7 @@ type CrawlPatch struct {
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero"`
+	KeepAlive  *bool             `json:"keep_alive,omitzero"`
 
 	Collection  Nullable[string] `json:"collection,omitzero" maxLength:"100" doc:"Null takes it out of its collection. Like name and metadata, this can be changed after the crawl has ended."`
 	Metadata    crawl.Metadata   `json:"metadata,omitzero" doc:"Replaces all of it."`
@@ -198,7 +200,7 @@ func (r CrawlRequest) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Scope.WWW, r.Scope.WWW)
 	CrawlPatch{
 		Name: r.Name, Weight: r.Weight, Scope: ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth},
-		Limits: r.Limits, Politeness: r.Politeness, VerifyTLS: r.VerifyTLS,
+		Limits: r.Limits, Politeness: r.Politeness, VerifyTLS: r.VerifyTLS, KeepAlive: r.KeepAlive,
 	}.ApplyTo(spec)
 }
 
@@ -213,6 +215,7 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	}
 	overlay(&spec.Weight, p.Weight)
 	spec.VerifyTLS = cmp.Or(p.VerifyTLS, spec.VerifyTLS)
+	spec.KeepAlive = cmp.Or(p.KeepAlive, spec.KeepAlive)
 	if p.Scope.Exclude != nil {
 		spec.Scope.Exclude = p.Scope.Exclude
 	}

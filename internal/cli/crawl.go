@@ -102,7 +102,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.StringVar(&j.sessionFile, "session", "", "be signed in, with the cookies and localStorage in this `file` from 'playwright open --save-storage'")
 	flags.StringArrayVar(&j.secretNames, "session-secret", nil, "hide the session's cookie, item or JSON key of this `name` from pages' scripts; may be repeated")
 	flags.StringArrayVar(&j.publicNames, "session-public", nil, "treat the session's cookie, item or JSON key of this `name` as no secret; may be repeated")
-	addVerifyFlag(cmd, &r.VerifyTLS)
+	addConnectionFlags(cmd, &r.VerifyTLS, &r.KeepAlive)
 	flags.StringVar(&r.Collection, "collection", "", "put the crawl into the collection with this `name`")
 	addMetadataFlag(cmd, &r.Metadata)
 	flags.StringVar(&r.DedupAgainst, "dedup-against", "", "store as revisit records what the crawl with this `id` has already, or else the word collection")

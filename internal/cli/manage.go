@@ -181,7 +181,7 @@ func setCommand() *cobra.Command {
 		Example: "  fairshare set ID --exclude '/calendar/' --max-frontier none",
 	}
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
-	addVerifyFlag(cmd, &patch.VerifyTLS)
+	addConnectionFlags(cmd, &patch.VerifyTLS, &patch.KeepAlive)
 	cmd.Flags().Var(countLimit(&patch.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "also leave out URLs that match this RE2 `pattern` (repeatable)")
 	cmd.Flags().StringArrayVar(&unexclude, "unexclude", nil, "remove this `pattern` from the exclusions (repeatable)")
@@ -205,7 +205,8 @@ func setCommand() *cobra.Command {
 	}, showCrawl)
 }
 
-func addVerifyFlag(cmd *cobra.Command, verify **bool) {
+func addConnectionFlags(cmd *cobra.Command, verify, keepAlive **bool) {
+	optionalBool(cmd.Flags(), keepAlive, "keep-alive", "send several requests on one connection (a new crawl's: true)")
 	optionalBool(cmd.Flags(), verify, "verify-tls", "send the crawl's headers over https only to a site whose certificate is valid (a new crawl's: true)")
 }
 
@@ -220,7 +221,7 @@ apart from those given here. 'fairshare download --wait' follows it.`,
 		Example: "  fairshare retry ID --max-body 4GiB",
 	}
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
-	addVerifyFlag(cmd, &patch.VerifyTLS)
+	addConnectionFlags(cmd, &patch.VerifyTLS, &patch.KeepAlive)
 	cmd.Flags().Var(countLimit(&patch.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
 		return c.RetryCrawl(ctx, args[0], patch)

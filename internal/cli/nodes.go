@@ -133,7 +133,7 @@ func coordinatorCommand() *cobra.Command {
 	flags.BoolVar(&cfg.ForgetRenderers, "forget-renderers", false, "the renderers are gone for good, so new crawls are not to wait for one")
 	flags.Var(new(byteSize), "export-disk", "")
 	_ = flags.MarkDeprecated("export-disk", "outputs no longer take any disk") // it fails only for an unknown flag
-	addNetworkFlags(flags, &cfg.AllowNets, &cfg.ConnectTo, &cfg.Resolver, &cfg.Proxy)
+	addNetworkFlags(flags, &cfg.AllowNets, &cfg.ConnectTo, &cfg.Resolver, &cfg.Proxy, &cfg.ProxyGetsNames)
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")
 	logs.add(flags)

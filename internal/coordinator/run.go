@@ -61,6 +61,8 @@ type Config struct {
 	ConnectTo []string
 	Resolver  string
 	Proxy     string
+
+	ProxyGetsNames bool
 }
 
 // Run is a coordinator process. It returns nil after ctx has ended, or the error
@@ -84,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	dialer, err := fetch.NewDialer(fetch.Config{AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver, Proxy: cfg.Proxy})
+	dialer, err := fetch.NewDialer(fetch.Config{AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver, Proxy: cfg.Proxy, ProxyGetsNames: cfg.ProxyGetsNames})
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ type Spec struct {
 	InClear       []string   `json:"session_in_clear,omitempty" doc:"The names of the session's cookies and items whose values the seeds' scripts can read. Name any that is a secret in session.secret."`
 	SessionOf     string     `json:"session_of,omitzero" hidden:"true"` // the token that has given it, which alone may send it further
 	VerifyTLS     *bool      `json:"verify_tls,omitzero" doc:"Absent means true."`
+	KeepAlive     *bool      `json:"keep_alive,omitzero" doc:"Absent means true."`
 	// Encrypted has the values of Headers and the Session, which are redacted then. A spec is stored only in that form: see ledger.Cipher.
 	Encrypted string `json:"encrypted,omitzero" hidden:"true"`
 

@@ -25,6 +25,9 @@ const (
 	WarnURLBlocked       WarningCode = "url_blocked"
 	WarnAddressRefused   WarningCode = "address_refused"
 	WarnCertificate      WarningCode = "certificate_invalid"
+	WarnTunnelRefused    WarningCode = "tunnel_refused"
+	WarnProxyOrSite      WarningCode = "proxy_error"
+	WarnSurplusAnswer    WarningCode = "surplus_answer"
 	WarnHeadersNotSent   WarningCode = "headers_not_sent"
 	WarnSessionNotSent   WarningCode = "session_not_sent"
 	WarnSessionEnded     WarningCode = "session_ended"
@@ -106,6 +109,12 @@ func (c WarningCode) Advice() string {
 		return "The site refused these URLs, in its robots.txt or with a status such as 403. If that was a passing ban, retry the crawl later. Otherwise ask its owner to admit the crawler."
 	case WarnAddressRefused:
 		return "Workers refuse loopback and private addresses unless they are started with --allow-net, such as --allow-net 127.0.0.0/8."
+	case WarnTunnelRefused:
+		return tunnelRefusedAdvice
+	case WarnProxyOrSite:
+		return proxyOrSiteAdvice
+	case WarnSurplusAnswer:
+		return surplusAnswerAdvice
 	case WarnCertificate:
 		return "These URLs were not requested, because the crawl's headers would have gone to a site whose certificate is not valid. " +
 			"Ask the operator to name its authority in the workers' SSL_CERT_FILE. Or, if the headers may be overheard, retry the crawl with verify_tls set to false."

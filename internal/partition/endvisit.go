@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -45,6 +47,12 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	}
 	delete(l.visits, v.id)
 	delete(p.queue.turns, v.turn)
+	for _, saved := range end.InDoubt {
+		if !p.closed {
+			p.addOwnRecord(recordOfDoubt(capture.Provenance{Entry: EntryOf(saved), Lease: p.lease, SignedIn: p.terms.SignedIn}, now))
+			p.warn(crawl.WarnSurplusAnswer, 1, saved.Url)
+		}
+	}
 
 	h := p.host(now, v.turn.Host)
 	h.trouble.End(v.Visit)

@@ -129,6 +129,10 @@ func isRefusal(status int) bool {
 func (p *Partition) warnOfFailure(e crawl.Entry, why crawl.Skip, detail string) {
 	if strings.Contains(detail, crawl.InvalidCertificate) {
 		p.warn(crawl.WarnCertificate, 1, e.URL)
+	} else if strings.Contains(detail, crawl.TunnelRefused) {
+		p.warn(crawl.WarnTunnelRefused, 1, e.URL)
+	} else if strings.Contains(detail, crawl.ProxyOrSite) {
+		p.warn(crawl.WarnProxyOrSite, 1, e.URL)
 	}
 	switch {
 	case why == crawl.FailExcluded: // the user asked for it

@@ -508,6 +508,7 @@ type VisitEnd struct {
 	Answers       []Answer               `protobuf:"varint,10,rep,packed,name=answers,proto3,enum=fairshare.Answer" json:"answers,omitempty"` // one for each good answer, in order
 	TookNs        *int64                 `protobuf:"varint,11,opt,name=took_ns,json=tookNs,proto3,oneof" json:"took_ns,omitempty"`            // the server, for its last request, if that got a good answer
 	Refused       bool                   `protobuf:"varint,12,opt,name=refused,proto3" json:"refused,omitempty"`                              // its last request got 403, 429 or 503, or no connection
+	InDoubt       []*Task                `protobuf:"bytes,185,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`               // their pages were delivered, and then their connection brought a surplus answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +625,13 @@ func (x *VisitEnd) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *VisitEnd) GetInDoubt() []*Task {
+	if x != nil {
+		return x.InDoubt
+	}
+	return nil
 }
 
 // Break is the place at which a body broke off.
@@ -1597,7 +1605,7 @@ const file_visit_proto_rawDesc = "" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12\x16\n" +
 	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
 	"\aunsaved\x18[ \x01(\bR\aunsaved\x12+\n" +
-	"\acookies\x18\\ \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b3\x104J\x04\b4\x105J\x04\b5\x106\"\x8d\x03\n" +
+	"\acookies\x18\\ \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b3\x104J\x04\b4\x105J\x04\b5\x106\"\xba\x03\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1612,7 +1620,8 @@ const file_visit_proto_rawDesc = "" +
 	"\aanswers\x18\n" +
 	" \x03(\x0e2\x11.fairshare.AnswerR\aanswers\x12\x1c\n" +
 	"\atook_ns\x18\v \x01(\x03H\x00R\x06tookNs\x88\x01\x01\x12\x18\n" +
-	"\arefused\x18\f \x01(\bR\arefusedB\n" +
+	"\arefused\x18\f \x01(\bR\arefused\x12+\n" +
+	"\bin_doubt\x18\xb9\x01 \x03(\v2\x0f.fairshare.TaskR\ainDoubtB\n" +
 	"\n" +
 	"\b_took_ns\"3\n" +
 	"\x05Break\x12\x10\n" +
@@ -1785,30 +1794,31 @@ var file_visit_proto_depIdxs = []int32{
 	16, // 3: fairshare.Task.cookies:type_name -> fairshare.Cookie
 	7,  // 4: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
 	0,  // 5: fairshare.VisitEnd.answers:type_name -> fairshare.Answer
-	2,  // 6: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
-	6,  // 7: fairshare.Failure.broke:type_name -> fairshare.Break
-	1,  // 8: fairshare.Result.outcome:type_name -> fairshare.Outcome
-	15, // 9: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
-	16, // 10: fairshare.Result.cookies:type_name -> fairshare.Cookie
-	17, // 11: fairshare.Result.left_out:type_name -> fairshare.LeftOut
-	10, // 12: fairshare.Result.redirect:type_name -> fairshare.Redirect
-	18, // 13: fairshare.Result.needs:type_name -> fairshare.Need
-	9,  // 14: fairshare.Result.leftovers:type_name -> fairshare.Leftover
-	4,  // 15: fairshare.Leftover.page:type_name -> fairshare.Task
-	8,  // 16: fairshare.Leftover.found:type_name -> fairshare.Result
-	16, // 17: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	16, // 18: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
-	18, // 19: fairshare.Terms.needs:type_name -> fairshare.Need
-	5,  // 20: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	8,  // 21: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	19, // 22: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	12, // 23: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	3,  // 24: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 6: fairshare.VisitEnd.in_doubt:type_name -> fairshare.Task
+	2,  // 7: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
+	6,  // 8: fairshare.Failure.broke:type_name -> fairshare.Break
+	1,  // 9: fairshare.Result.outcome:type_name -> fairshare.Outcome
+	15, // 10: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
+	16, // 11: fairshare.Result.cookies:type_name -> fairshare.Cookie
+	17, // 12: fairshare.Result.left_out:type_name -> fairshare.LeftOut
+	10, // 13: fairshare.Result.redirect:type_name -> fairshare.Redirect
+	18, // 14: fairshare.Result.needs:type_name -> fairshare.Need
+	9,  // 15: fairshare.Result.leftovers:type_name -> fairshare.Leftover
+	4,  // 16: fairshare.Leftover.page:type_name -> fairshare.Task
+	8,  // 17: fairshare.Leftover.found:type_name -> fairshare.Result
+	16, // 18: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	16, // 19: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
+	18, // 20: fairshare.Terms.needs:type_name -> fairshare.Need
+	5,  // 21: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	8,  // 22: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	19, // 23: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	12, // 24: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	3,  // 25: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }

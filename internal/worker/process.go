@@ -51,7 +51,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	fetcher, err := fetch.NewClient(fetch.Config{
-		AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver, Proxy: cfg.Proxy, SpoolDir: spoolDir(cfg.Dir),
+		AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver, Proxy: cfg.Proxy, ProxyGetsNames: cfg.ProxyGetsNames, SpoolDir: spoolDir(cfg.Dir),
 		MaxIdle: min(24*cfg.Slots, int(divisible(cfg.MemoryBytes, cfg.reservedBytes())/memoryPerIdleConn)),
 	})
 	if err != nil {

@@ -62,6 +62,7 @@ type Config struct {
 	AllowNets         []netip.Prefix
 	ConnectTo         []string
 	Resolver, Proxy   string
+	ProxyGetsNames    bool
 	CommitInterval    time.Duration // zero means DefaultCommitInterval
 	ExtentBytes       int64         // zero, but for simulations with small pages; see hold.Config
 	Log               *slog.Logger  `json:"-"`

@@ -1,7 +1,6 @@
 # 163. Some sites with old TLS cannot be fetched
 
-Status: open
-Still wrong: A site with only DHE ciphers or a malformed certificate cannot be fetched if its keys are unusually large, or on a Mac with an ARM processor. The crawl warns.
+Status: a limit
 
 **Found by** the work on the HTTP client ([entry 19](../19-the-http-client.md)).
 
@@ -12,4 +11,4 @@ Still wrong: A site with only DHE ciphers or a malformed certificate cannot be f
 **Fix.** None was found that keeps crawls apart. The arithmetic of one DHE handshake takes 55 to 58 ms with the 4,096 bits that are allowed, and 396 to 420 ms with 8,192, in three runs. A worker computes one at a time and charges no crawl for it, so one tenant's sites would hold up all others' old sites seven times as long. Any higher bound leaves larger keys, and only a process of its own could cancel the work.
 For those Macs, zcrypto's `ct/x509` defines `loadSystemRoots` only with cgo, also in its latest version, and fails to compile without. That takes a fork of the library, or releases that are built on a Mac.
 
-**Test.** `TestCostlyCertificatesNeverReachZcrypto` in `internal/web/fetch` requires the refusal, since isolation comes first. `TestAnOddCertificateIsAcceptedBesideAVeryLargeKey` is expected to fail.
+**Test.** `TestCostlyCertificatesNeverReachZcrypto` in `internal/web/fetch` requires the refusal, since isolation comes first.

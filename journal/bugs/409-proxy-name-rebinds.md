@@ -1,7 +1,6 @@
 # 409. Behind a proxy, a tenant reaches private addresses
 
-Status: partly mended
-Still wrong: A proxy that refuses a tunnel to a checked address gets the name instead, so it must refuse inner networks itself.
+Status: mended
 
 **Found by** an independent check of the known issues.
 
@@ -20,5 +19,6 @@ Checking the name again after the answer comes too late for a webhook, and DNS c
 
 **Cost.** A proxy's rules for names and URLs do not see such tunnels. A webhook by http takes one more connection.
 
-**Test.** `TestAProxyGetsTheAddressThatWasCheckedAndNoNameToLookUp` and `TestAProxyThatFailsEveryTunnelGetsTheNameUntilItHasGrantedOne` in `internal/web/fetch`.
-`TestAProxyThatRefusesTunnelsGetsNoNameToLookUp` is expected to fail.
+**The final fix.** The fallback described above is gone. A proxy gets names only if the operator gives `--proxy-gets-names` ([entry 186](../186-trust-no-proxy-or-connection.md)).
+
+**Test.** `TestNoAnswerOfAProxyGetsItANameToLookUp` in `internal/web/fetch`, and `TestARefusedTunnelWarnsAndARetryGetsThePageOnceTheProxyGrantsIt` in `lab/e2e`.

@@ -1,7 +1,6 @@
 # 510. A surplus response or a proxy's redirect is saved as a page
 
-Status: partly mended
-Still wrong: If a site answers one request twice, pages of that visit can get each other's content, but only if it then also stalls for a second or hangs up without its last answer.
+Status: a limit
 
 **Found by** independent checks of the known issues and of other programs' reports.
 
@@ -25,3 +24,5 @@ Two other ways lost. Doubting only errors, and responses like the one before, mi
 **Cost.** A handshake for each visit, or for every second request at a slow site, and so about a tenth more CPU there. A page is delivered up to a visit later, which is about 3 s. Through a proxy's tunnel, plain http takes a connection for each request, as it does without one.
 
 **Test.** `TestAfterASecondAnswerNoPageIsSavedWithAnothersContent` in `lab/e2e`. `TestAProxysOwnPageIsNeverTheSites` and `surplus_test.go` in `internal/web/fetch`. `TestASecondAnswerIsNoticedAlthoughTheSiteHangsUpWithoutItsLast` and `TestASecondAnswerIsNoticedAlthoughTheSiteThenStalls` are expected to fail.
+
+**Since then.** A surplus answer that comes after pages have stood gives a warning, and a retry fetches those pages. `keep_alive: false` prevents the rest ([entry 186](../186-trust-no-proxy-or-connection.md)).

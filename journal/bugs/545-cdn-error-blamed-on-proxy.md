@@ -1,7 +1,6 @@
 # 545. Behind a proxy, a site's own errors have no record
 
-Status: partly mended
-Still wrong: Behind a proxy that refuses tunnels for http, a site's own 407 counts as a failure without a response. So does its 502 or 504, unless that has a `Via`, and differs from the proxy's own pages in its `Server`. An http URL with an address for its host is treated so behind any proxy.
+Status: mended
 
 **Found by** an independent check of other programs' reports, as a lead.
 
@@ -17,4 +16,6 @@ A URL with an address gets no tunnel, since it needs none for safety, and the pr
 
 **Cost.** The 502 of a parent proxy is saved as the site's, unless that signs it.
 
-**Test.** `TestAProxysOwnPageIsNeverTheSites`, `TestASitesOwnBadGatewayIsSavedBehindAProxy` and `TestAProxyThatPutsAViaOnItsOwnBadGatewayIsKnownByItsName` in `internal/web/fetch`. `TestASitesNamelessBadGatewayIsSavedBehindAProxy` and the two after it are expected to fail.
+**The final fix.** By default every request goes through a tunnel, also to a URL with an address, so every answer is the site's. Under `--proxy-gets-names` each 407, 502 and 504 by http fails with a warning, and the comparison of `Server` is gone ([entry 186](../186-trust-no-proxy-or-connection.md)).
+
+**Test.** `TestASitesOwnErrorsAreSavedThroughATunnel` and `TestAProxysOwnPageIsNeverTheSites` in `internal/web/fetch`, and `TestAProxyThatGetsNamesHasNoGatewayErrorSavedAndARetryGetsThePage` in `lab/e2e`.

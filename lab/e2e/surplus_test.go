@@ -80,3 +80,42 @@ func TestARenewedCookieReachesTheNextVisitAlthoughTheSiteIsSlowToHangUp(t *testi
 	seed := s.web.site("a.test", routes{"/robots.txt": respond(404, "", "Connection", "close"), "/": serve, "*": serve})
 	s.up("--workers", "1").submit(seed, hasty, `"cookies": "all"`).finishes("a.test", "/ "+numbered("/%d", 40), 0)
 }
+
+// After its first page, each connection is one answer behind. The site holds back the answer to /slow until the crawl has saved the page before it.
+func TestASurplusAnswerAfterAStallWarnsAndARetryGetsThePages(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	hasStood := make(chan struct{})
+	behind := func(w http.ResponseWriter, r *http.Request) {
+		conn, stream, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer conn.Close()
+		send := func(body string) {
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		}
+		send("This is " + r.URL.Path)
+		for owed := "Thank you."; !r.Close; owed = "This is " + r.URL.Path {
+			if r, err = http.ReadRequest(stream.Reader); err == nil && r.URL.Path == "/slow" {
+				<-hasStood
+			}
+			if send(owed); err != nil {
+				return
+			}
+		}
+	}
+	closing := []string{"Connection", "close"}
+	seed := s.web.site("a.test", routes{"/robots.txt": respond(404, "", closing...), "/": respond(200, "<a href=/first></a><a href=/news></a><a href=/slow></a>", closing...), "*": behind})
+	j := s.up("--workers", "1").submit(seed, hasty)
+	eventually(t, "/news has stood", func() bool { return j.get("").number("progress.saved") >= 3 })
+	close(hasStood)
+	j.finishes("a.test", "/ /first /news /slow", 0)
+	j.get("").has(t, "warnings.0.code", "surplus_answer", "warnings.0.count", 1, "keep_alive", true)
+	pages := j.retry(`{"keep_alive": false}`).finishes("a.test", "/news", 0)
+	if got := pages["http://a.test/news"].block; !strings.HasSuffix(got, "This is /news") {
+		t.Errorf("the retry has saved %q", got)
+	}
+}

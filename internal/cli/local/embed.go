@@ -50,7 +50,7 @@ func Embed(ctx context.Context, dir string, w worker.Config, r renderer.Config) 
 		PublicListen: net.JoinHostPort(host, strconv.Itoa(reserved.First+portsPerCoordinator)),
 		StoreURL:     folderStore(dir), Secret: e.Token, Log: w.Log,
 		Advice:    fmt.Sprintf("What the crawl saved is kept. To go on, make room, run 'fairshare up --data %[1]s', and then 'fairshare list --cluster %[1]s'.", dir),
-		AllowNets: w.AllowNets, ConnectTo: w.ConnectTo, Resolver: w.Resolver, Proxy: w.Proxy,
+		AllowNets: w.AllowNets, ConnectTo: w.ConnectTo, Resolver: w.Resolver, Proxy: w.Proxy, ProxyGetsNames: w.ProxyGetsNames,
 	}
 	w.Name, w.Dir, w.Listen, w.Join = "w0", nodeDir(dir, "w0"), net.JoinHostPort(host, "0"), []string{address}
 	w.StoreURL, w.Secret = c.StoreURL, c.Secret

@@ -13,7 +13,7 @@ import (
 func TestAProxyGetsOneRequestOnAConnection(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer proxy.Close()
-	dialer, err := fetch.NewDialer(fetch.Config{Proxy: proxy.URL, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}})
+	dialer, err := fetch.NewDialer(fetch.Config{Proxy: proxy.URL, ProxyGetsNames: true, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -62,6 +62,7 @@ func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Retry.Ways, spec.Retry.Referers, spec.Retry.Lead, spec.SessionOf = nil, nil, nil, ""
 	spec.Retry.Uncut, spec.Retry.Surveyed, spec.Retry.Listed, spec.Retry.Served = false, nil, 0, nil
 	spec.VerifyTLS = new(spec.VerifiesTLS())
+	spec.KeepAlive = new(spec.KeepsAlive())
 	return spec
 }
 

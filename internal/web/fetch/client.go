@@ -57,6 +57,10 @@ type Config struct {
 	SpoolDir  string         // for large responses; empty means the system's temporary directory
 	MaxIdle   int            // connections kept open for all crawls together; fewer if they hold much memory
 
+	// ProxyGetsNames has the proxy look sites up again, which is safe only if it refuses inner networks itself. It is for
+	// a proxy that filters or routes by name. Otherwise the proxy gets only tunnels to checked addresses: see journal/186.
+	ProxyGetsNames bool
+
 	// Dial, if set, replaces the network: DNS and the check of addresses included.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -75,6 +79,8 @@ type Request struct {
 	Locate       bool          // if DNS decides where the request would go, send nothing and return Located
 	// NewConnection is for a request that must not fail with ErrDropped.
 	NewConnection bool
+	// Alone gives the request a connection of its own, which no other request has used or will use.
+	Alone bool
 	// SignedIn keeps the values of Cookie and of a script's credentials out of Exchange.Request, like those of Headers.
 	SignedIn bool
 	// Secret says that the site must prove its name although there are no Headers.
@@ -139,15 +145,6 @@ func (c *Client) Close() { c.idle.close() }
 // once, and gives ctx's error.
 func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	req.forwarded = c.dialer.forwards(weburl.Origin(req.URL))
-	x, err := c.do(ctx, req)
-	if !req.forwarded && errors.Is(err, errProxyRefuses) && c.dialer.forwards(weburl.Origin(req.URL)) { // It has refused the tunnel.
-		req.forwarded = true
-		return c.do(ctx, req)
-	}
-	return x, err
-}
-
-func (c *Client) do(ctx context.Context, req Request) (*Exchange, error) {
 	revealed := req.revealed()
 	req.Secret = req.Secret || revealed.URL != req.URL || revealed.Cookie != req.Cookie || revealed.Script != req.Script
 	request, err := revealed.encode()
@@ -156,7 +153,7 @@ func (c *Client) do(ctx context.Context, req Request) (*Exchange, error) {
 	}
 	x := &Exchange{URL: req.URL, Request: request, sent: request, headOnly: req.HeadOnly, Began: time.Now(), wire: spool{storage: c.storage}}
 	if x.forwarded = req.forwarded; x.forwarded {
-		x.proxy, x.sent = c.dialer.proxy, c.dialer.proxy.address(request, weburl.Origin(req.URL))
+		x.sent = c.dialer.proxy.address(request, weburl.Origin(req.URL))
 	}
 	if len(req.Headers) > 0 || req.SignedIn {
 		x.Request, _ = req.redacted().encode() // It differs only in those values, so it cannot fail now.
@@ -188,7 +185,7 @@ func (c *Client) exchange(ctx context.Context, req Request, to line, x *Exchange
 			return err
 		}
 	}
-	anew := req.NewConnection || req.Script.Get(crawl.Method) != "" // A POST cannot be sent again, so its answer must not be in doubt.
+	anew := req.NewConnection || req.Alone || req.Script.Get(crawl.Method) != "" // A POST cannot be sent again, so its answer must not be in doubt.
 	if s := req.Series; s != nil && s.conn != nil {
 		if anew || s.conn.line != to {
 			s.Settle()
@@ -257,7 +254,7 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 	}
 	req.Series.settle(!conn.twice && err != errOutOfStep)
 	switch {
-	case reusable:
+	case reusable && !req.Alone:
 		c.idle.put(conn)
 	case err != nil:
 		abort()
@@ -383,6 +380,9 @@ func (r Request) fields() []field {
 	}
 	if r.HeadOnly || r.forwarded {
 		fields = append(fields, field{"Cache-Control", "no-cache"})
+	}
+	if r.Alone {
+		fields = append(fields, field{"Connection", "close"})
 	}
 	if r.Cookie != "" {
 		fields = append(fields, field{"Cookie", r.Cookie})

@@ -50,7 +50,7 @@ func newDialer(cfg Config) (*dialer, error) {
 	if err := checkAddress(cfg.Resolver); cfg.Resolver != "" && err != nil {
 		return nil, fmt.Errorf("--resolver: %w", err)
 	}
-	proxy, err := parseProxy(cfg.Proxy)
+	proxy, err := parseProxy(cfg.Proxy, cfg.ProxyGetsNames)
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +215,7 @@ func (d *dialer) routed(host, port string) (string, bool) {
 func (d *dialer) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	addresses, err := d.names.resolve(ctx, host)
 	switch allowed := slices.DeleteFunc(slices.Clone(addresses), d.policy.refuses); {
-	case d.proxy != nil && len(allowed) < len(addresses): // The proxy may choose among them.
+	case d.proxy != nil && d.proxy.getsNames && len(allowed) < len(addresses): // The proxy may choose among them.
 	case len(allowed) > 0:
 		return allowed, nil
 	case err != nil:

@@ -23,7 +23,7 @@ func NewDialer(cfg Config) (*Dialer, error) {
 // Dialer returns one that connects where the client does.
 func (c *Client) Dialer() *Dialer { return &Dialer{c.dialer} }
 
-// Proxy suits http.Transport, together with DialContext. It names one only for plain http, since DialContext makes the tunnels.
+// Proxy suits http.Transport, together with DialContext. It names one only for plain http and a proxy that gets names, since DialContext makes the tunnels.
 func (d *Dialer) Proxy(r *http.Request) (*url.URL, error) {
 	if d.dialer.proxy == nil {
 		return nil, nil
@@ -32,14 +32,6 @@ func (d *Dialer) Proxy(r *http.Request) (*url.URL, error) {
 	// This also keeps a request from being aimed at the proxy itself, which DialContext does not check.
 	if err := d.dialer.locate(r.Context(), origin, time.Now().Add(ConnectTimeout)); err != nil && !errors.As(err, new(Located)) {
 		return nil, err
-	}
-	if !isHTTPS(origin) && !d.dialer.forwards(origin) { // A transport cannot change its way, so we must know now whether there is a tunnel.
-		host, port := hostAndPort(origin)
-		if socket, err := d.dialer.open(r.Context(), host, port); err == nil {
-			socket.Close()
-		} else if !errors.Is(err, errProxyRefuses) {
-			return nil, err
-		}
 	}
 	if !d.dialer.forwards(origin) {
 		return nil, nil

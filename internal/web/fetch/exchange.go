@@ -42,7 +42,6 @@ type Exchange struct {
 	sent          []byte // the request
 	headOnly      bool   // it is a HEAD
 	forwarded     bool   // by our proxy
-	proxy         *proxy // that has forwarded it
 	byHTTP2       bool
 	endedByClose  bool    // its body ended with its connection
 	closedByProxy bool    // its body ended with a connection that the site is not known to have closed
@@ -94,8 +93,11 @@ func (x *Exchange) Payload() io.Reader {
 }
 
 // RetryAfter returns how long the site asks to be left alone, at most ten minutes.
-func (x *Exchange) RetryAfter() time.Duration {
-	value := x.Header("Retry-After")
+func (x *Exchange) RetryAfter() time.Duration { return RetryAfter(x.Header, x.Began.Add(x.Duration)) }
+
+// RetryAfter is Exchange.RetryAfter for any response, of which it takes the header and the time of arrival.
+func RetryAfter(header func(name string) string, arrived time.Time) time.Duration {
+	value := header("Retry-After")
 	if value == "" {
 		return 0
 	}
@@ -107,9 +109,9 @@ func (x *Exchange) RetryAfter() time.Duration {
 		return 0
 	}
 	// A date is a reading of the site's clock, which need not agree with ours.
-	now, err := http.ParseTime(x.Header("Date"))
+	now, err := http.ParseTime(header("Date"))
 	if err != nil {
-		now = x.Began.Add(x.Duration)
+		now = arrived
 	}
 	return min(max(until.Sub(now), 0), maxRetryAfter)
 }

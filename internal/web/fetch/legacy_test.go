@@ -28,8 +28,6 @@ import (
 
 	ztls "github.com/zmap/zcrypto/tls"
 	zx509 "github.com/zmap/zcrypto/x509"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func withOddName(t *testing.T, key crypto.Signer) tls.Certificate {
@@ -299,13 +297,6 @@ func TestCostlyCertificatesNeverReachZcrypto(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAnOddCertificateIsAcceptedBesideAVeryLargeKey(t *testing.T) {
-	certificate := withOddName(t, nil)
-	certificate.Certificate = append(certificate.Certificate, forKey(t, rsaKeyOf(2*maxRSABits, maxCheapRSAExponent), "root", "root"))
-	_, err := secureClient(t, Config{}, presenting(certificate), echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
-	knownbug.Shows(t, "163", err)
 }
 
 // helloWithPrime returns a key exchange and the end of a hello, in records of that size.

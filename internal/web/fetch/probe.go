@@ -24,10 +24,11 @@ func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 	if !connect {
 		return nil
 	}
-	socket, err := c.dialer.open(ctx, host, port)
-	if errors.Is(err, errProxyRefuses) { // Most allow no tunnel to port 80.
+	if c.dialer.forwards(origin) {
 		return c.probePastProxy(ctx, origin, host)
-	} else if err != nil {
+	}
+	socket, err := c.dialer.open(ctx, host, port)
+	if err != nil {
 		return err
 	}
 	defer socket.Close()

@@ -1,7 +1,7 @@
 package fetch
 
 // With a proxy, names are still looked up here, since the refusal of private addresses and the politeness for an address
-// need that. Requests go through a tunnel (tunnels.go). Where that is refused, http goes to the proxy itself (RFC 9112, 3.2.2).
+// need that. Requests go through a tunnel (tunnels.go). Only if the proxy gets names does http go to the proxy itself (RFC 9112, 3.2.2).
 // The proxy gets one such request on a connection. Tinyproxy hangs up after it without notice, or passes the next one on to the site, with its password.
 // A tunnel without TLS carries only one too, since not every proxy passes on the half-close that surplus.go needs.
 
@@ -19,31 +19,39 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
 // errProxyRefuses marks an answer by which the proxy shows that it works, and will not do what was asked.
 var errProxyRefuses = errors.New("the proxy refuses it")
 
-var errProxyWantsPassword = errors.New("the proxy wants a user and a password that it knows (407)")
+var errProxyHangsUp = errors.New("the proxy has hung up")
+
+// A proxyStatus is what the proxy has answered in place of the site.
+type proxyStatus int
+
+func (s proxyStatus) Error() string {
+	if s == http.StatusProxyAuthRequired {
+		return "the proxy wants a user and a password that it knows (407)"
+	}
+	return fmt.Sprintf("the proxy answered %d", int(s))
+}
 
 // A proxy is the operator's way to the web. It is dialled whatever its address.
 type proxy struct {
 	url           *url.URL
-	refusals      *lru.Cache             // of tunnels, by HOST:PORT
-	authorization string                 // a whole field with its line's end, or empty
-	server        atomic.Pointer[string] // as it has called itself in the latest of those
-
-	hasGranted, hasGranted80 atomic.Bool // see grantedLike
+	authorization string // a whole field with its line's end, or empty
+	getsNames     bool   // see Config.ProxyGetsNames
 }
 
 // parseProxy returns nil for an empty text. Its errors never quote the text, which may have a password.
-func parseProxy(text string) (*proxy, error) {
-	if text == "" {
+func parseProxy(text string, getsNames bool) (*proxy, error) {
+	if text == "" && getsNames {
+		return nil, errors.New("--proxy-gets-names needs --proxy")
+	} else if text == "" {
 		return nil, nil
 	}
 	u, err := url.Parse(text)
@@ -51,7 +59,7 @@ func parseProxy(text string) (*proxy, error) {
 		return nil, errors.New("--proxy: expected http://[USER[:PASSWORD]@]HOST:PORT")
 	}
 	u.Host = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
-	p := &proxy{url: u, refusals: lru.New(refusalsBytes)}
+	p := &proxy{url: u, getsNames: getsNames}
 	if u.User != nil {
 		password, _ := u.User.Password()
 		password = cmp.Or(password, os.Getenv("FAIRSHARE_PROXY_PASSWORD"))
@@ -63,11 +71,11 @@ func parseProxy(text string) (*proxy, error) {
 
 // forwards reports whether requests to an origin are sent to the proxy, and not through a tunnel.
 func (d *dialer) forwards(origin string) bool {
-	if d.proxy == nil || isHTTPS(origin) {
+	if d.proxy == nil || !d.proxy.getsNames || isHTTPS(origin) {
 		return false
 	}
 	_, routed := d.routed(hostAndPort(origin))
-	return !routed && d.proxy.getsRequestsFor(hostAndPort(origin))
+	return !routed
 }
 
 // address turns a request for a site into one for the proxy.
@@ -111,49 +119,33 @@ func (d *dialer) tunnel(ctx context.Context, target string) (net.Conn, error) {
 func (p *proxy) askForTunnel(socket net.Conn, target string) error {
 	const mostBytes = 16 << 10
 	if _, err := fmt.Fprintf(socket, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n%s\r\n", target, p.authorization); err != nil {
-		return tunnelFailure(0)
+		return errProxyHangsUp
 	}
 	var head bytes.Buffer
 	var piece [512]byte
 	for rest := io.LimitReader(socket, mostBytes); headSize(head.Bytes(), 0) == 0; {
 		n, err := rest.Read(piece[:])
 		if head.Write(piece[:n]); err != nil {
-			return tunnelFailure(0)
+			return errProxyHangsUp
 		}
 	}
 	switch _, status := warc.StatusLine(head.String()); {
 	case status/100 == 2:
 		return nil
 	case refusesTunnel(status):
-		p.server.Store(new((&Exchange{head: head.String()}).Header("Server")))
-		return fmt.Errorf("%w with %d", errProxyRefuses, status)
-	case status/100 == 5:
-		return tunnelFailure(status)
+		return fmt.Errorf("%w: %w", errProxyRefuses, proxyStatus(status))
 	default:
-		return proxyAnswered(status)
+		return proxyStatus(status)
 	}
 }
 
-// refusesTunnel is false of each answer that a site can cause by taking no connection. The proxy would then get the site's name.
+// refusesTunnel is false of each answer that a site can cause by taking no connection.
 func refusesTunnel(status int) bool {
 	switch status {
 	case http.StatusProxyAuthRequired, http.StatusRequestTimeout, http.StatusTooManyRequests:
 		return false
 	}
 	return status/100 == 3 || status/100 == 4 || status == http.StatusNotImplemented
-}
-
-// hasPassedOn reports whether a response has a Via, and lacks the Server that the proxy's own pages have.
-func (p *proxy) hasPassedOn(x *Exchange) bool {
-	own, server := p.server.Load(), x.Header("Server")
-	return own != nil && server != *own && x.Header("Via") != ""
-}
-
-func proxyAnswered(status int) error {
-	if status == http.StatusProxyAuthRequired {
-		return errProxyWantsPassword
-	}
-	return fmt.Errorf("the proxy answered %d", status)
 }
 
 // checkForwarded fails unless a response that has come from the proxy is the site's. No standard makes a proxy sign its own
@@ -169,14 +161,16 @@ func (x *Exchange) checkForwarded() error {
 	server := strings.ToLower(x.Header("Server"))
 	isSigned := x.Header("X-Squid-Error") != "" || strings.HasPrefix(server, "tinyproxy") || x.proxyReportsError()
 	isForwarded := x.Header("Via") != "" || x.Header("Retry-After") != ""
-	isGatewayError := x.Status == http.StatusBadGateway || x.Status == http.StatusGatewayTimeout // Some proxies put a Via on their own.
+	isGatewayError := x.Status == http.StatusBadGateway || x.Status == http.StatusGatewayTimeout
 	switch status := x.Status; {
-	case status == http.StatusProxyAuthRequired, isGatewayError && !x.proxy.hasPassedOn(x), isSigned && status >= 500:
-		return fmt.Errorf("%w: %w", errConnect, proxyAnswered(status))
+	case status == http.StatusProxyAuthRequired, isGatewayError: // A proxy and a site can give these with the very same bytes.
+		return fmt.Errorf("%w: %s %d %s", errConnect, crawl.ProxyOrSite, status, http.StatusText(status))
+	case isSigned && status >= 500:
+		return fmt.Errorf("%w: %w", errConnect, proxyStatus(status))
 	case isSigned:
 		return fmt.Errorf("%w with %d", errProxyRefuses, status)
 	case !isForwarded && (status == http.StatusForbidden || status >= 500):
-		return fmt.Errorf("the proxy or the site answered %d, and no Via says which", status)
+		return fmt.Errorf("%s %d, and no Via says which", crawl.ProxyOrSite, status)
 	}
 	return nil
 }

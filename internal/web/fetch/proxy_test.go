@@ -18,12 +18,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
 // behindProxy returns a client whose proxy gives one answer to all, and joins each tunnel that it grants to a site.
 // The names public.test and mixed.test have addresses that may be dialled, and inner.test has none.
+// Without a site, the proxy refuses tunnels as Squid does, and gets names.
 func behindProxy(t *testing.T, answer, site string) (Config, *Client, chan *http.Request) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -54,7 +54,7 @@ func behindProxy(t *testing.T, answer, site string) (Config, *Client, chan *http
 			go serve(conn)
 		}
 	}()
-	cfg := Config{Proxy: "http://me:sesame@" + listener.Addr().String(), AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}}
+	cfg := Config{Proxy: "http://me:sesame@" + listener.Addr().String(), ProxyGetsNames: site == "", AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}}
 	client, err := NewClient(cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -133,17 +133,20 @@ func TestAProxysOwnPageIsNeverTheSites(t *testing.T) {
 		"302 Found\r\nVia: 1.1 proxy\r\nX-Squid-Error: 403 Access Denied":           BadAnswer,
 		"302 Found\r\nVia: 1.1 site, 1.1 proxy\r\nX-Squid-Error: 403 Access Denied": saved,
 
-		"404 Not Found":                      saved,
-		"403 Forbidden\r\nVia: 1.1 proxy":    saved,
-		"503 Busy\r\nRetry-After: 5":         saved,
-		"500 Error\r\nVia: 1.1 proxy":        saved,
-		"403 Forbidden":                      BadAnswer,
-		"503 Unavailable":                    BadAnswer,
-		"400 Bad\r\nServer: tinyproxy/1.11":  BadAnswer,
-		"407 Who":                            NoAnswer,
-		"502 Bad Gateway\r\nVia: 1.1 proxy":  NoAnswer,
-		"500 No\r\nProxy-Status: p; error=x": NoAnswer,
-		"503 No\r\nVia: 1.1 proxy\r\nProxy-Status: proxy; error=x":                 NoAnswer,
+		"404 Not Found":                                            saved,
+		"403 Forbidden\r\nVia: 1.1 proxy":                          saved,
+		"503 Busy\r\nRetry-After: 5":                               saved,
+		"500 Error\r\nVia: 1.1 proxy":                              saved,
+		"403 Forbidden":                                            BadAnswer,
+		"503 Unavailable":                                          BadAnswer,
+		"400 Bad\r\nServer: tinyproxy/1.11":                        BadAnswer,
+		"407 Who":                                                  NoAnswer,
+		"502 Bad Gateway\r\nVia: 1.1 proxy":                        NoAnswer,
+		"502 Bad Gateway\r\nServer: nginx\r\nVia: 1.1 proxy":       NoAnswer,
+		"504 Late\r\nServer: nginx\r\nVia: 1.1 proxy":              NoAnswer,
+		"407 Who\r\nServer: nginx\r\nVia: 1.1 proxy":               NoAnswer,
+		"500 No\r\nProxy-Status: p; error=x":                       NoAnswer,
+		"503 No\r\nVia: 1.1 proxy\r\nProxy-Status: proxy; error=x": NoAnswer,
 		"403 No\r\nVia: 1.1 proxy\r\nProxy-Status: cdn; error=http_request_denied": saved,
 		"403 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_ACCESS_DENIED 0":           BadAnswer,
 		"503 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_CONNECT_FAIL 111":          NoAnswer,
@@ -233,7 +236,7 @@ func TestARealProxyCarriesWhatSitesSayAndNothingOfItsOwn(t *testing.T) {
 	plain, secure := httptest.NewServer(answer), httptest.NewTLSServer(answer)
 	defer plain.Close()
 	defer secure.Close()
-	client, err := NewClient(Config{Proxy: startTinyproxy(t), AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	client, err := NewClient(Config{Proxy: startTinyproxy(t), ProxyGetsNames: true, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -275,7 +278,7 @@ func TestAProbeNoticesWhatAProxyLacksWhereTunnelsToPort80AreRefused(t *testing.T
 			}
 		}))
 		t.Cleanup(proxy.Close)
-		client, err := NewClient(Config{Proxy: proxy.URL, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}})
+		client, err := NewClient(Config{Proxy: proxy.URL, ProxyGetsNames: true, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -302,7 +305,7 @@ func TestASiteThatKeepsItsConnectionDoesNotGetTheProxysPassword(t *testing.T) {
 		}
 	}))
 	defer site.Close()
-	client, err := NewClient(Config{Proxy: startTinyproxy(t), MaxIdle: 4, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	client, err := NewClient(Config{Proxy: startTinyproxy(t), ProxyGetsNames: true, MaxIdle: 4, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -319,139 +322,54 @@ func TestASiteThatKeepsItsConnectionDoesNotGetTheProxysPassword(t *testing.T) {
 	}
 }
 
-func TestASitesOwnBadGatewayIsSavedBehindAProxy(t *testing.T) {
-	_, client, _ := behindProxy(t, "502 Bad Gateway\r\nServer: nginx\r\nVia: 1.1 proxy", "")
-	x, err := client.Do(t.Context(), Request{URL: "http://public.test/"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	x.Close()
-}
-
-func TestASitesNamelessBadGatewayIsSavedBehindAProxy(t *testing.T) {
-	x, err := answeringTunnels(t, "403 No", "502 Bad Gateway\r\nVia: 1.1 proxy").Do(t.Context(), Request{URL: "http://public.test/"})
-	if err == nil {
-		x.Close()
-	}
-	knownbug.Shows(t, "545", err)
-}
-
-func TestASitesOwn407IsSavedBehindAProxy(t *testing.T) {
-	knownbug.Shows(t, "545", tryPublicSite(t, answeringTunnels(t, "403 No", "407 Who\r\nServer: nginx\r\nVia: 1.1 proxy")))
-}
-
-func TestTheBadGatewayOfASiteWithoutANameIsSavedBehindAProxyThatGrantsTunnels(t *testing.T) {
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+func TestASitesOwnErrorsAreSavedThroughATunnel(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		status, _ := strconv.Atoi(r.URL.Path[1:])
+		w.WriteHeader(status)
+	}))
 	defer site.Close()
-	client, err := NewClient(Config{Proxy: startTinyproxy(t), AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer client.Close()
-	x, err := client.Do(t.Context(), Request{URL: site.URL + "/"})
-	if err == nil {
-		x.Close()
-	}
-	knownbug.Shows(t, "545", err)
-}
-
-// answeringTunnels returns a client whose proxy gives one answer to each CONNECT, and another to all else.
-func answeringTunnels(t *testing.T, tunnel, other string) *Client {
-	return answering(t, func(r *http.Request) string {
-		if r.Method == http.MethodConnect {
-			return tunnel
+	client := newClient(t, Config{Proxy: startTinyproxy(t), AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	for _, status := range []int64{403, 407, 502, 504} {
+		if x := mustFetch(t, client, Request{URL: fmt.Sprint(site.URL, "/", status)}); int64(x.Status) != status {
+			t.Errorf("got %d for %d", x.Status, status)
 		}
-		return other
-	})
+	}
 }
 
-// answering returns a client whose proxy gives these answers, and hangs up in place of an empty one.
-func answering(t *testing.T, answer func(*http.Request) string) *Client {
-	_, client, _ := behindProxy(t, "", "")
-	client.dialer.dial = func(context.Context, string, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		go func() {
-			defer far.Close()
-			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && answer(r) != "" {
-				io.WriteString(far, "HTTP/1.1 "+answer(r)+"\r\nContent-Length: 0\r\n\r\n")
+func TestNoAnswerOfAProxyGetsItANameToLookUp(t *testing.T) {
+	// With zero, the proxy hangs up.
+	for status, refuses := range map[int]bool{0: false, 302: true, 400: true, 403: true, 405: true, 407: false, 429: false, 500: false, 501: true, 502: false, 503: false, 504: false} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodConnect || !strings.HasPrefix(r.RequestURI, "127.0.0.2:") {
+				t.Errorf("after a %d, the proxy got %s %s", status, r.Method, r.RequestURI)
 			}
-		}()
-		return near, nil
-	}
-	return client
-}
-
-func TestAProxyThatPutsAViaOnItsOwnBadGatewayIsKnownByItsName(t *testing.T) {
-	const own = "\r\nServer: ATS/9.2\r\nVia: 1.1 proxy"
-	for answer, isSaved := range map[string]bool{"502 No" + own: false, "504 No" + own: false, "502 No\r\nVia: 1.1 proxy": true, "504 No\r\nServer: nginx": false, "504 No\r\nServer: nginx\r\nVia: 1.1 proxy": true} {
-		x, err := answeringTunnels(t, "403 No"+own, answer).Do(t.Context(), Request{URL: "http://public.test/"})
-		if err == nil {
-			x.Close()
-		}
-		if isSaved != (err == nil) {
-			t.Errorf("%q gives %v", answer, err)
-		}
-	}
-}
-
-func TestAProxyGetsTheNameAfterAnyRefusalButNotAfterAFailureThatASiteCanCause(t *testing.T) {
-	for status, refuses := range map[int]bool{400: true, 403: true, 404: true, 501: true, 407: false, 408: false, 429: false, 500: false, 502: false, 503: false, 504: false} {
-		for _, toItself := range []string{"200 OK", "403 No"} {
-			client := answering(t, func(r *http.Request) string {
-				switch {
-				case r.Method != http.MethodConnect:
-					return "200 OK"
-				case strings.HasSuffix(r.RequestURI, ":80"):
-					return fmt.Sprint(status, " No")
-				}
-				return toItself
-			})
-			if err := tryPublicSite(t, client); refuses != (err == nil) {
-				t.Errorf("after a %d: %v", status, err)
+			if status == 0 {
+				panic(http.ErrAbortHandler)
 			}
-		}
-	}
-}
-
-func tryPublicSite(t *testing.T, client *Client) error {
-	x, err := client.Do(t.Context(), Request{URL: "http://public.test/"})
-	if err == nil {
-		x.Close()
-	}
-	return err
-}
-
-func TestAProxyThatFailsEveryTunnelGetsTheNameUntilItHasGrantedOne(t *testing.T) {
-	for _, failure := range []string{"500 No", "502 No", "503 No", "504 No", ""} {
-		client := answering(t, func(r *http.Request) string {
-			if r.Method != http.MethodConnect || r.RequestURI == "127.0.0.4:80" {
-				return "200 OK"
-			}
-			return failure
-		})
-		if err := tryPublicSite(t, client); err != nil {
-			t.Errorf("after %q: %v", failure, err)
-		}
-		socket, err := client.dialer.tunnelToHost(t.Context(), "other.test", addresses("127.0.0.4"), "80")
+			w.WriteHeader(status)
+		}))
+		t.Cleanup(proxy.Close)
+		client, err := NewClient(Config{Proxy: proxy.URL, AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if socket.Close(); tryPublicSite(t, client) == nil {
-			t.Errorf("after %q, a proxy that grants tunnels has got the name", failure)
+		t.Cleanup(client.Close)
+		client.dialer.names.lookup = lookUpOnLoopback
+		hooks := &http.Client{Transport: &http.Transport{Proxy: client.Dialer().Proxy, DialContext: client.Dialer().DialContext, DisableKeepAlives: true}}
+		for _, url := range []string{"http://public.test/", "https://public.test/", "http://mixed.test/", "http://public.test/"} {
+			_, fetching := client.Do(t.Context(), Request{URL: url})
+			_, posting := hooks.Get(url)
+			for _, err := range []error{fetching, posting, client.Probe(t.Context(), strings.TrimSuffix(url, "/"), true)} {
+				if err == nil || errors.Is(err, ErrTunnelRefused) != refuses || refuses && !strings.Contains(err.Error(), "--proxy-gets-names") {
+					t.Errorf("%s after a %d: %v", url, status, err)
+				}
+			}
 		}
 	}
 }
 
-func TestAProxyThatRefusesTunnelsGetsNoNameToLookUp(t *testing.T) {
-	_, client, asked := behindProxy(t, "200 OK", "")
-	if x, err := client.Do(t.Context(), Request{URL: "http://public.test/"}); err == nil {
-		x.Close()
+func TestTheFlagForNamesNeedsAProxy(t *testing.T) {
+	if _, err := NewClient(Config{ProxyGetsNames: true}); err == nil {
+		t.Error("it is accepted")
 	}
-	var breach error
-	for range len(asked) {
-		if r := <-asked; strings.Contains(r.RequestURI, "public.test") {
-			breach = fmt.Errorf("the proxy got %s %s", r.Method, r.RequestURI)
-		}
-	}
-	knownbug.Shows(t, "409", breach)
 }

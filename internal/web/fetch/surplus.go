@@ -27,6 +27,18 @@ type Doubt struct {
 	mu              sync.Mutex
 	settled, stands bool
 	waiting         []func(stands bool)
+
+	sequel *Doubt // of the connection's later responses, if these have stood for want of patience. Only the series' goroutine uses it
+}
+
+// LateVerdict returns nil unless the responses have stood before their connection was checked. It then returns the doubt
+// that the check settles. The series' goroutine calls it, after Settle.
+func (d *Doubt) LateVerdict() *Doubt {
+	last := d.sequel
+	for last != nil && last.sequel != nil {
+		last = last.sequel
+	}
+	return last
 }
 
 // Then has act called once the doubt is settled, which may be at once. It must not block.
@@ -85,6 +97,7 @@ func (s *Series) watch() (end func()) {
 	return func() {
 		if !lapse.Stop() {
 			s.doubt = new(Doubt)
+			doubt.sequel = s.doubt
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -169,5 +170,21 @@ func TestTheAnswerToAPostIsNeverInDoubt(t *testing.T) {
 	x := mustFetch(t, client, Request{URL: "http://a.test/order", Series: series, Script: crawl.Details("").With(crawl.Method, "POST")})
 	if body := text(x.Payload()); x.Doubt != nil || body != "/order" {
 		t.Errorf("got %q, in doubt: %v", body, x.Doubt != nil)
+	}
+}
+
+func TestRequestsThatAreAloneShareNoConnection(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		site := &stammerer{second: responseWith("Thank you."), forgets: true}
+		client, series := site.start(t, scheme)
+		for _, path := range []string{"/twice", "/news", "/sport"} {
+			x := mustFetch(t, client, Request{URL: scheme + "://a.test" + path, Series: series, Alone: true})
+			if got := text(x.Payload()); got != path || x.Doubt != nil || !strings.Contains(string(x.Request), "Connection: close") {
+				t.Errorf("%s got %q for %q", path, got, x.Request)
+			}
+		}
+		if got := site.conns.Load(); got != 3 {
+			t.Errorf("%s: %d connections", scheme, got)
+		}
 	}
 }

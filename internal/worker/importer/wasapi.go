@@ -15,7 +15,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
@@ -145,7 +144,7 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 	}
 	response, err := (&http.Client{Transport: s}).Do(request)
 	if err != nil { // Its URL may be signed, and is not shown.
-		return 0, troubleUnless(errors.Is(err, fetch.ErrRefused), cmp.Or(errors.Unwrap(err), err))
+		return 0, troubleUnless(errors.Is(err, fetch.ErrRefused) || errors.Is(err, fetch.ErrTunnelRefused), cmp.Or(errors.Unwrap(err), err))
 	}
 	defer response.Body.Close()
 	if status := response.StatusCode; status != http.StatusOK {
@@ -164,8 +163,7 @@ func retryAfter(r *http.Response) time.Duration {
 	if r.StatusCode < http.StatusBadRequest {
 		return 0
 	}
-	seconds, _ := strconv.ParseInt(r.Header.Get("Retry-After"), 10, 32)
-	return min(time.Duration(seconds)*time.Second, longestPause)
+	return fetch.RetryAfter(r.Header.Get, time.Now())
 }
 
 // checksumsOf takes {"md5": "HEX"}, as Archive-It writes them, and also "md5:HEX; sha1:HEX" or a list of such.

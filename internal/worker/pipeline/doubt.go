@@ -3,9 +3,11 @@ package pipeline
 // A response that may be another request's (fetch.Doubt) is processed like any other, but its page waits here for the verdict.
 
 import (
+	"context"
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -89,6 +91,9 @@ func (r *response) noteProcessed() {
 // may replace those that other URLs are sent with, or it takes much of what max_bytes has left.
 func (v *visit) noteHeld(r *response) {
 	v.fetchedBytes += r.Size() + recordBytes
+	if r.Doubt != nil {
+		v.doubted = append(v.doubted, doubtedTask{r.task, r.Doubt})
+	}
 	setsCookies := len(r.cookies) > 0 && (v.terms.Spec.SharesCookies() || len(v.renewed) > 0)
 	if r.Doubt != nil && (setsCookies || v.lent.ByteRoom > 0 && v.fetchedBytes >= v.lent.ByteRoom/16) {
 		r.processed = make(chan struct{})
@@ -105,7 +110,7 @@ func (v *visit) hasFilledRoom() bool {
 }
 
 func (p *Pipeline) endSeries(v *visit) {
-	if v.series.IsOpen() || len(v.awaited) > 0 {
+	if v.series.IsOpen() || len(v.doubted) > 0 {
 		p.swapSlot(v, nil)
 	}
 	v.series.Settle()
@@ -117,4 +122,31 @@ func (p *Pipeline) endSeries(v *visit) {
 		case <-v.ctx.Done():
 		}
 	}
+	for _, d := range v.doubted {
+		if d.isOverturned(v.ctx, deadline) {
+			v.end.InDoubt = append(v.end.InDoubt, d.task)
+		}
+	}
+}
+
+type doubtedTask struct {
+	task  *wire.Task
+	doubt *fetch.Doubt
+}
+
+// isOverturned reports whether the task's page has stood behind a slow request, and a surplus answer has come since.
+func (d doubtedTask) isOverturned(ctx context.Context, deadline time.Time) bool {
+	late := d.doubt.LateVerdict()
+	if late == nil {
+		return false
+	}
+	verdict := make(chan bool, 1)
+	late.Then(func(stands bool) { verdict <- stands })
+	select {
+	case stands := <-verdict:
+		return !stands
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+	}
+	return false
 }

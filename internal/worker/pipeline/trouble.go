@@ -128,6 +128,9 @@ func (p *Pipeline) noResponse(task *wire.Task, err error) *wire.Failure {
 	switch fetch.CauseOf(err) {
 	case fetch.NoAnswer, fetch.ResolverFailed:
 		failure.Kind, failure.Unsent = wire.Failure_UNREACHABLE, errors.Is(err, fetch.ErrSilent)
+		if errors.Is(err, fetch.ErrTunnelRefused) { // Waiting will not help, unless the site has been well before.
+			failure.Kind = wire.Failure_NO_SUCH_NAME
+		}
 	case fetch.BadAnswer:
 		_, failure.Unreadable = errors.AsType[fetch.Unreadable](err)
 		if errors.Is(err, fetch.ErrCertificate) { // Waiting will not help either, unless the site has been well before.

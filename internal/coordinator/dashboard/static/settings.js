@@ -53,6 +53,7 @@ export const settings = Object.fromEntries([
   ["session.public", "These of its values are no secrets", { kind: "names", secret: true }, "Likewise, such as the id of a workspace that is part of its addresses."],
   ["headers", "Secret headers", { kind: "headers", secret: true }, "“Name: value” on each line. They go only to the seeds’ hosts."],
   ["verify_tls", "Send secrets only to sites with valid certificates", check(true, { live: true }), "Otherwise, whoever intercepts the traffic can read them."],
+  ["keep_alive", "Send several requests on one connection", check(true, { live: true }), "Turn this off for a site that answers requests twice."],
   ["cookies", "Cookies that a page gets", choice({ seed: "Those of its seed and its redirects", all: "All that any page has set" }, { absent: "all" })],
   ["user_agent", "User agent", { kind: "text", none: "fairshare" }],
 
