@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
-	"strconv"
 
 	"github.com/tdewolff/parse/v2/js"
 
@@ -62,7 +61,7 @@ func appendAsJSON(text []byte, t token) []byte {
 		quoted, _ := json.Marshal(string(value)) // It takes any string.
 		return append(text, quoted...)
 	case js.IsIdentifierName(t.kind):
-		return strconv.AppendQuote(text, variableMark+string(t.text))
+		return append(append(append(text, `"`+variableMark...), t.text...), '"')
 	case t.kind == js.ColonToken: // The name before it was a key.
 		if at := bytes.LastIndex(text[max(0, len(text)-maxKeyBytes):], []byte(`"`+variableMark)); at >= 0 {
 			at += max(0, len(text)-maxKeyBytes) + len(`"`)
