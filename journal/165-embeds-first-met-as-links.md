@@ -40,6 +40,7 @@ The name of a URL decides only the order here, and never what is saved.
 - At first the flush sent its marks through the sieve. With a sitemap of 12,000 posts and `max_pages` 300, 36 of 167 posts lacked their picture, since the crawl went on while the marks waited. The flush now writes them itself, and none lacks it.
 - Names alone missed the pictures of a feed at `/pic?id=7`: under `max_pages_per_host` 100, 49 posts were saved in place of 98. The parser now says which links of a list are media.
 - The same crawl under `max_pages` warned of 149 embeds that were saved, because their readings had not come yet.
+- The first run with a cancel showed no page without its picture, and that was luck. Nine of ten further runs had 30, with and without links round the pictures: a visit had 32 pages, and their embeds waited for its end. A crawl with a delay now puts at most 8 pages into a visit at a host that has served embeds. What that costs in shares and speed was not measured.
 
 ## Tests that were replaced
 - `TestEachURLIsFetchedOnceAndReadAgainForEachBetterWay` wanted each URL by its first way. It now wants the embed in place of a link that waits, and still counts every reading.

@@ -12,6 +12,10 @@ import (
 // The pages in between wait in memory, so that stops once the crawl has maxSkipped in hand.
 const maxSkipped = 4096
 
+// A page's embeds at its own host wait until its visit has ended, so a cancel leaves that visit's pages without them. Where a host
+// has served embeds, a visit therefore has only so many pages. A crawl without a delay keeps its long visits, which it needs for speed.
+const maxPagesBeforeEmbeds = 8
+
 func (p *Partition) visitSize(h *host, turn *gate.Turn) int {
 	if h.trouble.InTrouble() || p.spec.Limits.MaxSlots != nil && turn.Delay > 0 {
 		return 1
@@ -29,6 +33,10 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 			break
 		}
 		if len(tasks) > 0 && tasks[0].item.IsSeed() && !t.item.IsSeed() { // It may turn out to be that seed's target.
+			h.pages = slices.Insert(h.pages, 0, t)
+			break
+		}
+		if len(tasks) >= maxPagesBeforeEmbeds && turn.Delay > 0 && h.answers.named > 0 && t.isPage() && tasks[len(tasks)-maxPagesBeforeEmbeds].isPage() {
 			h.pages = slices.Insert(h.pages, 0, t)
 			break
 		}

@@ -121,3 +121,18 @@ func TestMaxPagesDoesNotWarnOfEmbedsThatWereSavedAsLinks(t *testing.T) {
 		b.wantWarningCounts(nil)
 	}
 }
+
+func TestWithADelayOnlyAFewPagesWaitForTheirEmbedsAtAnyTime(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS = 5 })
+	blog{posts: 300, picture: "http://h0.test/uploads/%d.jpg"}.serve(b)
+	for most := int64(0); b.ending == nil; b.commit() {
+		b.advance(100 * time.Millisecond)
+		b.visit()
+		if waiting := b.p.frontier.PendingEmbeds(); b.p.counts.Saved > 100 { // The first visits come before any embed.
+			most = max(most, waiting)
+		}
+		if most > maxPagesBeforeEmbeds {
+			t.Fatalf("%d embeds wait after %d URLs", most, b.p.counts.Saved)
+		}
+	}
+}
