@@ -55,6 +55,8 @@ require (
 	github.com/zmap/zcrypto v0.0.0-20260725024403-2c658ce3c66f
 )
 
+require github.com/mikelolasagasti/xz v1.0.1
+
 require (
 	github.com/hhrutter/tiff v1.0.7 // indirect
 	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect

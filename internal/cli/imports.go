@@ -35,8 +35,9 @@ type importJob struct {
 func importCommand() *cobra.Command {
 	var job importJob
 	cmd := &cobra.Command{
-		Use: "import FILE... --collection NAME", Short: "Import WARC and WACZ files, or those of a WASAPI list", Args: cobra.MinimumNArgs(1),
-		Long: `Import WARC and WACZ files into a collection. They are kept byte for byte.
+		Use: "import FILE... --collection NAME", Short: "Import WARC, ARC and WACZ files, or those of a WASAPI list", Args: cobra.MinimumNArgs(1),
+		Long: `Import WARC, ARC and WACZ files into a collection. They are kept byte for byte.
+They may be packed with gzip, zstd, bzip2, xz, tar or ZIP.
 
 Each file is an import of its own. If the command is repeated within a day, it passes over the files that have arrived.
 A URL is that of a WASAPI list, whose files the workers fetch, apart from those that earlier imports of it have brought to the collection.

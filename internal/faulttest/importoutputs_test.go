@@ -163,6 +163,7 @@ func TestWASAPIHasAllThatWasImportedUnderItsPresentName(t *testing.T) {
 	sound := foreignRecord("response", "http://old.test/", "", htmlOK+"\r\npage")
 	files := map[string]string{
 		"a.arc": "filedesc://a.arc 0.0.0.0 20050101000000 text/plain 0\n", "broken.warc": sound + strings.Repeat("\x00", 999) + sound,
+		"page.arc":  "http://old.test/arc 0.0.0.0 20050101000000 text/html 4\npage\n",
 		"logs.warc": foreignRecord("resource", "metadata://log", "", "Done."), "sound.warc": sound,
 	}
 	inNewsroom(t, policy, func(n *newsroom) {

@@ -1075,6 +1075,7 @@ type ImportFile struct {
 	DoneUnix      int64                  `protobuf:"varint,12,opt,name=done_unix,json=doneUnix,proto3" json:"done_unix,omitempty"` // zero before format 9
 	Passed        []*ImportRange         `protobuf:"bytes,13,rep,name=passed,proto3" json:"passed,omitempty"`                      // the captures that earlier imports had, and this one leaves out
 	Redundant     bool                   `protobuf:"varint,14,opt,name=redundant,proto3" json:"redundant,omitempty"`               // its list has its captures in other files, so it is only kept
+	Converted     bool                   `protobuf:"varint,15,opt,name=converted,proto3" json:"converted,omitempty"`               // it has ARC records, which the archive has only as WARC records
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1204,13 @@ func (x *ImportFile) GetPassed() []*ImportRange {
 func (x *ImportFile) GetRedundant() bool {
 	if x != nil {
 		return x.Redundant
+	}
+	return false
+}
+
+func (x *ImportFile) GetConverted() bool {
+	if x != nil {
+		return x.Converted
 	}
 	return false
 }
@@ -4228,7 +4236,7 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"ImportList\x12$\n" +
 	"\x05pages\x18\x01 \x03(\v2\x0e.fairshare.RefR\x05pages\x12+\n" +
-	"\x05files\x18\x02 \x03(\v2\x15.fairshare.ImportFileR\x05files\"\x94\x04\n" +
+	"\x05files\x18\x02 \x03(\v2\x15.fairshare.ImportFileR\x05files\"\xb2\x04\n" +
 	"\n" +
 	"ImportFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x12\n" +
@@ -4245,7 +4253,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05known\x18\v \x01(\bR\x05known\x12\x1b\n" +
 	"\tdone_unix\x18\f \x01(\x03R\bdoneUnix\x12.\n" +
 	"\x06passed\x18\r \x03(\v2\x16.fairshare.ImportRangeR\x06passed\x12\x1c\n" +
-	"\tredundant\x18\x0e \x01(\bR\tredundant\x1a<\n" +
+	"\tredundant\x18\x0e \x01(\bR\tredundant\x12\x1c\n" +
+	"\tconverted\x18\x0f \x01(\bR\tconverted\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +

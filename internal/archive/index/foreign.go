@@ -146,7 +146,9 @@ func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 	} else if payload != io.Discard {
 		e.Digest = warc.Digest(digest.Sum(nil)).String()
 	}
-	if skipped, err := skipNewlines(text); err != io.EOF && (err != nil || skipped == 0 && !BeginsRecord(text)) {
+	skipped, err := skipNewlines(text)
+	breaksLater := err == io.ErrUnexpectedEOF && skipped >= len("\r\n\r\n") // The next call meets that error again.
+	if err != io.EOF && !breaksLater && (err != nil || skipped == 0 && !BeginsRecord(text)) {
 		return nil, cmp.Or(err, ErrLength)
 	}
 	if _, err := io.WriteString(echo, "\r\n\r\n"); err != nil {

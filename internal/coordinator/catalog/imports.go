@@ -63,7 +63,7 @@ func (c Catalog) unindexedFiles(ctx context.Context, found ledger.Crawl) (listed
 	return listed, err
 }
 
-// flawedFiles returns those that are stored, and have a problem or no capture, from the root of a list or one of its pages.
+// flawedFiles returns those that are stored, and have a problem, ARC records or no capture, from the root of a list or one of its pages.
 func (c Catalog) flawedFiles(ctx context.Context, ref *wire.Ref) ([]*wire.ImportFile, error) {
 	if ref == nil {
 		return nil, nil
@@ -75,7 +75,7 @@ func (c Catalog) flawedFiles(ctx context.Context, ref *wire.Ref) ([]*wire.Import
 		return nil, err
 	}
 	files := slices.DeleteFunc(list.Files, func(f *wire.ImportFile) bool {
-		return f.Pieces == nil || f.Problem == "" && (f.Captures > 0 || len(f.Passed) > 0)
+		return f.Pieces == nil || f.Problem == "" && !f.Converted && (f.Captures > 0 || len(f.Passed) > 0)
 	})
 	for _, page := range list.Pages {
 		more, err := c.flawedFiles(ctx, page)

@@ -37,10 +37,10 @@ var errNoImport = fmt.Errorf("import %w", ledger.ErrNotFound)
 func (s *Server) addImportRoutes() {
 	add(s, route{id: "create-import", method: http.MethodPost, path: "/v1/imports", access: curator, notesKey: true, status: http.StatusCreated, archive: true,
 		upload: &huma.RequestBody{Content: map[string]*huma.MediaType{
-			"application/octet-stream": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary", Description: "One WARC, gzipped or not, or one WACZ, of up to 256 GiB."}},
+			"application/octet-stream": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary", Description: "One WARC, ARC or WACZ, plain or in gzip, zstd, bzip2, xz, tar or ZIP, of up to 256 GiB."}},
 			"application/json":         {Schema: s.schema(reflect.TypeFor[api.ImportRequest]())},
 		}},
-		summary: "Import a WARC or WACZ file, or all files of a WASAPI list, into a collection",
+		summary: "Import a WARC, ARC or WACZ file, or all files of a WASAPI list, into a collection",
 		details: "A file is durable when this returns. The import is a crawl, which can be suspended, resumed, moved and searched like any other."}, s.createImport)
 	add(s, route{id: "list-imports", method: http.MethodGet, path: "/v1/imports", access: reader,
 		summary: "List imports, newest first"}, s.listImports)

@@ -5,6 +5,7 @@ package importer
 import (
 	"context"
 	"hash/maphash"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -74,11 +75,23 @@ func (j *job) readHoldings(ctx context.Context, imports []string) (holdings, err
 		}
 		state := m.Head.GetPosition().GetImport()
 		if err == nil {
-			err = imported.EachStored(ctx, j.Store, state, func(file *wire.ImportFile, done bool) { h.add(file, indexedOf(file, done)) })
+			err = imported.EachStored(ctx, j.Store, state, func(file *wire.ImportFile, done bool) {
+				if !wasOfUnknownKind(file) {
+					h.add(file, indexedOf(file, done))
+				}
+			})
 		}
 		if err != nil && status.Code(err) != codes.NotFound && status.Code(err) != codes.DataLoss && !pack.IsDamage(err) {
 			return h, err
 		}
 	}
 	return h, ctx.Err()
+}
+
+// wasOfUnknownKind reports whether a release before format 12 got nothing from the file, which may be an ARC or a tar.
+// Those releases gave such files these problems. This one does not, so it takes each file only once more.
+func wasOfUnknownKind(file *wire.ImportFile) bool {
+	return file.Captures == 0 && len(file.Passed) == 0 && !file.Redundant &&
+		(strings.HasPrefix(file.Problem, "at byte 0") && strings.HasSuffix(file.Problem, ": no WARC record begins there") ||
+			file.Problem == "it has no WARC record" || file.Problem == "it is no whole WACZ: it holds no WARC file")
 }

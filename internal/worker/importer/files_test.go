@@ -105,7 +105,7 @@ func packed(how int, records [][]byte) []byte {
 func readFile(t *testing.T, file []byte, from cursor) (entries []*index.Entry, cursors []cursor, problems []string) {
 	var copies bytes.Buffer
 	r := reader{
-		file: io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), copies: &copies, at: from, pace: func(int) error { return nil },
+		file: io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), copies: &copies, at: from, pace: func(int) error { return nil }, widen: func() error { return nil },
 		broken: func(problem string) error { problems = append(problems, problem); return nil },
 		found: func(s stretch, e *index.Entry, next cursor) error {
 			data := map[bool][]byte{false: file, true: copies.Bytes()}[s.copied][s.from:s.to]
@@ -148,6 +148,10 @@ func TestABrokenFileKeepsWhatIsSoundAndSaysWhereItBroke(t *testing.T) {
 	}
 	one, two, three := gzipped(page(1)), gzipped(page(2)), gzipped(page(3))
 	flipped := func(data []byte, at int) []byte { return slices.Concat(data[:at], []byte{^data[at]}, data[at+1:]) }
+	deep := zipped(zip.Store, one)
+	for range 2 * maxLayers {
+		deep = nested(zip.Store, deep)
+	}
 	second := fmt.Sprint("at byte ", len(one), ": ")
 	bomb := gzipped(page(1), bytes.Replace(page(2), []byte("length: "), []byte("length: 99999999"), 1))
 	bomb = zipped(zip.Deflate, append(bomb, bytes.Repeat(gzipped(make([]byte, 1<<20)), 1000)...), three)
@@ -166,7 +170,7 @@ func TestABrokenFileKeepsWhatIsSoundAndSaysWhereItBroke(t *testing.T) {
 		{gzipped(page(1), record("response", "http://a.test/2", "WARC-Segment-Number: 1\r\n", "HTTP/1.1 200 OK\r\n\r\nhel"), page(3)), "13", "segments"},
 		{gzipped(page(1), record("response", "", "", "HTTP/1.1 200 OK\r\n\r\n"), page(3)), "13", "a capture lacks"},
 		{nested(zip.Store, []byte("no ZIP"), zipped(zip.Store, two)), "2", "of 0.wacz"},
-		{nested(zip.Store, nested(zip.Store, zipped(zip.Store, one)), zipped(zip.Store, two)), "2", "too deep"},
+		{nested(zip.Store, deep, zipped(zip.Store, two)), "2", "too deep"},
 		{[]byte("Dear reader"), "", "at byte 0: no WARC record"},
 		{zipped(zip.Store, one[:40], two), "2", "of archive/0.warc.gz"},
 		{zipped(zip.Store, one)[:150], "", "no whole WACZ"},

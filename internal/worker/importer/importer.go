@@ -1,7 +1,7 @@
-// Package importer holds the crawls that import WARC and WACZ files, in place of a holder that fetches pages.
+// Package importer holds the crawls that import WARC, ARC and WACZ files, in place of a holder that fetches pages.
 //
 // An import is admitted, fenced, sealed, listed and deleted like any crawl. Its files are stored first, by the coordinator
-// that they are sent to, or here from a WASAPI list (wasapi.go, fetch.go). Their records are then found (records.go), and join
+// that they are sent to, or here from a WASAPI list (wasapi.go, fetch.go). Their records are then found (records.go, streams.go), and join
 // the archive in steps (index.go). Each step is one commit, which also says where the next begins (commit.go). So after
 // a crash the next holder goes on from there, and every record is in the archive once.
 package importer
@@ -36,6 +36,8 @@ const (
 	openFiles = 4
 	// A step takes up to 20 MiB, so a worker has one lane for them for each laneBytes of its memory.
 	laneBytes = 256 << 20
+	// A worker has one wide window (packings.go) for each wideBytes of its memory, and at least one.
+	wideBytes = 1 << 30
 	// failureRest comes before an import that has failed here is given to another worker.
 	failureRest = time.Second
 )
@@ -57,6 +59,7 @@ type Importer struct {
 	Config
 	lanes   *semaphore.Weighted // taken in turn, for one step each
 	waiting atomic.Int64        // for one of those
+	wide    *semaphore.Weighted // windows, each taken for the rest of one file
 	tenants sync.Map            // of *tenant, by name
 }
 
@@ -64,12 +67,16 @@ type Importer struct {
 type tenant struct {
 	queue bulkhead.Queue
 	files *semaphore.Weighted
+	wide  *semaphore.Weighted // for the file that has a wide window, or is next to
 	large *semaphore.Weighted // for the list that is being read
 }
 
 // New returns an Importer that holds nothing.
 func New(cfg Config) *Importer {
-	return &Importer{Config: cfg, lanes: semaphore.NewWeighted(max(1, min(cfg.MemoryBytes/laneBytes, int64(2*runtime.GOMAXPROCS(0)))))}
+	return &Importer{
+		Config: cfg, wide: semaphore.NewWeighted(max(1, cfg.MemoryBytes/wideBytes)),
+		lanes: semaphore.NewWeighted(max(1, min(cfg.MemoryBytes/laneBytes, int64(2*runtime.GOMAXPROCS(0))))),
+	}
 }
 
 // A Lease is what the imports under one lease have of it.
@@ -102,7 +109,7 @@ type pause struct {
 // Hold works on an import until it ends or wanted does, and then lets go of it for as long as the lease lasts.
 func (i *Importer) Hold(lease, wanted context.Context, under Lease, a *wire.Assignment) {
 	name := a.Owner.GetTenant()
-	t, _ := i.tenants.LoadOrStore(name, &tenant{queue: bulkhead.Queue{Tenant: name}, files: semaphore.NewWeighted(openFiles), large: semaphore.NewWeighted(1)})
+	t, _ := i.tenants.LoadOrStore(name, &tenant{queue: bulkhead.Queue{Tenant: name}, files: semaphore.NewWeighted(openFiles), large: semaphore.NewWeighted(1), wide: semaphore.NewWeighted(1)})
 	j := &job{Importer: i, Assignment: a, tenant: t.(*tenant), lease: under, committing: semaphore.NewWeighted(1)}
 	j.head.Store(a.Head)
 	last := j.newCommit(wire.Ending_RELEASE, "")

@@ -57,7 +57,8 @@ type indexer struct {
 	inLane   bool
 	entered  time.Time // the lane
 	worked   int       // bytes since then
-	foreign  *index.Foreign
+	reader   *reader
+	isWide   bool // it has one of its worker's wide windows
 	titles   pagetext.Titles
 	file     *wire.ImportFile
 	original *imported.File
@@ -86,14 +87,21 @@ func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
 		return pack.OfImport(j.lease.Shipper.Names.Extent(j.Crawl, time.Hour+ship.TransferTime(file.Size)))
 	})
 	x.buffer = bufio.NewWriterSize(x, bufferBytes)
-	defer func() { x.rest(); _ = x.copies.Flush() }()
+	defer func() {
+		x.rest()
+		_ = x.copies.Flush()
+		if x.isWide {
+			x.wide.Release(1)
+			x.tenant.wide.Release(1)
+		}
+	}()
 
 	at := file.Cursor
 	r := reader{
 		file: io.NewSectionReader(x, 0, file.Size), copies: x.buffer, foreign: index.Foreign{Title: x.titleOf},
-		found: x.found, broken: x.broken, pace: x.pace, at: cursor{at.GetPart(), at.GetOffset(), at.GetRecords(), at.GetUnpacked()},
+		found: x.found, broken: x.broken, pace: x.pace, widen: x.widen, at: cursor{at.GetPart(), at.GetOffset(), at.GetRecords(), at.GetUnpacked()},
 	}
-	x.foreign = &r.foreign
+	x.reader = &r
 	if err := r.read(); err != nil || ctx.Err() != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -101,7 +109,7 @@ func (j *job) index(ctx context.Context, file *wire.ImportFile) error {
 		x.step.entries[n-1].Trailing = x.tail.bytes
 		x.step.add(x.tail.stretches...)
 	} else if x.tail.bytes == 0 && x.file.Captures == 0 && len(file.Passed) == 0 { // A file with other records, such as only logs, is sound.
-		x.file.Problem = cmp.Or(x.file.Problem, "it has no WARC record")
+		x.file.Problem = cmp.Or(x.file.Problem, "it has no WARC record, nor one of ARC")
 	}
 	x.file.Cursor = nil
 	return x.commitStep(true)
@@ -131,6 +139,23 @@ func (x *indexer) pace(bytes int) error {
 	x.seat.Take()
 	x.seat.Yield()
 	return context.Cause(x.ctx)
+}
+
+// widen waits for a wide window. Each tenant has only one place in that queue.
+func (x *indexer) widen() error {
+	x.seat.Leave()
+	if err := x.copies.Flush(); err != nil {
+		return err
+	}
+	x.rest()
+	if err := x.tenant.wide.Acquire(x.ctx, 1); err != nil {
+		return err
+	} else if err := x.wide.Acquire(x.ctx, 1); err != nil {
+		x.tenant.wide.Release(1)
+		return err
+	}
+	x.isWide = true
+	return x.pace(0)
 }
 
 // rest gives up the lane, and most of the memory that it stands for.
@@ -186,7 +211,7 @@ func (x *indexer) found(record stretch, e *index.Entry, next cursor) error {
 		return nil
 	}
 	if s := &x.step; s.bytes >= stepBytes || s.entryBytes >= stepEntryBytes || len(s.stretches) >= stepStretches {
-		if x.overdue++; x.foreign.IsSettled() || x.overdue > index.PairedWithin {
+		if x.overdue++; x.reader.foreign.IsSettled() || x.overdue > index.PairedWithin {
 			if err := x.commitStep(false); err != nil {
 				x.fail(err)
 				return err
@@ -230,12 +255,13 @@ func (x *indexer) commitStep(last bool) error {
 		end.Continued, end.LooseEntries = false, e.Append(end.LooseEntries)
 	}
 	cut := slices.DeleteFunc(slices.Clone(x.step.entries), func(e *index.Entry) bool { return e.Truncated != index.TruncatedPart })
+	x.file.Converted = x.file.Converted || x.reader.hasConverted
 	captures, file := int64(len(x.step.entries)), proto.CloneOf(x.file)
 	x.step, x.overdue = step{}, 0
 	x.rest()
 	return x.commit(x.ctx, change{spans: spans, edit: func(p *wire.Position) error {
 		p.Saved, p.Discovered, p.Import.StoredBytes = p.Saved+captures, p.Discovered+captures, p.Import.StoredBytes+copied
-		p.Import.SignedIn = p.Import.SignedIn || x.foreign.SawSignedIn
+		p.Import.SignedIn = p.Import.SignedIn || x.reader.foreign.SawSignedIn
 		if captures > 0 {
 			p.Import.First, p.Import.Last = min(cmp.Or(p.Import.First, first), first), max(p.Import.Last, latest)
 		}

@@ -3,6 +3,7 @@ package importer
 // This file finds the records in a file. It never looks for where one might begin, since a page could forge that.
 
 import (
+	"archive/tar"
 	"bufio"
 	"cmp"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/mikelolasagasti/xz"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 )
@@ -21,6 +23,12 @@ const (
 )
 
 var errBomb = fmt.Errorf("the file unpacks to more than %d times its size", maxRatio)
+
+// errWindow is for a file that asks for more than wideWindowBytes.
+var errWindow = fmt.Errorf("its compression needs over %d MiB of memory, or over %d MiB within another; pack it with a smaller window", wideWindowBytes>>20, usualWindowBytes>>20)
+
+// errNarrow ends a reading that must be repeated with the wide window.
+var errNarrow = errors.New("the window is too narrow")
 
 // A cursor is a wire.ImportCursor.
 type cursor struct{ part, offset, records, unpacked int64 }
@@ -43,37 +51,118 @@ type reader struct {
 	// pace is called after each piece of work, with its size.
 	pace func(bytes int) error
 
-	at     cursor
-	within string // the name of the part
-	copied int64
-	member gzip.Reader
-	packer *gzip.Writer
+	// widen waits until the file may have the wide window.
+	widen func() error
+
+	hasConverted bool // some of the records were those of an ARC
+
+	at      cursor
+	last    cursor // behind the last record that was found
+	isWide  bool
+	isSpent bool   // errBomb has been reported, and no further part is read
+	parts   int64  // that have been met
+	within  string // the name of the part
+	copied  int64
+	member  gzip.Reader
+	packer  *gzip.Writer
 }
 
 // read goes from the cursor to the end.
 func (r *reader) read() error {
-	var magic [2]byte
-	if _, err := r.file.ReadAt(magic[:], 0); err != nil || string(magic[:]) != "PK" {
-		return r.report(r.readStored(r.file))
+	r.last = r.at
+	err := r.readFile(usualWindowBytes)
+	if err != errNarrow {
+		return err
+	} else if err := r.widen(); err != nil {
+		return err
 	}
-	parts, err := r.listParts()
-	if err != nil {
-		return r.broken("it is no whole WACZ: " + err.Error())
+	r.at, r.isWide, r.parts = r.last, true, 0
+	return r.readFile(wideWindowBytes)
+}
+
+// readFile divides the file into parts, each of which can be read without those before it.
+func (r *reader) readFile(windowBytes int) error {
+	whole := stream{size: r.file.Size(), windowBytes: windowBytes}
+	r.within = ""
+	switch packingAt(r.file) {
+	case inZip:
+		unpacked := r.at.unpacked // Each holder lists the parts again, so that has a bound of its own.
+		r.at.unpacked = 0
+		parts, err := r.listParts(r.file, r.file.Size(), r.file)
+		if r.at.unpacked = unpacked; err != nil {
+			return r.broken("it is no whole WACZ or ZIP: " + err.Error())
+		}
+		return r.readZip(whole, parts)
+	case inTar:
+		return r.report(r.readTar(whole))
 	}
-	for ; r.at.part < int64(len(parts)) && r.spend(0) == nil; r.at = (cursor{part: r.at.part + 1, unpacked: r.at.unpacked}) {
-		if err := r.report(r.readPart(parts[r.at.part])); err != nil {
+	return r.report(r.readStored(whole, r.file))
+}
+
+// packingAt leaves an error to the next read.
+func packingAt(stored *io.SectionReader) packing {
+	return sniff(bufio.NewReaderSize(io.NewSectionReader(stored, 0, sniffBytes), sniffBytes))
+}
+
+// nextPart calls read for the file's next part, unless that lies before the cursor.
+func (r *reader) nextPart(name string, read func() error) error {
+	if r.parts++; r.parts <= r.at.part || r.isSpent {
+		return r.pace(0)
+	}
+	r.within = name
+	err := r.spend(0)
+	if err == nil {
+		err = read()
+	}
+	err = r.report(err)
+	r.at, r.within = cursor{part: r.parts, unpacked: r.at.unpacked}, ""
+	return err
+}
+
+// readTar reads a file that is a plain tar. The records of its members can stay where they lie.
+func (r *reader) readTar(whole stream) error {
+	file := io.NewSectionReader(r.file, 0, r.file.Size())
+	members := tar.NewReader(struct {
+		io.Reader
+		io.Seeker
+	}{endless{file}, file})
+	for {
+		header, err := nextMember(members)
+		if err != nil {
+			return unlessEOF(err)
+		}
+		offset, _ := file.Seek(0, io.SeekCurrent) // It fails only for a place that is not valid.
+		member, stored := whole.member(header.Name, nil, header.Size), io.NewSectionReader(r.file, offset, min(header.Size, r.file.Size()-offset))
+		if packingAt(stored) != inZip {
+			err = r.nextPart(member.name, func() error { return r.readStored(member, stored) })
+		} else if parts, unlisted := r.listParts(chargedReader{stored, r.spend}, stored.Size(), stored); unlisted != nil {
+			err = r.nextPart(member.name, func() error { return unlessOptional(member, unlisted) })
+		} else {
+			err = r.readZip(member, parts)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return r.pace(0)
 }
 
+func (r *reader) take(record stretch, e *index.Entry, next cursor) error {
+	r.last = next
+	return r.found(record, e, next)
+}
+
+// report returns an error only if the reading is to end.
 func (r *reader) report(err error) error {
 	if err == nil {
 		return nil
-	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+	} else if err == errNarrow || needsWiderWindow(err) && !r.isWide {
+		return errNarrow
+	} else if needsWiderWindow(err) {
+		err = errWindow
+	} else if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, xz.ErrBuf) {
 		err = index.ErrCutShort
 	}
+	r.isSpent = r.isSpent || errors.Is(err, errBomb)
 	place := fmt.Sprint("at byte ", r.at.offset)
 	if r.at.records > 0 {
 		place = fmt.Sprintf("%d records after byte %d", r.at.records, r.at.offset)
@@ -92,14 +181,23 @@ func (r *reader) spend(bytes int) error {
 	return r.pace(bytes)
 }
 
-// readStored reads a WARC that lies in the file as it is.
-func (r *reader) readStored(warc *io.SectionReader) error {
+// readStored reads a stream that lies in the file as it is.
+func (r *reader) readStored(s stream, warc *io.SectionReader) error {
 	_, base, _ := warc.Outer()
-	rest := func() io.Reader { return io.NewSectionReader(warc, r.at.offset, warc.Size()-r.at.offset) }
-	source := &counter{Reader: rest(), n: r.at.offset}
-	packed := bufio.NewReaderSize(source, bufferBytes)
-	if !isGzip(packed) || r.at.records > 0 {
-		return r.copyRecords(rest(), true)
+	rest := func(offset int64) io.Reader { return io.NewSectionReader(warc, offset, warc.Size()-offset) }
+	copyRest := func() error {
+		offset := r.at.offset
+		s.open = func() (io.Reader, error) { return rest(offset), nil }
+		return r.copyStream(s, true)
+	}
+	source := &counter{Reader: rest(r.at.offset), n: r.at.offset}
+	packed := bufio.NewReaderSize(source, int(min(bufferBytes, max(warc.Size(), sniffBytes))))
+	if sniff(packed) != inGzip || r.at.records > 0 {
+		return copyRest()
+	} else if r.at.offset == 0 {
+		if how := r.packingWithin(rest(0)); how != plainWARC && (how != unknown || s.isOptional) {
+			return copyRest()
+		}
 	}
 	for text := bufio.NewReader(nil); ; {
 		if err := r.member.Reset(packed); err != nil {
@@ -111,7 +209,7 @@ func (r *reader) readStored(warc *io.SectionReader) error {
 		e, err := r.foreign.Read(text, io.Discard)
 		if (err == nil || index.IsUnusable(err)) && index.BeginsRecord(text) || err == index.ErrCutShort && start.offset == 0 {
 			r.at = start // It was not compressed record by record.
-			return r.copyRecords(rest(), true)
+			return copyRest()
 		}
 		junk, end := io.Copy(io.Discard, text)
 		if end != nil && end != gzip.ErrChecksum {
@@ -119,10 +217,13 @@ func (r *reader) readStored(warc *io.SectionReader) error {
 		} else if err = cmp.Or(end, err); err == nil && junk > 0 {
 			err = index.ErrLength
 		}
+		if err == index.ErrNoRecord {
+			err = errNoArchive
+		}
 		next := source.n - int64(packed.Buffered())
 		if err == nil {
 			r.at.offset = next
-			err = r.found(stretch{false, base + start.offset, base + next}, e, r.at)
+			err = r.take(stretch{false, base + start.offset, base + next}, e, r.at)
 		} else {
 			err = r.report(unlessEOF(err))
 		}
@@ -132,41 +233,12 @@ func (r *reader) readStored(warc *io.SectionReader) error {
 	}
 }
 
-// copyRecords reads a WARC from the cursor's offset on. Unless that is plain and seekable, it can only go on after a crash by counting records.
-func (r *reader) copyRecords(warc io.Reader, seekable bool) error {
-	start, packed := r.at, bufio.NewReaderSize(warc, bufferBytes)
-	unpacked := &counter{Reader: packed, count: r.spend}
-	if isGzip(packed) {
-		if err := r.member.Reset(packed); err != nil {
-			return err
-		}
-		unpacked.Reader, seekable = &r.member, false
+// packingWithin returns that of what a gzip unpacks to.
+func (r *reader) packingWithin(packed io.Reader) packing {
+	if r.member.Reset(bufio.NewReader(packed)) != nil {
+		return unknown
 	}
-	text := bufio.NewReader(unpacked)
-	for r.at.records = 0; r.at.records < start.records; r.at.records++ {
-		if _, err := r.foreign.Read(text, io.Discard); err != nil && !index.IsUnusable(err) {
-			return err
-		}
-	}
-	for {
-		copied, e, err := r.copyRecord(text)
-		unusable := index.IsUnusable(err)
-		if unusable {
-			err = r.report(err)
-		}
-		if err != nil {
-			return unlessEOF(err)
-		}
-		if r.at.records++; seekable {
-			r.at.offset, r.at.records = start.offset+unpacked.n-int64(text.Buffered()), 0
-			start.unpacked = r.at.unpacked
-		}
-		if unusable {
-			continue
-		} else if err := r.found(copied, e, cursor{r.at.part, r.at.offset, r.at.records, start.unpacked}); err != nil {
-			return err
-		}
-	}
+	return sniff(bufio.NewReaderSize(&r.member, sniffBytes))
 }
 
 func (r *reader) copyRecord(text *bufio.Reader) (stretch, *index.Entry, error) {
@@ -183,11 +255,6 @@ func (r *reader) copyRecord(text *bufio.Reader) (stretch, *index.Entry, error) {
 		err = cmp.Or(r.packer.Close(), err)
 	}
 	return stretch{true, from, r.copied}, e, err
-}
-
-func isGzip(r *bufio.Reader) bool {
-	magic, _ := r.Peek(2) // The next read meets the error again.
-	return string(magic) == "\x1f\x8b"
 }
 
 func unlessEOF(err error) error {

@@ -1,10 +1,11 @@
 package importer
 
-// This file finds the WARC files in a WACZ, and in the WACZs within that, which is how Browsertrix packs a collection.
+// This file finds the archives in a ZIP, such as a WACZ, and in the WACZs within that, which is how Browsertrix packs a collection.
 
 import (
 	"archive/zip"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"path"
@@ -23,14 +24,15 @@ type part struct {
 	name string
 	in   *io.SectionReader // its ZIP as that lies in the file, or nil if that is compressed
 	err  error
+
+	isOptional bool // see stream
+	isLate     bool // it comes after all others. Before format 12 it was no part, and stored cursors count parts
 }
 
 // listParts goes by a WACZ's files, and not by its index, which may be wrong about them.
-func (r *reader) listParts() ([]part, error) {
-	unpacked := r.at.unpacked // Each holder lists them again, so this has a bound of its own.
-	defer func() { r.at.unpacked = unpacked }()
-	r.at.unpacked = 0
-	parts, inner, err := membersOf(r.file, r.file.Size(), "", r.file)
+// If the ZIP lies in the file as it is, in is that place.
+func (r *reader) listParts(content io.ReaderAt, size int64, in *io.SectionReader) ([]part, error) {
+	parts, inner, err := membersOf(content, size, "", in)
 	held := 0
 	for _, wacz := range inner {
 		more := r.partsWithin(wacz)
@@ -44,10 +46,15 @@ func (r *reader) listParts() ([]part, error) {
 			return nil, errCrowded
 		}
 	}
-	if err == nil && len(parts) == 0 {
-		err = errors.New("it holds no WARC file")
+	var early, late []part
+	for _, p := range parts {
+		if p.isLate {
+			late = append(late, p)
+		} else {
+			early = append(early, p)
+		}
 	}
-	return parts, err
+	return append(early, late...), err
 }
 
 func (r *reader) partsWithin(wacz part) []part {
@@ -56,39 +63,62 @@ func (r *reader) partsWithin(wacz part) []part {
 	if err = cmp.Or(r.spend(0), err); err == nil && stored != nil {
 		parts, deeper, err = membersOf(chargedReader{stored, r.spend}, stored.Size(), wacz.name+"/", stored)
 	} else if err == nil {
-		parts, deeper, err = membersOf(&unpacker{file: wacz.File, spend: r.spend}, int64(wacz.UncompressedSize64), wacz.name+"/", nil)
+		parts, deeper, err = membersOf(&unpacker{open: wacz.streamIn(stream{}, r.spend).open}, int64(wacz.UncompressedSize64), wacz.name+"/", nil)
 	}
 	if wacz.err = err; err != nil {
 		return []part{wacz}
 	}
-	for _, p := range deeper {
-		p.err = errors.New("it lies too deep within other ZIP files")
-		parts = append(parts, p)
-	}
-	return parts
+	return append(parts, deeper...) // Those are read as streams.
 }
 
-// membersOf returns the WARCs of a ZIP, and the ZIPs within it. An ARC counts as a WARC, so that it is warned of.
+// membersOf returns the members of a ZIP that may hold records, and the ZIPs within it. A WACZ says by their names which those are.
 func membersOf(content io.ReaderAt, size int64, prefix string, in *io.SectionReader) (warcs, zips []part, _ error) {
+	firstName, firstOffset := firstMember(content)
 	bounded := &boundedReader{content, maxDirectoryBytes}
 	archive, err := zip.NewReader(bounded, size)
 	if archive == nil {
 		return nil, nil, err
 	}
 	bounded.left = 2*size + maxDirectoryBytes // Its files may overlap.
+	isWACZ := slices.ContainsFunc(archive.File, func(f *zip.File) bool { return f.Name == "datapackage.json" })
 	for _, f := range archive.File {
 		name := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(f.Name), ".open"), ".gz")
-		isLitter := slices.Contains([]string{".ds_store", "thumbs.db", "desktop.ini"}, path.Base(name)) || strings.HasPrefix(path.Base(name), "._")
 		switch p := (part{File: f, name: prefix + f.Name, in: in}); {
-		case isLitter, f.UncompressedSize64 == 0:
+		case isLitter(f.Name), f.UncompressedSize64 == 0:
 		case path.Ext(name) == ".wacz", path.Ext(name) == ".zip":
 			zips = append(zips, p)
 		case path.Ext(name) == ".arc", path.Ext(strings.TrimSuffix(name, ".zst")) == ".warc", strings.HasPrefix(name, "archive/"):
 			warcs = append(warcs, p)
+		case isNamedLikeAnArchive(f.Name), !isWACZ:
+			p.isLate, p.isOptional = true, !isNamedLikeAnArchive(f.Name)
+			warcs = append(warcs, p)
 		}
+	}
+	isFirst := func(f *zip.File) bool {
+		if f.Name != firstName {
+			return false
+		}
+		offset, _ := f.DataOffset() // It is zero after an error.
+		return offset == firstOffset
+	}
+	if firstName != "" && !slices.ContainsFunc(archive.File, isFirst) { // The directory that was found is that of a ZIP within this one.
+		warcs = append(warcs, part{File: &zip.File{}, name: prefix + "its directory", err: errors.New("the ZIP is cut short"), isLate: true})
 	}
 	archive.File = nil // Each part refers to its ZIP, and would keep all other members in memory.
 	return warcs, zips, nil
+}
+
+// firstMember returns the name and the offset of the data in the header with which a ZIP begins, if it does.
+func firstMember(content io.ReaderAt) (name string, dataOffset int64) {
+	var header [30]byte
+	if _, err := content.ReadAt(header[:], 0); err != nil || string(header[:4]) != "PK\x03\x04" {
+		return "", 0
+	}
+	text := make([]byte, binary.LittleEndian.Uint16(header[26:]))
+	if _, err := content.ReadAt(text, int64(len(header))); err != nil {
+		return "", 0
+	}
+	return string(text), int64(len(header)+len(text)) + int64(binary.LittleEndian.Uint16(header[28:]))
 }
 
 // stored returns a part where it lies in the file, or nil if it must be unpacked. Its Outer is the file.
@@ -104,38 +134,55 @@ func (p part) stored() (*io.SectionReader, error) {
 	return io.NewSectionReader(file, base+offset, min(int64(p.CompressedSize64), p.in.Size()-offset)), nil
 }
 
-func (r *reader) readPart(p part) error {
-	r.within = p.name
+// streamIn returns the part as a member of the stream that is its ZIP.
+func (p part) streamIn(container stream, spend func(bytes int) error) stream {
+	s := container.member(p.name, func() (io.Reader, error) {
+		if p.err != nil {
+			return nil, p.err
+		}
+		content, err := p.Open() // It has nothing to close.
+		return &counter{Reader: content, count: spend}, err
+	}, int64(p.UncompressedSize64))
+	s.isOptional = p.isOptional
+	return s
+}
+
+// readZip reads the parts of a ZIP that lies in the file as it is.
+func (r *reader) readZip(container stream, parts []part) error {
+	for _, p := range parts {
+		s := p.streamIn(container, r.spend)
+		if err := r.nextPart(s.name, func() error { return r.readPart(s, p) }); err != nil {
+			return err
+		}
+	}
+	return r.pace(0)
+}
+
+func (r *reader) readPart(s stream, p part) error {
 	if err := cmp.Or(p.err, r.spend(int(min(p.CompressedSize64, uint64(r.file.Size()))))); err != nil {
 		return err
 	}
 	if stored, err := p.stored(); err != nil {
-		return err
+		return unlessOptional(s, err)
 	} else if stored != nil {
-		return r.readStored(stored)
+		return r.readStored(s, stored)
 	}
-	content, err := p.Open()
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	return r.copyRecords(&counter{Reader: content, count: r.spend}, false)
+	return r.copyStream(s, false)
 }
 
-// An unpacker reads a compressed member at any offset. It begins again to go back.
+// An unpacker reads a stream at any offset. It begins again to go back.
 type unpacker struct {
-	file    *zip.File
-	spend   func(bytes int) error
+	open    func() (io.Reader, error)
 	content *counter
 }
 
 func (u *unpacker) ReadAt(p []byte, offset int64) (int, error) {
 	if u.content == nil || offset < u.content.n {
-		content, err := u.file.Open()
+		content, err := u.open()
 		if err != nil {
 			return 0, err
 		}
-		u.content = &counter{Reader: content, count: u.spend}
+		u.content = &counter{Reader: content}
 	}
 	if _, err := io.CopyN(io.Discard, u.content, offset-u.content.n); err != nil {
 		return 0, err

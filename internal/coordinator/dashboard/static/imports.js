@@ -30,7 +30,7 @@ export function importFiles(collection, tenant, changed) {
     changed();
   }
   dialog({ title: "Import archives", verb: "Import", submit },
-    field("WARC or WACZ files", files, "They are kept byte for byte. For many gigabytes, use the command “fairshare import”."),
+    field("WARC or WACZ files", files, "ARC files work too, and so do files in gzip, zstd, bzip2, xz, tar or ZIP. They are kept byte for byte. For many gigabytes, use the command “fairshare import”."),
     field("Or the address of a WASAPI list", h("input", { type: "url", name: "wasapi", spellcheck: "false" }), "The cluster then fetches the files, and checks their checksums."),
     row(field("Its user", h("input", { name: "user", autocomplete: "off" })), field("Its password", password)),
     status);
