@@ -12,7 +12,9 @@ Exempting only targets was tried first, and was not enough. A chain's first URL 
 
 **The head says what saved pages still wait for.** A cancel needs no holder, so no holder can be asked then. Each commit has `unfinished`, with the pending embeds and renders. Those become warnings when the crawl has ended, in whatever way. They cannot be stored as warnings, since they fall.
 
-**`render: auto` warns of a page when it passes that over.** Before, a class remembered such pages until a later sample found something, and a new holder forgot them. Committing the classes would have kept a guess about which finds speak for which pages. The price is that most large crawls with a renderer now warn. `skips.look_alike_not_rendered` tells those pages from the ones that lacked a renderer.
+**The log has the classes that have passed pages over.** A class warns of those pages once a later sample finds something, and a new holder used to forget them. The class is stored with the names that its scripts look for. With the count alone, a new holder would take a menu that every page has for the cause of a find, and stay silent. `skips.look_alike_not_rendered` counts all such pages.
+
+The first fix warned of every page as it was passed over, and needed no stored classes. An independent check turned that down: most rendered crawls warned although they lacked nothing, which hides the warnings that are true.
 
 **Unread seeds count in `crawl_limit_reached`.** Reading them at the limit would make them pending too, but [bug 113](bugs/113-cancel-not-final.md) shows what three million would cost. The same count no longer includes stopped links that were saved as embeds.
 
@@ -21,7 +23,6 @@ Listed seeds that an exclusion matches fail without a warning, since the user as
 
 ## Tests that were replaced
 - `TestAnyWebOfRedirectsEndsWithEachURLCountedOnceAndWithinItsLimits`, `judgeHostLimit` and the lab's audit of the limits for hosts and domains leave targets out of the count. The last two now also fail a crawl that lacks a saved redirect's target.
-- `TestAutoRendersOnlyWhereThatMayFindSomething` and `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor` wanted no warning, and now want the exact number of pages passed over. `judgeRenderWarnings` and the lab's audit allow exactly that number. The former also lets a cancelled crawl warn of the pages that it has not rendered.
-- `lab/sites` allows `not_rendered` under `auto`. It still judges what replay lacks.
+- `judgeRenderWarnings` lets a cancelled crawl warn of the pages that it has not rendered.
 - `TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts` was expected to fail. `TestEmbedsThatCannotBeHandedOverAreCounted` checks the count that warns of them.
 - The expected failures of bugs 113 and 160 are deleted, since those are limits.

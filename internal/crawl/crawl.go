@@ -68,7 +68,7 @@ const (
 // SkipCookieCheck counts the URLs through which a page has redirected back to itself. They are in no other count.
 const SkipCookieCheck Skip = "cookie_check"
 
-// SkipLookAlike counts the saved pages that RenderAuto has passed over. They are among those of WarnNotRendered.
+// SkipLookAlike counts the saved pages that RenderAuto has passed over. WarnNotRendered has them only if a later page like them needed a browser.
 const SkipLookAlike Skip = "look_alike_not_rendered"
 
 // SkipAlias counts URLs that were saved as other names of a page, without a request.

@@ -89,7 +89,7 @@ func (c WarningCode) Advice() string {
 		return "These pages show nothing until their scripts have run, and no browser ran them. What the scripts would fetch is missing, so the pages may replay blank. " +
 			"Crawl them again with render set to auto, on a cluster that has a renderer: that needs Chromium."
 	case WarnNotRendered:
-		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages or was cancelled first. Or render was auto, and they were passed over for being like others that loaded nothing new: if they look incomplete in replay, crawl again with render set to all."
+		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages or was cancelled first. Or they were passed over for being like others that loaded nothing, and a later page like them did load something: crawl again with render set to all."
 	case WarnRenderIncomplete:
 		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay. " +
 			"No setting raises the browser's bounds. If a long list was cut short, give its missing items as seeds. If a seed's script leaves for a site that you want, add that as a seed."

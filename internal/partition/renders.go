@@ -111,9 +111,8 @@ func (p *renderedCrawl) Warn(code crawl.WarningCode, count int64, example string
 	p.warn(code, count, example)
 }
 
-func (p *renderedCrawl) PassOver(url string) {
+func (p *renderedCrawl) PassOver() {
 	p.counts.Skips[string(crawl.SkipLookAlike)]++
-	p.warn(crawl.WarnNotRendered, 1, url)
 }
 
 func (p *renderedCrawl) Changed() {

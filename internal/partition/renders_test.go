@@ -125,7 +125,7 @@ func TestAutoRendersOnlyWhereThatMayFindSomething(t *testing.T) {
 	if want := 1 + rendering.CloseAfter + 500/rendering.SampleEvery; len(rounds) < want || len(rounds) > want+3 {
 		t.Errorf("rendered %d pages, want about %d", len(rounds), want)
 	}
-	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: int64(501 - len(rounds))})
+	b.wantWarningCounts(nil)
 }
 
 func TestASeedsRouteIsRenderedHoweverItsDocumentIsSpeltAndInARetry(t *testing.T) {
@@ -519,7 +519,7 @@ func TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor(t *testing.T) {
 		if len(rounds) > pages/3 {
 			t.Errorf("it rendered %d pages", len(rounds))
 		}
-		b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: int64(1 + pages - len(rounds))})
+		b.wantWarningCounts(nil)
 	}
 }
 

@@ -2267,6 +2267,7 @@ type Renders struct {
 	Spilled        []*SpilledPages        `protobuf:"bytes,5,rep,name=spilled,proto3" json:"spilled,omitempty"`                                     // they join the end of those that lie in the store
 	Loaded         int32                  `protobuf:"varint,6,opt,name=loaded,proto3" json:"loaded,omitempty"`                                      // so many have left the front of those
 	SpilledExample string                 `protobuf:"bytes,7,opt,name=spilled_example,json=spilledExample,proto3" json:"spilled_example,omitempty"` // the URL of one such page
+	Classes        []*RenderClass         `protobuf:"bytes,165,rep,name=classes,proto3" json:"classes,omitempty"`                                   // each replaces what its key had
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2350,6 +2351,90 @@ func (x *Renders) GetSpilledExample() string {
 	return ""
 }
 
+func (x *Renders) GetClasses() []*RenderClass {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
+// RenderClass is the pages of one section of a site whose scripts are alike: see rendering/passedover.go.
+type RenderClass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	PassedOver    int64                  `protobuf:"varint,2,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`                                                  // since a page last found something. If zero, the class is no longer kept
+	Example       string                 `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`                                                                           // the URL of one such page
+	Sought        map[uint32]int32       `protobuf:"bytes,4,rep,name=sought,proto3" json:"sought,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by each name that its scripts look for: the pages in a row that have it and found nothing
+	Values        map[uint32]int32       `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // likewise, by a data attribute's name (the upper 16 bits) and value
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenderClass) Reset() {
+	*x = RenderClass{}
+	mi := &file_head_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenderClass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenderClass) ProtoMessage() {}
+
+func (x *RenderClass) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenderClass.ProtoReflect.Descriptor instead.
+func (*RenderClass) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RenderClass) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *RenderClass) GetPassedOver() int64 {
+	if x != nil {
+		return x.PassedOver
+	}
+	return 0
+}
+
+func (x *RenderClass) GetExample() string {
+	if x != nil {
+		return x.Example
+	}
+	return ""
+}
+
+func (x *RenderClass) GetSought() map[uint32]int32 {
+	if x != nil {
+		return x.Sought
+	}
+	return nil
+}
+
+func (x *RenderClass) GetValues() map[uint32]int32 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // SpilledPages await renders, and lie in the store as a Renders that has only pages.
 type SpilledPages struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2361,7 +2446,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2458,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2471,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2431,7 +2516,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2528,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2541,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2605,7 +2690,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2702,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2715,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -2674,7 +2759,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2771,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2784,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -2748,7 +2833,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2845,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2858,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Cookie) GetName() string {
@@ -2852,7 +2937,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2949,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2962,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -2921,7 +3006,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3018,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3031,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Control) GetUrl() string {
@@ -2996,7 +3081,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3093,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3106,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -3121,7 +3206,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3218,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3231,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3278,7 +3363,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3375,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3388,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3354,7 +3439,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3451,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3464,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3436,7 +3521,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3533,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3546,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3581,7 +3666,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3678,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3691,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -3640,7 +3725,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3737,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3750,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -3686,7 +3771,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3783,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3796,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -3745,7 +3830,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3842,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3855,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -3846,7 +3931,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3943,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3956,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Reach) GetKind() string {
@@ -3941,7 +4026,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4038,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4051,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Owner) GetTenant() string {
@@ -3998,7 +4083,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4095,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4108,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{42}
+	return file_head_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4072,7 +4157,7 @@ type BacklogNotes struct {
 
 func (x *BacklogNotes) Reset() {
 	*x = BacklogNotes{}
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4169,7 @@ func (x *BacklogNotes) String() string {
 func (*BacklogNotes) ProtoMessage() {}
 
 func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4182,7 @@ func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
 func (*BacklogNotes) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{43}
+	return file_head_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BacklogNotes) GetDropped() []*HeldPage {
@@ -4341,7 +4426,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x14\n" +
 	"\x05links\x18\x05 \x01(\fR\x05links\x12\"\n" +
-	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"\xee\x01\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"\xa1\x02\n" +
 	"\aRenders\x12+\n" +
 	"\x05pages\x18\x01 \x03(\v2\x15.fairshare.RenderPageR\x05pages\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x06R\x04done\x12\x16\n" +
@@ -4349,7 +4434,21 @@ const file_head_proto_rawDesc = "" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x121\n" +
 	"\aspilled\x18\x05 \x03(\v2\x17.fairshare.SpilledPagesR\aspilled\x12\x16\n" +
 	"\x06loaded\x18\x06 \x01(\x05R\x06loaded\x12'\n" +
-	"\x0fspilled_example\x18\a \x01(\tR\x0espilledExample\"F\n" +
+	"\x0fspilled_example\x18\a \x01(\tR\x0espilledExample\x121\n" +
+	"\aclasses\x18\xa5\x01 \x03(\v2\x16.fairshare.RenderClassR\aclasses\"\xc8\x02\n" +
+	"\vRenderClass\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1f\n" +
+	"\vpassed_over\x18\x02 \x01(\x03R\n" +
+	"passedOver\x12\x18\n" +
+	"\aexample\x18\x03 \x01(\tR\aexample\x12:\n" +
+	"\x06sought\x18\x04 \x03(\v2\".fairshare.RenderClass.SoughtEntryR\x06sought\x12:\n" +
+	"\x06values\x18\x05 \x03(\v2\".fairshare.RenderClass.ValuesEntryR\x06values\x1a9\n" +
+	"\vSoughtEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"F\n" +
 	"\fSpilledPages\x12 \n" +
 	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\"\xce\x03\n" +
@@ -4546,7 +4645,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
@@ -4574,33 +4673,36 @@ var file_head_proto_goTypes = []any{
 	(*HeldLinks)(nil),    // 23: fairshare.HeldLinks
 	(*HeldPage)(nil),     // 24: fairshare.HeldPage
 	(*Renders)(nil),      // 25: fairshare.Renders
-	(*SpilledPages)(nil), // 26: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 27: fairshare.RenderPage
-	(*Redirects)(nil),    // 28: fairshare.Redirects
-	(*SiteCookies)(nil),  // 29: fairshare.SiteCookies
-	(*Cookie)(nil),       // 30: fairshare.Cookie
-	(*HostHistory)(nil),  // 31: fairshare.HostHistory
-	(*Control)(nil),      // 32: fairshare.Control
-	(*Tries)(nil),        // 33: fairshare.Tries
-	(*Trouble)(nil),      // 34: fairshare.Trouble
-	(*Span)(nil),         // 35: fairshare.Span
-	(*RobotsRules)(nil),  // 36: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 37: fairshare.SealedFile
-	(*Layout)(nil),       // 38: fairshare.Layout
-	(*Volume)(nil),       // 39: fairshare.Volume
-	(*Digests)(nil),      // 40: fairshare.Digests
-	(*Manifest)(nil),     // 41: fairshare.Manifest
-	(*Reach)(nil),        // 42: fairshare.Reach
-	(*Owner)(nil),        // 43: fairshare.Owner
-	(*Shelf)(nil),        // 44: fairshare.Shelf
-	(*BacklogNotes)(nil), // 45: fairshare.BacklogNotes
-	nil,                  // 46: fairshare.Conclusion.SkipsEntry
-	nil,                  // 47: fairshare.Position.SkipsEntry
-	nil,                  // 48: fairshare.Position.TriesEntry
-	nil,                  // 49: fairshare.Position.ShallowerEntry
-	nil,                  // 50: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 51: fairshare.HostHistory.TroublesEntry
-	nil,                  // 52: fairshare.HostHistory.TriesEntry
+	(*RenderClass)(nil),  // 26: fairshare.RenderClass
+	(*SpilledPages)(nil), // 27: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 28: fairshare.RenderPage
+	(*Redirects)(nil),    // 29: fairshare.Redirects
+	(*SiteCookies)(nil),  // 30: fairshare.SiteCookies
+	(*Cookie)(nil),       // 31: fairshare.Cookie
+	(*HostHistory)(nil),  // 32: fairshare.HostHistory
+	(*Control)(nil),      // 33: fairshare.Control
+	(*Tries)(nil),        // 34: fairshare.Tries
+	(*Trouble)(nil),      // 35: fairshare.Trouble
+	(*Span)(nil),         // 36: fairshare.Span
+	(*RobotsRules)(nil),  // 37: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 38: fairshare.SealedFile
+	(*Layout)(nil),       // 39: fairshare.Layout
+	(*Volume)(nil),       // 40: fairshare.Volume
+	(*Digests)(nil),      // 41: fairshare.Digests
+	(*Manifest)(nil),     // 42: fairshare.Manifest
+	(*Reach)(nil),        // 43: fairshare.Reach
+	(*Owner)(nil),        // 44: fairshare.Owner
+	(*Shelf)(nil),        // 45: fairshare.Shelf
+	(*BacklogNotes)(nil), // 46: fairshare.BacklogNotes
+	nil,                  // 47: fairshare.Conclusion.SkipsEntry
+	nil,                  // 48: fairshare.Position.SkipsEntry
+	nil,                  // 49: fairshare.Position.TriesEntry
+	nil,                  // 50: fairshare.Position.ShallowerEntry
+	nil,                  // 51: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 52: fairshare.RenderClass.SoughtEntry
+	nil,                  // 53: fairshare.RenderClass.ValuesEntry
+	nil,                  // 54: fairshare.HostHistory.TroublesEntry
+	nil,                  // 55: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	7,  // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -4608,74 +4710,77 @@ var file_head_proto_depIdxs = []int32{
 	5,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	4,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
 	3,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
-	46, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	47, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
 	19, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	47, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	48, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	2,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
 	15, // 9: fairshare.Position.added:type_name -> fairshare.Added
-	48, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	49, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	19, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
 	14, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	16, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	17, // 14: fairshare.Position.left_out:type_name -> fairshare.LeftOut
 	13, // 15: fairshare.Position.needs:type_name -> fairshare.Need
 	1,  // 16: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
-	49, // 17: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	50, // 17: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
 	19, // 18: fairshare.Position.unfinished:type_name -> fairshare.Warning
 	8,  // 19: fairshare.Position.import:type_name -> fairshare.Import
 	2,  // 20: fairshare.Import.list:type_name -> fairshare.Ref
 	10, // 21: fairshare.Import.open:type_name -> fairshare.ImportFile
 	2,  // 22: fairshare.ImportList.pages:type_name -> fairshare.Ref
 	10, // 23: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	50, // 24: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	51, // 24: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
 	2,  // 25: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
 	12, // 26: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
 	11, // 27: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
 	12, // 28: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
 	12, // 29: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
 	21, // 30: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	44, // 31: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	35, // 32: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	36, // 33: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	35, // 34: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	35, // 35: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	44, // 36: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	31, // 37: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	29, // 38: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	28, // 39: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	45, // 31: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	36, // 32: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	37, // 33: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	36, // 34: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	36, // 35: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	45, // 36: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	32, // 37: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	30, // 38: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	29, // 39: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
 	25, // 40: fairshare.LogEntry.renders:type_name -> fairshare.Renders
 	23, // 41: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	45, // 42: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	46, // 42: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
 	22, // 43: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
 	24, // 44: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	27, // 45: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	26, // 46: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	2,  // 47: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	30, // 48: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	51, // 49: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	52, // 50: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	32, // 51: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 52: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 53: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 54: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 55: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	40, // 56: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 57: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	38, // 58: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 59: fairshare.Layout.spans:type_name -> fairshare.Ref
-	37, // 60: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 61: fairshare.Manifest.head:type_name -> fairshare.Head
-	37, // 62: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	42, // 63: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 64: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	24, // 65: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	34, // 66: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	33, // 67: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	28, // 45: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	27, // 46: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	26, // 47: fairshare.Renders.classes:type_name -> fairshare.RenderClass
+	52, // 48: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
+	53, // 49: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
+	2,  // 50: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	31, // 51: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	54, // 52: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	55, // 53: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	33, // 54: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 55: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 56: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 57: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 58: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	41, // 59: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 60: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	39, // 61: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 62: fairshare.Layout.spans:type_name -> fairshare.Ref
+	38, // 63: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 64: fairshare.Manifest.head:type_name -> fairshare.Head
+	38, // 65: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	43, // 66: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 67: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	24, // 68: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	35, // 69: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	34, // 70: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4689,7 +4794,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

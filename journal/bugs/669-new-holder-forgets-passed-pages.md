@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** A class of pages counts those that it has passed over, and warns once a sample finds something. Classes are not committed.
 
-**Fix.** A page is warned of in the step that passes it over, so no class needs to remember it ([entry 166](../166-limits-stop-only-links.md)).
+**Fix.** The log has each class that has passed pages over ([entry 166](../166-limits-stop-only-links.md)).
 
 **Test.** `TestANewHolderWarnsOfThePagesThatTheLastOnePassedOver` in `internal/partition`.

@@ -238,8 +238,7 @@ func (s *story) checkWarnings(missing []web.Ref) {
 		if slices.Contains(lossWarnings(), w.Code) && len(missing) == 0 {
 			s.breach(Warnings, "lacks nothing, but warns: %+v", w)
 		}
-		onlyLookAlikes := w.Code == "not_rendered" && w.Count == s.LookAlikes
-		if slices.Contains(renderWarnings(), w.Code) && !onlyLookAlikes && s.auditor.Workload.Cluster.Renderers > 0 {
+		if slices.Contains(renderWarnings(), w.Code) && s.auditor.Workload.Cluster.Renderers > 0 {
 			s.breach(Warnings, "has harmless scripts and renderers to run them, but warns: %+v", w)
 		}
 	}

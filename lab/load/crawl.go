@@ -41,9 +41,6 @@ type crawlView struct {
 	ScheduledFor            time.Time `json:"scheduled_for"`
 	Progress                record.Progress
 	Warnings                []record.Warning
-	Skips                   struct {
-		LookAlikes int64 `json:"look_alike_not_rendered"`
-	}
 }
 
 func (c *crawl) id() string {
@@ -72,7 +69,7 @@ func (c *crawl) observe(call record.Call, view crawlView) {
 	call.Received = c.driver.now()
 	c.Statuses = append(c.Statuses, record.Status{Call: call, Progress: view.Progress, State: view.State})
 	if len(view.Warnings) > 0 {
-		c.Warnings, c.LookAlikes = view.Warnings, view.Skips.LookAlikes
+		c.Warnings = view.Warnings
 	}
 	c.Base = cmp.Or(view.Base, c.Base)
 	if view.Reason != "" {

@@ -52,7 +52,6 @@ type Crawl struct {
 	FinishedAt time.Duration
 	Reason     string
 	Warnings   []Warning // in the last answer
-	LookAlikes int64     // likewise: the pages that render auto has passed over
 	// CutOff is set if the run ended before the crawl did.
 	CutOff bool
 	// Skipped is set for a retry that found nothing to do, and for a scheduled run that was not made.

@@ -69,7 +69,6 @@ func TestArchivesOfRealProgramsAreCompleteAndReplay(t *testing.T) {
 			t.Log("with one:", verdict)
 			warnings := strings.Count(said, "warning:") - strings.Count(said, "warning: nofollow: http://wiki.test/") // MediaWiki's special pages do say that.
 			warnings -= strings.Count(said, "warning: click_not_followed: http://reference.test/")                    // Swagger UI has buttons that call its API. The reader here clicks nothing.
-			warnings -= strings.Count(said, "warning: not_rendered:")                                                 // Look-alikes are passed over. What that costs is judged below.
 			if len(verdict.Missing) == 0 {                                                                            // A wiki's pages for editing are left out, and nothing else may be.
 				warnings -= strings.Count(said, "warning: trap_suspected: http://wiki.test/")
 				// Its forms take over half the CPU that clicks may have, so on a slow machine the crawl rightly warns.

@@ -7,7 +7,7 @@ package rendering
 // looks for. So each name that a class's scripts have looked for is sampled too, among the pages that have it.
 // So is each value of a data attribute that they have read.
 //
-// Nothing here is committed. A new holder only renders a few pages more.
+// Only the classes that have passed pages over are committed: see passedover.go. A new holder renders a few pages more.
 
 import (
 	"slices"
@@ -45,12 +45,19 @@ type class struct {
 	spare     int
 	fruitless int
 	unwanted  int
+
+	passedOver int64  // pages, since one last found something
+	example    string // of those
+	changed    bool   // since the last commit
 }
 
 type classes struct {
 	byKey map[uint64]*class
 	turns []*class // those with a queue
 	names int      // in their sought
+
+	exampleBytes int
+	changed      bool // some class has
 }
 
 func (q *Queue) classOf(page *wire.RenderPage) *class {
@@ -61,7 +68,7 @@ func (q *Queue) classOf(page *wire.RenderPage) *class {
 	if q.byKey[key] == nil {
 		if q.byKey == nil {
 			q.byKey = map[uint64]*class{}
-		} else if len(q.byKey) > len(q.turns)+q.bound(maxRemembered) {
+		} else if len(q.byKey) > len(q.turns)+q.bound(maxRemembered) || q.exampleBytes > q.bound(MaxAwaitingBytes) {
 			q.forgetIdleClasses()
 		}
 		q.byKey[key] = &class{}
@@ -72,6 +79,7 @@ func (q *Queue) classOf(page *wire.RenderPage) *class {
 func (cs *classes) forgetIdleClasses() {
 	for key, c := range cs.byKey {
 		if c.open+len(c.queue) == 0 {
+			cs.exampleBytes -= len(c.example)
 			delete(cs.byKey, key)
 		}
 	}
@@ -113,8 +121,11 @@ func (q *Queue) certain(page *wire.RenderPage) bool {
 }
 
 func (q *Queue) wanted(page *wire.RenderPage) bool {
-	c := q.classOf(page)
-	return q.certain(page) || page.Rounds > 0 || c.fruitless < CloseAfter || c.seeks(page)
+	return q.wantedIn(q.classOf(page), page)
+}
+
+func (q *Queue) wantedIn(c *class, page *wire.RenderPage) bool {
+	return page.Rounds > 0 || c.fruitless < CloseAfter || q.certain(page) || c.seeks(page)
 }
 
 // seeks reports whether a page has a name that the class's scripts look for, and that may yet lead to something.
@@ -169,23 +180,34 @@ func (q *Queue) noteSought(page *wire.RenderPage, names crawl.Names) {
 	}
 	c := q.classOf(page)
 	for name := range names.All() {
-		if c.sought == nil {
-			c.sought, c.values = map[uint16]int8{}, map[uint16]map[uint16]int8{}
-		}
-		if _, ok := c.sought[name]; !ok {
-			c.sought[name], q.names = 0, q.names+1
-		}
+		q.noteName(c, name)
 	}
 }
 
+func (cs *classes) noteName(c *class, name uint16) {
+	if c.sought == nil {
+		c.sought, c.values = map[uint16]int8{}, map[uint16]map[uint16]int8{}
+	}
+	if _, ok := c.sought[name]; !ok {
+		c.sought[name], cs.names = 0, cs.names+1
+	}
+}
+
+// valuesOf returns c.values[name], which it makes if need be.
+func (cs *classes) valuesOf(c *class, name uint16) map[uint16]int8 {
+	if cs.noteName(c, name); c.values[name] == nil {
+		c.values[name], cs.names = map[uint16]int8{}, cs.names+maxValues
+	}
+	return c.values[name]
+}
+
 // sample counts a page that is not wanted, and reports whether the class gets another chance with it.
-// Otherwise the crawl warns of the page, since nothing shows that its scripts load no more than those of its like.
 func (q *Queue) sample(c *class, page *wire.RenderPage) bool {
 	if c.unwanted++; c.unwanted%SampleEvery == 0 {
 		c.fruitless = CloseAfter - 1
 		return true
 	}
-	q.crawl.PassOver(page.Url)
+	q.passOver(c, page)
 	return false
 }
 
@@ -225,6 +247,7 @@ func (q *Queue) judge(page *wire.RenderPage) {
 	c := q.classOf(page)
 	c.spare, c.fruitless = c.spare+1, c.fruitless+1
 	if page.Found {
+		q.warnOfPassedOver(c, page)
 		c.fruitless = 0
 	} else if !q.certain(page) {
 		c.spare = 0
@@ -240,11 +263,9 @@ func (q *Queue) judge(page *wire.RenderPage) {
 		if !c.samples(name, value) {
 			continue
 		}
-		if c.values[name] == nil {
-			c.values[name], q.names = map[uint16]int8{}, q.names+maxValues
-		}
-		if c.values[name][value] = min(c.values[name][value]+1, CloseAfter); page.Found {
-			c.values[name][value] = 0
+		values := q.valuesOf(c, name)
+		if values[value] = min(values[value]+1, CloseAfter); page.Found {
+			values[value] = 0
 		}
 	}
 }

@@ -53,8 +53,8 @@ type Crawl interface {
 	// AddFinds takes a round's links into the frontier, and returns how many of them are new.
 	AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64
 	Warn(code crawl.WarningCode, count int64, example string)
-	// PassOver counts a page that is not rendered because of its class, and warns of it.
-	PassOver(url string)
+	// PassOver counts a page that is not rendered because of its class.
+	PassOver()
 	// Changed says that the next commit has something to hold, although no URL may have been settled.
 	Changed()
 	// AwaitCommit says that a call waits for the next commit.
@@ -121,7 +121,7 @@ func (q *Queue) charge() {
 
 // size is the memory that the queue takes. A page or a class takes about twice its overhead.
 func (q *Queue) size() int64 {
-	return int64(q.bytes + q.missed + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
+	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
 }
 
 // renderers returns those that are live, and whether the crawl should count on having one.
@@ -234,16 +234,16 @@ func (q *Queue) offer(page *wire.RenderPage, take func(*wire.RenderPage)) {
 }
 
 func (q *Queue) warnUnrendered(page *wire.RenderPage) {
-	if code := q.warningFor(page); code != "" {
+	if code := q.warningFor(q.classOf(page), page); code != "" {
 		q.crawl.Warn(code, 1, page.Url)
 	}
 }
 
-// warningFor says nothing of a page that may well be whole, on a cluster that was not meant to render.
-func (q *Queue) warningFor(page *wire.RenderPage) crawl.WarningCode {
+// warningFor says nothing of a page that may well be whole: its class would pass it over, or the cluster was not meant to render.
+func (q *Queue) warningFor(c *class, page *wire.RenderPage) crawl.WarningCode {
 	if page.Blank {
 		return crawl.WarnNeedsBrowser
-	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served {
+	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served && q.wantedIn(c, page) {
 		return crawl.WarnNotRendered
 	}
 	return ""
@@ -263,14 +263,15 @@ func (q *Queue) Unrendered() map[crawl.WarningCode]Loss {
 			losses[code] = Loss{losses[code].Count + int64(n), cmp.Or(losses[code].Example, url)}
 		}
 	}
-	isPutOff := map[*wire.RenderPage]bool{}
 	for _, page := range q.putOff {
-		isPutOff[page] = true
 		add(crawl.WarnNotRendered, 1, page.Url)
 	}
-	for _, page := range q.Pages() {
-		if !isPutOff[page] {
-			add(q.warningFor(page), 1, page.Url)
+	for _, o := range q.open {
+		add(q.warningFor(q.classOf(o.RenderPage), o.RenderPage), 1, o.Url)
+	}
+	for _, c := range q.turns {
+		for _, page := range c.queue {
+			add(q.warningFor(c, page), 1, page.Url)
 		}
 	}
 	add(crawl.WarnNotRendered, q.spill.pages, q.spill.example)

@@ -32,6 +32,7 @@ func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire
 	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0), committed: position}
 	q.stored = stored{pages: map[uint64]*wire.RenderPage{}, routes: map[uint64]bool{}, changes: &wire.Renders{}}
 	q.tried = map[uint64]bool{}
+	q.restoreClasses(log)
 	var order []*wire.RenderPage
 	for _, entry := range log {
 		for _, page := range entry.Renders.GetPages() {
@@ -77,7 +78,7 @@ func (q *Queue) BeginCommit(checkpoint bool, newName func() string) *Commit {
 	// A reader applies Done last, so it must not name a page that has come back since.
 	c.Entry.Done = slices.DeleteFunc(c.Entry.Done, func(key uint64) bool { return q.pages[key] != nil })
 	c.Entry.Pages = slices.DeleteFunc(c.Entry.Pages, func(page *wire.RenderPage) bool { return q.pages[digest(page.Url)] != page })
-	c.Entry.Served = q.served
+	c.Entry.Served, c.Entry.Classes = q.served, q.commitClasses(checkpoint)
 	return c
 }
 
