@@ -40,6 +40,23 @@ func (p *Partition) mayLeaveToTwin(t *task) bool {
 // twinKey is the name under which history remembers that a twin was served. Most are front pages, and need no name of their own.
 func twinKey(url string) string { return seedKey(strings.TrimSuffix(url, "/")) }
 
+// noteTwin remembers that a twin has stood in for its bare name. It has unless it redirects to https at the same host.
+func noteTwin(h *history, e crawl.Entry, result *wire.Result) {
+	guessed := e.Details.Get(crawl.SchemeGuessed)
+	if guessed == "" || !strings.HasPrefix(e.URL, "http:") {
+		return
+	}
+	for link := range crawl.Links(result.Links).Each() {
+		if link.Hop == crawl.HopRedirect && weburl.Host(string(link.URL)) == weburl.Host(e.URL) && strings.HasPrefix(string(link.URL), "https:") {
+			return
+		}
+	}
+	h.noteAnswer(seedKey(weburl.Origin(e.URL)))
+	if guessed != alone {
+		h.noteAnswer(twinKey(e.URL))
+	}
+}
+
 // leaveToTwin gives a bare name up by one scheme. It may have been another seed that has shown the other to work.
 func (p *Partition) leaveToTwin(now time.Time, t *task) {
 	e := t.item.Entry

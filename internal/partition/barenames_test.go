@@ -116,3 +116,24 @@ func TestABareNameIsFetchedByHTTPSIfHTTPServesOnlyOtherSeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestABareNameWhoseTwinRedirectsIsNoFailure(t *testing.T) {
+	for _, target := range []string{"http://h0.test/home", "http://www.h0.test/", "https://h1.test/"} {
+		for _, https := range []int{reset, timeOut} {
+			w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) { s.Seeds = append(numbered("h0.test/%d", 20), "h0.test") })
+			w.status = func(url string, _ time.Duration) int {
+				return statusIf(strings.HasPrefix(url, "https://h0.test"), https)
+			}
+			w.site = func(task *wire.Task) *wire.Result {
+				if path, plain := strings.CutPrefix(task.Url, "http://h0.test/"); plain && !strings.HasPrefix(task.Url, target) {
+					return linking(crawl.HopRedirect, target+path)
+				}
+				return &wire.Result{}
+			}
+			took := w.crawl(2 * time.Hour)
+			if skips := w.p.counts.Skips; w.archived()[target] != 1 || len(w.warnings()) > 0 || skips[string(crawl.FailScheme)] != 21 {
+				t.Errorf("with a redirect to %s, it has saved %v in %v, with %v and the warnings %v", target, w.archived(), took, skips, w.warnings())
+			}
+		}
+	}
+}

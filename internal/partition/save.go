@@ -1,9 +1,6 @@
 package partition
 
 import (
-	"strings"
-
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -14,11 +11,9 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	redirects := t.item.IsSeed() && hasTarget(result)
 	if t.item.IsSeed() && !redirects {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
-		if guessed := t.item.Details.Get(crawl.SchemeGuessed); guessed != "" && guessed != alone && strings.HasPrefix(t.item.URL, "http:") {
-			p.history.noteAnswer(twinKey(t.item.URL))
-		}
 		p.trySitemap(t.item.Entry)
 	}
+	noteTwin(p.history, t.item.Entry, result)
 	if redirects && !p.spec.IsRetry() {
 		p.warnOfFolder(t.item.URL, result.Links)
 	}
