@@ -15,6 +15,14 @@ export function nameFor(title) {
   return [plain.match(/[a-z\d]+/g)?.join("-").slice(0, 90).replace(/-$/, ""), lost && digest(lost).toString(36)].filter(Boolean).join("-");
 }
 
+// startValue returns what a field first shows. A form for a new crawl brings numbers within the tenant's limits. A form that edits
+// shows what the API has said, and leaves the limits to the API: they may have changed since this page has read them.
+function startValue(crawl, setting, { me: { limits }, edits }) {
+  const value = valueOf(crawl, setting);
+  if (edits || typeof value !== "number") return value;
+  return Math.min(Math.max(value, limits[setting.floor] ?? 0), limits[setting.ceiling] ?? Infinity);
+}
+
 // Each kind of setting makes a control that shows a value, and reads one from it.
 const kinds = {
   text: {
@@ -22,14 +30,10 @@ const kinds = {
     read: (control) => control.value.trim(),
   },
   number: {
-    control(setting, value, { me: { limits } }) {
-      const { path, unit, none, min, max, floor, ceiling } = setting;
-      const least = limits[floor] ?? min;
-      const shown = value === null ? null : scaled(Math.max(value, least), setting);
-      return h("input", {
-        type: "number", name: path, value: shown, placeholder: none, required: !none,
-        min: unit && !floor ? 0 : scaled(least, setting), max: limits[ceiling] ?? max, step: unit && "any",
-      });
+    control(setting, value) {
+      const { path, unit, none, min, max } = setting;
+      const shown = value === null ? null : scaled(value, setting);
+      return h("input", { type: "number", name: path, value: shown, placeholder: none, required: !none, min: unit ? 0 : min, max, step: unit && "any" });
     },
     read: (control, { unit }) => (control.value === "" ? null : Math.round(control.valueAsNumber * (unit?.size ?? 1))),
   },
@@ -52,7 +56,8 @@ const kinds = {
   },
   names: { control: ({ path }) => textarea(path, 2), read: (control) => linesOf(control) },
   headers: {
-    control: ({ path }) => textarea(path, 2),
+    control: ({ path }, value, { edits }) =>
+      textarea(path, 2, "", { placeholder: edits && value && `It has ${Object.keys(value).join(", ")}. What you type here replaces them all.` }),
     read: (control) => Object.fromEntries(linesOf(control).map((line, i) => {
       if (!line.includes(":")) throw new Error(`Line ${i + 1} is not like “Name: value”.`);
       return /(.*?)\s*:\s*(.*)/.exec(line).slice(1);
@@ -124,7 +129,7 @@ export function settingFields(crawl, context, offers = () => true) {
 
   function fields(...paths) {
     const made = paths.map((path) => settings[path]).filter((setting) => offers(setting) && !shown.has(setting)).map((setting) => {
-      const control = kinds[setting.kind].control(setting, valueOf(crawl, setting), context);
+      const control = kinds[setting.kind].control(setting, startValue(crawl, setting, context), context);
       shown.set(setting, { control, first: stateOf(control) });
       return [field(setting.label, control, setting.hint), control.companion];
     });
@@ -141,12 +146,11 @@ export function settingFields(crawl, context, offers = () => true) {
   ];
 
   // changes lays what the user has changed over a request. The rest is the API's to choose, or someone else may have set it meanwhile.
-  // A new crawl also gets the numbers that are shown higher than they were, for the tenant's limits.
-  async function changes(body = {}, { isNew } = {}) {
+  // A new crawl also gets the numbers that the tenant's limits have changed.
+  async function changes(body = {}) {
     for (const setting of Object.values(settings)) {
       const { control, first } = shown.get(setting) ?? {};
-      const isRaised = isNew && valueOf(crawl, setting) < (context.me.limits[setting.floor] ?? -1);
-      if (!control || (stateOf(control) === first && !isRaised)) continue;
+      if (!control || (stateOf(control) === first && startValue(crawl, setting, context) === valueOf(crawl, setting))) continue;
       if (setting.path.startsWith("only_new.") && !control.form.elements.only_new.checked) continue;
       try {
         put(body, setting.path, await kinds[setting.kind].read(control, setting, context));
@@ -154,10 +158,12 @@ export function settingFields(crawl, context, offers = () => true) {
         throw wrong(setting.path, problem.message);
       }
     }
+    if (body.session && !body.session.file) throw wrong("session", "Give the file too, since the names belong to its values.");
     const rest = settings["politeness.embed_delay_ms"];
     const { control, first } = shown.get(rest) ?? {};
     if (control && control.value === first && body.politeness?.delay_ms !== undefined) { // A delay that is sent alone would set both.
-      put(body, rest.path, Math.min(kinds.number.read(control, rest), body.politeness.delay_ms));
+      if (context.edits) body.politeness.keep_embed_delay = true;
+      else put(body, rest.path, Math.min(kinds.number.read(control, rest), body.politeness.delay_ms));
     }
     return body;
   }

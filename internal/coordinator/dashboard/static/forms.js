@@ -66,7 +66,10 @@ export function form(submit, ...children) {
   const read = readersOf(element);
   const shown = readersOf(element.cloneNode(true));
   read.changes = (bodyOf) => changesTo(bodyOf(shown), bodyOf(read));
-  element.addEventListener("invalid", ({ target }) => unfold(target), true);
+  element.addEventListener("invalid", ({ target }) => {
+    unfold(target);
+    if (!target.checkVisibility()) alert.textContent = `${target.labels[0]?.textContent}: ${target.validationMessage}`; // The browser would say nothing.
+  }, true);
   element.onsubmit = async (event) => {
     event.preventDefault();
     if (element.ariaBusy === "true") return;

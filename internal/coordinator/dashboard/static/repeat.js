@@ -1,10 +1,10 @@
 // The dialog that makes or changes a schedule.
 
-import { create, may, order, ownerOf, path } from "./api.js";
+import { call, create, may, order, ownerOf, path } from "./api.js";
 import { h } from "./dom.js";
 import { copyOf, settingFields } from "./fields.js";
 import { dialog, field, more, numberInput, row, select, wrong } from "./forms.js";
-import { seedFields } from "./seeds.js";
+import { seedFields, seedsOfSchedule } from "./seeds.js";
 import { like } from "./submit.js";
 
 const weekdays = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
@@ -17,11 +17,13 @@ const rhythms = {
   "* * *": "Every day",
   ...Object.fromEntries(weekdays.map((day) => [`* * ${day.slice(0, 3).toUpperCase()}`, `Every ${day}`])),
   "1 * *": "On the first of each month",
+  "1 */3 *": "On the first of each quarter",
 };
 const isWhole = (rhythm) => rhythm.split(" ").length === 5;
 
 const shorthands = {
-  "@HOURLY": "0 * * * *", "@DAILY": "0 0 * * *", "@MIDNIGHT": "0 0 * * *", "@WEEKLY": "0 0 * * SUN", "@MONTHLY": "0 0 1 * *", "@YEARLY": "0 0 1 1 *", "@ANNUALLY": "0 0 1 1 *",
+  "@HOURLY": "0 * * * *", "@DAILY": "0 0 * * *", "@MIDNIGHT": "0 0 * * *", "@WEEKLY": "0 0 * * SUN", "@MONTHLY": "0 0 1 * *", "@QUARTERLY": "0 0 1 */3 *",
+  "@YEARLY": "0 0 1 1 *", "@ANNUALLY": "0 0 1 1 *",
 };
 
 // parse returns a line's rhythm if that is one of ours, and its time of day if it has only one.
@@ -72,19 +74,34 @@ function scheduleDialog({ title, schedule, base, seeds: known, context, layout, 
 
   async function submit(read) {
     if (read.checked("only_new") && !read.text("collection")) throw wrong("collection", "Choose one, in which each run can see what is new.");
-    const body = schedule.id ? read.changes(readOwn) : readOwn(read);
-    const crawl = { ...((!schedule.id || seeds.changed()) && await seeds.request()), ...(await crawlFields.changes(schedule.id ? {} : structuredClone(schedule.crawl), { isNew: !schedule.id })) };
-    if ("dedup" in body || ("collection" in crawl && schedule.crawl.dedup_against === "collection")) {
-      const [wanted, collection] = [read.checked("dedup"), read.text("collection")];
-      body.dedup = wanted && !collection;
-      crawl.dedup_against = wanted ? (collection ? "collection" : base ?? "") : "";
+    done(await (schedule.id ? change(read) : make(read)));
+  }
+
+  async function make(read) {
+    const [body, collection] = [readOwn(read), read.text("collection")];
+    const crawl = { ...(await seeds.request()), ...(await crawlFields.changes(structuredClone(schedule.crawl))) };
+    crawl.dedup_against = body.dedup ? (collection ? "collection" : base ?? "") : "";
+    return create("/v1/schedules", { body: { ...body, dedup: body.dedup && !collection, crawl }, tenant });
+  }
+
+  // change sends only what the user has changed. With each value that replaces a whole, it says what that was, so it undoes no colleague's change.
+  async function change(read) {
+    const url = path`/v1/schedules/${schedule.id}`;
+    const body = read.changes(readOwn);
+    const crawl = { ...(seeds.changed() && await seeds.request()), ...(await crawlFields.changes()) };
+    const changesAges = crawl.only_new && schedule.crawl.only_new;
+    if (changesAges || crawl.collection === "") { // What these two mean depends on other settings, as they are by now.
+      const now = (await call("GET", url, { tenant })).crawl;
+      if (changesAges && !now.only_new) throw wrong("only_new", "Someone else has turned this off meanwhile, so nothing was saved. Go back, and look at the schedule again.");
+      if (crawl.collection === "" && now.dedup_against === "collection") body.dedup ??= true;
     }
-    if (Object.keys(crawl).length > 0) body.crawl = crawl;
-    if (schedule.id && body.crawl) {
-      const { seeds: urls, scope } = schedule.crawl;
-      body.crawl_was = { seeds: seeds.changed() ? urls : undefined, include: crawl.scope?.include && scope.include, exclude: crawl.scope?.exclude && scope.exclude };
+    if (body.cron) body.cron_was = schedule.cron;
+    if (Object.keys(crawl).length > 0) {
+      const { scope } = schedule.crawl;
+      body.crawl = crawl;
+      body.crawl_was = { seeds_version: seeds.changed() ? seeds.version() : undefined, include: crawl.scope?.include && scope.include, exclude: crawl.scope?.exclude && scope.exclude };
     }
-    done(await (schedule.id ? order("PATCH", path`/v1/schedules/${schedule.id}`, { body, tenant }) : create("/v1/schedules", { body, tenant })));
+    return order("PATCH", url, { body, tenant });
   }
 
   const keeping = row(
@@ -123,11 +140,15 @@ export function watchNews(context, collection) {
 }
 
 // A curator may change only the times of a schedule that publishes or deletes.
-export function editSchedule(schedule, me, mayChangeCrawl, done) {
+export async function editSchedule(schedule, me, mayChangeCrawl, done) {
+  const tenant = ownerOf(schedule, me);
   scheduleDialog({
-    title: "Change this schedule", schedule, seeds: { urls: schedule.crawl.seeds, lacking: schedule.seed_count - schedule.crawl.seeds.length },
-    context: { me, tenant: ownerOf(schedule, me) }, done,
-    layout: ({ times, keeping, start, fields, others }) =>
-      [times, h("div", { class: "stack", hidden: !mayChangeCrawl }, keeping, more("Seeds and settings", start, fields("name", "collection"), others()))],
+    title: "Change this schedule", schedule, seeds: await seedsOfSchedule(schedule, tenant), context: { me, tenant, edits: true }, done,
+    layout: ({ times, keeping, start, fields, others }) => [
+      times,
+      h(mayChangeCrawl ? "div" : "fieldset", mayChangeCrawl ? { class: "stack" } : { hidden: true, disabled: true },
+        keeping, more("Seeds and settings", start, fields("name", "collection"), others())),
+      !mayChangeCrawl && h("p", { class: "hint" }, "Only an admin may change its seeds and settings, since it deletes old runs."),
+    ],
   });
 }

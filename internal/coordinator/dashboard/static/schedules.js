@@ -63,6 +63,8 @@ export function schedulePage(main, { me, id, signal }) {
   const collectionAt = lookups({ signal, arrived: () => refresh() });
   const pause = (paused) => () => order("PATCH", url, { body: { paused } }).then(() => "", (problem) => problem.message)
     .then((text) => { alert.textContent = text; }).then(refresh);
+  let opening;
+  const change = (s) => { opening ??= editSchedule(s, me, !s.keep_days || may(me, "admin"), refresh).finally(() => { opening = null; }); };
   const remove = () => dialog({ title: "Stop repeating this crawl?", verb: "Delete schedule", danger: true, submit: () => order("DELETE", url).then(() => { location.hash = "/schedules"; }) },
     h("p", {}, "The crawls that it has made stay."));
   const button = (label, onclick, attributes) => h("button", { "data-key": label, onclick, ...attributes }, label);
@@ -82,7 +84,7 @@ export function schedulePage(main, { me, id, signal }) {
           h("div", { class: "actions" },
             may(me, "curator") && [
               s.paused ? mayAddTo(collection, me) && (!s.keep_days || may(me, "admin")) && button("Resume", pause(false), { class: "primary" }) : button("Pause", pause(true)),
-              mayAddTo(collection, me) && button("Change", () => editSchedule(s, me, !s.keep_days || may(me, "admin"), refresh)),
+              mayAddTo(collection, me) && button("Change", () => change(s)),
             ],
             may(me, "admin") && button("Delete", remove, { class: "danger" }))),
         missedRun(s) && h("p", { class: "notice" }, missedRun(s)),
@@ -95,7 +97,8 @@ export function schedulePage(main, { me, id, signal }) {
               collection && ["Collection", collectionLink({ ...s.crawl, tenant: s.tenant }, me, collection.title)],
               ["Created", `${format.date(s.created_at)} by ${s.created_by}`])),
             seedCard({ ...s.crawl, seed_count: s.seed_count }, Infinity)),
-          card("Settings", facts(...settingFacts(s.crawl)))));
+          card("Settings", facts(...settingFacts(s.crawl)),
+            h("p", { class: "hint" }, "The next run gets these. They are within the limits that the operator has set."))));
     },
   });
 }

@@ -39,7 +39,7 @@ export async function newCrawlPage(main, { me, query, signal }) {
   const seeds = seedFields(start.seeds, start.context, query.getAll("add"));
   const { fields, others, changes } = settingFields(crawl, start.context);
   async function submit() {
-    const body = { ...(await seeds.request()), ...(await changes(crawl.id ? copyOf(crawl) : { collection: crawl.collection ?? undefined }, { isNew: true })) };
+    const body = { ...(await seeds.request()), ...(await changes(crawl.id ? copyOf(crawl) : { collection: crawl.collection ?? undefined })) };
     goTo(await create("/v1/crawls", { body, tenant: start.context.tenant }));
   }
   render(main, h("div", { class: "narrow" }, heading(crawl.id ? "Crawl again" : "New crawl"), h("div", { class: "card" }, form(submit,
@@ -51,14 +51,14 @@ export async function newCrawlPage(main, { me, query, signal }) {
 const isLive = ({ live }) => live;
 
 export function editCrawl(crawl, me, changed) {
-  const { fields, others, changes } = settingFields(crawl, { me }, isLive);
+  const { fields, others, changes } = settingFields(crawl, { me, edits: true }, isLive);
   const submit = async () => changed(await order("PATCH", path`/v1/crawls/${crawl.id}`, { body: await changes() }));
   dialog({ title: "Change settings", verb: "Save", submit }, fields("name"), others());
 }
 
 export function retryCrawl(crawl, me) {
   const { others, changes } = settingFields(crawl, { me }, isLive);
-  const submit = async () => goTo(await create(path`/v1/crawls/${crawl.id}/retry`, { body: await changes({}, { isNew: true }), timeoutMs: 600_000 }));
+  const submit = async () => goTo(await create(path`/v1/crawls/${crawl.id}/retry`, { body: await changes(), timeoutMs: 600_000 }));
   dialog({ title: "Retry what went wrong?", verb: "Start the retry", submit },
     h("p", {}, "A new crawl with these settings fetches the URLs that failed, were cut short, or met a server that was failing or too busy, and the pages that only they link to."),
     others());
@@ -66,7 +66,7 @@ export function retryCrawl(crawl, me) {
 
 // describeCrawl changes what even an ended crawl can change.
 export function describeCrawl(crawl, me, mayMove, changed) {
-  const { fields, changes } = settingFields(crawl, { me, tenant: ownerOf(crawl, me) }, ({ path }) => mayMove || path !== "collection");
+  const { fields, changes } = settingFields(crawl, { me, tenant: ownerOf(crawl, me), edits: true }, ({ path }) => mayMove || path !== "collection");
   const metadata = metadataFields(crawl.metadata);
   const submit = async () => changed(await order("PATCH", path`/v1/crawls/${crawl.id}`, { body: await changes(metadata.changes()) }));
   dialog({ title: "Describe this crawl", verb: "Save", submit }, fields("name", "collection"), metadata.fields);
