@@ -15,7 +15,7 @@ const (
 
 // CollectionRequest asks for a new collection.
 type CollectionRequest struct {
-	Name string `json:"name" maxLength:"100" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]*$" patternDescription:"a letter or digit, and then also hyphens, dots and underscores" example:"state-news" doc:"It never changes, since links contain it."`
+	Name string `json:"name" maxLength:"100" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]*$" patternDescription:"a name for links, such as student-life: only ASCII letters, digits, hyphens, dots and underscores, with a letter or digit first. Give any other text as the title" example:"state-news" doc:"It never changes, since links contain it."`
 	CollectionPatch
 }
 

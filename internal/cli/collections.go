@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,9 @@ func collectionCommand() *cobra.Command {
 	remove := &cobra.Command{Use: "delete NAME", Short: "Delete a collection. Its crawls stay", Args: cobra.ExactArgs(1)}
 	return parent("collection", "Keep crawls together, and find their captures",
 		withCall(create, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
+			if err := checkCollectionName(args[0]); err != nil {
+				return api.Collection{}, err
+			}
 			made.Name, made.Metadata = args[0], withMetadata(nil, made.Metadata)
 			return c.CreateCollection(ctx, made)
 		}, showCollection),
@@ -197,4 +201,16 @@ func pagesCommand() *cobra.Command {
 			row(w, "There may be more; --limit 0 lists all.")
 		}
 	})
+}
+
+var notForLinks = regexp.MustCompile(`^[^A-Za-z0-9]+|[^A-Za-z0-9._-]+`)
+
+// checkCollectionName is for the user who gives a title as the name. The API has the last word.
+func checkCollectionName(name string) error {
+	if !notForLinks.MatchString(name) {
+		return nil
+	}
+	plain := cmp.Or(strings.ToLower(strings.Trim(notForLinks.ReplaceAllString(name, "-"), "-")), "NAME")
+	return usageError("a collection's name is part of its links, so it may have only ASCII letters, digits, hyphens, dots and underscores. "+
+		"Give other text as its title: fairshare collection create %s --title '%s'", plain, strings.ReplaceAll(printable(name), "'", `'\''`))
 }

@@ -29,8 +29,8 @@ import (
 type crawlJob struct {
 	remote
 	request     api.CrawlRequest
-	seedsFile   string
-	seedText    []byte // see readSeeds
+	seedsFile   seedsFile
+	seedText    []byte // see seedsFile.read
 	headers     []string
 	sessionFile string
 	secretNames []string // of values in the session
@@ -52,7 +52,7 @@ func crawlCommand() *cobra.Command {
 		Short: "Submit a crawl, show its progress, and download it",
 		Long: `Submit a crawl, show its progress, and download it.
 
-A URL without a scheme, such as example.org, is taken for https.
+A URL without a scheme, such as example.org, is tried by https and then by http.
 
 It runs on the cluster at FAIRSHARE_URL, --url or --cluster, where it carries on
 if you press Ctrl-C. Otherwise it runs on a cluster inside this process, which
@@ -83,7 +83,7 @@ const maxDepthUsage = "follow links only so many away from a seed, or none"
 // addRequestFlags adds those that say what to crawl.
 func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags, r := cmd.Flags(), &j.request
-	flags.StringVar(&j.seedsFile, "seeds", "", seedsUsage)
+	j.seedsFile.addFlags(cmd)
 	flags.Var(optionalString(&r.Scope.Kind), "scope", "page, prefix, host, domain or any (default host)")
 	flags.StringArrayVar(&r.Scope.Include, "include", nil, "also follow URLs that match this RE2 `pattern` (repeatable)")
 	flags.StringArrayVar(&r.Scope.Exclude, "exclude", nil, "leave out URLs that match this RE2 `pattern` (repeatable)")
@@ -120,7 +120,12 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.LimitsRequest, politeness *api.PolitenessRequest) {
 	flags := cmd.Flags()
 	flags.Var(optionalMillis(&politeness.DelayMS), "delay", "the least time between pages; without --embed-delay, between all requests (a new crawl's: 1s)")
-	flags.Var(optionalMillis(&politeness.EmbedDelayMS), "embed-delay", "the shortest rest, after a quick response (a new crawl's: 30ms)")
+	flags.Func("embed-delay", "the shortest rest after a quick response, as a `duration`; or keep, so that --delay leaves it alone (a new crawl's: 30ms)", func(text string) error {
+		if politeness.KeepEmbedDelay = text == "keep"; politeness.KeepEmbedDelay {
+			return nil
+		}
+		return optionalMillis(&politeness.EmbedDelayMS).Set(text)
+	})
 	flags.Var(optionalInt(&politeness.Connections), "connections", "requests open to one host, up to 64 (a new crawl's: 1)")
 	flags.Var(optionalString(&politeness.Robots), "robots", "obey or ignore robots.txt, or links: obey it for all but embeds (a new crawl's: obey)")
 	flags.Var(optionalString(&politeness.Nofollow), "nofollow", "obey or ignore pages that say nofollow (a new crawl's: obey)")
@@ -146,7 +151,7 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 
 // readRequest completes the request with its seeds and secrets.
 func (j *crawlJob) readRequest(seeds []string) (err error) {
-	j.request.Seeds, j.seedText, err = readSeeds(seeds, j.seedsFile)
+	j.request.Seeds, j.seedText, err = j.seedsFile.read(seeds)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ Nothing leaves this machine.`,
 		},
 	}
 	cmd.Flags().StringVar(&dir, "out", "", "the `directory` for the archives, logs and report (default: a new temporary one)")
-	cmd.Flags().DurationVar(&duration, "duration", 0, "keep crawling for this long, to leave time for the dashboard")
+	durationVar(cmd.Flags(), &duration, "duration", 0, "keep crawling for this long, to leave time for the dashboard")
 	return cmd
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -157,11 +158,15 @@ func (j *crawlJob) checkOutput() error {
 	if j.text && formatOf(j.output) != "wacz" && formatOf(j.output) != "text" {
 		return usageError("--text needs an --output that ends in .wacz or .jsonl")
 	}
-	if strings.HasSuffix(j.output, ".warc") {
+	if strings.EqualFold(filepath.Ext(j.output), ".warc") {
 		return usageError("the archive is compressed: name it %s.gz", j.output)
 	}
 	if info, err := os.Stat(j.output); err == nil && info.IsDir() {
 		return usageError("--output %s is a directory; name a file", j.output)
+	}
+	if formatOf(j.output) == "" {
+		return usageError("--output %s: its ending names no format that fairshare writes. Use .warc.gz or .wacz for the archive, .json for the report, "+
+			".log for a line about each URL, .jsonl for the pages' text, or .cdxj for the index", j.output)
 	}
 	if _, err := os.Stat(filepath.Dir(j.output)); err != nil {
 		return usageError("--output: %w", err)
@@ -182,8 +187,22 @@ func (f savedFile) announce() error {
 	return err
 }
 
+// ending matches how a name ends that promises a format. The end of a date or of a version promises none.
+var ending = regexp.MustCompile(`\.\d*[a-z][a-z\d]{0,7}$`)
+
+// formatOf returns "" for a name that promises a format which no download has.
 func formatOf(path string) string {
-	switch ext := strings.ToLower(filepath.Ext(path)); ext {
+	name := strings.ToLower(filepath.Base(path))
+	if strings.HasSuffix(name, ".warc.gz") {
+		return "warc"
+	}
+	switch ext := ending.FindString(name); ext {
+	case "":
+		return "warc"
+	case ".gz": // So x.gz is a WARC, but neither x.csv.gz nor x.json.gz is.
+		if !ending.MatchString(strings.TrimSuffix(name, ext)) {
+			return "warc"
+		}
 	case ".wacz", ".cdxj", ".log":
 		return ext[1:]
 	case ".jsonl":
@@ -191,7 +210,7 @@ func formatOf(path string) string {
 	case ".json":
 		return "report"
 	}
-	return "warc"
+	return ""
 }
 
 // save downloads a crawl. The file gets its name only when it is whole; until then

@@ -60,7 +60,7 @@ func listCommand() *cobra.Command {
 func showCrawls(w io.Writer, crawls []api.Crawl) {
 	row(w, "ID", "TENANT", "STATE", "SAVED", "FAILED", "PENDING", "SIZE", "CREATED", "NAME")
 	for _, c := range crawls {
-		row(w, c.ID, c.Tenant, stateOf(c), humanize.Comma(c.Progress.Saved), humanize.Comma(c.Progress.Failed),
+		row(w, c.ID, c.Tenant, stateOf(c), humanize.Comma(c.Progress.Saved), humanize.Comma(failures(c)),
 			humanize.Comma(c.Pending), size(c.Progress.Bytes), humanize.Time(c.CreatedAt), clip(title(c), 50))
 	}
 }
@@ -122,6 +122,9 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		row(w, "limited by", c.LimitedBy)
 	}
 	row(w, "progress", counts(c))
+	if c.Files == nil {
+		row(w, "", "The size is that of the compressed archive. 'fairshare report' counts the bodies as sites sent them.")
+	}
 	if c.State == crawl.Running {
 		row(w, "slots", fmt.Sprintf("%.1f in use, %.1f owed, %.1f wanted", c.Standing.InUse, c.Standing.Share, c.Standing.Demand))
 	}
@@ -136,6 +139,17 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		}
 		row(w, label, humanize.Comma(c.Skips[why])+" "+strings.ReplaceAll(string(why), "_", " "))
 	}
+	showSettings(w, c.Spec)
+	row(w, "created", c.CreatedAt.Local().Format(time.DateTime))
+	if c.FinishedAt != nil {
+		row(w, "ended", c.FinishedAt.Local().Format(time.DateTime))
+	}
+	if c.Fixity.CheckedAt != nil {
+		row(w, "files checked", c.Fixity.CheckedAt.Local().Format(time.DateTime))
+	}
+}
+
+func showSettings(w io.Writer, c crawl.Spec) {
 	depth := "any depth"
 	if limit := c.Scope.MaxDepth; limit != nil {
 		depth = fmt.Sprint("depth ", *limit)
@@ -156,21 +170,17 @@ func showCrawl(w io.Writer, c api.Crawl) {
 	row(w, "links stop at", fmt.Sprintf("bytes %s, seconds %s; for each host: pages %s, bytes %s; for each domain: pages %s, bytes %s",
 		orNone(c.Limits.MaxBytes), orNone(c.Limits.MaxSeconds), orNone(c.Limits.MaxPagesPerHost), orNone(c.Limits.MaxBytesPerHost),
 		orNone(c.Limits.MaxPagesPerDomain), orNone(c.Limits.MaxBytesPerDomain)))
-	row(w, "created", c.CreatedAt.Local().Format(time.DateTime))
-	if c.FinishedAt != nil {
-		row(w, "ended", c.FinishedAt.Local().Format(time.DateTime))
-	}
-	if c.Fixity.CheckedAt != nil {
-		row(w, "files checked", c.Fixity.CheckedAt.Local().Format(time.DateTime))
-	}
 }
+
+// failures leaves out the seeds without a scheme that failed by https and were saved by http.
+func failures(c api.Crawl) int64 { return c.Progress.Failed - c.Skips[crawl.FailScheme] }
 
 func counts(c api.Crawl) string {
 	if c.Files != nil {
 		return importCounts(c)
 	}
 	return fmt.Sprintf("%s saved, %s failed, %s pending, %s",
-		humanize.Comma(c.Progress.Saved), humanize.Comma(c.Progress.Failed), humanize.Comma(c.Pending), size(c.Progress.Bytes))
+		humanize.Comma(c.Progress.Saved), humanize.Comma(failures(c)), humanize.Comma(c.Pending), size(c.Progress.Bytes))
 }
 
 func setCommand() *cobra.Command {
@@ -223,6 +233,7 @@ apart from those given here. 'fairshare download --wait' follows it.`,
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
 	addConnectionFlags(cmd, &patch.VerifyTLS, &patch.KeepAlive)
 	cmd.Flags().Var(countLimit(&patch.Scope.MaxDepth), "max-depth", maxDepthUsage)
+	cmd.Flags().BoolP("detach", "d", false, "print the retry's id, and do not wait for it; retry always does so")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
 		return c.RetryCrawl(ctx, args[0], patch)
 	}, func(w io.Writer, c api.Crawl) { row(w, c.ID) })

@@ -44,14 +44,14 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 	*p = upkeep.DefaultPolicy()
 	flags := pflag.NewFlagSet("upkeep", pflag.ContinueOnError)
 	flags.Var((*byteSize)(&p.SealBytes), "seal-size", "seal a crawl's records into a WARC file once they have this `size`")
-	flags.DurationVar(&p.SealAge, "seal-age", p.SealAge, "seal records once they have this age, or after about two minutes if they have a tenth of --seal-size")
-	flags.DurationVar(&p.CollectEvery, "gc-period", p.CollectEvery, "the time between garbage collections")
-	flags.DurationVar(&p.Grace, "gc-grace", p.Grace,
+	durationVar(flags, &p.SealAge, "seal-age", p.SealAge, "seal records once they have this age, or after about two minutes if they have a tenth of --seal-size")
+	durationVar(flags, &p.CollectEvery, "gc-period", p.CollectEvery, "the time between garbage collections")
+	durationVar(flags, &p.Grace, "gc-grace", p.Grace,
 		"how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
-	flags.DurationVar(&p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
+	durationVar(flags, &p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
 	flags.IntVar(&p.MaxEnded, "max-ended", p.MaxEnded, "move ended crawls' records to the store sooner if the ledger has more than this")
 	flags.Var((*byteSize)(&p.CacheBytes), "recall-ended", "keep the latest of the moved records in memory, up to this `size`, so that lists need no store")
-	flags.DurationVar(&p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long")
+	durationVar(flags, &p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long")
 	return flags
 }
 

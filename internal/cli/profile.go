@@ -48,7 +48,7 @@ with their crawl, so 'go tool pprof -tags FILE' shows which crawls keep it busy.
 	}
 	r.addFlags(cmd)
 	cmd.Flags().StringVar(&kind, "kind", "cpu", "cpu, heap, allocs or goroutine")
-	cmd.Flags().DurationVar(&duration, "for", 10*time.Second, "how long to sample the CPU")
+	durationVar(cmd.Flags(), &duration, "for", 10*time.Second, "how long to sample the CPU")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "the `file` to write (default NAME.KIND.pprof)")
 	choices(cmd, "kind", "cpu", "heap", "allocs", "goroutine")
 	return cmd

@@ -33,6 +33,7 @@ The links need no token, and last for as long as the collection has the pages.`,
 	job.addFlags(cmd)
 	cmd.Flags().Lookup("scope").Usage = "page, prefix, host, domain or any (default page)"
 	must(cmd.Flags().MarkHidden("seeds"))
+	must(cmd.Flags().MarkHidden("seeds-format"))
 	required(cmd, "collection")
 	return cmd
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	cronUsage     = "a `line` of minute, hour, day of the month, month and day of the week; or @daily, @weekly or @monthly"
+	cronUsage     = "a `line` of minute, hour, day of the month, month and day of the week; or @daily, @weekly, @monthly, @quarterly or @yearly"
 	dedupUsage    = "store only what has changed since the last good run"
 	keepDaysUsage = "delete older runs; each page's last capture stays in the collection, with its embeds"
 )
@@ -30,7 +30,7 @@ func scheduleCommand() *cobra.Command {
 	show := &cobra.Command{Use: "show SCHEDULE", Short: "Show a schedule, and what became of its last run", Args: cobra.ExactArgs(1)}
 	remove := &cobra.Command{Use: "delete SCHEDULE", Short: "Delete a schedule. Its crawls stay", Args: cobra.ExactArgs(1)}
 	return parent("schedule", "Make a crawl again and again",
-		scheduleCreateCommand(), scheduleSetCommand(),
+		scheduleCreateCommand(), scheduleSetCommand(), scheduleSeedsCommand(), scheduleAddSeedsCommand(), scheduleRemoveSeedsCommand(),
 		pausing("pause", "Make no runs, and delete none, until it is resumed", true), pausing("resume", "Make runs again", false),
 		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.SchedulePage, error) {
 			all, err := c.ListSchedules(ctx)
@@ -84,6 +84,10 @@ func scheduleSetCommand() *cobra.Command {
 	var removed removals
 	cmd := &cobra.Command{
 		Use: "set SCHEDULE [URL...]", Short: "Change a schedule's times, seeds or settings. What you leave out stays", Args: cobra.MinimumNArgs(1),
+		Long: `Change a schedule's times, seeds or settings. What you leave out stays.
+
+URLs and --seeds replace all its seeds. To keep those that it has, use
+'fairshare schedule add-seeds'.`,
 		Example: "  fairshare schedule set SCHEDULE --cron @hourly --exclude /sport/ --keep-days 30",
 	}
 	flags := cmd.Flags()
@@ -116,7 +120,7 @@ func scheduleSetCommand() *cobra.Command {
 				return keepingTheRest(old.Crawl, patch, removed)
 			})
 		}
-		if len(args) == 1 && job.seedsFile == "" {
+		if len(args) == 1 && job.seedsFile.path == "" {
 			if err := job.readSettings(); err != nil {
 				return api.Schedule{}, err
 			}
@@ -217,12 +221,7 @@ func showSchedule(w io.Writer, s api.Schedule) {
 		row(w, "collection", s.Crawl.Collection)
 	}
 	showMetadata(w, s.Crawl.Metadata)
-	for _, pattern := range s.Crawl.Scope.Include {
-		row(w, "include", pattern)
-	}
-	for _, pattern := range s.Crawl.Scope.Exclude {
-		row(w, "exclude", pattern)
-	}
+	showSettings(w, s.Crawl)
 	row(w, "cron", s.Cron+" in "+s.Timezone)
 	row(w, "dedup", s.Dedup || s.Crawl.DedupAgainst != "")
 	if s.Crawl.OnlyNew != nil {

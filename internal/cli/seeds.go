@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,40 +20,66 @@ import (
 
 const seedsUsage = "read more URLs from this `file`: a list or a table, perhaps gzipped, of up to 50 million; - is standard input"
 
-// readSeeds checks the seeds among the arguments and in a file, if one is named. It returns
-// them as gzipped text, and also one by one if they are few enough for a request.
-func readSeeds(args []string, path string) (few []string, text []byte, err error) {
-	var packed bytes.Buffer
-	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
-	var found api.SeedPreview
-	add := func(seed string) {
-		fmt.Fprint(packer, seedfile.Line(seed))
-		found.Add(seed)
-	}
+// A seedsFile is what the flags say about a file of seeds.
+type seedsFile struct {
+	path   string
+	format seedfile.Format
+}
+
+func (f *seedsFile) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.path, "seeds", "", seedsUsage)
+	cmd.Flags().Func("seeds-format", "the `format` of a file that reads both ways: list if its commas, semicolons and bars belong to the URLs, or table", func(text string) error {
+		if f.format = seedfile.Format(text); f.format != seedfile.List && f.format != seedfile.Table {
+			return errors.New("expected list or table")
+		}
+		return nil
+	})
+	choices(cmd, "seeds-format", string(seedfile.List), string(seedfile.Table))
+}
+
+// each checks the seeds among the arguments and then in the file, if one is named, and passes them on.
+func (f seedsFile) each(args []string, add func(seed string)) error {
+	count := len(args)
 	for _, arg := range args {
 		url, err := crawl.SpellSeed(arg)
 		if err != nil {
-			return nil, nil, usageError("%w", err)
+			return usageError("%w", err)
 		}
 		add(url)
 	}
-	file, err := openSeeds(path)
+	file, err := openSeeds(f.path)
 	if err != nil {
-		return nil, nil, usageError("%w", err)
+		return usageError("%w", err)
 	}
 	defer file.Close()
-	reader := seedfile.NewReader(file)
+	reader := seedfile.NewReader(f.format.Mark(file))
 	for url, err := range reader.Seeds() {
 		if err != nil {
-			return nil, nil, usageError("%s: %w", path, err)
+			return usageError("%s: %w", f.path, err)
 		}
 		add(url)
+		count++
 	}
 	for _, note := range reader.Notes() {
-		fmt.Fprintf(os.Stderr, "%s: %s\n", path, note)
+		fmt.Fprintf(os.Stderr, "%s: %s\n", f.path, note)
 	}
-	if found.Count == 0 {
-		return nil, nil, usageError("give at least one URL, or a file of them with --seeds")
+	if count == 0 {
+		return usageError("give at least one URL, or a file of them with --seeds")
+	}
+	return nil
+}
+
+// read returns the seeds as gzipped text, and also one by one if they are few enough for a request.
+func (f seedsFile) read(args []string) (few []string, text []byte, err error) {
+	var packed bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
+	var found api.SeedPreview
+	err = f.each(args, func(seed string) {
+		fmt.Fprint(packer, seedfile.Line(seed))
+		found.Add(seed)
+	})
+	if err != nil {
+		return nil, nil, err
 	}
 	if int64(len(found.Seeds)) == found.Count {
 		few = found.Seeds
@@ -72,11 +99,11 @@ func openSeeds(path string) (io.ReadCloser, error) {
 }
 
 func addSeedsCommand() *cobra.Command {
-	var file string
+	var file seedsFile
 	cmd := &cobra.Command{Use: "add-seeds ID URL...", Short: "Add seeds to a crawl that has not ended", Args: cobra.MinimumNArgs(1)}
-	cmd.Flags().StringVar(&file, "seeds", "", seedsUsage)
+	file.addFlags(cmd)
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
-		_, text, err := readSeeds(args[1:], file)
+		_, text, err := file.read(args[1:])
 		if err != nil {
 			return api.Crawl{}, err
 		}

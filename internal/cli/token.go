@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,10 +49,7 @@ func tokenCreateCommand() *cobra.Command {
 }
 
 func parseExpiry(text string, now time.Time) (time.Time, error) {
-	if days, err := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); err == nil && strings.HasSuffix(text, "d") {
-		return now.AddDate(0, 0, int(days)), nil
-	}
-	if life, err := time.ParseDuration(text); err == nil {
+	if life, err := parseDuration(text); err == nil {
 		return now.Add(life), nil
 	}
 	if day, err := time.Parse(time.DateOnly, text); err == nil {

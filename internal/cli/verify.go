@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,12 +65,7 @@ func (p *period) String() string {
 
 func (p *period) Set(text string) error {
 	const mostDays = 3650
-	d, err := time.ParseDuration(text)
-	if number, inDays := strings.CutSuffix(text, "d"); inDays {
-		var days float64
-		days, err = parseDays(number)
-		d = time.Duration(min(days, mostDays+1) * float64(day))
-	}
+	d, err := parseDuration(text)
 	if err != nil || d < time.Second || d > mostDays*day {
 		return errors.New("expected a time from 1s to 3650d, such as 90d or 12h")
 	}

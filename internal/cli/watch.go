@@ -42,10 +42,7 @@ the next run is due and 15 minutes have passed. The next one carries on.`,
 	job.addRequestFlags(cmd)
 	required(cmd, "collection")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, seeds []string) (_ api.Schedule, err error) {
-		every, _ := time.ParseDuration(interval) // cronEvery refuses zero.
-		if interval == "1d" {
-			every = 24 * time.Hour
-		}
+		every, _ := parseDuration(interval) // cronEvery refuses zero.
 		if request.Cron, err = cronEvery(every); err != nil {
 			return api.Schedule{}, err
 		}

@@ -68,7 +68,10 @@ func CheckPattern(text string, room int) (int, error) {
 		return 0, errors.New(`URLs are matched percent-encoded, in ASCII: write é as %C3%A9, and use neither \p nor \x{...}`)
 	}
 	parsed, err := syntax.Parse(text, syntax.Perl)
-	if err != nil {
+	if bad, ok := errors.AsType[*syntax.Error](err); ok && bad.Code == syntax.ErrMissingRepeatArgument {
+		return 0, fmt.Errorf(`%.100q is not a regular expression, since *, + and ? repeat what stands before them. `+
+			`Write .* for any text, and a backslash before a plain ? or dot: \.pdf$ matches the URLs that end in .pdf`, text)
+	} else if err != nil {
 		return 0, err
 	}
 	_, err = syntax.Parse(emptyGroup+withoutCaptures(text), syntax.Perl) // it nests one level deeper as it is compiled

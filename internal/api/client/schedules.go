@@ -23,6 +23,18 @@ func (c *Client) Schedule(ctx context.Context, id string) (api.Schedule, error) 
 	return get[api.Schedule](ctx, c, "/v1/schedules/"+url.PathEscape(id))
 }
 
+// ScheduleSeeds returns all of a schedule's seeds.
+func (c *Client) ScheduleSeeds(ctx context.Context, id string) (all api.ScheduleSeeds, _ error) {
+	for cursor := new(""); cursor != nil; {
+		page, err := get[api.ScheduleSeeds](ctx, c, "/v1/schedules/"+url.PathEscape(id)+"/seeds?cursor="+url.QueryEscape(*cursor))
+		if err != nil {
+			return all, err
+		}
+		all.Seeds, all.Version, cursor = append(all.Seeds, page.Seeds...), page.Version, page.Next
+	}
+	return all, nil
+}
+
 // ListSchedules returns all of the caller's schedules, newest first.
 func (c *Client) ListSchedules(ctx context.Context) ([]api.Schedule, error) {
 	all := []api.Schedule{}
