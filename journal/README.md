@@ -199,6 +199,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 180 | [Everything that scrolls is scrolled](180-everything-that-scrolls.md) |
 | 181 | [Long lists, and pagers that are forms](181-long-lists-and-pagers.md) |
 | 182 | [Walls of consent](182-walls-of-consent.md) |
+| 183 | [No seed vanishes](183-no-seed-vanishes.md) |
+| 184 | [A form changes only what its user changed](184-a-form-changes-only-what-its-user-changed.md) |
 | 185 | [An alias needs two answers](185-an-alias-needs-two-answers.md) |
 | 186 | [Trust no proxy or connection unasked](186-trust-no-proxy-or-connection.md) |
 | 187 | [Imports read what libraries hold](187-imports-read-what-libraries-hold.md) |

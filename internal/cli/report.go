@@ -35,7 +35,7 @@ This shows the busiest rows. 'fairshare download ID -o report.json' has them all
 }
 
 func showReport(w io.Writer, r export.Report) {
-	heading := func(name string) { row(w, name, "SAVED", "ERRORS", "FAILED", "CONTENT") }
+	heading := func(name string) { row(w, name, "SAVED", "ERRORS", "FAILED", "SIZE") }
 	counts := func(name string, c index.Counts) {
 		row(w, clip(name, 70), humanize.Comma(c.Saved), humanize.Comma(c.Errors), humanize.Comma(c.Failed), size(c.Bytes))
 	}
@@ -84,7 +84,7 @@ func showReport(w io.Writer, r export.Report) {
 		}
 	}
 	row(w)
-	fmt.Fprintf(w, "CONTENT is the size of the bodies as sites sent them. The archive has %s, as 'fairshare status' shows:\nit is compressed, and also holds requests and headers.\n", size(r.Version))
+	fmt.Fprintf(w, "SIZE counts the bodies as sites sent them. The archive has %s, as 'fairshare status' shows:\nit is compressed, and also holds requests and headers.\n", size(r.Version))
 	if r.Approximate {
 		row(w)
 		row(w, "With so many hosts or types, their counts may be too low. The downloaded report is exact.")

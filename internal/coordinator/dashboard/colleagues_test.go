@@ -159,3 +159,32 @@ func TestSeedsThatReadBothWaysAskForTheirFormat(t *testing.T) {
 	b.press("Start crawl")
 	b.sees("2 seeds\nhttp://a.test/news\nhttp://a.test/sport")
 }
+
+func TestTheFormNamesASessionsSecretsAndThePageShowsTheRestAndTheLinksLeftOut(t *testing.T) {
+	needChromium(t)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/html")
+		fmt.Fprint(w, `<a href="http://files.test/minutes.pdf">Minutes</a> <a href="ftp://old.test/a.zip">Old</a>`)
+	}))
+	defer site.Close()
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	b := browse(t, cluster.URL)
+	b.signIn(cluster.Token)
+	b.pressEach("New crawl", "Scope and politeness", "Scripts and signing in")
+	b.fill("Seeds", "http://town.test/")
+	b.focus("Fetch linked documents, pictures, sounds and films from any host")
+	b.js(`document.activeElement.click()`)
+	b.fill("Hide these of its values from pages", "theme")
+	b.fill("These of its values are no secrets", "workspace")
+	b.press("Start crawl")
+	b.sees("Give the file too, since")
+	b.upload("Session file", `{"cookies": [{"name": "theme", "value": "dark", "domain": "town.test", "path": "/"},
+		{"name": "workspace", "value": "8f14e45fceea167a5a36dedd4bea2543", "domain": "town.test", "path": "/"}]}`)
+	b.press("Start crawl")
+	b.sees("Values of the session that pages’ scripts can read\nworkspace\n")
+	b.sees("Linked files outside the scope: 1")
+	b.press("By host")
+	b.sees("files.test: Files out of scope")
+	b.sees("old.test: Links by ftp")
+	b.look("left-out")
+}

@@ -52,7 +52,7 @@ func furnish(t *testing.T, cluster *localtest.Cluster) *furnished {
 			t.Fatal(err)
 		}
 		fieldsOf(reflect.TypeOf(request), sent, func(name string) {
-			if name != "seed_list" { // It excludes seeds and secrets.
+			if name != "seed_list" && name != "keep_embed_delay" { // The first excludes seeds and secrets, and the second is no setting.
 				t.Errorf("%s does not use %s", call, name)
 			}
 		})

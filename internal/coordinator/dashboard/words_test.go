@@ -3,7 +3,10 @@ package dashboard_test
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -14,17 +17,32 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
+// codesOf returns the constants of a type in package crawl.
+func codesOf(t *testing.T, kind string) (codes []string) {
+	for _, file := range must(filepath.Glob("../../crawl/*.go")) {
+		for _, found := range regexp.MustCompile(kind+` = "(\w+)"`).FindAllSubmatch(must(os.ReadFile(file)), -1) {
+			codes = append(codes, string(found[1]))
+		}
+	}
+	if len(codes) == 0 {
+		t.Errorf("the constants of %s have moved", kind)
+	}
+	return codes
+}
+
 func TestTheDashboardSpeaksTheUsersWordsAndNotTheAPIs(t *testing.T) {
 	cluster, b := open(t)
 	b.js(`void Promise.all(["settings", "patterns"].map((name) => import("/static/" + name + ".js"))).then((all) => Object.assign(window, ...all))`)
 	localtest.Eventually(t, "the modules are there", func() bool { return b.js(`typeof inWords`) == "function" })
 
-	codes := regexp.MustCompile(`WarningCode = "(\w+)"`).FindAllSubmatch(must(os.ReadFile("../../crawl/warning.go")), -1)
-	if len(codes) == 0 {
-		t.Error("the warnings have moved")
+	titles := string(must(os.ReadFile("static/format.js")))
+	for _, code := range slices.Concat(codesOf(t, "WarningCode"), codesOf(t, "Skip")) {
+		if !strings.Contains(titles, "\n  "+code+": ") {
+			t.Errorf("format.js has no words for %s", code)
+		}
 	}
-	for _, code := range codes {
-		advice := b.js(`inWords(%q)`, crawl.WarningCode(code[1]).Advice())
+	for _, code := range codesOf(t, "WarningCode") {
+		advice := b.js(`inWords(%q)`, crawl.WarningCode(code).Advice())
 		if name := regexp.MustCompile(`[a-z]_[a-z]|scope\.[a-z]|[^”] set to|set \w+ to`).FindString(advice); name != "" {
 			t.Errorf("no form has what this names, at %q: %s", name, advice)
 		}

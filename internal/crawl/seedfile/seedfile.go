@@ -110,7 +110,7 @@ func (r *Reader) seedOf(row row) (string, error) {
 		return "", nil
 	case r.seeds > 0 && len(cells) <= r.layout.column && hasURL(cells):
 		return "", fmt.Errorf("it has a URL, but ends before column %d, which has the other seeds; put the URL into that column, or # before the line", r.layout.column+1)
-	case cell == "":
+	case cell == "", r.seeds > 0 && cell == "```": // The latter ends a list that was copied from Markdown.
 		if trim(strings.Join(cells, "")) != "" {
 			r.unfilled.add(row.line)
 		}

@@ -33,6 +33,7 @@ const both = "http://a.org/ http://b.org/news"
 var readable = map[string]string{
 	Line("http://a.org/x/,Y"): "http://a.org/x/,Y",
 	"\ufeff# autumn\r\n http://a.org/ \r\n\r\nHTTP://B.ORG/news\u00a0":                       both,
+	"```csv\nurl,note\nhttp://a.org/,x\nhttp://b.org/news,y\n```\n":                          both,
 	"http://a.org/\rhttp://b.org/news":                                                       both,
 	"http://a.org/,Parish council,Weekly\nhttp://b.org/news,Town hall,Daily\n":               both,
 	"http://a.org/,weekly\nhttp://b.org/news,daily\n":                                        both,

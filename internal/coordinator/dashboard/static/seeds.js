@@ -10,7 +10,10 @@ const headers = { "Idempotency-Key": "dashboard" };
 
 // ask blames a complaint about the text on the form's field.
 const ask = (url, text, tenant) => call("POST", url, { body: new Blob([text]), headers, tenant, timeoutMs: 3_600_000 }).catch((problem) => {
-  for (const complaint of problem.fields ?? []) Object.assign(complaint, { location: "seeds", message: complaint.message.replace(/\(--seeds-format.*/, "under “Format”") });
+  for (const complaint of problem.fields ?? []) Object.assign(complaint, {
+    location: text instanceof File ? "seed_file" : "seeds",
+    message: complaint.message.replace(/name the format, .*/, "choose which under “Format”"),
+  });
   throw problem;
 });
 
