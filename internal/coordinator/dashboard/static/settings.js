@@ -64,7 +64,7 @@ export const settings = Object.fromEntries([
   ["limits.max_bytes_per_host", "Most MiB of each host", limit(mebibytes)],
   ["limits.max_pages_per_domain", "Most pages of each domain", limit(), "Such as example.co.uk, with all its subdomains."],
   ["limits.max_bytes_per_domain", "Most MiB of each domain", limit(mebibytes)],
-  ["limits.max_linked_files", "Most linked files from other hosts", limit(null, { min: 0, none: "10,000" }), "By default 10,000, or 100 for each seed if that is more."],
+  ["limits.max_linked_files", "Most linked files from other hosts", limit(null, { min: 0, none: "automatic", automatic: (seeds) => Math.max(10_000, 100 * seeds) }), "By default 10,000, or 100 for each seed if that is more."],
   ["limits.max_body_bytes", "Most MiB of one file", number({ unit: mebibytes, usual: 2 ** 30, live: true })],
   ["limits.fetch_timeout_ms", "Most seconds for one file", limit(milliseconds)],
   ["limits.host_patience_s", "Minutes to wait for a failing host", number({ unit: minutes, usual: 3600, live: true })],
@@ -74,9 +74,10 @@ export const settings = Object.fromEntries([
   ["limits.max_slots", "Most requests at once", limit()],
 ].map(([path, label, rules, hint]) => [path, { path, label, hint, ...rules }]));
 
-// valueOf returns what a crawl has, which is the usual value if it does not say.
-export function valueOf(crawl, { path, absent, usual, min }) {
+// valueOf returns what a crawl has, which is the usual value if it does not say. A crawl shows what an automatic limit has come to, but a copy with more seeds must get more.
+export function valueOf(crawl, { path, absent, usual, min, automatic }) {
   const value = path.split(".").reduce((part, name) => part?.[name], crawl);
+  if (automatic && value === automatic(crawl.seed_count ?? 1)) return null;
   return value === undefined || value === "" || (value === 0 && min > 0) ? (crawl.weight ? absent : null) ?? usual ?? null : value;
 }
 
