@@ -70,7 +70,9 @@ func restoreElsewhere(t *testing.T, cluster *localtest.Cluster, stopping *sync.W
 		}
 	})
 	localtest.Eventually(t, "the restore is done", func() bool {
-		_ = member.Restore(ctx, cluster.Token, address, member.RestoreOrder{}) // It fails until the coordinator listens, and once that has data.
+		// The old coordinator is being stopped. Unless it is told so, each restore waits over two minutes for that silent address.
+		order := member.RestoreOrder{FormerStopped: true}
+		_ = member.Restore(ctx, cluster.Token, address, order) // It fails until the coordinator listens, and once that has data.
 		a, err := user{t, "http://" + address, ""}.try("GET /healthz", "")
 		return err == nil && a.StatusCode == 200
 	})
