@@ -183,7 +183,7 @@ func (c WarningCode) Advice() string {
 	case WarnBacklogFull:
 		return "The collection's backlog had no room for these unsaved URLs, so its watches will not fetch them. To get them, crawl the seeds once without only_new and without limits."
 	case WarnStillExcluded:
-		return "These URLs came up in the queue while a pattern in scope.exclude matched them, and lifting a pattern does not bring such URLs back. Add those that you want as seeds, or crawl again."
+		return "These URLs came up in the queue while a pattern in scope.exclude matched them, and lifting a pattern brings back only the seeds among such URLs. Add those that you want as seeds, or crawl again."
 	case WarnFileInParts:
 		return "The imported records of these URLs have only a part of their file: less than their head says, or a range. Parts are not joined, and nothing mends these captures. " +
 			"Links show a whole capture in their place if the collection has one, so crawl the URLs into the same collection."

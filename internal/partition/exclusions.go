@@ -21,7 +21,12 @@ const stepsPerVisit = 200_000
 // Hosts that wait keep their rules, which might otherwise leave the cache each time. Beyond this the crawl begins no visits.
 const maxWaitingRulesBytes = 2 * robots.MaxBytes
 
+// The seeds that were excluded are matched again in rounds of about a visit's steps, with this rest between them.
+const seedReviewRest = 50 * time.Millisecond
+
 type exclusions struct {
+	nextReview time.Time // of excluded seeds
+
 	rulesBytes int     // that the waiting hosts keep
 	steps      int     // that are left for matching under the lock
 	waiting    []*host // for CheckExclusions
@@ -46,10 +51,44 @@ func (p *Partition) checkExcluded(now time.Time, t *task) verdict {
 		p.awaitCheck(t.host, nil)
 		return postponed
 	case excluded:
+		if way := p.rereads.BestWay(t.item.Entry); way.IsSeed() && !way.IsTarget() && t.lookup == nil && t.checkKey == 0 {
+			p.frontier.SetAside(way)
+		}
 		p.fail(now, t, crawl.FailExcluded, "")
 		return givenUp
 	}
 	return allowed
+}
+
+// seemsExcluded matches a URL outside any visit. If that takes more than a visit's steps, it leaves the URL to checkExcluded.
+func (p *Partition) seemsExcluded(url string) (excluded bool, steps int) {
+	left := stepsPerVisit
+	excluded, known := crawl.Matcher{Cache: p.cfg.Patterns}.MatchWithin(&left, p.terms.Scope.Exclusions(), []byte(url))
+	if !known {
+		return false, stepsPerVisit
+	}
+	return excluded, stepsPerVisit - left
+}
+
+// reviewExcludedSeeds brings back some of the seeds whose exclusion has been lifted. It returns when to go on, or zero.
+func (p *Partition) reviewExcludedSeeds(now time.Time) time.Time {
+	stats, e := p.frontier.Stats(), &p.exclusions
+	if !stats.Reviewing {
+		return time.Time{}
+	}
+	if now.Before(e.nextReview) {
+		return e.nextReview
+	}
+	spent := 0
+	isExcluded := func(url string) bool {
+		excluded, steps := p.seemsExcluded(url)
+		spent += steps
+		return excluded
+	}
+	for n := 0; n < maxFailedAtOnce && spent < stepsPerVisit && stats.Throttled == "" && p.frontier.ReviewSeed(isExcluded); n++ {
+	}
+	e.nextReview = now.Add(seedReviewRest)
+	return e.nextReview
 }
 
 // awaitCheck makes a host wait for CheckExclusions. Unless rules is nil, that matches its pages against them too.

@@ -35,7 +35,8 @@ func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
 	if stats.Throttled != "" { // Its links need room like any others.
 		return nil, now.Add(time.Second)
 	}
-	job, next := p.rereads.Next(now, reread.Progress{Settled: p.counts.Saved + p.counts.Failed, Rendering: p.renders.Awaits})
+	excluded := func(url string) bool { excluded, _ := p.seemsExcluded(url); return excluded }
+	job, next := p.rereads.Next(now, reread.Progress{Settled: p.counts.Saved + p.counts.Failed, Rendering: p.renders.Awaits, Excluded: excluded})
 	if job == nil {
 		return nil, next
 	}
@@ -188,8 +189,11 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 // reviewScope must follow each assignment, and is told whether the crawl had seed lists before that.
 func (p *Partition) reviewScope(wasListed bool) {
 	p.frontier.MindDepth(p.spec.Scope.MindsDepth())
-	if n := p.counts.Skips[string(crawl.FailExcluded)]; n > 0 && p.rereads.LiftsExclusion(p.spec.Scope) {
-		p.warn(crawl.WarnStillExcluded, 0, "").Count = n
+	if p.rereads.LiftsExclusion(p.spec.Scope) {
+		p.frontier.BeginSeedReview()
+		if n := p.counts.Skips[string(crawl.FailExcluded)] - p.frontier.CountSetAside(); n > 0 {
+			p.warn(crawl.WarnStillExcluded, 0, "").Count = n
+		}
 	}
 	if p.rereads.SetRules(p.spec.Scope, p.renders.Len() > 0) || p.terms.Scope.Listed() != wasListed {
 		p.rereads.Outdate(p.lastID)

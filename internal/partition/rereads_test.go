@@ -402,11 +402,18 @@ func TestAnAddedSeedIsFetchedAlthoughItHasFailedOrWasExcludedBefore(t *testing.T
 	})
 }
 
-func TestLiftingAnExclusionWarnsOfTheQueuedURLsThatItHasCost(t *testing.T) {
-	const excluded = "http://h1.test/excluded"
+func TestLiftingAnExclusionWarnsOfTheQueuedLinksThatItHasCost(t *testing.T) {
+	const excluded = "http://h0.test/excluded"
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, func(s *crawl.Spec) { s.Seeds, s.Scope.Exclude = append(s.Seeds, excluded), []string{"excluded"} })
-		b.site = func(task *wire.Task) *wire.Result { return withStatus(200, tree(40, 1)(task)) }
+		b := newBench(t, func(*crawl.Spec) {})
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Path == "" {
+				return withStatus(200, linking(crawl.HopLink, excluded, "http://h0.test/1"))
+			}
+			return withStatus(200, tree(40, 1)(task))
+		}
+		b.stepUntil(func() bool { return b.head.Position.GetSaved() > 0 })
+		b.change(func(s *crawl.Spec) { s.Scope.Exclude = []string{"excluded"} })
 		b.stepUntil(func() bool { return b.head.Position.GetFailed() == 1 })
 		b.wantWarningCounts(nil)
 		b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })

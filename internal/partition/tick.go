@@ -34,6 +34,7 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 	if err := p.frontier.Stats().Err; err != nil {
 		return result, err
 	}
+	result.Next = wait.Earliest(result.Next, p.reviewExcludedSeeds(now))
 	result.Next = wait.Earliest(result.Next, p.refresh(now))
 	if p.renders.Len() > 0 {
 		result.Renders, result.Next = p.renders.Review(now), wait.Earliest(result.Next, now.Add(rendering.Retry))

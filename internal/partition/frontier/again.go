@@ -23,6 +23,8 @@ const (
 	putOff                        // it is not saved yet, and is to be fetched again: see unsaved.go
 	AddedAgain                    // a user has added it as a seed, and so wants it fetched if it has failed without a response
 	NowAnEmbed                    // it had only been linked. If it redirects, its target is an embed too
+
+	setAside = putOff | NowASeed // it is a seed that is excluded: see excludedseeds.go
 )
 
 // The ids of the queues. The odds that a host's id is one of them are as low as that it is another host's.
@@ -30,9 +32,10 @@ const (
 	againQueue     = 1
 	shallowerQueue = 2
 	putOffQueue    = 3
+	setAsideQueue  = 4
 )
 
-func (h *host) isReal() bool { return h.id < againQueue || h.id > putOffQueue }
+func (h *host) isReal() bool { return h.id < againQueue || h.id > setAsideQueue }
 
 func againItem(e crawl.Entry, why Reason) *Item {
 	item := &Item{Entry: e, Again: why, host: againQueue}
@@ -41,6 +44,8 @@ func againItem(e crawl.Entry, why Reason) *Item {
 		item.host = shallowerQueue
 	case putOff:
 		item.host = putOffQueue
+	case setAside:
+		item.host = setAsideQueue
 	}
 	return item
 }
@@ -54,6 +59,8 @@ func (f *Frontier) count(item *Item, n int64) {
 		f.ranks.shallower += n
 	case putOff:
 		f.ranks.putOff += n
+	case setAside:
+		f.ranks.seeds.queued += n
 	default:
 		f.ranks.again += n
 	}
@@ -64,7 +71,7 @@ func (f *Frontier) count(item *Item, n int64) {
 
 // items counts all that are not done.
 func (f *Frontier) items() int64 {
-	return f.pending + f.ranks.again + f.ranks.shallower + f.ranks.putOff
+	return f.pending + f.ranks.again + f.ranks.shallower + f.ranks.putOff + f.ranks.seeds.queued
 }
 
 // TakeAgain returns up to n items that are to be read again. Their URLs may still be pending. Those that are only
@@ -160,6 +167,9 @@ func (f *Frontier) waitingQueues() (ids []uint64) {
 	}
 	if f.ranks.putOff > 0 && waits(f.hosts[putOffQueue]) {
 		ids = append(ids, putOffQueue)
+	}
+	if s := f.ranks.seeds; s.toReview > 0 && s.queued > 0 && waits(f.hosts[setAsideQueue]) {
+		ids = append(ids, setAsideQueue)
 	}
 	return ids
 }

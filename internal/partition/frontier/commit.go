@@ -38,6 +38,7 @@ type delta struct {
 	keptBlocks     int      // at the backlog's front, which it held
 	droppedBlocks  int      // which it held, and are now sieved
 	readSeeds      bool     // from the lists
+	reviewBegun    bool     // see BeginSeedReview
 	leftOutside    bool
 	widened        bool
 	refused        Refused
@@ -48,7 +49,7 @@ func (f *Frontier) dirty() bool {
 	d := &f.delta
 	return d.needCheckpoint && (f.spilled || f.young.end() > 0) ||
 		f.young.end() > d.firstURL || len(d.done)+len(d.hosts)+d.droppedBlocks > 0 ||
-		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.refused.Count > 0 || len(d.deadEnds) > 0
+		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.reviewBegun || d.refused.Count > 0 || len(d.deadEnds) > 0
 }
 
 // A PendingCommit holds exactly the Seed, Add and Done calls that were made before it.
@@ -322,7 +323,8 @@ func (c *PendingCommit) encode(pace func()) []byte {
 		}
 	}
 	b = appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
-	return appendInt(appendInt(appendInt(b, c.ranks.putOff), c.embeds), c.ranks.embedded)
+	b = appendInt(appendInt(appendInt(b, c.ranks.putOff), c.embeds), c.ranks.embedded)
+	return c.ranks.seeds.append(b)
 }
 
 func (c *PendingCommit) flags() int {

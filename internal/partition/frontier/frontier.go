@@ -57,7 +57,8 @@ type Stats struct {
 	Again, Shallower int64            // admitted and not Done, in the two queues of TakeAgain. They are not among the pending
 	Stopped          bool             // items are put off, and SetLists has said to leave them
 	Widened          bool             // the next commit will say so
-	Exhausted        bool             // nothing is pending, put off, unsieved or unread, apart from what SetLists has left
+	Reviewing        bool             // seeds await ReviewSeed
+	Exhausted        bool             // nothing is pending, put off, unsieved, unread or to be reviewed, apart from what SetLists has left
 	Dirty            bool             // a commit would hold something
 	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
 	Spilled          bool
@@ -375,7 +376,8 @@ func (f *Frontier) Stats() Stats {
 		Shallower:  f.ranks.shallower,
 		Stopped:    f.lists.skip && f.ranks.putOff > 0,
 		Widened:    f.delta.widened,
-		Exhausted:  f.pending == 0 && (f.ranks.putOff == 0 || f.lists.skip) && f.unsieved() == 0 && f.lists.unread() == nil,
+		Exhausted:  f.pending == 0 && (f.ranks.putOff == 0 || f.lists.skip) && f.unsieved() == 0 && f.lists.unread() == nil && f.ranks.seeds.toReview == 0,
+		Reviewing:  f.ranks.seeds.toReview > 0,
 		Dirty:      f.dirty(),
 		Throttled:  f.throttled(),
 		Spilled:    f.spilled,

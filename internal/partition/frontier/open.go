@@ -202,6 +202,9 @@ func (f *Frontier) replay(d *decoder) {
 	if len(d.rest) > 0 {
 		f.ranks.embedded = d.upTo(f.ranks.again)
 	}
+	if len(d.rest) > 0 {
+		f.ranks.seeds = d.excludedSeeds()
+	}
 	d.require(len(d.rest) == 0)
 }
 

@@ -255,6 +255,7 @@ type ranks struct {
 	shallower int64 // those that have no other reason than that
 	putOff    int64
 	embedded  int64 // those among again that have the reason NowAnEmbed
+	seeds     excludedSeeds
 	leftOut   leftOut
 }
 

@@ -43,13 +43,19 @@ type Job struct {
 	final bool             // no URL was pending, and all were committed
 	found int              // pages
 
-	stopped bool // it is final only for as long as a limit holds
+	stopped  bool // it is final only for as long as a limit holds
+	excluded func(url string) bool
+}
+
+func (j *Job) hasAddedSeed() bool {
+	return slices.ContainsFunc(j.items, func(item *frontier.Item) bool { return item.Again&frontier.AddedAgain != 0 })
 }
 
 // Progress is what a Queue must know of the rest of its partition.
 type Progress struct {
 	Settled   int64                 // URLs that are saved or have failed, committed or not
 	Rendering func(url string) bool // whether a page awaits a render, which is by its earlier way
+	Excluded  func(url string) bool
 }
 
 // A Queue is one partition's pages to be read again. It has one job at a time.
@@ -131,7 +137,7 @@ func (q *Queue) Next(now time.Time, progress Progress) (*Job, time.Time) {
 	if now.Before(q.notBefore) {
 		return nil, q.notBefore
 	}
-	job := &Job{ArchiveBytes: q.committed.GetArchiveBytes(), Patience: time.Duration(1+q.failures) * minPatience}
+	job := &Job{ArchiveBytes: q.committed.GetArchiveBytes(), Patience: time.Duration(1+q.failures) * minPatience, excluded: progress.Excluded}
 	job.final = stats.Exhausted && progress.Settled == q.committed.GetSaved()+q.committed.GetFailed()
 	if job.stopped = job.final && stats.Stopped; job.stopped && (q.stalled.among != q.queued(stats) || q.stalled.settled != progress.Settled) {
 		q.stalled = stalled{among: q.queued(stats), settled: progress.Settled}
@@ -187,6 +193,9 @@ func (q *Queue) End(now time.Time, whole bool) {
 	q.restEnds = now.Add(q.rest)
 	othersWait := q.queued(q.frontier.Stats()) > maxInHand
 	fetched := map[string]bool{}
+	if stats := q.frontier.Stats(); job.final && (stats.Reviewing || stats.Pending+stats.Unsieved > 0) && job.hasAddedSeed() {
+		job.final, job.stopped = false, false // An exclusion may have been lifted meanwhile.
+	}
 	for _, item := range job.items {
 		isShallower := item.Again == frontier.Shallower
 		if job.stopped && !isShallower && slices.Contains(q.hand, item) {
@@ -194,7 +203,8 @@ func (q *Queue) End(now time.Time, whole bool) {
 		}
 		switch {
 		case job.final && !job.stopped && q.release(item):
-			if item.Again&frontier.AddedAgain != 0 && !fetched[item.URL] {
+			// A seed that was set aside for its exclusion returns by that way alone, or it would be saved twice.
+			if item.Again&frontier.AddedAgain != 0 && !fetched[item.URL] && !job.excluded(item.URL) {
 				fetched[item.URL] = true
 				q.frontier.FetchAgain(item.Entry, "before "+item.Details.Get(crawl.AddedAt))
 			}

@@ -1,0 +1,48 @@
+package partition
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestSeedsReturnOnceWhenTheirExclusionIsLifted(t *testing.T) {
+	overSeeds(t, func(t *testing.T, _ uint64, random *rand.Rand) {
+		const each = 20
+		var lifted []string
+		b := newBench(t, func(s *crawl.Spec) {
+			s.Scope.Exclude = []string{"lifted", "stays"}
+			for n := range each {
+				lifted = append(lifted, fmt.Sprintf("http://h%d.test/lifted/%d", 1+n%3, n))
+				s.Seeds = append(s.Seeds, lifted[n], fmt.Sprint("http://h1.test/stays/", n))
+			}
+		})
+		b.site = func(task *wire.Task) *wire.Result { return withStatus(200, tree(200, 1)(task)) }
+		mayMove := func() {
+			if random.IntN(2) == 0 {
+				b.takeOver()
+			}
+		}
+		b.stepUntil(func() bool { return b.head.Position.GetFailed() == 2*each })
+		mayMove()
+		b.addSeeds(lifted[random.IntN(each)])
+		b.change(func(s *crawl.Spec) { s.Scope.Exclude = []string{"stays"} })
+		for range random.IntN(3) {
+			b.commit()
+			mayMove()
+		}
+		b.stepUntil(b.hasEnded)
+		for _, url := range lifted {
+			if n := b.archived()[url]; n != 1 {
+				t.Errorf("%s is saved %d times", url, n)
+			}
+		}
+		if end := b.head.Position; end.Failed != 2*each || end.Saved+end.Failed != end.Discovered {
+			t.Errorf("it ended with %v", end)
+		}
+		b.wantWarningCounts(nil)
+	})
+}

@@ -1,0 +1,77 @@
+package frontier
+
+// A seed that an exclusion matches has failed, but no page will bring it back when the exclusion is lifted. So it waits in a
+// queue of its own, where it takes no memory and is not pending. After each lift the caller reviews that queue once.
+
+import (
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// excludedSeeds counts the seeds of that queue. A seed is in the queue, or on its way there through the sieve, until it has returned.
+type excludedSeeds struct {
+	ever     int64 // times that a seed was set aside
+	returned int64
+	queued   int64 // those that have passed the sieve, and have not returned
+	toReview int64 // from the queue's front
+}
+
+// SetAside keeps an excluded seed for ReviewSeed. The caller must still call Done for its item.
+// A seed that has come from FetchAgain is not kept, since it could not return under a new key.
+func (f *Frontier) SetAside(seed crawl.Entry) {
+	if strings.HasPrefix(seed.Details.Get(crawl.Spared), fetchedAgain) {
+		return
+	}
+	f.locked(func() {
+		f.ranks.seeds.ever++
+		f.queueAgain(seed, setAside)
+	})
+}
+
+// CountSetAside returns how often a seed has been set aside.
+func (f *Frontier) CountSetAside() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.ranks.seeds.ever
+}
+
+// BeginSeedReview says that an exclusion was lifted. The frontier is not exhausted until ReviewSeed has seen each seed that is set aside.
+func (f *Frontier) BeginSeedReview() {
+	f.locked(func() {
+		s := &f.ranks.seeds
+		s.toReview = s.ever - s.returned
+		f.delta.reviewBegun = f.delta.reviewBegun || s.toReview > 0
+	})
+}
+
+// ReviewSeed judges the next seed that awaits a review, and reports whether one was in memory. If the seed is no longer
+// excluded, it is queued again. It then counts as discovered a second time, since it has counted as failed.
+func (f *Frontier) ReviewSeed(isExcluded func(url string) bool) (reviewed bool) {
+	f.locked(func() {
+		s := &f.ranks.seeds
+		items, _ := f.takeFrom(f.hosts[setAsideQueue], int(min(s.toReview, 1)))
+		for _, item := range items {
+			if s.toReview, reviewed = s.toReview-1, true; isExcluded(item.URL) {
+				f.queueAgain(item.Entry, setAside)
+			} else {
+				s.returned++
+				f.addOwn(toFollow, nextKey(item.Entry, true))
+			}
+			f.done(item)
+		}
+	})
+	return reviewed
+}
+
+func (s excludedSeeds) append(b []byte) []byte {
+	return appendInt(appendInt(appendInt(appendInt(b, s.ever), s.returned), s.queued), s.toReview)
+}
+
+func (d *decoder) excludedSeeds() (s excludedSeeds) {
+	s.ever = d.count()
+	s.returned = d.upTo(s.ever)
+	s.queued = d.upTo(s.ever - s.returned)
+	s.toReview = d.upTo(s.ever - s.returned)
+	return s
+}
