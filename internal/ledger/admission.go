@@ -52,13 +52,13 @@ func (l *Ledger) SubmitListed(ctx context.Context, tenant, by string, spec crawl
 
 // CrawlOfKey returns the id of the crawl that an idempotency key has made, or "", as this coordinator has it now.
 func (l *Ledger) CrawlOfKey(tenant, key string) string {
-	return view(l, func(s *rules.State) string { return s.MadeBy(requestDigest(tenant, key)) })
+	return view(l, func(s *rules.State) string { return s.Requests.MadeBy(requestDigest(tenant, key)) })
 }
 
 // NoteKey has an idempotency key stand for a crawl that another call has made.
 func (l *Ledger) NoteKey(ctx context.Context, tenant, key, id string) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error {
-		t.AdoptRequest(requestDigest(tenant, key), tenant, id)
+	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+		s.Requests.Adopt(t, requestDigest(tenant, key), tenant, id)
 		return nil
 	})
 }
@@ -202,12 +202,12 @@ func (l *Ledger) admit(ctx context.Context, waiting []*applicant, tries int) (re
 	defer cancel()
 	batch, rest := gather(waiting)
 	verdicts, decided := map[*applicant]error{}, len(batch)
-	err := l.try(ctx, l.control, tries, func(t *rules.Tx) error {
-		t.Admit(func(admission *rules.Admission) {
+	err := l.try(ctx, l.control, tries, func(s *rules.State, t *rules.Tx) error {
+		s.Admit(t, func(admission *rules.Admission) {
 			decided = untilFull(t, batch, func(a *applicant) {
 				verdicts[a] = a.ctx.Err()
 				if verdicts[a] == nil {
-					verdicts[a] = decideFor(a.ctx, t, func() error { return a.decide(admission) })
+					verdicts[a] = decideFor(a.ctx, s, t, func() error { return a.decide(admission) })
 				}
 			})
 		})

@@ -50,7 +50,7 @@ type call struct {
 	request, id string
 
 	mu       sync.Mutex
-	terms    []func(*rules.Tx) error
+	terms    []func(*rules.State, *rules.Tx) error
 	group    uint64 // the raft group in which it was last decided, or zero
 	restsOn  int64  // the revision that has all its changes, if it has only repeated earlier ones
 	repeated bool   // another call has used its Key
@@ -104,7 +104,7 @@ func callOf(ctx context.Context) *call {
 }
 
 // Require checks a term now, and again in each later transaction of the context's call.
-func (l *Ledger) Require(ctx context.Context, term func(*rules.Tx) error) error {
+func (l *Ledger) Require(ctx context.Context, term func(*rules.State, *rules.Tx) error) error {
 	if c := callOf(ctx); c != nil {
 		c.mu.Lock()
 		c.terms = append(c.terms, term)
@@ -139,17 +139,17 @@ func (l *Ledger) NoteRefusal(ctx context.Context, conflict bool) (changed bool, 
 		c.id += notFound
 	}
 	c.mu.Unlock()
-	if err := l.update(ctx, l.control, func(*rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict) {
+	if err := l.update(ctx, l.control, func(*rules.State, *rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict) {
 		return false, err
 	}
-	first := view(l, func(s *rules.State) string { return s.MadeBy(c.request) })
+	first := view(l, func(s *rules.State) string { return s.Requests.MadeBy(c.request) })
 	return first != "" && refusalOf(first) == nil, nil
 }
 
 // RestOnCrawl says that the context's call has found its change made to a crawl, so that Confirm waits for nothing newer.
 func (l *Ledger) RestOnCrawl(ctx context.Context, id string) {
 	if c := callOf(ctx); c != nil {
-		changed := view(l, func(s *rules.State) rules.Mark { return s.LastChangeOf(id) })
+		changed := view(l, func(s *rules.State) rules.Mark { return s.Backup.LastChangeOf(id) })
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.group, c.restsOn = cmp.Or(c.group, changed.Group), changed.Revision
@@ -157,7 +157,7 @@ func (l *Ledger) RestOnCrawl(ctx context.Context, id string) {
 }
 
 // decideFor makes a decision on the terms of the context's call, if it has one.
-func decideFor(ctx context.Context, t *rules.Tx, decide func() error) (err error) {
+func decideFor(ctx context.Context, s *rules.State, t *rules.Tx, decide func() error) (err error) {
 	c := callOf(ctx)
 	if c == nil {
 		return decide()
@@ -168,13 +168,13 @@ func decideFor(ctx context.Context, t *rules.Tx, decide func() error) (err error
 	if deadline, ok := ctx.Deadline(); ok && time.Now().After(deadline) || c.HungUp != nil && c.HungUp() {
 		return errAbandoned
 	}
-	if err := t.CheckCaller(c.Token); err != nil {
+	if err := s.Accounts.CheckCaller(t, c.Token); err != nil {
 		return err
 	}
-	last, _ := t.LastChange()
+	last, _ := s.Backup.LastChange()
 	c.group = last.Group
 	for _, term := range c.terms {
-		if err := term(t); err != nil {
+		if err := term(s, t); err != nil {
 			return err
 		}
 	}
@@ -183,13 +183,13 @@ func decideFor(ctx context.Context, t *rules.Tx, decide func() error) (err error
 		id = ""
 	}
 	revision := t.Repeats(func() {
-		c.repeated, err = t.Once(c.request, c.Tenant, id, func() error { return rules.AsUsersChange(t, cmp.Or(c.owner, c.Tenant), decide) })
+		c.repeated, err = s.Requests.Once(t, c.request, c.Tenant, id, func() error { return s.AsUsersChange(t, cmp.Or(c.owner, c.Tenant), decide) })
 	})
 	if revision == 0 {
 		revision = math.MaxInt64
 	}
 	c.restsOn = max(c.restsOn, revision)
-	return cmp.Or(refusalOf(t.MadeBy(c.request)), err)
+	return cmp.Or(refusalOf(s.Requests.MadeBy(c.request)), err)
 }
 
 // outcome is what the call's transactions have found so far. It takes nil.
@@ -204,7 +204,7 @@ func (c *call) outcome() (decided rules.Mark, repeated bool) {
 
 // CheckSameGroup fails if the coordinators have convened since the context's call was decided.
 func (l *Ledger) CheckSameGroup(ctx context.Context) error {
-	latest, _ := view2(l, (*rules.State).LastChange)
+	latest, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 	if decided, _ := callOf(ctx).outcome(); decided.Group != 0 && decided.Group != latest.Group {
 		return ErrConvened
 	}
@@ -214,7 +214,7 @@ func (l *Ledger) CheckSameGroup(ctx context.Context) error {
 // Confirm returns nil once the store has all that this coordinator knows. A repeated call waits only for
 // what its first try has changed, or a store that is always some seconds behind would never confirm it.
 func (l *Ledger) Confirm(ctx context.Context) error {
-	change, _ := view2(l, (*rules.State).LastChange)
+	change, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 	if err := l.CheckSameGroup(ctx); err != nil {
 		return err
 	}
@@ -229,9 +229,9 @@ func (l *Ledger) awaitConfirmed(ctx context.Context, change rules.Mark) error {
 	if w == nil {
 		return nil
 	}
-	_, since := view2(l, (*rules.State).LastChange)
+	_, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 	for !l.witnessedBy(ctx, change, time.Now().Add(max(lastChance, confirmTimeout-time.Since(since)))) {
-		latest, progressed := view2(l, (*rules.State).LastChange)
+		latest, progressed := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 		if latest.Group != change.Group {
 			return ErrConvened
 		} else if err := (*w).CheckInCharge(); err != nil {

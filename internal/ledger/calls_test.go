@@ -40,7 +40,9 @@ func TestAChangeIsMadeOnlyWhileItsClientWaitsAndItsTermsHold(t *testing.T) {
 		}
 
 		call, published := ledger.WithCall(ctx, ledger.Call{}), errors.New("published")
-		must(0, l.Require(call, func(t *rules.Tx) error { return map[string]error{"public": published}[t.AccessTo("library", "c")] }))
+		must(0, l.Require(call, func(s *rules.State, t *rules.Tx) error {
+			return map[string]error{"public": published}[s.Collections.AccessTo(t, "library", "c")]
+		}))
 		must(l.CreateCollection(ctx, &wire.CollectionRecord{Tenant: "library", Name: "c", Access: "public"}, ""))
 		if _, err := l.Submit(call, "library", spec, ""); !errors.Is(err, published) {
 			t.Errorf("a crawl whose collection was published meanwhile: %v", err)

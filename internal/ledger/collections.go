@@ -25,35 +25,35 @@ var (
 func (l *Ledger) CreateCollection(ctx context.Context, record *wire.CollectionRecord, key string) (Collection, error) {
 	record.Id, record.Created = newID(), time.Now().UnixNano()
 	request := requestDigest("collection/"+rules.CollectionPath(record.Tenant, record.Name), key)
-	return l.updateCollection(ctx, record.Tenant, record.Name, func(t *rules.Tx) error { return t.CreateCollection(record, request) })
+	return l.updateCollection(ctx, record.Tenant, record.Name, func(s *rules.State, t *rules.Tx) error { return s.Collections.Create(t, record, request) })
 }
 
 // EditCollection does nothing if a change with the same key has been made. It may call edit more than once, under the mirror's lock.
 func (l *Ledger) EditCollection(ctx context.Context, tenant, name, key string, edit func(*wire.CollectionRecord) error) (Collection, error) {
 	request := requestDigest("collection-change/"+rules.CollectionPath(tenant, name), key)
-	return l.updateCollection(ctx, tenant, name, func(t *rules.Tx) error { return t.EditCollection(tenant, name, request, edit) })
+	return l.updateCollection(ctx, tenant, name, func(s *rules.State, t *rules.Tx) error { return s.Collections.Edit(t, tenant, name, request, edit) })
 }
 
-func (l *Ledger) updateCollection(ctx context.Context, tenant, name string, decide func(*rules.Tx) error) (Collection, error) {
+func (l *Ledger) updateCollection(ctx context.Context, tenant, name string, decide func(*rules.State, *rules.Tx) error) (Collection, error) {
 	if err := l.update(ctx, l.control, decide); err != nil {
 		return Collection{}, err
 	}
-	return view2(l, func(s *rules.State) (Collection, error) { return s.Collection(tenant, name) })
+	return view2(l, func(s *rules.State) (Collection, error) { return s.Collections.Get(tenant, name) })
 }
 
 // Collection returns one of a tenant's collections.
 func (l *Ledger) Collection(ctx context.Context, tenant, name string) (Collection, error) {
-	return read(ctx, l, func(s *rules.State) (Collection, error) { return s.Collection(tenant, name) })
+	return read(ctx, l, func(s *rules.State) (Collection, error) { return s.Collections.Get(tenant, name) })
 }
 
 // Collections returns those of a tenant, or of all, whose rules.CollectionPath follows one.
 func (l *Ledger) Collections(ctx context.Context, tenant, after string, limit int) ([]Collection, error) {
-	return read(ctx, l, func(s *rules.State) ([]Collection, error) { return s.Collections(tenant, after, limit), nil })
+	return read(ctx, l, func(s *rules.State) ([]Collection, error) { return s.Collections.List(tenant, after, limit), nil })
 }
 
 // DeleteCollection leaves its crawls in no collection.
 func (l *Ledger) DeleteCollection(ctx context.Context, c *wire.CollectionRecord) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.DeleteCollection(c) })
+	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, c) })
 }
 
 // LocateCollection says where a collection's captures are found. If the caller names a table that it has
@@ -64,9 +64,9 @@ func (l *Ledger) LocateCollection(ctx context.Context, c *wire.CollectionRecord,
 			return nil, err
 		}
 	}
-	index, err := read(ctx, l, func(s *rules.State) (rules.Index, error) { return s.Index(c.Id) })
+	index, err := read(ctx, l, func(s *rules.State) (rules.Index, error) { return s.Collections.Index(c.Id) })
 	isWhole := func(s *rules.State) bool {
-		index, err = s.Index(c.Id)
+		index, err = s.Collections.Index(c.Id)
 		return index.Collection.GetReindexBelow() == ""
 	}
 	if index.Collection.GetReindexBelow() != "" && l.mirror.Await(ctx, isWhole) != nil {
@@ -77,15 +77,15 @@ func (l *Ledger) LocateCollection(ctx context.Context, c *wire.CollectionRecord,
 
 // Labels returns, by crawl, those that the catalog lacks: of one tenant, or of all.
 func (l *Ledger) Labels(tenant string) map[string]*wire.Label {
-	return view(l, func(s *rules.State) map[string]*wire.Label { return s.Labels(tenant) })
+	return view(l, func(s *rules.State) map[string]*wire.Label { return s.Collections.Labels(tenant) })
 }
 
 // Labelled is rules.State.Labelled.
 func (l *Ledger) Labelled(c Crawl, label *wire.Label) Crawl {
-	return view(l, func(s *rules.State) Crawl { return s.Labelled(c, label) })
+	return view(l, func(s *rules.State) Crawl { return s.Collections.Labelled(c, label) })
 }
 
 // Relabel changes the labels of an ended crawl. It may call edit more than once, and ignores what else that changes.
 func (l *Ledger) Relabel(ctx context.Context, ended Crawl, retries []Crawl, key string, edit func(*crawl.Spec) error) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.Relabel(ended, retries, key, edit) })
+	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error { return s.Collections.Relabel(t, ended, retries, key, edit) })
 }

@@ -27,14 +27,16 @@ func (l *Ledger) env() rules.Env {
 }
 
 // try is update, but fails with errContended after so many conflicts.
-func (l *Ledger) try(ctx context.Context, lane *kv.Lane, tries int, decide func(*rules.Tx) error) error {
+func (l *Ledger) try(ctx context.Context, lane *kv.Lane, tries int, decide func(*rules.State, *rules.Tx) error) error {
 	err := l.mirror.Update(ctx, lane, func(s *rules.State, conflicts int) (kv.Txn, error) {
 		if conflicts == tries {
 			return kv.Txn{}, errContended
 		}
 		env := l.env()
 		env.Contended = conflicts >= triesTogether && tries == triesAlone
-		return s.Decide(env, func(t *rules.Tx) error { return decideFor(ctx, t, func() error { return decide(t) }) })
+		return s.Decide(env, func(s *rules.State, t *rules.Tx) error {
+			return decideFor(ctx, s, t, func() error { return decide(s, t) })
+		})
 	})
 	if errors.Is(err, kv.ErrTooLarge) {
 		l.log.Error("a change is given up", "error", err)

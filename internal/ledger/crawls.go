@@ -20,7 +20,7 @@ func (l *Ledger) Crawl(ctx context.Context, id string) (Crawl, error) {
 	}
 	c, err := l.show(ctx, id)
 	if errors.Is(err, ErrUnavailable) && ctx.Value(unshownKey{}) != nil && l.StoreIsFull() {
-		return view2(l, func(s *rules.State) (Crawl, error) { return s.Unshown(id) })
+		return view2(l, func(s *rules.State) (Crawl, error) { return s.Crawls.Unshown(id) })
 	}
 	return c, err
 }
@@ -42,8 +42,8 @@ func (l *Ledger) StoreIsFull() bool {
 // show describes a crawl after a barrier or a write, which has brought the mirror up to date.
 func (l *Ledger) show(ctx context.Context, id string) (c Crawl, err error) {
 	failed := l.awaitShown(ctx, func(s *rules.State) bool {
-		c, err = s.Crawl(id)
-		return s.Showable(id)
+		c, err = s.Crawls.Get(id)
+		return s.Crawls.Showable(id)
 	})
 	return c, cmp.Or(failed, err)
 }
@@ -54,7 +54,7 @@ func (l *Ledger) showChanged(ctx context.Context, id string, err error) (Crawl, 
 	if err == nil {
 		return l.show(ctx, id)
 	}
-	shown := func(s *rules.State) bool { return s.StopIsShown(id) }
+	shown := func(s *rules.State) bool { return s.Crawls.StopIsShown(id) }
 	if errors.Is(err, ErrConflict) && (l.awaitShown(ctx, shown) != nil || !view(l, shown)) {
 		err = fmt.Errorf("%w: the crawl is finishing", ErrUnavailable)
 	}
@@ -67,7 +67,7 @@ func (l *Ledger) Crawls(ctx context.Context, query Query) (crawls []Crawl, more 
 		return nil, false, err
 	}
 	failed := l.awaitShown(ctx, func(s *rules.State) (settled bool) {
-		crawls, more, settled, err = s.Crawls(query)
+		crawls, more, settled, err = s.Crawls.List(query)
 		return settled
 	})
 	return crawls, more, cmp.Or(failed, err)
@@ -75,38 +75,38 @@ func (l *Ledger) Crawls(ctx context.Context, query Query) (crawls []Crawl, more 
 
 // CachedCrawl returns a crawl as this coordinator has it now, which may be out of date.
 func (l *Ledger) CachedCrawl(id string) (Crawl, bool) {
-	c, err := view2(l, func(s *rules.State) (Crawl, error) { return s.Crawl(id) })
+	c, err := view2(l, func(s *rules.State) (Crawl, error) { return s.Crawls.Get(id) })
 	return c, err == nil
 }
 
 // Holder says where a crawl's holder listens, and the crawl's token. The address is empty if there is no holder.
 func (l *Ledger) Holder(id string) (address string, token int64) {
-	return view2(l, func(s *rules.State) (string, int64) { return s.Holder(id) })
+	return view2(l, func(s *rules.State) (string, int64) { return s.Crawls.Holder(id) })
 }
 
-func (l *Ledger) updateCrawl(ctx context.Context, id string, decide func(*rules.Tx) error) (Crawl, error) {
+func (l *Ledger) updateCrawl(ctx context.Context, id string, decide func(*rules.State, *rules.Tx) error) (Crawl, error) {
 	return l.showChanged(ctx, id, l.update(ctx, l.control, decide))
 }
 
 // Edit changes a crawl's spec, apart from its seeds. It may call edit more than
 // once, under the mirror's lock, and fails with edit's error or a *BoundError.
 func (l *Ledger) Edit(ctx context.Context, id, key string, edit func(*crawl.Spec) error) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.Edit(id, key, edit) })
+	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Edit(t, id, key, edit) })
 }
 
 // Suspend stops a crawl until it is resumed.
 func (l *Ledger) Suspend(ctx context.Context, id, key string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.Suspend(id, key) })
+	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Suspend(t, id, key) })
 }
 
 // Cancel ends a crawl, and keeps what it has saved.
 func (l *Ledger) Cancel(ctx context.Context, id string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.Cancel(id) })
+	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Cancel(t, id) })
 }
 
 // BeginCancel is Cancel, except that a large crawl only stops at first: see [rules.Tx.BeginCancel].
 func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.BeginCancel(id) })
+	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.BeginCancel(t, id) })
 }
 
 // Delete forgets a crawl that has ended, and notes that its objects are to be removed. If the crawl
@@ -115,21 +115,25 @@ func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
 // A crawl whose finish is not shown yet counts as running, unless the store is full. That
 // cannot take the finish until it has room, and deleting crawls is how it gets room.
 func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) error {
-	return l.delete(ctx, c, checkStore, (*rules.Tx).Delete)
+	return l.delete(ctx, c, checkStore, func(s *rules.State, t *rules.Tx, doomed rules.Crawl, asked int64) error {
+		return s.Catalog.Delete(t, doomed, asked)
+	})
 }
 
 // Prune is Delete for a run that is older than its schedule keeps them.
 func (l *Ledger) Prune(ctx context.Context, c Crawl, checkStore func() error) error {
-	return l.delete(ctx, c, checkStore, (*rules.Tx).Prune)
+	return l.delete(ctx, c, checkStore, func(s *rules.State, t *rules.Tx, run rules.Crawl, asked int64) error {
+		return s.Catalog.Prune(t, run, asked)
+	})
 }
 
 // askStore returns what a transaction needs to tell whether a retired crawl may need another.
 func (l *Ledger) askStore(ctx context.Context, id string, checkStore func() error) (int64, error) {
 	var retired bool
 	asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
-		_, err := s.Crawl(id)
+		_, err := s.Crawls.Get(id)
 		retired = errors.Is(err, ErrRetired)
-		return s.LastRetirement(), nil
+		return s.Catalog.LastRetirement(), nil
 	})
 	if err == nil && retired && checkStore() != nil {
 		asked = -1
@@ -137,8 +141,8 @@ func (l *Ledger) askStore(ctx context.Context, id string, checkStore func() erro
 	return asked, err
 }
 
-func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, decide func(*rules.Tx, Crawl, int64) error) error {
-	if err := l.awaitShown(ctx, func(s *rules.State) bool { return s.StopIsShown(c.ID) }); err != nil {
+func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, decide func(*rules.State, *rules.Tx, Crawl, int64) error) error {
+	if err := l.awaitShown(ctx, func(s *rules.State) bool { return s.Crawls.StopIsShown(c.ID) }); err != nil {
 		return err
 	}
 	full := l.StoreIsFull()
@@ -146,20 +150,20 @@ func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, d
 	if err != nil {
 		return err
 	}
-	return l.update(ctx, l.control, func(t *rules.Tx) error {
-		if !full && !t.StopIsShown(c.ID) {
+	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+		if !full && !s.Crawls.StopIsShown(c.ID) {
 			return fmt.Errorf("%w: the crawl has not ended", ErrConflict)
 		}
-		return decide(t, c, asked)
+		return decide(s, t, c, asked)
 	})
 }
 
 // IsDeleted reports whether a crawl has been deleted so lately that the store may still have its record.
 func (l *Ledger) IsDeleted(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.IsDeleted(id) })
+	return view(l, func(s *rules.State) bool { return s.Catalog.IsDeleted(id) })
 }
 
 // IsGone reports whether a crawl is kept or deleted. It asks both at once, since a crawl goes from one to the other.
 func (l *Ledger) IsGone(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.IsKept(id) || s.IsDeleted(id) })
+	return view(l, func(s *rules.State) bool { return s.Catalog.IsKept(id) || s.Catalog.IsDeleted(id) })
 }

@@ -9,11 +9,13 @@ import (
 )
 
 // Epoch is rules.State.Epoch.
-func (l *Ledger) Epoch() int64 { return view(l, (*rules.State).Epoch) }
+func (l *Ledger) Epoch() int64 {
+	return view(l, func(s *rules.State) int64 { return s.Backup.Epoch() })
+}
 
 // AwaitErasureCheck returns once a crawl can rely on what a collection lists.
 func (l *Ledger) AwaitErasureCheck(ctx context.Context, collection string) error {
-	if l.mirror.Await(ctx, func(s *rules.State) bool { return !s.MayListErased(collection) }) != nil {
+	if l.mirror.Await(ctx, func(s *rules.State) bool { return !s.Collections.MayListErased(collection) }) != nil {
 		return fmt.Errorf("%w: the collection's crawls are being checked after a restore", ErrUnavailable)
 	}
 	return nil
@@ -21,5 +23,5 @@ func (l *Ledger) AwaitErasureCheck(ctx context.Context, collection string) error
 
 // SetErasureCheck is rules.Tx.SetErasureCheck.
 func (term *Term) SetErasureCheck(ctx context.Context, check *wire.ErasureCheck) error {
-	return term.update(ctx, func(t *rules.Tx) { t.SetErasureCheck(check) })
+	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Collections.SetErasureCheck(t, check) })
 }

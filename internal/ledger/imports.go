@@ -25,5 +25,5 @@ func (l *Ledger) CompleteUpload(ctx context.Context, tenant, id, idempotencyKey 
 
 // AbandonedUploads returns the imports whose file can no longer arrive, as this coordinator has them now.
 func (l *Ledger) AbandonedUploads() []string {
-	return view(l, func(s *rules.State) []string { return s.AbandonedUploads(time.Now()) })
+	return view(l, func(s *rules.State) []string { return s.Crawls.AbandonedUploads(time.Now()) })
 }

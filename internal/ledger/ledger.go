@@ -177,7 +177,7 @@ func (l *Ledger) Sync(ctx context.Context) error {
 // AllowWitness waits for the store to witness all that this coordinator knows. It gives up when the
 // witness has been stuck for witnessPatience, so during an outage it does not wait at all.
 func (l *Ledger) AllowWitness(ctx context.Context) {
-	change, since := view2(l, (*rules.State).LastChange)
+	change, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 	l.witnessedBy(ctx, change, since.Add(witnessPatience))
 }
 
@@ -185,7 +185,7 @@ func (l *Ledger) AllowWitness(ctx context.Context) {
 func (l *Ledger) witnessedBy(ctx context.Context, change rules.Mark, deadline time.Time) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	return l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessedMark(change) }) == nil
+	return l.mirror.Await(ctx, func(s *rules.State) bool { return s.Backup.HasWitnessedMark(change) }) == nil
 }
 
 // CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening. That ends only when the
@@ -197,7 +197,7 @@ func (l *Ledger) CheckHealth(ctx context.Context) error {
 	if err := l.Sync(ctx); err != nil {
 		return err
 	}
-	if w := l.witness.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.HasWitnessed(1) }) {
+	if w := l.witness.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.Backup.HasWitnessed(1) }) {
 		return ErrUnavailable
 	}
 	return nil
@@ -236,7 +236,9 @@ func (l *Ledger) SetLoads(loads map[string]float64) { l.loads.Store(&loads) }
 func (l *Ledger) SetStoreCapacity(bytes int64) { l.capacity.Store(bytes) }
 
 // SealedBytes is all that tenants are charged for, except the records that are yet to be sealed.
-func (l *Ledger) SealedBytes() int64 { return view(l, (*rules.State).SealedBytes) }
+func (l *Ledger) SealedBytes() int64 {
+	return view(l, func(s *rules.State) int64 { return s.Storage.SealedBytes() })
+}
 
 // view and view2 look at the state as this coordinator has it now.
 func view[T any](l *Ledger, look func(*rules.State) T) (result T) {
@@ -258,7 +260,7 @@ func read[T any](ctx context.Context, l *Ledger, look func(*rules.State) (T, err
 }
 
 // update makes a decision and writes it. It may call decide more than once: see kv.Mirror.Update.
-func (l *Ledger) update(ctx context.Context, lane *kv.Lane, decide func(*rules.Tx) error) error {
+func (l *Ledger) update(ctx context.Context, lane *kv.Lane, decide func(*rules.State, *rules.Tx) error) error {
 	return l.try(ctx, lane, math.MaxInt, decide)
 }
 
@@ -282,7 +284,7 @@ func (l *Ledger) Stats() Stats {
 
 // TakeNews returns what has happened since the last call.
 func (l *Ledger) TakeNews() (news News) {
-	l.mirror.Exclusive(func(s *rules.State) { news = s.TakeNews() })
+	l.mirror.Exclusive(func(s *rules.State) { news = s.Crawls.TakeNews() })
 	return news
 }
 
@@ -292,7 +294,7 @@ func (l *Ledger) Running() []Progress {
 	const page = 200
 	var pages [][]Progress
 	for before := ""; ; before = pages[0][0].Crawl {
-		pages = slices.Insert(pages, 0, view(l, func(s *rules.State) []Progress { return s.Running(page, before) }))
+		pages = slices.Insert(pages, 0, view(l, func(s *rules.State) []Progress { return s.Crawls.Running(page, before) }))
 		if len(pages[0]) < page {
 			return slices.Concat(pages...)
 		}

@@ -4,18 +4,20 @@ package ledger
 // as far back as the last snapshot. So garbage is deleted only once a snapshot has the change that made it garbage.
 
 import (
+	"time"
+
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // Mark stands for all that this coordinator knows now.
 func (l *Ledger) Mark() rules.Mark {
-	mark, _ := view2(l, (*rules.State).LastChange)
+	mark, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 	return mark
 }
 
 // IsFirm is rules.State.IsFirm.
 func (l *Ledger) IsFirm(mark rules.Mark) bool {
-	return view(l, func(s *rules.State) bool { return s.IsFirm(mark) })
+	return view(l, func(s *rules.State) bool { return s.Backup.IsFirm(mark) })
 }
 
 // A Probation holds garbage back, for one term. Its zero value is ready, and is not safe for concurrent use.

@@ -24,7 +24,7 @@ func BeginRead(l *Ledger, shown rules.Shown) Read {
 }
 
 func (r Read) lastUnconfirmed() rules.Mark {
-	return view(r.ledger, func(s *rules.State) rules.Mark { return rules.LastUnconfirmed(s, r.shown) })
+	return view(r.ledger, func(s *rules.State) rules.Mark { return s.Backup.LastUnconfirmed(r.shown) })
 }
 
 // Confirm returns nil once the store has every change that the answer shows. It waits as Ledger.Confirm does, but even

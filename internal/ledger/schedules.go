@@ -25,14 +25,14 @@ const runsPerSecond, runBurst = 25, 20_000
 func (l *Ledger) CreateSchedule(ctx context.Context, tenant string, spec crawl.Spec, list, key string, record *wire.ScheduleRecord, first time.Time) (Schedule, error) {
 	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest("schedule/"+tenant, key)}
 	var id string
-	err := l.update(ctx, l.control, func(t *rules.Tx) (err error) {
-		id, err = t.CreateSchedule(s, record, first)
+	err := l.update(ctx, l.control, func(state *rules.State, t *rules.Tx) (err error) {
+		id, err = state.Schedules.Create(t, s, record, first)
 		return err
 	})
 	if err != nil {
 		return Schedule{}, err
 	}
-	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
+	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedules.Get(id) })
 }
 
 // ScheduleOfKey is CrawlOfKey for CreateSchedule.
@@ -44,13 +44,13 @@ func scheduleChange(id, key string) string { return requestDigest("schedule-chan
 
 // HasScheduleChange reports whether a change with an idempotency key has been made.
 func (l *Ledger) HasScheduleChange(id, key string) bool {
-	return view(l, func(s *rules.State) bool { return s.MadeBy(scheduleChange(id, key)) != "" })
+	return view(l, func(s *rules.State) bool { return s.Requests.MadeBy(scheduleChange(id, key)) != "" })
 }
 
 // EditSchedule is rules.Tx.EditSchedule. It may call edit more than once, with the spec's secrets decrypted.
 func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.ScheduleEdit) (Schedule, error) {
-	err := l.update(ctx, l.control, func(t *rules.Tx) error {
-		return t.EditSchedule(id, scheduleChange(id, key), func(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
+	err := l.update(ctx, l.control, func(state *rules.State, t *rules.Tx) error {
+		return state.Schedules.Edit(t, id, scheduleChange(id, key), func(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
 			s, first, err := edit(record, l.cipher.DecryptSpec(spec))
 			if s != nil {
 				s.Spec = l.cipher.EncryptSpec(s.Spec)
@@ -61,17 +61,17 @@ func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.Sc
 	if err != nil {
 		return Schedule{}, err
 	}
-	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
+	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedules.Get(id) })
 }
 
 // Schedule returns a schedule of any tenant.
 func (l *Ledger) Schedule(ctx context.Context, id string) (Schedule, error) {
-	return read(ctx, l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
+	return read(ctx, l, func(s *rules.State) (Schedule, error) { return s.Schedules.Get(id) })
 }
 
 // Schedules returns the newest that match, and one more than the query's limit if there is one.
 func (l *Ledger) Schedules(ctx context.Context, query Query) ([]Schedule, error) {
-	return read(ctx, l, func(s *rules.State) ([]Schedule, error) { return s.Schedules(query), nil })
+	return read(ctx, l, func(s *rules.State) ([]Schedule, error) { return s.Schedules.List(query), nil })
 }
 
 // PruningSchedules returns those whose runs are deleted at some age, and none while the clock is in doubt.
@@ -79,13 +79,13 @@ func (l *Ledger) PruningSchedules() []Schedule {
 	if l.doubtsClock() {
 		return nil
 	}
-	return view(l, (*rules.State).PruningSchedules)
+	return view(l, func(s *rules.State) []rules.Schedule { return s.Schedules.Pruning() })
 }
 
 // DeleteSchedule makes no further runs of a schedule.
 func (l *Ledger) DeleteSchedule(ctx context.Context, id string) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error {
-		t.DeleteSchedule(id)
+	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+		s.Schedules.Delete(t, id)
 		return nil
 	})
 }
@@ -105,7 +105,7 @@ func (term *Term) makeRuns(ctx context.Context) error {
 			continue
 		}
 		now := term.ledger.AgreedTime()
-		due := view(term.ledger, func(s *rules.State) []Schedule { return s.DueSchedules(now, allow) })
+		due := view(term.ledger, func(s *rules.State) []Schedule { return s.Schedules.Due(now, allow) })
 		if len(due) == 0 {
 			continue
 		}
@@ -113,8 +113,8 @@ func (term *Term) makeRuns(ctx context.Context) error {
 		for _, s := range due {
 			next[s.ID] = term.nextRun(s, now)
 		}
-		err := updateSome(ctx, term, due, func(t *rules.Tx, rest []Schedule) (n int) {
-			t.Admit(func(a *rules.Admission) { n = untilFull(t, rest, func(s Schedule) { a.Run(s, newID(), next[s.ID]) }) })
+		err := updateSome(ctx, term, due, func(state *rules.State, t *rules.Tx, rest []Schedule) (n int) {
+			state.Admit(t, func(a *rules.Admission) { n = untilFull(t, rest, func(s Schedule) { a.Run(s, newID(), next[s.ID]) }) })
 			return n
 		})
 		if errors.Is(err, ErrDeposed) {

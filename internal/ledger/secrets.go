@@ -15,12 +15,12 @@ func (l *Ledger) Cipher() Cipher { return l.cipher }
 // Reencrypt puts all the ledger's secrets under a cipher's present key, and waits until the store has
 // witnessed that. It returns how many it cannot decrypt, which it leaves as they are.
 func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error) {
-	before := view(term.ledger, (*rules.State).ReadKeys)
+	before := view(term.ledger, func(s *rules.State) []string { return s.Secrets.ReadKeys() })
 	if err := term.ledger.renewKeyring(ctx, c); err != nil {
 		return 0, err
 	}
-	for changed := len(before) > 0 && !slices.Equal(before, view(term.ledger, (*rules.State).ReadKeys)); ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
-		all, err := read(ctx, term.ledger, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets(), nil })
+	for changed := len(before) > 0 && !slices.Equal(before, view(term.ledger, func(s *rules.State) []string { return s.Secrets.ReadKeys() })); ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
+		all, err := read(ctx, term.ledger, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets.List(), nil })
 		if err != nil {
 			return 0, err
 		}
@@ -38,7 +38,7 @@ func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error)
 		} else if len(stale) == 0 {
 			return locked, term.AwaitWitness(ctx)
 		}
-		err = updateEach(ctx, term, stale, rules.HeadsPerTxn, func(t *rules.Tx, secret rules.Secret) { t.Reencrypt(secret, c) })
+		err = updateEach(ctx, term, stale, rules.HeadsPerTxn, func(s *rules.State, t *rules.Tx, secret rules.Secret) { s.Secrets.Reencrypt(t, secret, c) })
 		if err != nil {
 			return 0, err
 		}

@@ -43,14 +43,14 @@ type Term struct {
 // Lead begins a term, and ends whichever was before it. Workers are told to find the leader at address.
 func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
 	var number int64
-	err := l.update(ctx, l.control, func(t *rules.Tx) error {
-		number = t.Lead(address)
+	err := l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+		number = s.Workers.Lead(t, address)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	term, err := view2(l, func(s *rules.State) (rules.Term, error) { return s.Term(number) })
+	term, err := view2(l, func(s *rules.State) (rules.Term, error) { return s.Workers.Term(number) })
 	if err != nil {
 		return nil, err
 	}
@@ -58,35 +58,39 @@ func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
 }
 
 // Leader returns the latest leader that this coordinator knows of, if any.
-func (l *Ledger) Leader() (address string, epoch int64) { return view2(l, (*rules.State).Leader) }
-
-func (term *Term) updateIn(ctx context.Context, lane *kv.Lane, decide func(*rules.Tx)) error {
-	return term.ledger.update(ctx, lane, func(t *rules.Tx) error { return t.Within(term.Term, decide) })
+func (l *Ledger) Leader() (address string, epoch int64) {
+	return view2(l, func(s *rules.State) (string, int64) { return s.Workers.Leader() })
 }
 
-func (term *Term) update(ctx context.Context, decide func(*rules.Tx)) error {
+func (term *Term) updateIn(ctx context.Context, lane *kv.Lane, decide func(*rules.State, *rules.Tx)) error {
+	return term.ledger.update(ctx, lane, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
+}
+
+func (term *Term) update(ctx context.Context, decide func(*rules.State, *rules.Tx)) error {
 	return term.updateIn(ctx, term.ledger.control, decide)
 }
 
 // try is update for a decision that is made again later. See Ledger.try.
-func (term *Term) try(ctx context.Context, tries int, decide func(*rules.Tx)) error {
-	return term.ledger.try(ctx, term.ledger.control, tries, func(t *rules.Tx) error { return t.Within(term.Term, decide) })
+func (term *Term) try(ctx context.Context, tries int, decide func(*rules.State, *rules.Tx)) error {
+	return term.ledger.try(ctx, term.ledger.control, tries, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
 }
 
 // updateSome has decide take the first few of some things, and then of the rest. One that is contended holds up no other.
-func updateSome[T any](ctx context.Context, term *Term, all []T, decide func(*rules.Tx, []T) int) error {
+func updateSome[T any](ctx context.Context, term *Term, all []T, decide func(*rules.State, *rules.Tx, []T) int) error {
 	return togetherOrAlone(all, func(rest []T) (n int, err error) {
-		err = term.try(ctx, triesTogether, func(t *rules.Tx) { n = decide(t, rest) })
+		err = term.try(ctx, triesTogether, func(s *rules.State, t *rules.Tx) { n = decide(s, t, rest) })
 		return n, err
 	}, func(one T) error {
-		return term.try(ctx, triesAlone, func(t *rules.Tx) { decide(t, []T{one}) })
+		return term.try(ctx, triesAlone, func(s *rules.State, t *rules.Tx) { decide(s, t, []T{one}) })
 	})
 }
 
 // updateEach decides on many things, at most perTxn of them in each transaction.
-func updateEach[T any](ctx context.Context, term *Term, all []T, perTxn int, decide func(*rules.Tx, T)) (contended error) {
+func updateEach[T any](ctx context.Context, term *Term, all []T, perTxn int, decide func(*rules.State, *rules.Tx, T)) (contended error) {
 	for part := range slices.Chunk(all, perTxn) {
-		err := updateSome(ctx, term, part, func(t *rules.Tx, rest []T) int { return untilFull(t, rest, func(one T) { decide(t, one) }) })
+		err := updateSome(ctx, term, part, func(s *rules.State, t *rules.Tx, rest []T) int {
+			return untilFull(t, rest, func(one T) { decide(s, t, one) })
+		})
 		if errors.Is(err, errContended) {
 			contended = err
 		} else if err != nil {
@@ -101,12 +105,24 @@ func updateEach[T any](ctx context.Context, term *Term, all []T, perTxn int, dec
 func (term *Term) Run(ctx context.Context) error {
 	loops, ctx := errgroup.WithContext(ctx)
 	loops.Go(func() error { return term.watchLeases(ctx) })
-	loops.Go(func() error { return term.every(ctx, forgetInterval, (*rules.Tx).ForgetEndedLeases) })
-	loops.Go(func() error { return term.every(ctx, forgetInterval, rules.ForgetConfirmed) })
-	loops.Go(func() error { return term.every(ctx, quotaInterval, (*rules.Tx).PauseOverQuota) })
-	loops.Go(func() error { return term.every(ctx, quotaInterval, (*rules.Tx).DropEvents) })
-	loops.Go(func() error { return term.whenever(ctx, (*rules.State).OrphansChanged, term.adoptOrphans) })
-	loops.Go(func() error { return term.whenever(ctx, (*rules.State).RoomChanged, term.startQueued) })
+	loops.Go(func() error {
+		return term.every(ctx, forgetInterval, func(s *rules.State, t *rules.Tx) { s.Workers.ForgetEndedLeases(t) })
+	})
+	loops.Go(func() error {
+		return term.every(ctx, forgetInterval, func(s *rules.State, t *rules.Tx) { s.Backup.ForgetConfirmed(t) })
+	})
+	loops.Go(func() error {
+		return term.every(ctx, quotaInterval, func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
+	})
+	loops.Go(func() error {
+		return term.every(ctx, quotaInterval, func(s *rules.State, t *rules.Tx) { s.Webhooks.DropEvents(t) })
+	})
+	loops.Go(func() error {
+		return term.whenever(ctx, func(s *rules.State) <-chan struct{} { return s.Workers.OrphansChanged() }, term.adoptOrphans)
+	})
+	loops.Go(func() error {
+		return term.whenever(ctx, func(s *rules.State) <-chan struct{} { return s.Queue.RoomChanged() }, term.startQueued)
+	})
 	loops.Go(func() error { return term.makeRuns(ctx) })
 	return loops.Wait()
 }
@@ -133,21 +149,23 @@ func (term *Term) whenever(ctx context.Context, cause func(*rules.State) <-chan 
 
 // startQueued starts one batch of queued crawls. If more are queued, that change has it called again.
 func (term *Term) startQueued(ctx context.Context) error {
-	return updateSome(ctx, term, view(term.ledger, (*rules.State).NextQueued), func(t *rules.Tx, ids []string) int {
-		t.Admit(func(a *rules.Admission) { a.StartThese(ids) })
+	return updateSome(ctx, term, view(term.ledger, func(s *rules.State) []string { return s.Queue.Next() }), func(s *rules.State, t *rules.Tx, ids []string) int {
+		s.Admit(t, func(a *rules.Admission) { a.StartThese(ids) })
 		return len(ids)
 	})
 }
 
 func (term *Term) adoptOrphans(ctx context.Context) error {
-	orphans := view(term.ledger, (*rules.State).Orphans)
+	orphans := view(term.ledger, func(s *rules.State) []rules.Orphan { return s.Workers.Orphans() })
 	verdicts := map[*rules.Loss]map[string]*wire.Losses{}
 	for _, orphan := range orphans {
 		if orphan.Loss != nil && verdicts[orphan.Loss] == nil {
 			verdicts[orphan.Loss] = rules.Judge(orphan.Loss)
 		}
 	}
-	return updateEach(ctx, term, orphans, rules.HeadsPerTxn, func(t *rules.Tx, orphan rules.Orphan) { t.Adopt(orphan, verdicts[orphan.Loss]) })
+	return updateEach(ctx, term, orphans, rules.HeadsPerTxn, func(s *rules.State, t *rules.Tx, orphan rules.Orphan) {
+		s.Workers.Adopt(t, orphan, verdicts[orphan.Loss])
+	})
 }
 
 // watchLeases acts on silent leases. It counts silence only while its own pulse, a write in
@@ -155,7 +173,7 @@ func (term *Term) adoptOrphans(ctx context.Context) error {
 func (term *Term) watchLeases(ctx context.Context) error {
 	var lastPulse, writableSince time.Time
 	for wait.Sleep(ctx, time.Until(lastPulse.Add(rules.PulseInterval))) {
-		err := term.updateIn(ctx, term.ledger.renewals, (*rules.Tx).Pulse)
+		err := term.updateIn(ctx, term.ledger.renewals, func(s *rules.State, t *rules.Tx) { s.Workers.Pulse(t) })
 		if err == nil {
 			now := time.Now()
 			if now.Sub(lastPulse) > maxPulseGap && !failpoint.On("outage-as-silence") {
@@ -177,19 +195,19 @@ func (term *Term) watchLeases(ctx context.Context) error {
 // actOnSilence does not read the clock, so a freeze or an outage in its middle is not held against anyone.
 func (term *Term) actOnSilence(ctx context.Context, from, to time.Time) error {
 	var expired []string
-	unbeating := term.ledger.unbeating(ctx, view(term.ledger, func(s *rules.State) []string { return s.Overdue(from, to) }))
-	if err := term.update(ctx, func(t *rules.Tx) { expired = t.ExpireLeases(from, to, unbeating) }); err != nil {
+	unbeating := term.ledger.unbeating(ctx, view(term.ledger, func(s *rules.State) []string { return s.Workers.Overdue(from, to) }))
+	if err := term.update(ctx, func(s *rules.State, t *rules.Tx) { expired = s.Workers.ExpireLeases(t, from, to, unbeating) }); err != nil {
 		return err
 	}
 	if len(expired) > 0 {
 		term.ledger.expired.Add(int64(len(expired)))
 		term.ledger.log.Warn("leases expired", "workers", expired)
 	}
-	return term.try(ctx, triesAlone, func(t *rules.Tx) { t.RescueNewCrawls(from, to) })
+	return term.try(ctx, triesAlone, func(s *rules.State, t *rules.Tx) { s.Workers.RescueNewCrawls(t, from, to) })
 }
 
 // every makes a decision again and again. One that fails is simply made again later.
-func (term *Term) every(ctx context.Context, pause time.Duration, decide func(*rules.Tx)) error {
+func (term *Term) every(ctx context.Context, pause time.Duration, decide func(*rules.State, *rules.Tx)) error {
 	for wait.Sleep(ctx, pause) {
 		if err := term.try(ctx, triesAlone, decide); errors.Is(err, ErrDeposed) {
 			return err
@@ -200,37 +218,41 @@ func (term *Term) every(ctx context.Context, pause time.Duration, decide func(*r
 
 // Bar sets whether a lease is barred from holding partitions. Those that it holds get new holders.
 func (term *Term) Bar(ctx context.Context, lease string, barred bool) error {
-	return term.update(ctx, func(t *rules.Tx) { t.Bar(lease, barred) })
+	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.Bar(t, lease, barred) })
 }
 
 // Dismiss stops a lease from being renewed, so that it expires like any other.
 func (term *Term) Dismiss(ctx context.Context, lease string) error {
-	return term.update(ctx, func(t *rules.Tx) { t.Dismiss(lease) })
+	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.Dismiss(t, lease) })
 }
 
 // HasRenderers reports whether crawls should count on a renderer, even if none is live.
-func (term *Term) HasRenderers() bool { return view(term.ledger, (*rules.State).HasRenderers) }
+func (term *Term) HasRenderers() bool {
+	return view(term.ledger, func(s *rules.State) bool { return s.Workers.HasRenderers() })
+}
 
 // SetHasRenderers sets that, for later terms too.
 func (term *Term) SetHasRenderers(ctx context.Context, has bool) error {
-	return term.update(ctx, func(t *rules.Tx) { t.SetHasRenderers(has) })
+	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.SetHasRenderers(t, has) })
 }
 
 // Notes returns what the gates of earlier terms have saved, by name.
-func (term *Term) Notes() map[string]*wire.HostNote { return view(term.ledger, (*rules.State).Notes) }
+func (term *Term) Notes() map[string]*wire.HostNote {
+	return view(term.ledger, func(s *rules.State) map[string]*wire.HostNote { return s.Hosts.Notes() })
+}
 
 // SaveNotes replaces some of the gate's notes, and deletes those that are nil.
 func (term *Term) SaveNotes(ctx context.Context, notes map[string]*wire.HostNote) error {
-	return updateEach(ctx, term, slices.Collect(maps.Keys(notes)), notesPerTxn, func(t *rules.Tx, name string) { t.SaveNote(name, notes[name]) })
+	return updateEach(ctx, term, slices.Collect(maps.Keys(notes)), notesPerTxn, func(s *rules.State, t *rules.Tx, name string) { s.Hosts.SaveNote(t, name, notes[name]) })
 }
 
 // Inherited returns the gate's inventory as the term just before this one left it, if it left any.
 func (term *Term) Inherited() (hosts []uint64, ok bool) {
-	return view2(term.ledger, func(s *rules.State) ([]uint64, bool) { return s.Inherited(term.Term) })
+	return view2(term.ledger, func(s *rules.State) ([]uint64, bool) { return s.Hosts.Inherited(term.Term) })
 }
 
 // SaveInventory adds a part to this term's inventory, in place of all others if it is fresh.
 // After an error, repeat the call as it was.
 func (term *Term) SaveInventory(ctx context.Context, serial int, hosts []uint64, fresh bool) error {
-	return term.update(ctx, func(t *rules.Tx) { t.SaveInventory(term.Term, serial, hosts, fresh) })
+	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Hosts.SaveInventory(t, term.Term, serial, hosts, fresh) })
 }

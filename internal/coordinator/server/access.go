@@ -60,12 +60,12 @@ func (c Caller) mustBe(least access, deed string) error {
 }
 
 // reserve refuses a deed to all but admins while something holds. The call's transactions check that again.
-func (s *Server) reserve(ctx context.Context, caller Caller, deed string, holds func(*rules.Tx) bool) error {
+func (s *Server) reserve(ctx context.Context, caller Caller, deed string, holds func(*rules.State, *rules.Tx) bool) error {
 	if caller.is(admin) {
 		return nil
 	}
-	return s.cfg.Ledger.Require(ctx, func(t *rules.Tx) error {
-		if holds(t) {
+	return s.cfg.Ledger.Require(ctx, func(s *rules.State, t *rules.Tx) error {
+		if holds(s, t) {
 			return caller.mustBe(admin, deed)
 		}
 		return nil
@@ -74,8 +74,8 @@ func (s *Server) reserve(ctx context.Context, caller Caller, deed string, holds 
 
 const publishing = "add to a public or unlisted collection, or change its crawls, since that publishes pages"
 
-func isPublished(t *rules.Tx, tenant, collection string) bool {
-	return cmp.Or(t.AccessTo(tenant, collection), api.AccessPrivate) != api.AccessPrivate
+func isPublished(s *rules.State, t *rules.Tx, tenant, collection string) bool {
+	return cmp.Or(s.Collections.AccessTo(t, tenant, collection), api.AccessPrivate) != api.AccessPrivate
 }
 
 // checkPublishing lets only an admin decide what a collection holds, unless that is private. A curator
@@ -84,29 +84,31 @@ func (s *Server) checkPublishing(ctx context.Context, caller Caller, tenant, col
 	if collection == "" {
 		return nil
 	}
-	return s.reserve(ctx, caller, publishing, func(t *rules.Tx) bool { return isPublished(t, tenant, collection) })
+	return s.reserve(ctx, caller, publishing, func(s *rules.State, t *rules.Tx) bool { return isPublished(s, t, tenant, collection) })
 }
 
 // checkFeeding is checkPublishing for whichever collection a crawl is in that has not ended.
 func (s *Server) checkFeeding(ctx context.Context, caller Caller, id string) error {
-	return s.reserve(ctx, caller, publishing, func(t *rules.Tx) bool { return isPublished(t, caller.Tenant, t.Destination(caller.Tenant, id)) })
+	return s.reserve(ctx, caller, publishing, func(s *rules.State, t *rules.Tx) bool {
+		return isPublished(s, t, caller.Tenant, s.Collections.Destination(t, caller.Tenant, id))
+	})
 }
 
 // checkScheduling is checkPublishing for whichever collection a schedule's runs go into.
 func (s *Server) checkScheduling(ctx context.Context, caller Caller, id string) error {
-	return s.reserve(ctx, caller, publishing, func(t *rules.Tx) bool {
-		schedule := t.CurrentSchedule(id)
+	return s.reserve(ctx, caller, publishing, func(s *rules.State, t *rules.Tx) bool {
+		schedule := s.Schedules.Current(t, id)
 		if schedule.Record == nil {
 			return false
 		}
 		spec, err := schedule.Spec()
-		return err != nil || isPublished(t, caller.Tenant, spec.Collection)
+		return err != nil || isPublished(s, t, caller.Tenant, spec.Collection)
 	})
 }
 
 // checkPruning lets only an admin move a run that keep_days will delete, since its collection decides which of its pages stay.
 func (s *Server) checkPruning(ctx context.Context, caller Caller, run ledger.Crawl) error {
-	return s.reserve(ctx, caller, "move a run of a schedule that has keep_days", func(t *rules.Tx) bool {
-		return run.Record.Schedule != "" && t.CurrentSchedule(run.Record.Schedule).Record.GetKeepDays() > 0
+	return s.reserve(ctx, caller, "move a run of a schedule that has keep_days", func(s *rules.State, t *rules.Tx) bool {
+		return run.Record.Schedule != "" && s.Schedules.Current(t, run.Record.Schedule).Record.GetKeepDays() > 0
 	})
 }

@@ -60,7 +60,7 @@ func (s *Server) createRetry(ctx context.Context, caller Caller, id string, plan
 			spec.OnlyNew, spec.DedupAgainst = nil, spec.Base()
 		}
 		var retry api.Crawl
-		if err = s.cfg.Ledger.Require(ctx, func(t *rules.Tx) error { return t.CheckUnmoved(*read.Load()) }); err == nil {
+		if err = s.cfg.Ledger.Require(ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.CheckUnmoved(t, *read.Load()) }); err == nil {
 			retry, err = s.CreateCrawl(ctx, caller, spec, idempotencyKey)
 		}
 		if !errors.Is(err, ledger.ErrStale) {

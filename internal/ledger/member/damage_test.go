@@ -217,8 +217,8 @@ func writeCounted(t *testing.T, m *member.Member) int {
 		entries, revision, readErr := data.Snapshot(t.Context())
 		load, _ := state.PrepareLoad(entries, revision)
 		load(time.Now())
-		pulse, _ := state.Decide(rules.Env{}, func(t *rules.Tx) error {
-			t.Pulse()
+		pulse, _ := state.Decide(rules.Env{}, func(s *rules.State, t *rules.Tx) error {
+			s.Workers.Pulse(t)
 			return nil
 		})
 		_, _, err := data.Apply(t.Context(), []kv.Txn{pulse})

@@ -1,9 +1,7 @@
 package rules
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,14 +26,6 @@ const (
 	// others wait. It is also a new tenant's max_running.
 	SafeRunning = 100
 )
-
-// maxRunning is never more than the workers would take, or crawls would run without one, and a full cluster make no room for other tenants.
-func (s *State) maxRunning() int {
-	if s.config.MaxRunning > 0 {
-		return cmp.Or(min(s.config.MaxRunning, s.mostHeld), s.config.MaxRunning)
-	}
-	return s.room
-}
 
 // roomOf is how many crawls a worker adds to the default max_running.
 func roomOf(l *wire.Lease) int {
@@ -67,19 +57,19 @@ type Submission struct {
 // without a record has no limits. It returns the crawl's id, which is that of an earlier
 // crawl if the tenant has used the same idempotency key before.
 func (a *Admission) Submit(s Submission) (string, error) {
-	if a.crawl(s.ID) != nil {
+	if a.crawls.crawl(a.t, s.ID) != nil {
 		return s.ID, nil // an earlier try has landed
 	}
-	if earlier := a.earlierRequest(s.Request); earlier != "" {
+	if earlier := a.requests.earlierRequest(a.t, s.Request); earlier != "" {
 		return earlier, nil
 	}
 	if err := checkBounds(s.Spec, a.account(s.Tenant).limits); err != nil {
 		return "", err
 	}
-	if err := a.checkFootprint(s.Tenant); err != nil {
+	if err := a.footprints.check(s.Tenant); err != nil {
 		return "", err
 	}
-	if err := a.checkBase(s); err != nil {
+	if err := a.catalog.checkBase(a.t, s); err != nil {
 		return "", err
 	}
 	if err := a.checkRetried(s); err != nil {
@@ -88,13 +78,13 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if s.Spec.Base() != "" || s.Spec.ReadsCollection() {
 		a.account(s.Tenant).hasBase = true
 	}
-	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), CreatedBy: s.CreatedBy, Request: s.Request, Schedule: s.schedule, Due: s.due}
+	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.t.env.Now.UnixNano(), CreatedBy: s.CreatedBy, Request: s.Request, Schedule: s.schedule, Due: s.due}
 	var err error
-	if record.Collection, err = a.collectionID(s.Tenant, s.Spec.Collection); err != nil {
+	if record.Collection, err = a.collections.collectionID(a.t, s.Tenant, s.Spec.Collection); err != nil {
 		return "", err
 	}
 	if s.SeedList != "" {
-		list, err := a.attach(record, s.SeedList, 0)
+		list, err := a.seedLists.attach(a.t, record, s.SeedList, 0)
 		if err != nil {
 			return "", err
 		}
@@ -104,9 +94,9 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if err := a.enterNew(s, record); err != nil {
 		return "", err
 	}
-	a.put(keySeeds+s.ID, &wire.Seeds{Urls: s.Spec.Seeds})
+	a.t.put(keySeeds+s.ID, &wire.Seeds{Urls: s.Spec.Seeds})
 	if s.Spec.Import.From != crawl.FromUpload { // CompleteUpload does that, so that an upload which broke can be repeated.
-		a.noteRequest(s.Request, s.Tenant, s.ID)
+		a.requests.noteRequest(a.t, s.Request, s.Tenant, s.ID)
 	}
 	return s.ID, nil
 }
@@ -123,21 +113,21 @@ func warcInfo(s Submission) []byte {
 
 // Resume puts a suspended or paused crawl through admission again.
 func (a *Admission) Resume(id, key string) error {
-	c, err := a.unended(id)
+	c, err := a.crawls.unended(a.t, id)
 	if err != nil {
 		return err
 	} else if c.awaitsUpload() {
 		return errNoFile
 	}
 	stopped := c.state() != crawl.Running && c.state() != crawl.Queued
-	record, err := a.recordForChange(c, key, stopped)
+	record, err := a.crawls.recordForChange(a.t, c, key, stopped)
 	switch {
 	case record == nil, a.moved[id]:
 	case stopped:
 		return a.enter(id, record, copyHead(c.head))
 	default:
 		a.moved[id] = true
-		a.putCrawl(id, record, c.head)
+		a.crawls.putCrawl(a.t, id, record, c.head)
 	}
 	return err
 }
@@ -145,13 +135,47 @@ func (a *Admission) Resume(id, key string) error {
 // An Admission is a decision on a batch of crawls, which counts the places that it gives out.
 // A call of it that fails writes nothing, and so does not affect the others.
 type Admission struct {
-	*Tx
+	t        *Tx
 	room     int            // for more running crawls in the cluster
 	owed     int            // of that room, to queued crawls that the leader is about to start
 	hidden   map[string]int // see hiddenStops
 	started  bool
 	moved    map[string]bool // crawls that were running or queued, and which this decision has written
-	accounts map[string]*account
+	byTenant map[string]*account
+
+	// dryRun makes a decision in an Admission of its own, whose writes are dropped.
+	dryRun func(func(*Admission) error) error
+
+	// What it needs.
+	backup     *Backup
+	footprints *footprints
+	keys       *keyIndex
+	requests   *Requests
+	crawls     *Crawls
+	queue      *Queue
+	storage    *Storage
+	accounts   interface {
+		tenant(t *Tx, name string) *wire.TenantRecord
+	}
+	catalog interface {
+		checkBase(t *Tx, submission Submission) error
+		isGone(t *Tx, id string) bool
+	}
+	collections interface {
+		collectionID(t *Tx, tenant, name string) (string, error)
+	}
+	schedules interface {
+		schedule(t *Tx, id string) Schedule
+		stageOf(schedule Schedule, now time.Time) runStage
+	}
+	seedLists interface {
+		attach(t *Tx, record *wire.CrawlRecord, id string, first int64) (*wire.SeedListRecord, error)
+	}
+	webhooks interface{ checkEvents(tenant string) error }
+	workers  interface {
+		handOver(t *Tx, head *wire.Head, to *leaseState)
+		placeAnywhere(t *Tx, head *wire.Head) *leaseState
+	}
 }
 
 // account is a tenant's part in an admission.
@@ -168,50 +192,52 @@ type account struct {
 }
 
 // Admit lets admit decide on at most AdmissionBatch crawls, of which no two may be the same.
-func (t *Tx) Admit(admit func(*Admission)) {
-	a := &Admission{Tx: t, hidden: t.hiddenStops(), moved: map[string]bool{}, accounts: map[string]*account{}}
-	a.room = t.maxRunning() - t.count("", crawl.Running) - a.hidden[""]
-	for tenant, queue := range t.queues {
+func (s *State) Admit(t *Tx, admit func(*Admission)) {
+	a := &Admission{
+		t: t, hidden: s.Crawls.hiddenStops(), moved: map[string]bool{}, byTenant: map[string]*account{},
+
+		backup: s.Backup, footprints: s.footprints, keys: s.keys, requests: s.Requests, accounts: s.Accounts,
+		catalog: s.Catalog, collections: s.Collections, crawls: s.Crawls, queue: s.Queue, schedules: s.Schedules,
+		seedLists: s.SeedLists, storage: s.Storage, webhooks: s.Webhooks, workers: s.Workers,
+	}
+	a.dryRun = func(decide func(*Admission) error) error {
+		_, err := s.Decide(t.env, func(s *State, trial *Tx) (err error) {
+			s.Admit(trial, func(a *Admission) { err = decide(a) })
+			return err
+		})
+		return err
+	}
+	a.room = s.Queue.maxRunning() - s.Crawls.count("", crawl.Running) - a.hidden[""]
+	for tenant, queue := range s.Queue.queues {
 		if tenant != "" {
-			a.owed += min(len(queue), max(0, t.tenantRoom(tenant)-a.hidden[tenant]))
+			a.owed += min(len(queue), max(0, s.Queue.tenantRoom(tenant)-a.hidden[tenant]))
 		}
 	}
 	admit(a)
 	a.guard()
 }
 
-func (s *State) tenantRoom(tenant string) int {
-	if s.waitsForWebhooks(tenant) {
-		return 0
-	}
-	limits := s.tenants[tenant].GetLimits()
-	if limits == nil || limits.MaxRunning == nil {
-		return math.MaxInt32
-	}
-	return int(*limits.MaxRunning) - s.count(tenant, crawl.Running)
-}
-
 func (a *Admission) account(tenant string) *account {
-	if a.accounts[tenant] == nil {
-		queue := a.queues[tenant]
-		acc := &account{limits: a.tenant(tenant).GetLimits(), room: a.tenantRoom(tenant) - a.hidden[tenant], queued: len(queue), round: a.round}
-		acc.runs = a.queuedRuns(tenant)
+	if a.byTenant[tenant] == nil {
+		queue := a.queue.queues[tenant]
+		acc := &account{limits: a.accounts.tenant(a.t, tenant).GetLimits(), room: a.queue.tenantRoom(tenant) - a.hidden[tenant], queued: len(queue), round: a.queue.round}
+		acc.runs = a.queue.queuedRuns(tenant)
 		if acc.waiting = len(queue) - len(acc.runs); len(queue) > 0 {
-			acc.round = max(acc.round, a.crawlInQueue(queue[len(queue)-1]).record.Round)
+			acc.round = max(acc.round, a.queue.crawlInQueue(queue[len(queue)-1]).record.Round)
 		}
-		a.accounts[tenant] = acc
+		a.byTenant[tenant] = acc
 	}
-	return a.accounts[tenant]
+	return a.byTenant[tenant]
 }
 
 // enter starts a crawl if there is more room than the queue needs, and otherwise queues it.
 // The queue is served in rounds that have one crawl of each tenant, so the crawl joins
 // the first round in which its tenant has none. For runs, see urgent.go.
 func (a *Admission) enter(id string, record *wire.CrawlRecord, head *wire.Head) error {
-	if err := a.checkQuota(record.Tenant); err != nil {
+	if err := a.storage.checkQuota(a.t, record.Tenant); err != nil {
 		return err
 	}
-	if err := a.checkEvents(record.Tenant); err != nil {
+	if err := a.webhooks.checkEvents(record.Tenant); err != nil {
 		return err
 	}
 	acc := a.account(record.Tenant)
@@ -236,12 +262,12 @@ func (a *Admission) enter(id string, record *wire.CrawlRecord, head *wire.Head) 
 		acc.waiting++
 		overtaken = a.overtakeRun(acc)
 	}
-	a.queue(id, record, head, overtaken)
+	a.enqueue(id, record, head, overtaken)
 	return nil
 }
 
-// queue gives a crawl the place that another has left, or else the last.
-func (a *Admission) queue(id string, record *wire.CrawlRecord, head *wire.Head, left *crawlState) {
+// enqueue gives a crawl the place that another has left, or else the last.
+func (a *Admission) enqueue(id string, record *wire.CrawlRecord, head *wire.Head, left *crawlState) {
 	acc := a.account(record.Tenant)
 	acc.queued++
 	acc.entered, record.State = true, string(crawl.Queued)
@@ -249,9 +275,9 @@ func (a *Admission) queue(id string, record *wire.CrawlRecord, head *wire.Head, 
 		record.Round, record.Queued = left.record.Round, left.record.Queued
 	} else {
 		acc.round++
-		record.Round, record.Queued = acc.round, a.env.Now.UnixNano()+int64(len(a.txn.Then))
+		record.Round, record.Queued = acc.round, a.t.env.Now.UnixNano()+int64(len(a.t.txn.Then))
 	}
-	a.putCrawl(id, record, head)
+	a.crawls.putCrawl(a.t, id, record, head)
 }
 
 // start names the holder in the transaction that admits the crawl. A crawl that
@@ -263,12 +289,12 @@ func (a *Admission) start(id string, record *wire.CrawlRecord, head *wire.Head) 
 	a.started, acc.started = true, true
 	record.State = string(crawl.Running)
 	if record.Started == 0 {
-		record.Started = a.env.Now.UnixNano()
+		record.Started = a.t.env.Now.UnixNano()
 	}
 	if head.Holder == "" {
-		a.handOver(head, a.placeAnywhere(head))
+		a.workers.handOver(a.t, head, a.workers.placeAnywhere(a.t, head))
 	}
-	a.putCrawl(id, record, head)
+	a.crawls.putCrawl(a.t, id, record, head)
 }
 
 // guard keeps the limits exact although several coordinators admit at once. Each batch
@@ -277,86 +303,44 @@ func (a *Admission) start(id string, record *wire.CrawlRecord, head *wire.Head) 
 // batches conflict only close to a limit.
 func (a *Admission) guard() {
 	if a.started {
-		a.tolerate(keyAdmissions, a.room/AdmissionBatch)
-		a.touch(keyAdmissions)
+		a.t.tolerate(keyAdmissions, a.room/AdmissionBatch)
+		a.t.touch(keyAdmissions)
 	}
-	for tenant, acc := range a.accounts {
+	for tenant, acc := range a.byTenant {
 		if acc.hasBase {
-			a.touch(keyDependents + tenant)
+			a.t.touch(keyDependents + tenant)
 		}
 		switch {
 		case acc.entered, len(acc.lists) > 0:
-			a.tolerate(keyAdmissions+tenant, 0)
+			a.t.tolerate(keyAdmissions+tenant, 0)
 		case acc.started:
-			a.tolerate(keyAdmissions+tenant, acc.room/AdmissionBatch)
+			a.t.tolerate(keyAdmissions+tenant, acc.room/AdmissionBatch)
 		default:
 			continue
 		}
-		a.touch(keyAdmissions + tenant)
+		a.t.touch(keyAdmissions + tenant)
 	}
 }
 
 // StartQueued starts the first queued crawls for which there is room, or for which it can make some.
-func (a *Admission) StartQueued() { a.StartThese(a.NextQueued()) }
-
-// NextQueued returns the ids of the queued crawls whose turn it is.
-func (s *State) NextQueued() (ids []string) {
-	room, hidden := s.maxRunning()-s.count("", crawl.Running), s.hiddenStops()
-	keys := s.firstQueued(min(room-hidden[""], AdmissionBatch), math.MaxInt32, hidden)
-	if room <= 0 {
-		keys = s.firstQueued(AdmissionBatch, SafeRunning, hidden)
-		if len(keys) > 0 && len(s.placesToTake()) == 0 {
-			keys = s.firstBehindRuns(hidden)
-		}
-	}
-	for _, key := range keys {
-		ids = append(ids, s.crawlInQueue(key).id)
-	}
-	return ids
-}
+func (a *Admission) StartQueued() { a.StartThese(a.queue.Next()) }
 
 // StartThese starts those of some crawls that are among the next, until the decision is full.
 func (a *Admission) StartThese(ids []string) {
-	next := slices.DeleteFunc(a.NextQueued(), func(id string) bool { return !slices.Contains(ids, id) })
+	next := slices.DeleteFunc(a.queue.Next(), func(id string) bool { return !slices.Contains(ids, id) })
 	var places []string
 	full := a.room <= 0 && len(next) > 0
 	if full {
-		if places = a.placesToTake(); len(places) == 0 {
-			places, _ = a.runsOfBusiest()
+		if places = a.queue.placesToTake(); len(places) == 0 {
+			places, _ = a.queue.runsOfBusiest()
 		}
 		next = next[:min(len(next), len(places))]
 	}
-	for i := 0; i < len(next) && !a.Full(); i++ {
+	for i := 0; i < len(next) && !a.t.Full(); i++ {
 		if full {
 			a.sendBack(places[len(places)-len(next)+i])
 		}
-		c := a.crawl(next[i])
+		c := a.crawls.crawl(a.t, next[i])
 		a.start(c.id, proto.CloneOf(c.record), copyHead(c.head))
 	}
-}
-
-// firstQueued returns the first n queue keys of crawls that their tenants have room for, if none may run more than most.
-func (s *State) firstQueued(n, most int, hidden map[string]int) (keys []string) {
-	for tenant, queue := range s.queues {
-		if tenant != "" {
-			room := min(s.tenantRoom(tenant), most-s.count(tenant, crawl.Running)) - hidden[tenant]
-			keys = append(keys, queue[:max(0, min(len(queue), n, room))]...)
-		}
-	}
-	slices.Sort(keys)
-	return keys[:max(0, min(n, len(keys)))]
-}
-
-// placesToTake is for a full cluster, in which one tenant's idle crawls could otherwise keep all others out
-// for good. It returns the runs and the newest crawls of the tenant that runs most, down to SafeRunning. They may be
-// sent back to the queue, for crawls of tenants that run fewer than that.
-func (s *State) placesToTake() []string {
-	var running []string
-	for tenant := range s.tenants {
-		if ids := s.lists[listKey{tenant, crawl.Running}]; len(ids) > len(running) {
-			running = ids
-		}
-	}
-	running, _ = s.runsLast(running)
-	return running[min(len(running), SafeRunning):]
 }

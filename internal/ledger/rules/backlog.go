@@ -33,21 +33,21 @@ type Batch struct {
 
 func (b Batch) key() string { return keyBacklog + b.hook + "/" + b.first }
 
-func (s *State) setBatch(name string, batch *wire.EventBatch) {
+func (s *Webhooks) setBatch(name string, batch *wire.EventBatch) {
 	hook, first, _ := strings.Cut(name, "/")
 	count := func(batch *wire.EventBatch, edit func(*sortedSet, string), sign int) {
 		if batch != nil {
-			s.webhooks.backlog.edit(hook, first, edit)
-			s.footprints[batch.Tenant] += sign * bytesPerCrawl
+			s.backlog.edit(hook, first, edit)
+			s.footprints.charge(batch.Tenant, sign*bytesPerCrawl)
 		}
 	}
-	count(s.webhooks.batches[name], (*sortedSet).remove, -1)
+	count(s.batches[name], (*sortedSet).remove, -1)
 	count(batch, (*sortedSet).add, +1)
-	setOrDelete(s.webhooks.batches, name, batch)
+	setOrDelete(s.batches, name, batch)
 }
 
 // front returns the names of a webhook's events that come before its backlog.
-func (s *webhookState) front(hook string) []string {
+func (s *Webhooks) front(hook string) []string {
 	names := s.waiting[hook]
 	if backlog := s.backlog[hook]; len(backlog) > 0 {
 		n, _ := slices.BinarySearch(names, backlog[0])
@@ -57,25 +57,25 @@ func (s *webhookState) front(hook string) []string {
 }
 
 // DueBatches returns at most one for each webhook.
-func (s *State) DueBatches(now time.Time) map[string]Batch {
+func (s *Webhooks) DueBatches(now time.Time) map[string]Batch {
 	return s.DueBatchesPast(now, func(string) int { return 0 })
 }
 
 // DueBatchesPast is DueBatches if so many of each webhook's oldest events are set aside. Those must not fill its front.
-func (s *State) DueBatchesPast(now time.Time, aside func(hook string) int) map[string]Batch {
+func (s *Webhooks) DueBatchesPast(now time.Time, aside func(hook string) int) map[string]Batch {
 	front := func(hook string) int { return frontEvents + min(aside(hook), maxEventsAside) }
 	due := map[string]Batch{}
-	for hook, names := range s.webhooks.waiting {
+	for hook, names := range s.waiting {
 		start := front(hook) + batchEvents
-		for _, last := range s.webhooks.backlog[hook].last(1, "") {
+		for _, last := range s.backlog[hook].last(1, "") {
 			start, _ = slices.BinarySearch(names, last)
 		}
-		if len(names) < start+batchEvents || s.webhooks.byID[hook].Webhook == nil {
+		if len(names) < start+batchEvents || s.byID[hook].Webhook == nil {
 			continue
 		}
-		b := Batch{EventBatch: &wire.EventBatch{Tenant: s.webhooks.byID[hook].Tenant}, hook: hook, first: names[start]}
+		b := Batch{EventBatch: &wire.EventBatch{Tenant: s.byID[hook].Tenant}, hook: hook, first: names[start]}
 		for _, name := range names[start : start+batchEvents] {
-			if event := s.webhooks.events[name]; event.At < now.Add(-settledAfter).UnixNano() && s.StopIsShown(event.Crawl) { // A finish may be taken back.
+			if event := s.events[name]; event.At < now.Add(-settledAfter).UnixNano() && s.crawls.StopIsShown(event.Crawl) { // A finish may be taken back.
 				b.Events = append(b.Events, event)
 			}
 		}
@@ -83,57 +83,57 @@ func (s *State) DueBatchesPast(now time.Time, aside func(hook string) int) map[s
 			due[hook] = b
 		}
 	}
-	for hook, backlog := range s.webhooks.backlog {
-		if s.webhooks.byID[hook].Webhook != nil && len(s.webhooks.front(hook)) < front(hook) {
-			due[hook] = Batch{EventBatch: s.webhooks.batches[hook+"/"+backlog[0]], hook: hook, first: backlog[0]}
+	for hook, backlog := range s.backlog {
+		if s.byID[hook].Webhook != nil && len(s.front(hook)) < front(hook) {
+			due[hook] = Batch{EventBatch: s.batches[hook+"/"+backlog[0]], hook: hook, first: backlog[0]}
 		}
 	}
 	return due
 }
 
 // Shelve replaces a batch's events by its Ref, unless one of them has been delivered meanwhile.
-func (t *Tx) Shelve(b Batch) {
+func (s *Webhooks) Shelve(t *Tx, b Batch) {
 	delivered := func(e *wire.Event) bool {
-		return !slices.Contains(t.webhooks.events[eventName(e)].GetWaiting(), b.hook)
+		return !slices.Contains(s.events[eventName(e)].GetWaiting(), b.hook)
 	}
 	if slices.ContainsFunc(b.Events, delivered) {
 		return
 	}
 	for _, event := range b.Events {
-		t.release(eventName(event), func(hook string) bool { return hook == b.hook })
+		s.release(t, eventName(event), func(hook string) bool { return hook == b.hook })
 	}
 	t.put(b.key(), b.EventBatch)
 }
 
 // Unshelve brings back the events that were read from a batch's Ref. Without any, it counts the batch as lost.
-func (t *Tx) Unshelve(b Batch, events []*wire.Event) {
-	if t.depend(b.key()); !proto.Equal(t.webhooks.batches[b.hook+"/"+b.first], b.EventBatch) {
+func (s *Webhooks) Unshelve(t *Tx, b Batch, events []*wire.Event) {
+	if t.depend(b.key()); !proto.Equal(s.batches[b.hook+"/"+b.first], b.EventBatch) {
 		return
 	}
 	if t.delete(b.key()); len(events) == 0 {
-		t.editStatus(b.hook, func(status *wire.WebhookStatus) { status.Dropped += batchEvents })
+		s.editStatus(t, b.hook, func(status *wire.WebhookStatus) { status.Dropped += batchEvents })
 	}
 	for _, event := range events {
 		name, back := eventName(event), proto.CloneOf(event)
-		back.Waiting = append(slices.Clip(t.webhooks.events[name].GetWaiting()), b.hook)
+		back.Waiting = append(slices.Clip(s.events[name].GetWaiting()), b.hook)
 		t.depend(keyEvent + name)
 		t.put(keyEvent+name, back)
 	}
 }
 
 // dropBacklogs forgets some batches of deleted webhooks.
-func (t *Tx) dropBacklogs() {
-	for hook, backlog := range t.webhooks.backlog {
-		for i := 0; t.webhooks.byID[hook].Webhook == nil && i < len(backlog) && len(t.txn.Then) < batchEvents; i++ {
+func (s *Webhooks) dropBacklogs(t *Tx) {
+	for hook, backlog := range s.backlog {
+		for i := 0; s.byID[hook].Webhook == nil && i < len(backlog) && len(t.txn.Then) < batchEvents; i++ {
 			t.delete(keyBacklog + hook + "/" + backlog[i])
 		}
 	}
 }
 
 // BatchObjects returns those that hold backlogs.
-func (s *State) BatchObjects() map[string]bool {
+func (s *Webhooks) BatchObjects() map[string]bool {
 	objects := map[string]bool{}
-	for _, batch := range s.webhooks.batches {
+	for _, batch := range s.batches {
 		objects[batch.Ref.Object] = true
 		if batch.Twin != nil {
 			objects[batch.Twin.Object] = true

@@ -25,7 +25,7 @@ func findBlock(blocks []*wire.Block, id string) (int, bool) {
 }
 
 // setBlock changes no part of a list that Blocks may have returned.
-func (s *State) setBlock(name string, block *wire.Block) {
+func (s *Accounts) setBlock(name string, block *wire.Block) {
 	tenant, id, _ := strings.Cut(name, "/")
 	blocks := s.blocks[tenant]
 	i, found := findBlock(blocks, id)
@@ -42,7 +42,7 @@ func (s *State) setBlock(name string, block *wire.Block) {
 }
 
 // Blocks returns those of a tenant, oldest first, or of each tenant in turn. The list must not be changed.
-func (s *State) Blocks(tenant string) (all []*wire.Block) {
+func (s *Accounts) Blocks(tenant string) (all []*wire.Block) {
 	if tenant != "" {
 		return s.blocks[tenant]
 	}
@@ -53,7 +53,7 @@ func (s *State) Blocks(tenant string) (all []*wire.Block) {
 }
 
 // Block returns one of any tenant.
-func (s *State) Block(id string) (*wire.Block, error) {
+func (s *Accounts) Block(id string) (*wire.Block, error) {
 	for _, blocks := range s.blocks {
 		if i, found := findBlock(blocks, id); found {
 			return blocks[i], nil
@@ -63,31 +63,31 @@ func (s *State) Block(id string) (*wire.Block, error) {
 }
 
 // CreateBlock returns the block's id, or that of the one which the request has made before.
-func (t *Tx) CreateBlock(block *wire.Block, request string) (string, error) {
+func (s *Accounts) CreateBlock(t *Tx, block *wire.Block, request string) (string, error) {
 	key := blockKey(block.Tenant, block.Id)
 	t.depend(key)
-	if earlier := t.earlierRequest(request); earlier != "" || t.stamps[key].version > 0 {
+	if earlier := s.requests.earlierRequest(t, request); earlier != "" || t.stamps[key].version > 0 {
 		return cmp.Or(earlier, block.Id), nil
 	}
-	if n := len(t.blocks[block.Tenant]); n >= maxBlocks { // A full ledger is no reason to refuse a takedown.
+	if n := len(s.blocks[block.Tenant]); n >= maxBlocks { // A full ledger is no reason to refuse a takedown.
 		return "", fmt.Errorf("%w: the tenant has %d blocks; let one for a prefix or a host replace several", ErrRefused, n)
 	}
 	t.put(key, block)
-	t.noteRequest(request, block.Tenant, block.Id)
+	s.requests.noteRequest(t, request, block.Tenant, block.Id)
 	return block.Id, nil
 }
 
 // DeleteBlock lifts a block.
-func (t *Tx) DeleteBlock(block *wire.Block) { t.delete(blockKey(block.Tenant, block.Id)) }
+func (s *Accounts) DeleteBlock(t *Tx, block *wire.Block) { t.delete(blockKey(block.Tenant, block.Id)) }
 
 // IsReleased reports whether a crawl's captures may be public although it had secrets.
-func (s *State) IsReleased(crawl string) bool { return s.stamps[keyReleased+crawl].version > 0 }
+func (s *Accounts) IsReleased(crawl string) bool { return s.keys.stamps[keyReleased+crawl].version > 0 }
 
 // SetReleased releases a crawl, or takes that back.
-func (t *Tx) SetReleased(crawl string, released bool) {
+func (s *Accounts) SetReleased(t *Tx, crawl string, released bool) {
 	t.depend(keyReleased + crawl)
 	t.depend(keyDeleted + crawl)
-	if released && !t.isDeleted(crawl) {
+	if released && !s.catalog.isDeleted(t, crawl) {
 		t.touch(keyReleased + crawl)
 	} else {
 		t.delete(keyReleased + crawl)

@@ -14,19 +14,19 @@ import (
 const maxCounters = 3
 
 // Cancel ends a crawl and fences its holder, so its archive is final at once.
-func (t *Tx) Cancel(id string) error {
-	c, err := t.unended(id)
+func (s *Crawls) Cancel(t *Tx, id string) error {
+	c, err := s.unended(t, id)
 	if c != nil && c.state() == crawl.Cancelled {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	t.cancel(c, copyHead(c.head))
+	s.cancel(t, c, copyHead(c.head))
 	return nil
 }
 
-func (t *Tx) cancel(c *crawlState, head *wire.Head) {
+func (s *Crawls) cancel(t *Tx, c *crawlState, head *wire.Head) {
 	record := proto.CloneOf(c.record)
 	record.State, record.Reason, record.Finished = string(crawl.Cancelled), "", t.env.Now.UnixNano()
 	head.Holder, head.Standby, head.Copies = "", "", nil
@@ -34,20 +34,20 @@ func (t *Tx) cancel(c *crawlState, head *wire.Head) {
 	if head.Position.GetCountsLate() && record.Suspicion == nil { // A suspect would run outside a cell.
 		head.Counters = maxCounters
 	}
-	t.putCrawl(c.id, record, head)
+	s.putCrawl(t, c.id, record, head)
 }
 
 // BeginCancel is Cancel, unless the crawl has a holder and links that are not counted yet. That
 // holder then stops and counts them, as for a suspension, and the crawl is cancelled when it is released.
-func (t *Tx) BeginCancel(id string) error {
-	c, err := t.unended(id)
+func (s *Crawls) BeginCancel(t *Tx, id string) error {
+	c, err := s.unended(t, id)
 	if err != nil || c.head.Holder == "" || !c.head.Position.GetCountsLate() {
-		return t.Cancel(id)
+		return s.Cancel(t, id)
 	}
 	if !c.record.Cancelling {
 		record := proto.CloneOf(c.record)
 		record.Cancelling = true
-		t.putCrawl(id, record, c.head)
+		s.putCrawl(t, id, record, c.head)
 	}
 	return nil
 }
@@ -55,22 +55,6 @@ func (t *Tx) BeginCancel(id string) error {
 // wantsHolder reports whether a crawl should get one, if it has none.
 func (c *crawlState) wantsHolder() bool {
 	return c.state() == crawl.Running || c.head.GetCounters() > 0 && c.head.Position.GetCountsLate()
-}
-
-// mayGetHolder keeps a cancelled crawl waiting until the store has its cancel. Without the store its few holders would be
-// spent in vain, and each raises the token, so that the cancel's answer would wait for a holder that it does not know.
-func (s *State) mayGetHolder(c *crawlState) bool {
-	return c.wantsHolder() && (c.state() != crawl.Cancelled || s.HasWitnessed(s.stamps[keyCrawl+c.id].revision))
-}
-
-// wakeForCounters must follow each step of the witness.
-func (s *State) wakeForCounters() {
-	for id := range s.orphans {
-		if s.crawls[id].state() == crawl.Cancelled {
-			s.orphansChanged.Fire()
-			return
-		}
-	}
 }
 
 // onlyCounts reports whether a commit leaves what a crawl has done as it is.

@@ -28,23 +28,25 @@ func TestACancelledCrawlGetsAFewHoldersWhichMayOnlyCount(t *testing.T) {
 			head := b.crawl(id).Head
 			to := &wire.Position{Sequence: head.Position.GetSequence() + 1, Saved: saved, Discovered: head.Position.GetDiscovered() + found, CountsLate: countsLate, Log: []*wire.Ref{{}}}
 			c := &wire.Commit{Crawl: id, Token: head.Token, Generation: 1, Position: to, Ending: ending}
-			b.do(func(t *rules.Tx) { t.Commit(head.Holder, []*wire.Commit{c}, make([]*wire.CommitResult, 1), true) })
+			b.do(func(s *rules.State, t *rules.Tx) {
+				s.Workers.Commit(t, head.Holder, []*wire.Commit{c}, make([]*wire.CommitResult, 1), true)
+			})
 		}
 		commit(1, 1, true, wire.Ending_KEEP)
-		b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
 		version, holders := b.crawl(id).Record.Version, int64(0)
-		for ; len(b.Orphans()) > 0 && holders < 10; holders++ {
-			b.do(func(t *rules.Tx) { t.DropLog(id) })
-			b.do(func(t *rules.Tx) { t.Adopt(b.Orphans()[0], nil) })
-			if b.do(func(t *rules.Tx) { t.DropLog(id) }); len(b.Roots()) == 0 {
+		for ; len(b.Workers.Orphans()) > 0 && holders < 10; holders++ {
+			b.do(func(s *rules.State, t *rules.Tx) { s.Storage.DropLog(t, id) })
+			b.do(func(s *rules.State, t *rules.Tx) { s.Workers.Adopt(t, b.Workers.Orphans()[0], nil) })
+			if b.do(func(s *rules.State, t *rules.Tx) { s.Storage.DropLog(t, id) }); len(b.Storage.Roots()) == 0 {
 				t.Fatalf("%s: its log has been dropped", name)
 			}
 			commit(test.saved, 10, test.countsLate, wire.Ending_RELEASE)
 		}
-		b.do(func(t *rules.Tx) { t.DropLog(id) })
+		b.do(func(s *rules.State, t *rules.Tx) { s.Storage.DropLog(t, id) })
 		b.wantState(id, crawl.Cancelled, "")
 		c := b.crawl(id)
-		if p := c.Head.Position; holders != test.holders || p.Discovered != test.counted || p.Saved != 1 || c.Record.Version != version || len(b.Roots()) > 0 {
+		if p := c.Head.Position; holders != test.holders || p.Discovered != test.counted || p.Saved != 1 || c.Record.Version != version || len(b.Storage.Roots()) > 0 {
 			t.Errorf("%s: after %d holders it has %v", name, holders, p)
 		}
 	}
@@ -61,13 +63,15 @@ func TestACancelledCrawlGetsNoHolderUntilTheStoreHasTheCancel(t *testing.T) {
 	id := b.submit("tenant")
 	head := b.crawl(id).Head
 	c := &wire.Commit{Crawl: id, Token: head.Token, Generation: 1, Position: &wire.Position{Sequence: 1, CountsLate: true, Log: []*wire.Ref{{}}}}
-	b.do(func(t *rules.Tx) { t.Commit(head.Holder, []*wire.Commit{c}, make([]*wire.CommitResult, 1), true) })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Workers.Commit(t, head.Holder, []*wire.Commit{c}, make([]*wire.CommitResult, 1), true)
+	})
 	witness()
-	b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
 	if b.adoptOrphans(); b.crawl(id).Head.Holder != "" {
 		t.Fatal("it has got a holder while the store is away")
 	}
-	changed := b.OrphansChanged()
+	changed := b.Workers.OrphansChanged()
 	witness()
 	select {
 	case <-changed:

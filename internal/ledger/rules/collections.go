@@ -4,11 +4,108 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/wire"
 )
+
+// Collections has the tenants' collections, and what says which captures each one holds.
+// A collection's index consists of tables in the store. A membership says what the index has of one crawl.
+// A label is a change to an ended crawl that the catalog lacks so far. An external source is a crawl whose records
+// the crawls of another collection refer to. Each collection is in byPath, byID and paths, or in none of them.
+type Collections struct {
+	byPath, byID map[string]*wire.CollectionRecord
+	paths        sortedSets[string]              // by tenant, and all under ""
+	unended      sortedSets[string]              // its crawls, by id
+	indexes      map[string]*indexState          // by id. One outlasts its collection until the leader drops it
+	labels       map[string]*wire.Label          // by crawl
+	labelled     sortedSets[string]              // those crawls, by tenant
+	externals    map[string]*wire.ExternalSource // by crawl
+	sources      sortedSets[string]              // by the crawl that refers to them
+	erasures     *wire.ErasureCheck
+	lastDeleted  int64 // the revision at which a collection last was
+
+	// What it needs.
+	config     Config
+	backup     *Backup
+	footprints *footprints
+	keys       *keyIndex
+	requests   *Requests
+	catalog    *Catalog
+	crawls     *Crawls
+	schedules  *Schedules
+	storage    *Storage
+	checks     interface{ Damage(id string) []*wire.Ref }
+}
+
+func (s *Collections) init(all *State) {
+	*s = Collections{
+		byPath:    map[string]*wire.CollectionRecord{},
+		byID:      map[string]*wire.CollectionRecord{},
+		paths:     sortedSets[string]{},
+		unended:   sortedSets[string]{},
+		indexes:   map[string]*indexState{},
+		labels:    map[string]*wire.Label{},
+		labelled:  sortedSets[string]{},
+		externals: map[string]*wire.ExternalSource{},
+		sources:   sortedSets[string]{},
+
+		config: all.config, backup: all.Backup, footprints: all.footprints, keys: all.keys, requests: all.Requests,
+		catalog: all.Catalog, checks: all.Checks, crawls: all.Crawls, schedules: all.Schedules, storage: all.Storage,
+	}
+}
+
+// The keys that Collections owns, or what they begin with, and their values.
+const (
+	keyCollection     = "collection/" // + tenant/name: wire.CollectionRecord
+	keyTable          = "table/"      // + collection's id/name: wire.CollectionTable
+	keyMember         = "member/"     // + collection's id/crawl: wire.Membership
+	keyLabel          = "label/"      // + crawl: wire.Label
+	keyExternalSource = "guest/"      // + crawl: wire.ExternalSource
+	keyErasures       = "erasures/"   // wire.ErasureCheck
+)
+
+var collectionKinds = []kind{
+	{
+		prefix: keyCollection, awaited: true, value: message[wire.CollectionRecord],
+		apply: func(s *State, c *change) { s.Collections.setCollection(c.name, as[wire.CollectionRecord](c)) },
+		alters: func(s *State, w write) Shown {
+			tenant, name, _ := strings.Cut(w.name, "/")
+			if w.Delete { // Its crawls are then shown without a collection.
+				return shownOf(tenant, Subject{TopicCollections, name}, Subject{TopicPublished, ""}, Subject{TopicCrawls, ""})
+			}
+			return shownOf(tenant, Subject{TopicCollections, name}, Subject{TopicPublished, ""})
+		},
+	},
+	{
+		prefix: keyTable, value: message[wire.CollectionTable],
+		apply: func(s *State, c *change) { s.Collections.applyToIndex(c) },
+	},
+	{
+		prefix: keyMember, value: message[wire.Membership],
+		apply: func(s *State, c *change) { s.Collections.applyToIndex(c) },
+	},
+	{
+		prefix: keyLabel, awaited: true, value: message[wire.Label],
+		apply: func(s *State, c *change) { s.Collections.setLabel(c.name, as[wire.Label](c)) },
+		alters: func(s *State, w write) Shown {
+			if w.Delete { // A label is deleted only with its crawl.
+				return Shown{}
+			}
+			return shownOf(written(w, new(wire.Label)).Tenant, Subject{TopicCrawls, w.name}, Subject{TopicCollections, ""}, Subject{TopicPublic, ""})
+		},
+	},
+	{
+		prefix: keyExternalSource, value: message[wire.ExternalSource],
+		apply: func(s *State, c *change) { s.Collections.setExternalSource(c.name, as[wire.ExternalSource](c)) },
+	},
+	{
+		prefix: keyErasures, value: message[wire.ErasureCheck],
+		apply: func(s *State, c *change) { s.Collections.erasures = as[wire.ErasureCheck](c) },
+	},
+}
 
 // maxCollections is for each tenant.
 const maxCollections = 1000
@@ -23,74 +120,56 @@ type Collection struct {
 	First, Last   int64 // the start and the end of those whose captures it has, or zero
 }
 
-type collectionState struct {
-	byPath, byID map[string]*wire.CollectionRecord
-	paths        sortedSets[string]              // by tenant, and all under ""
-	unended      sortedSets[string]              // its crawls, by id
-	indexes      map[string]*indexState          // by id. One outlasts its collection until the leader drops it
-	labels       map[string]*wire.Label          // by crawl
-	labelled     sortedSets[string]              // those crawls, by tenant
-	externals    map[string]*wire.ExternalSource // by crawl
-	sources      sortedSets[string]              // by the crawl that refers to them
-}
-
-func newCollectionState() collectionState {
-	return collectionState{
-		map[string]*wire.CollectionRecord{}, map[string]*wire.CollectionRecord{}, sortedSets[string]{}, sortedSets[string]{},
-		map[string]*indexState{}, map[string]*wire.Label{}, sortedSets[string]{}, map[string]*wire.ExternalSource{}, sortedSets[string]{},
-	}
-}
-
 // CollectionPath is the name of a collection among those of all tenants.
 func CollectionPath(tenant, name string) string { return tenant + "/" + name }
 
-func (s *State) setCollection(path string, record *wire.CollectionRecord) {
+func (s *Collections) setCollection(path string, record *wire.CollectionRecord) {
 	index := func(record *wire.CollectionRecord, edit func(*sortedSet, string), sign int) {
-		s.collections.paths.edit("", path, edit)
-		s.collections.paths.edit(record.Tenant, path, edit)
-		s.footprints[record.Tenant] += sign * (bytesPerCrawl + proto.Size(record))
-		s.addStored(record.Tenant, int64(sign)*backlogBytes(record))
+		s.paths.edit("", path, edit)
+		s.paths.edit(record.Tenant, path, edit)
+		s.footprints.charge(record.Tenant, sign*(bytesPerCrawl+proto.Size(record)))
+		s.storage.addStored(record.Tenant, int64(sign)*backlogBytes(record))
 	}
-	old := s.collections.byPath[path]
+	old := s.byPath[path]
 	if old != nil {
 		index(old, (*sortedSet).remove, -1)
-		delete(s.collections.byID, old.Id)
+		delete(s.byID, old.Id)
 		s.editIndex(old.Id, func(*indexState) {})
 	}
-	if setOrDelete(s.collections.byPath, path, record); record != nil {
+	if setOrDelete(s.byPath, path, record); record != nil {
 		index(record, (*sortedSet).add, +1)
-		s.collections.byID[record.Id] = record
+		s.byID[record.Id] = record
 		s.editIndex(record.Id, func(*indexState) {})
 	}
 	if old.GetId() != record.GetId() {
 		if old != nil {
-			s.catalog.collectionDeleted = s.revision
+			s.lastDeleted = s.keys.revision
 		}
 		for _, id := range slices.Concat(s.catalog.prunedIn[old.GetId()], s.catalog.prunedIn[record.GetId()]) {
-			s.indexUnapplied(id)
+			s.catalog.indexUnapplied(id)
 		}
 	}
 }
 
-// Collection describes one of a tenant's collections.
-func (s *State) Collection(tenant, name string) (Collection, error) {
-	record := s.collections.byPath[CollectionPath(tenant, name)]
+// Get describes one of a tenant's collections.
+func (s *Collections) Get(tenant, name string) (Collection, error) {
+	record := s.byPath[CollectionPath(tenant, name)]
 	if record == nil {
 		return Collection{}, ErrNoCollection
 	}
 	return s.describeCollection(record), nil
 }
 
-func (s *State) describeCollection(record *wire.CollectionRecord) Collection {
+func (s *Collections) describeCollection(record *wire.CollectionRecord) Collection {
 	if held := record.Before; held != nil { // Its index is being made again.
 		return Collection{record, held.Crawls, held.Bytes, held.First, held.Last}
 	}
 	var have, stale wire.MemberTotals
-	index := s.collections.indexes[record.Id]
+	index := s.indexes[record.Id]
 	for _, table := range index.tables {
 		have.Add(table.Totals)
 	}
-	unended := slices.Clone(s.collections.unended[record.Id])
+	unended := slices.Clone(s.unended[record.Id])
 	for id, m := range index.memberships {
 		if stale.Add(m.Indexed.Totals()); s.endIsShown(id) {
 			have.Add(m.Now.Totals())
@@ -99,52 +178,52 @@ func (s *State) describeCollection(record *wire.CollectionRecord) Collection {
 		}
 	}
 	for _, id := range unended {
-		if have.Crawls++; s.witnessedHead(s.crawls[id]) != nil {
-			have.Bytes += s.witnessedHead(s.crawls[id]).GetPosition().GetArchiveBytes()
+		if have.Crawls++; s.crawls.witnessedHead(s.crawls.byID[id]) != nil {
+			have.Bytes += s.crawls.witnessedHead(s.crawls.byID[id]).GetPosition().GetArchiveBytes()
 		}
 	}
 	return Collection{record, max(0, have.Crawls-stale.Crawls), max(0, have.Bytes-stale.Bytes), have.First, have.Last}
 }
 
 // IsIn reports whether a crawl that has not ended is in the collection with an id.
-func (s *State) IsIn(id, collection string) bool {
-	return s.crawls[id] != nil && s.crawls[id].record.GetCollection() == collection
+func (s *Collections) IsIn(id, collection string) bool {
+	return s.crawls.byID[id] != nil && s.crawls.byID[id].record.GetCollection() == collection
 }
 
-// Collections returns those of a tenant, or of all, whose CollectionPath follows one.
-func (s *State) Collections(tenant, after string, limit int) (page []Collection) {
-	paths := s.collections.paths[tenant]
+// List returns those of a tenant, or of all, whose CollectionPath follows one.
+func (s *Collections) List(tenant, after string, limit int) (page []Collection) {
+	paths := s.paths[tenant]
 	first, _ := slices.BinarySearch(paths, after+"\x00")
 	for _, path := range paths[first:min(len(paths), first+limit)] {
-		page = append(page, s.describeCollection(s.collections.byPath[path]))
+		page = append(page, s.describeCollection(s.byPath[path]))
 	}
 	return page
 }
 
 // collection returns a collection on which the decision now depends, or nil.
-func (t *Tx) collection(tenant, name string) *wire.CollectionRecord {
+func (s *Collections) collection(t *Tx, tenant, name string) *wire.CollectionRecord {
 	t.depend(keyCollection + CollectionPath(tenant, name))
-	return t.collections.byPath[CollectionPath(tenant, name)]
+	return s.byPath[CollectionPath(tenant, name)]
 }
 
-func (t *Tx) putCollection(record *wire.CollectionRecord) {
+func (s *Collections) putCollection(t *Tx, record *wire.CollectionRecord) {
 	t.put(keyCollection+CollectionPath(record.Tenant, record.Name), record)
 }
 
 // collectionID returns what a crawl's record says of the collection that its spec names.
-func (t *Tx) collectionID(tenant, name string) (string, error) {
+func (s *Collections) collectionID(t *Tx, tenant, name string) (string, error) {
 	if name == "" {
 		return "", nil
 	}
-	if record := t.collection(tenant, name); record != nil {
+	if record := s.collection(t, tenant, name); record != nil {
 		return record.Id, nil
 	}
 	return "", &BoundError{"collection", "the crawl's tenant has no such collection"}
 }
 
-// CreateCollection does nothing if the same request has made it already. That is a digest, as in a Submission.
-func (t *Tx) CreateCollection(record *wire.CollectionRecord, request string) error {
-	earlier, existing := t.earlierRequest(request), t.collection(record.Tenant, record.Name)
+// Create does nothing if the same request has made it already. That is a digest, as in a Submission.
+func (s *Collections) Create(t *Tx, record *wire.CollectionRecord, request string) error {
+	earlier, existing := s.requests.earlierRequest(t, request), s.collection(t, record.Tenant, record.Name)
 	switch {
 	case existing != nil && (existing.Id == record.Id || existing.Id == earlier):
 		return nil
@@ -152,50 +231,76 @@ func (t *Tx) CreateCollection(record *wire.CollectionRecord, request string) err
 		return fmt.Errorf("%w: there is a collection of that name already", ErrConflict)
 	case earlier != "":
 		return fmt.Errorf("%w: the collection that this Idempotency-Key made has been deleted", ErrConflict)
-	case len(t.collections.paths[record.Tenant]) >= maxCollections: // Writes in flight may pass it by a little.
+	case len(s.paths[record.Tenant]) >= maxCollections: // Writes in flight may pass it by a little.
 		return fmt.Errorf("%w: a tenant may have %d collections; delete some", ErrRefused, maxCollections)
 	}
-	t.putCollection(record)
-	t.noteRequest(request, record.Tenant, record.Id)
-	return t.checkFootprint(record.Tenant)
+	s.putCollection(t, record)
+	s.requests.noteRequest(t, request, record.Tenant, record.Id)
+	return s.footprints.check(record.Tenant)
 }
 
-// EditCollection has edit change a copy of a collection's record, unless the same request has been made before.
-func (t *Tx) EditCollection(tenant, name, request string, edit func(*wire.CollectionRecord) error) error {
-	old := t.collection(tenant, name)
+// Edit has edit change a copy of a collection's record, unless the same request has been made before.
+func (s *Collections) Edit(t *Tx, tenant, name, request string, edit func(*wire.CollectionRecord) error) error {
+	old := s.collection(t, tenant, name)
 	if old == nil {
 		return ErrNoCollection
-	} else if t.earlierRequest(request) != "" {
+	} else if s.requests.earlierRequest(t, request) != "" {
 		return nil
 	}
 	record := proto.CloneOf(old)
 	if err := edit(record); err != nil {
 		return err
 	}
-	t.putCollection(record)
+	s.putCollection(t, record)
 	// A tenant that is full can still make a collection private.
-	if full := t.checkFootprint(tenant); full == nil {
-		t.noteRequest(request, tenant, CrawlIDPrefix(t.env.Now))
+	if full := s.footprints.check(tenant); full == nil {
+		s.requests.noteRequest(t, request, tenant, CrawlIDPrefix(t.env.Now))
 	} else if len(record.Title)+len(record.Metadata) > len(old.Title)+len(old.Metadata) {
 		return full
 	}
 	return nil
 }
 
-// DeleteCollection leaves its crawls in no collection. It refuses while a schedule names it, since no run could be made.
-func (t *Tx) DeleteCollection(record *wire.CollectionRecord) error {
-	if t.collection(record.Tenant, record.Name).GetId() != record.Id {
+// Delete leaves its crawls in no collection. It refuses while a schedule names it, since no run could be made.
+func (s *Collections) Delete(t *Tx, record *wire.CollectionRecord) error {
+	if s.collection(t, record.Tenant, record.Name).GetId() != record.Id {
 		return nil // an earlier try has landed
 	}
 	t.depend(keyDependents + record.Tenant) // for a schedule that is being made
 	named := fmt.Appendf(nil, `"collection":%q`, record.Name)
-	for _, id := range t.schedules.ids[record.Tenant] {
-		if s := t.schedules.byID[id]; bytes.Contains(s.Record.Spec, named) {
-			if spec, _ := t.schedule(id).Spec(); spec.Collection == record.Name {
+	for _, id := range s.schedules.ids[record.Tenant] {
+		if schedule := s.schedules.byID[id]; bytes.Contains(schedule.Record.Spec, named) {
+			if spec, _ := s.schedules.schedule(t, id).Spec(); spec.Collection == record.Name {
 				return fmt.Errorf("%w: the runs of the schedule %s go into the collection; delete or change that first", ErrConflict, id)
 			}
 		}
 	}
 	t.delete(keyCollection + CollectionPath(record.Tenant, record.Name))
 	return nil
+}
+
+// AccessTo returns who may read a collection, or "" if there is none. The decision now depends on that.
+func (s *Collections) AccessTo(t *Tx, tenant, collection string) string {
+	if collection == "" {
+		return ""
+	}
+	return s.collection(t, tenant, collection).GetAccess()
+}
+
+// Destination returns the collection into which a tenant's crawl will go, or "" if it has ended. The decision now depends on that.
+func (s *Collections) Destination(t *Tx, tenant, id string) string {
+	if c, err := s.crawls.unended(t, id); err == nil && c.record.Tenant == tenant {
+		return s.byID[c.record.Collection].GetName()
+	}
+	return ""
+}
+
+// LastDeletion changes whenever a collection may have been deleted.
+func (s *Collections) LastDeletion() int64 { return max(s.keys.loaded, s.lastDeleted) }
+
+// indexCrawl adds a crawl to the sets of its collection, or removes it.
+func (s *Collections) indexCrawl(c *crawlState, edit func(*sortedSet, string)) {
+	if c.record.Collection != "" && !c.state().Ended() {
+		s.unended.edit(c.record.Collection, c.id, edit)
+	}
 }

@@ -14,11 +14,11 @@ import (
 // Commit advances one lease's heads, each one if it passes its own checks, and fills in results.
 // A commit is accepted only from the lease that the head names, under the head's token.
 // It leaves nil the results of the last ones, if the decision is full before their turn.
-func (t *Tx) Commit(leaseID string, commits []*wire.Commit, results []*wire.CommitResult, renew bool) {
+func (s *Workers) Commit(t *Tx, leaseID string, commits []*wire.Commit, results []*wire.CommitResult, renew bool) {
 	clear(results)
-	lease := t.lease(leaseID)
+	lease := s.lease(t, leaseID)
 	if failpoint.On("no-fence") && lease == nil {
-		t.commitUnfenced(commits, results)
+		s.commitUnfenced(t, commits, results)
 		return
 	}
 	if lease == nil {
@@ -29,7 +29,7 @@ func (t *Tx) Commit(leaseID string, commits []*wire.Commit, results []*wire.Comm
 	}
 	t.depend(keyGenerations)
 	for i := 0; i < len(commits) && !t.Full(); i++ {
-		results[i] = t.commit(lease, commits[i])
+		results[i] = s.commit(t, lease, commits[i])
 	}
 	if renew && !lease.Dismissed {
 		t.touch(keyRenewal + leaseID)
@@ -38,30 +38,30 @@ func (t *Tx) Commit(leaseID string, commits []*wire.Commit, results []*wire.Comm
 
 func rejection(why string) *wire.CommitResult { return &wire.CommitResult{Rejected: true, Why: why} }
 
-func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
-	c := t.crawl(commit.Crawl)
+func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.CommitResult {
+	c := s.crawls.crawl(t, commit.Crawl)
 	if c == nil || (c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token) && !failpoint.On("no-token-check") {
 		return rejection(fmt.Sprintf("the lease does not hold the partition under token %d", commit.Token))
 	}
 	head := copyHead(c.head)
 	advances := commit.Position != nil && !samePosition(commit.Position, head.Position)
 	// A holder may know of commits, seals and edits that the ledger has lost. Until it has looked, it can only let go.
-	convened, onlyLetsGo := t.epoch() > 1 && commit.Epoch != t.epoch(), commit.Position == nil && commit.Ending == wire.Ending_RELEASE
+	convened, onlyLetsGo := s.backup.epoch() > 1 && commit.Epoch != s.backup.epoch(), commit.Position == nil && commit.Ending == wire.Ending_RELEASE
 	if repeats := commit.Position != nil && !advances; convened && !repeats && !onlyLetsGo {
 		return &wire.CommitResult{Rejected: true, Convened: true, Why: "the coordinators have convened"}
 	}
 	if advances {
-		why := t.whyRejected(c, commit)
+		why := s.whyRejected(t, c, commit)
 		if failpoint.On("late-commit") && commit.Position.Sequence <= head.Position.GetSequence() {
 			why = ""
 		}
 		if why != "" {
-			t.fence(head) // the holder then starts again from the head
+			s.backup.fence(head) // the holder then starts again from the head
 			if c.state() == crawl.Cancelled {
 				head.Holder = "" // or it might do so for ever
 			}
 			t.put(keyHead+c.id, head)
-			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
+			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < s.storage.generations.GetFloor()}
 		}
 		head.Position, head.Slow = commit.Position, commit.Slow
 		if t.env.Now.Sub(time.Unix(0, head.Losses.GetSince())) > lossMemory {
@@ -69,18 +69,18 @@ func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 		}
 	}
 	if commit.Ending != wire.Ending_KEEP {
-		t.endHolding(c, head, lease, commit)
+		s.endHolding(t, c, head, lease, commit)
 		return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps}
 	}
 	if commit.WantsStandby {
-		if t.nameStandby(head, commit.Successor); head.Standby != "" {
-			head.Copies = []string{lease.Lease.Address, t.standbyAddress(head)}
+		if s.nameStandby(t, head, commit.Successor); head.Standby != "" {
+			head.Copies = []string{lease.Lease.Address, s.standbyAddress(head)}
 		}
 	}
 	if advances || head.Standby != c.head.Standby {
 		t.put(keyHead+c.id, head)
 	}
-	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps, StandbyAddress: t.standbyAddress(head)}
+	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps, StandbyAddress: s.standbyAddress(head)}
 }
 
 // samePosition recognises the repeat of a commit that has landed.
@@ -89,13 +89,13 @@ func samePosition(a, b *wire.Position) bool {
 }
 
 // whyRejected says why a holder's commit may not advance its head, or returns "" if it may.
-func (t *Tx) whyRejected(c *crawlState, commit *wire.Commit) string {
+func (s *Workers) whyRejected(t *Tx, c *crawlState, commit *wire.Commit) string {
 	from, to, maxPages := c.head.Position, commit.Position, c.spec.Limits.MaxPages
 	switch {
 	case to.Sequence <= from.GetSequence(), to.Sequence > from.GetSequence()+1 && !commit.CatchesUp:
 		return fmt.Sprintf("sequence %d does not follow %d", to.Sequence, from.GetSequence())
-	case commit.Generation < t.generations.GetFloor() && !failpoint.On("no-floor"):
-		return fmt.Sprintf("generation %d lies below the floor, %d", commit.Generation, t.generations.Floor)
+	case commit.Generation < s.storage.generations.GetFloor() && !failpoint.On("no-floor"):
+		return fmt.Sprintf("generation %d lies below the floor, %d", commit.Generation, s.storage.generations.Floor)
 	case to.Saved < from.GetSaved(), to.Failed < from.GetFailed(),
 		to.Discovered < from.GetDiscovered(), to.ArchiveBytes < from.GetArchiveBytes():
 		return "a count would fall"
@@ -114,17 +114,17 @@ func (t *Tx) whyRejected(c *crawlState, commit *wire.Commit) string {
 
 // endHolding takes a partition from its holder. A holder's verdict that the crawl
 // is finished or paused counts only if no user has changed the crawl meanwhile.
-func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, commit *wire.Commit) {
+func (s *Workers) endHolding(t *Tx, c *crawlState, head *wire.Head, holder *leaseState, commit *wire.Commit) {
 	head.Holder = ""
 	endTrial(head, t.env.Now)
 	switch {
 	case c.record.Cancelling && !c.state().Ended():
-		t.cancel(c, head)
+		s.crawls.cancel(t, c, head)
 	case c.state() != crawl.Running:
 		head.Standby, head.Copies = "", nil
 		t.put(keyHead+c.id, head)
-	case commit.Ending == wire.Ending_RELEASE || commit.Version != t.version(c):
-		t.handOver(head, t.successor(head, holder, commit.Successor))
+	case commit.Ending == wire.Ending_RELEASE || commit.Version != s.version(c):
+		s.handOver(t, head, s.successor(t, head, holder, commit.Successor))
 		t.put(keyHead+c.id, head)
 	default:
 		head.Standby, head.Copies = "", nil
@@ -134,17 +134,17 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 			record.State, record.Finished = string(crawl.Finished), t.env.Now.UnixNano()
 			head.Position, head.Unconcluded = head.Position.Concluded(commit.Conclusion), head.Position.Undoing(commit.Conclusion)
 		}
-		t.putCrawl(c.id, record, head)
+		s.crawls.putCrawl(t, c.id, record, head)
 	}
 }
 
 // successor prefers the worker that the holder asked for, then its standby, and then any but the holder.
-func (t *Tx) successor(head *wire.Head, holder *leaseState, asked string) *leaseState {
-	if lease := t.leases[asked]; lease != nil && t.responsive(lease) {
+func (s *Workers) successor(t *Tx, head *wire.Head, holder *leaseState, asked string) *leaseState {
+	if lease := s.leases[asked]; lease != nil && s.responsive(t, lease) {
 		return lease
 	}
-	if lease := t.place(head, func(l *leaseState) bool { return l != holder && t.responsive(l) }); lease != nil {
-		return t.orStandby(head, lease)
+	if lease := s.place(t, head, func(l *leaseState) bool { return l != holder && s.responsive(t, l) }); lease != nil {
+		return s.orStandby(t, head, lease)
 	}
-	return t.placeAnywhere(head)
+	return s.placeAnywhere(t, head)
 }

@@ -16,8 +16,8 @@ func TestAConclusionCountsOnlyIfTheCrawlDoesFinish(t *testing.T) {
 			Crawl: c.ID, Token: c.Head.Token, Version: c.Version - overtaken, Generation: 1, Ending: wire.Ending_FINISH, Position: &wire.Position{Sequence: 1, Saved: 1},
 			Conclusion: &wire.Conclusion{Skips: map[string]int64{"max_bytes": 30}, Warnings: []*wire.Warning{{Code: "crawl_limit_reached", Count: 30}}},
 		}
-		b.do(func(t *rules.Tx) {
-			t.Commit(c.Head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true)
+		b.do(func(s *rules.State, t *rules.Tx) {
+			s.Workers.Commit(t, c.Head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true)
 		})
 		if got := b.crawl(c.ID).Head.Position; got.Saved != 1 || got.Skips["max_bytes"] != want || (len(got.Warnings) > 0) != (want > 0) {
 			t.Errorf("%d versions behind, it has left %v", overtaken, got)

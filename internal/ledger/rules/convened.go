@@ -3,7 +3,6 @@ package rules
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,11 +22,11 @@ func firstToken(epoch int64) int64 {
 	return (epoch - 1) * tokensPerEpoch
 }
 
-func (s *State) epoch() int64 { return s.witness.record.GetEpoch() }
+func (s *Backup) epoch() int64 { return s.record.GetEpoch() }
 
 // fence gives a head a new token. That of a head without commits needs no jump, since PrepareHeads
 // has seen to it. So a new crawl's token counts its holders, by which its early moves are bounded.
-func (s *State) fence(head *wire.Head) {
+func (s *Backup) fence(head *wire.Head) {
 	if s.hasInheritedToken(head) {
 		head.Token = firstToken(s.epoch())
 	} else {
@@ -36,7 +35,7 @@ func (s *State) fence(head *wire.Head) {
 }
 
 // hasInheritedToken reports whether an earlier epoch may have issued a head's token, and later ones.
-func (s *State) hasInheritedToken(head *wire.Head) bool {
+func (s *Backup) hasInheritedToken(head *wire.Head) bool {
 	return head.Position.GetSequence() > 0 && head.Token < firstToken(s.epoch())
 }
 
@@ -67,13 +66,5 @@ func PrepareHeads(values map[string][]byte, epoch int64) error {
 	return nil
 }
 
-// noteConvening is for a State that has just been loaded. The time that convening took counts as silence
-// for each lease that has not been renewed in this epoch, since none could be renewed in it.
-func (s *State) noteConvening(now time.Time) {
-	s.reloaded = now.Add(-time.Duration(s.witness.record.GetUnrenewedMs()) * time.Millisecond)
-	for id, lease := range s.leases {
-		if s.stamps[keyRenewal+id].version == 0 {
-			lease.heard = s.reloaded
-		}
-	}
-}
+// Epoch counts the raft groups that the ledger has had.
+func (s *Backup) Epoch() int64 { return s.epoch() }

@@ -61,20 +61,20 @@ func (c Crawl) HasChangeKey(key string) bool {
 var ErrNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
 
 // Unshown is Crawl for a caller that shows nobody the result, which therefore need not be witnessed.
-func (s *State) Unshown(id string) (Crawl, error) {
-	c := s.crawls[id]
+func (s *Crawls) Unshown(id string) (Crawl, error) {
+	c := s.byID[id]
 	if c == nil || s.witnessedHead(c) != nil {
-		return s.Crawl(id)
+		return s.Get(id)
 	}
-	latest := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id], Relabelled: s.catalog.root.GetRelabelled()}
-	return s.Labelled(latest, s.collections.labels[id]), nil
+	latest := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.storage.files[id], Relabelled: s.catalog.root.GetRelabelled()}
+	return s.collections.Labelled(latest, s.collections.labels[id]), nil
 }
 
-// Crawl describes a crawl of any tenant.
-func (s *State) Crawl(id string) (Crawl, error) {
-	c := s.crawls[id]
+// Get describes a crawl of any tenant.
+func (s *Crawls) Get(id string) (Crawl, error) {
+	c := s.byID[id]
 	if c == nil {
-		return s.absent(id)
+		return s.catalog.absent(id)
 	}
 	witnessed := s.witnessedHead(c)
 	if witnessed == nil {
@@ -82,31 +82,31 @@ func (s *State) Crawl(id string) (Crawl, error) {
 	}
 	head := shownHead(c, witnessed)
 	result := Crawl{
-		ID: id, Version: s.version(c), Record: s.shownRecord(c), Spec: s.boundSpec(c), Head: head, Files: s.shownFiles(id, head),
+		ID: id, Version: s.workers.version(c), Record: s.shownRecord(c), Spec: s.boundSpec(c), Head: head, Files: s.shownFiles(id, head),
 		Token: witnessed.last.Token, Recovering: c.recovery != nil,
 	}
 	if failpoint.On("show-new-holder") {
 		result.Token = c.head.Token
 	}
 	result.Growing = !s.Showable(id) && !onlyCounts(head.Position, c.head.Position)
-	result.Unwitnessed = !s.HasWitnessed(s.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
+	result.Unwitnessed = !s.backup.HasWitnessed(s.keys.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
 	if c.spec.IsImport() && c.state().Ended() && (s.hidesStop(c) || result.Growing) { // Its unindexed files are dated by its end.
 		result.UnshownSince = c.record.Finished / int64(time.Second)
 	}
-	for i := 0; len(result.Files) < len(s.files[id]) && i < len(s.files[id]); i++ {
-		if file := s.files[id][i]; !slices.Contains(result.Files, file) {
+	for i := 0; len(result.Files) < len(s.storage.files[id]) && i < len(s.storage.files[id]); i++ {
+		if file := s.storage.files[id][i]; !slices.Contains(result.Files, file) {
 			result.UnshownSince = min(cmp.Or(result.UnshownSince, file.SealedUnix), file.SealedUnix)
 		}
 	}
-	if lease := s.leases[witnessed.last.Holder]; lease != nil {
+	if lease := s.workers.leases[witnessed.last.Holder]; lease != nil {
 		result.Worker = lease.Lease.Name
 	}
 	if c.state() == crawl.Queued {
-		ahead, _ := slices.BinarySearch(s.queues[""], c.queueKey())
+		ahead, _ := slices.BinarySearch(s.queue.queues[""], c.queueKey())
 		result.QueuePosition = ahead + 1
 	}
 	result.Relabelled = s.catalog.root.GetRelabelled()
-	return s.Labelled(result, s.collections.labels[id]), nil
+	return s.collections.Labelled(result, s.collections.labels[id]), nil
 }
 
 // Query selects crawls. Its empty strings match all.
@@ -117,12 +117,12 @@ type Query struct {
 	Limit  int
 }
 
-// Crawls returns the newest that match, and whether there are more. It also says whether all are Showable.
-func (s *State) Crawls(query Query) (page []Crawl, more, settled bool, err error) {
+// List returns the newest that match, and whether there are more. It also says whether all are Showable.
+func (s *Crawls) List(query Query) (page []Crawl, more, settled bool, err error) {
 	ids := s.shownList(query)
 	settled = true
 	for _, id := range slices.Backward(ids.last(query.Limit, "")) {
-		c, err := s.Crawl(id)
+		c, err := s.Get(id)
 		if err != nil {
 			return nil, false, false, err
 		}
@@ -132,12 +132,12 @@ func (s *State) Crawls(query Query) (page []Crawl, more, settled bool, err error
 }
 
 // unended returns a crawl that can still be changed.
-func (t *Tx) unended(id string) (*crawlState, error) {
-	c := t.crawl(id)
+func (s *Crawls) unended(t *Tx, id string) (*crawlState, error) {
+	c := s.crawl(t, id)
 	if c == nil {
 		return nil, ErrNoCrawl
 	}
-	if running := t.unfinished(c); running != nil {
+	if running := s.unfinished(t, c); running != nil {
 		return running, nil
 	}
 	if c.state().Ended() {
@@ -158,9 +158,9 @@ func changeKeyDigest(key string) uint64 {
 // if there is nothing to write. A change with the same key as an earlier one does nothing. That matters
 // because a try that its client gave up can arrive much later, and would undo what was ordered since.
 // For the same reason, a change that is not needed must still leave its key.
-func (t *Tx) recordForChange(c *crawlState, key string, needed bool) (*wire.CrawlRecord, error) {
+func (s *Crawls) recordForChange(t *Tx, c *crawlState, key string, needed bool) (*wire.CrawlRecord, error) {
 	digest, keyed := changeKeyDigest(key), key != ""
-	if keyed && (slices.Contains(c.record.Orders, digest) || t.requests[olderChange(c.id, digest)] != nil) {
+	if keyed && (slices.Contains(c.record.Orders, digest) || s.requests.byDigest[olderChange(c.id, digest)] != nil) {
 		t.repeats = t.stamps[keyCrawl+c.id].revision
 		return nil, nil
 	} else if !keyed && !needed {
@@ -168,7 +168,7 @@ func (t *Tx) recordForChange(c *crawlState, key string, needed bool) (*wire.Craw
 	}
 	record := proto.CloneOf(c.record)
 	if keyed && len(record.Orders) >= maxChangeKeys {
-		if err := t.checkFootprint(record.Tenant); err != nil {
+		if err := s.footprints.check(record.Tenant); err != nil {
 			return nil, err
 		}
 		record.Orders = record.Orders[1:]
@@ -183,12 +183,12 @@ func (t *Tx) recordForChange(c *crawlState, key string, needed bool) (*wire.Craw
 func olderChange(id string, digest uint64) string { return fmt.Sprintf("%s-%x", id, digest) }
 
 // Edit changes a crawl's spec, apart from its seeds. It fails with edit's error or a *BoundError.
-func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
-	c, err := t.unended(id)
+func (s *Crawls) Edit(t *Tx, id, key string, edit func(*crawl.Spec) error) error {
+	c, err := s.unended(t, id)
 	if err != nil {
 		return err
 	}
-	record, err := t.recordForChange(c, key, true)
+	record, err := s.recordForChange(t, c, key, true)
 	if record == nil {
 		return err
 	}
@@ -196,14 +196,14 @@ func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
 	if err := json.Unmarshal(c.record.Spec, &spec); err != nil {
 		return err
 	}
-	limits := t.tenant(c.record.Tenant).GetLimits()
+	limits := s.accounts.tenant(t, c.record.Tenant).GetLimits()
 	spec = withinBounds(spec, limits)
 	spec.Seeds = slices.Clone(c.seeds)
-	spec = t.Labelled(Crawl{Record: record, Spec: spec}, nil).Spec
+	spec = s.collections.Labelled(Crawl{Record: record, Spec: spec}, nil).Spec
 	if err := edit(&spec); err != nil {
 		return err
 	}
-	if record.Collection, err = t.collectionID(record.Tenant, spec.Collection); err != nil {
+	if record.Collection, err = s.collections.collectionID(t, record.Tenant, spec.Collection); err != nil {
 		return err
 	}
 	if err := checkBounds(spec, limits); err != nil {
@@ -213,11 +213,11 @@ func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
 		return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}
 	}
 	record.Spec = encodeSpec(spec)
-	if err := t.checkFootprint(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
+	if err := s.footprints.check(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
 		return err
 	}
-	t.noteMoving(c, record)
-	t.putCrawl(id, record, c.head)
+	s.collections.noteMoving(t, c, record)
+	s.putCrawl(t, id, record, c.head)
 	return nil
 }
 
@@ -237,15 +237,15 @@ func compactJSON(v any) []byte {
 
 // Suspend frees a crawl's place among those that run. Its holder keeps the
 // partition until it has committed what it fetched.
-func (t *Tx) Suspend(id, key string) error {
-	c, err := t.unended(id)
+func (s *Crawls) Suspend(t *Tx, id, key string) error {
+	c, err := s.unended(t, id)
 	if err != nil {
 		return err
 	}
-	record, err := t.recordForChange(c, key, c.state() != crawl.Suspended)
+	record, err := s.recordForChange(t, c, key, c.state() != crawl.Suspended)
 	if record != nil {
 		record.State, record.Reason = string(crawl.Suspended), ""
-		t.putCrawl(id, record, c.head)
+		s.putCrawl(t, id, record, c.head)
 	}
 	return err
 }

@@ -11,18 +11,15 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// Epoch counts the raft groups that the ledger has had.
-func (s *State) Epoch() int64 { return s.epoch() }
-
 // MayListErased reports whether a collection may list captures whose files have gone, without knowing that they are damaged.
-func (s *State) MayListErased(collection string) bool {
+func (s *Collections) MayListErased(collection string) bool {
 	_, found := slices.BinarySearch(s.erasures.GetCollections(), collection)
-	return found || s.erasures.GetEpoch() != s.epoch()
+	return found || s.erasures.GetEpoch() != s.backup.epoch()
 }
 
 // SetErasureCheck says how far the leader has got.
-func (t *Tx) SetErasureCheck(check *wire.ErasureCheck) {
-	if t.depend(keyErasures); !proto.Equal(check, t.erasures) {
+func (s *Collections) SetErasureCheck(t *Tx, check *wire.ErasureCheck) {
+	if t.depend(keyErasures); !proto.Equal(check, s.erasures) {
 		t.put(keyErasures, check)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 // Every coordinator applies a delivery under the ledger's lock, so its cost must not grow with a tenant's backlog.
 func TestADeliveryMovesNoOtherWaitingEvent(t *testing.T) {
-	s, hooks := newWebhookState(), []string{"a", "b"}
+	s, hooks := NewState(Config{}).Webhooks, []string{"a", "b"}
 	for at := range int64(100) {
 		s.setEvent(timeKey(at, ""), &wire.Event{Tenant: "t", Waiting: hooks})
 	}

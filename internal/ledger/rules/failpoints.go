@@ -5,9 +5,9 @@ package rules
 import "github.com/harborlight/fairshare/internal/wire"
 
 // commitUnfenced takes the commits of a lease that has expired.
-func (t *Tx) commitUnfenced(commits []*wire.Commit, results []*wire.CommitResult) {
+func (s *Workers) commitUnfenced(t *Tx, commits []*wire.Commit, results []*wire.CommitResult) {
 	for i, commit := range commits {
-		head := copyHead(t.crawl(commit.Crawl).head)
+		head := copyHead(s.crawls.crawl(t, commit.Crawl).head)
 		head.Position, results[i] = commit.Position, &wire.CommitResult{}
 		t.put(keyHead+commit.Crawl, head)
 	}

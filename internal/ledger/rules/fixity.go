@@ -15,52 +15,81 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-const (
-	// A tenant has up to maxVerifications. The oldest that has ended makes room for the next.
-	maxVerifications = 1000
-	// Beyond maxDebts, the replica is filled again from the crawl on that found no room.
-	maxDebts = 50_000
-)
-
-type fixityState struct {
+// Checks knows how far sealed files have been checked and copied to the replica, and where they are damaged.
+// The patrol goes through all files in turn. A verification is a check of one crawl that a user has asked for.
+// A debt is a crawl whose changes the replica has yet to follow. Each crawl in due is in verified too.
+type Checks struct {
 	patrol        *wire.Patrol
 	findings      *wire.Findings
 	replica       *wire.Replica
 	debts         map[string]*wire.ReplicaDebt
 	verifications map[string]*wire.Verification // by crawl
 	verified, due sortedSets[string]            // by tenant: the crawls that have one, and those that await a check's end
+	damage        map[string]*wire.Damage       // by crawl
+
+	// What it needs.
+	backup  *Backup
+	keys    *keyIndex
+	catalog *Catalog
+	crawls  *Crawls
+	storage *Storage
 }
 
-func newFixityState() fixityState {
-	return fixityState{
-		debts: map[string]*wire.ReplicaDebt{}, verifications: map[string]*wire.Verification{}, verified: sortedSets[string]{}, due: sortedSets[string]{},
+func (s *Checks) init(all *State) {
+	*s = Checks{
+		debts:         map[string]*wire.ReplicaDebt{},
+		verifications: map[string]*wire.Verification{},
+		verified:      sortedSets[string]{},
+		due:           sortedSets[string]{},
+		damage:        map[string]*wire.Damage{},
+
+		backup: all.Backup, keys: all.keys, catalog: all.Catalog, crawls: all.Crawls, storage: all.Storage,
 	}
 }
 
-func (f *fixityState) apply(c *change) {
-	switch c.kind {
-	case keyPatrol:
-		f.patrol = as[wire.Patrol](c)
-	case keyFindings:
-		f.findings = as[wire.Findings](c)
-	case keyReplica:
-		f.replica = as[wire.Replica](c)
-	case keyDebt:
-		setOrDelete(f.debts, c.name, as[wire.ReplicaDebt](c))
-	case keyVerification:
-		id, tenant, _ := strings.Cut(c.name, "/")
-		v := as[wire.Verification](c)
-		setOrDelete(f.verifications, id, v)
-		f.verified.edit(tenant, id, (*sortedSet).remove)
-		f.due.edit(tenant, id, (*sortedSet).remove)
-		if v != nil {
-			f.verified.edit(tenant, id, (*sortedSet).add)
-		}
-		if isDue(v) {
-			f.due.edit(tenant, id, (*sortedSet).add)
-		}
-	}
+// The keys that Checks owns, or what they begin with, and their values.
+const (
+	keyPatrol       = "patrol/"       // wire.Patrol
+	keyFindings     = "repairs/"      // wire.Findings
+	keyVerification = "verification/" // + crawl/tenant: wire.Verification
+	keyReplica      = "replica/"      // wire.Replica
+	keyDebt         = "replica-debt/" // + crawl: wire.ReplicaDebt
+	keyDamage       = "damage/"       // + crawl: wire.Damage; it stays when the crawl retires
+)
+
+var checkKinds = []kind{
+	{
+		prefix: keyPatrol, value: message[wire.Patrol],
+		apply: func(s *State, c *change) { s.Checks.patrol = as[wire.Patrol](c) },
+	},
+	{
+		prefix: keyFindings, value: message[wire.Findings],
+		apply: func(s *State, c *change) { s.Checks.findings = as[wire.Findings](c) },
+	},
+	{
+		prefix: keyVerification, value: message[wire.Verification],
+		apply: func(s *State, c *change) { s.Checks.setVerification(c.name, as[wire.Verification](c)) },
+	},
+	{
+		prefix: keyReplica, value: message[wire.Replica],
+		apply: func(s *State, c *change) { s.Checks.replica = as[wire.Replica](c) },
+	},
+	{
+		prefix: keyDebt, value: message[wire.ReplicaDebt],
+		apply: func(s *State, c *change) { setOrDelete(s.Checks.debts, c.name, as[wire.ReplicaDebt](c)) },
+	},
+	{
+		prefix: keyDamage, value: message[wire.Damage],
+		apply: func(s *State, c *change) { setOrDelete(s.Checks.damage, c.name, as[wire.Damage](c)) },
+	},
 }
+
+const (
+	// A tenant has up to maxVerifications. The oldest that has ended makes room for the next.
+	maxVerifications = 1000
+	// Beyond maxDebts, the replica is filled again from the crawl on that found no room.
+	maxDebts = 50_000
+)
 
 func isDue(v *wire.Verification) bool { return v.GetAsked() != 0 || v.GetRunning() != nil }
 
@@ -74,26 +103,26 @@ type Fixity struct {
 }
 
 // Fixity describes a crawl, whether or not it has retired.
-func (s *State) Fixity(id string) Fixity {
-	v := s.fixity.verifications[id]
-	return Fixity{max(v.GetLast().GetBegan(), s.fixity.patrol.CheckedSince(id)), isDue(v), v.GetLast()}
+func (s *Checks) Fixity(id string) Fixity {
+	v := s.verifications[id]
+	return Fixity{max(v.GetLast().GetBegan(), s.patrol.CheckedSince(id)), isDue(v), v.GetLast()}
 }
 
 // AskToVerify has a check of a crawl begin after now.
-func (t *Tx) AskToVerify(id, tenant string) error {
+func (s *Checks) AskToVerify(t *Tx, id, tenant string) error {
 	t.depend(verificationKey(id, tenant))
-	if t.isDeleted(id) {
+	if s.catalog.isDeleted(t, id) {
 		return ErrNoCrawl
 	}
-	all := t.fixity.verifications
-	if excess := len(t.fixity.verified[tenant]) + 1 - maxVerifications; excess > 0 && all[id] == nil {
-		ended := slices.DeleteFunc(slices.Clone(t.fixity.verified[tenant]), func(id string) bool { return isDue(all[id]) })
+	all := s.verifications
+	if excess := len(s.verified[tenant]) + 1 - maxVerifications; excess > 0 && all[id] == nil {
+		ended := slices.DeleteFunc(slices.Clone(s.verified[tenant]), func(id string) bool { return isDue(all[id]) })
 		if len(ended) < excess {
 			return fmt.Errorf("%w: %d of your crawls are waiting to be verified", ErrRefused, maxVerifications)
 		}
 		slices.SortFunc(ended, func(a, b string) int { return cmp.Compare(all[a].Last.GetBegan(), all[b].Last.GetBegan()) })
 		for _, old := range ended[:min(excess, HeadsPerTxn)] {
-			t.Drop(t.leftover(verificationKey(old, tenant)))
+			t.Drop(s.keys.leftover(verificationKey(old, tenant)))
 		}
 	}
 	if v := all[id]; v.GetAsked() == 0 {
@@ -103,15 +132,15 @@ func (t *Tx) AskToVerify(id, tenant string) error {
 }
 
 // VerifyingTenants returns those that await a check.
-func (s *State) VerifyingTenants() []string { return slices.Collect(maps.Keys(s.fixity.due)) }
+func (s *Checks) VerifyingTenants() []string { return slices.Collect(maps.Keys(s.due)) }
 
 // BeginCheck returns the tenant's check that is running, or else begins the one that has waited longest. It may return nil.
-func (t *Tx) BeginCheck(tenant string) (id string, _ *wire.Check) {
-	all := t.fixity.verifications
-	if len(t.fixity.due[tenant]) == 0 {
+func (s *Checks) BeginCheck(t *Tx, tenant string) (id string, _ *wire.Check) {
+	all := s.verifications
+	if len(s.due[tenant]) == 0 {
 		return "", nil
 	}
-	id = slices.MinFunc(t.fixity.due[tenant], func(a, b string) int {
+	id = slices.MinFunc(s.due[tenant], func(a, b string) int {
 		return cmp.Or(cmp.Compare(all[b].Running.GetBegan(), all[a].Running.GetBegan()), cmp.Compare(all[a].Asked, all[b].Asked))
 	})
 	t.depend(verificationKey(id, tenant))
@@ -124,8 +153,8 @@ func (t *Tx) BeginCheck(tenant string) (id string, _ *wire.Check) {
 }
 
 // AdvanceCheck notes how far the running check of a crawl has got.
-func (t *Tx) AdvanceCheck(id, tenant string, check *wire.Check, ended bool) {
-	key, v := verificationKey(id, tenant), t.fixity.verifications[id]
+func (s *Checks) AdvanceCheck(t *Tx, id, tenant string, check *wire.Check, ended bool) {
+	key, v := verificationKey(id, tenant), s.verifications[id]
 	switch t.depend(key); {
 	case v.GetRunning().GetBegan() != check.Began:
 	case ended:
@@ -136,15 +165,15 @@ func (t *Tx) AdvanceCheck(id, tenant string, check *wire.Check, ended bool) {
 }
 
 // Patrol returns how far that has got. It is nil before the first round.
-func (s *State) Patrol() *wire.Patrol { return s.fixity.patrol }
+func (s *Checks) Patrol() *wire.Patrol { return s.patrol }
 
 // SetPatrol replaces that.
-func (t *Tx) SetPatrol(p *wire.Patrol) { t.put(keyPatrol, p) }
+func (s *Checks) SetPatrol(t *Tx, p *wire.Patrol) { t.put(keyPatrol, p) }
 
 // CountRepairs adds to the cluster's totals. A decision that is made again may count twice.
-func (t *Tx) CountRepairs(f *wire.Findings) {
+func (s *Checks) CountRepairs(t *Tx, f *wire.Findings) {
 	t.depend(keyFindings)
-	t.put(keyFindings, t.fixity.findings.Plus(&wire.Findings{Restored: f.Restored, Mended: f.Mended}))
+	t.put(keyFindings, s.findings.Plus(&wire.Findings{Restored: f.Restored, Mended: f.Mended}))
 }
 
 // Copyables are what a crawl has for the replica.
@@ -171,27 +200,20 @@ func (c Copyables) Equal(other Copyables) bool {
 }
 
 // Copyables returns those of the crawls in the ledger that have any, whether or not the store has witnessed them.
-func (s *State) Copyables() map[string]Copyables {
+func (s *Checks) Copyables() map[string]Copyables {
 	all := map[string]Copyables{}
-	for id, c := range s.crawls {
-		if own := CopyablesOf(c.head, s.files[id]); !own.Equal(Copyables{}) {
+	for id, c := range s.crawls.byID {
+		if own := CopyablesOf(c.head, s.storage.files[id]); !own.Equal(Copyables{}) {
 			all[id] = own
 		}
 	}
 	return all
 }
 
-// IDsFrom returns the first n crawls in the ledger from an id on.
-func (s *State) IDsFrom(from string, n int) []string {
-	ids := s.lists[listKey{}]
-	first, _ := slices.BinarySearch(ids, from)
-	return slices.Clone(ids[first:min(len(ids), first+n)])
-}
-
 // DamagedCrawls returns all that have the warning, in no order.
-func (s *State) DamagedCrawls() []string {
+func (s *Checks) DamagedCrawls() []string {
 	ids := slices.Collect(maps.Keys(s.damage))
-	for id, c := range s.logged {
+	for id, c := range s.crawls.logged {
 		if len(c.head.Gaps) > 0 && s.damage[id] == nil {
 			ids = append(ids, id)
 		}
@@ -201,17 +223,17 @@ func (s *State) DamagedCrawls() []string {
 
 // Replica returns the cluster's, or nil, and the revision for SetReplica. Each epoch fills it again, since any
 // may have begun from a backup, and the replica has then followed deletions of which the ledger knows nothing.
-func (s *State) Replica() (*wire.Replica, int64) {
-	r := s.fixity.replica
-	if r != nil && r.Epoch != s.epoch() {
+func (s *Checks) Replica() (*wire.Replica, int64) {
+	r := s.replica
+	if r != nil && r.Epoch != s.backup.epoch() {
 		r = proto.CloneOf(r)
-		r.Epoch, r.Filled, r.From = s.epoch(), false, ""
+		r.Epoch, r.Filled, r.From = s.backup.epoch(), false, ""
 	}
-	return r, s.stamps[keyReplica].revision
+	return r, s.keys.stamps[keyReplica].revision
 }
 
 // SetReplica replaces or deletes the record, unless it has changed since a revision.
-func (t *Tx) SetReplica(r *wire.Replica, revision int64) {
+func (s *Checks) SetReplica(t *Tx, r *wire.Replica, revision int64) {
 	if t.depend(keyReplica); t.stamps[keyReplica].revision != revision {
 		return
 	} else if r == nil {
@@ -228,10 +250,10 @@ type Debt struct {
 }
 
 // SomeDebts returns up to n, by crawl. Each call may choose others.
-func (s *State) SomeDebts(n int) map[string]Debt {
+func (s *Checks) SomeDebts(n int) map[string]Debt {
 	debts := map[string]Debt{}
-	for id, debt := range s.fixity.debts {
-		if debts[id] = (Debt{debt.Deleted, debt.Unchecked, s.leftover(keyDebt + id)}); len(debts) == n {
+	for id, debt := range s.debts {
+		if debts[id] = (Debt{debt.Deleted, debt.Unchecked, s.keys.leftover(keyDebt + id)}); len(debts) == n {
 			break
 		}
 	}
@@ -239,31 +261,31 @@ func (s *State) SomeDebts(n int) map[string]Debt {
 }
 
 // OweReplica leaves a debt for a crawl of which the replica lacks something.
-func (t *Tx) OweReplica(id string) {
+func (s *Checks) OweReplica(t *Tx, id string) {
 	t.depend(keyDebt + id)
-	t.oweReplica(t.fixity.debts[id].GetDeleted(), id)
+	s.oweReplica(t, s.debts[id].GetDeleted(), id)
 }
 
 // SetUnchecked leaves a debt that says whether the replica's copy of a crawl must be read again. If there is no room, that is left to the patrol.
-func (t *Tx) SetUnchecked(id string, unchecked bool) {
+func (s *Checks) SetUnchecked(t *Tx, id string, unchecked bool) {
 	t.depend(keyDebt + id)
-	debt := t.fixity.debts[id]
-	if t.fixity.replica != nil && debt.GetUnchecked() != unchecked && (debt != nil || len(t.fixity.debts) < maxDebts) {
+	debt := s.debts[id]
+	if s.replica != nil && debt.GetUnchecked() != unchecked && (debt != nil || len(s.debts) < maxDebts) {
 		t.put(keyDebt+id, &wire.ReplicaDebt{Deleted: debt.GetDeleted(), Unchecked: unchecked})
 	}
 }
 
 // oweReplica goes with each change to crawls that the ledger will not show afterwards. It never holds that up.
-func (t *Tx) oweReplica(deleted bool, ids ...string) {
+func (s *Checks) oweReplica(t *Tx, deleted bool, ids ...string) {
 	if len(ids) == 0 {
 		return
 	}
-	switch r := t.fixity.replica; {
+	switch r := s.replica; {
 	case r == nil:
 		t.depend(keyReplica) // or the filling of a new one could pass them too early
-	case len(t.fixity.debts) < maxDebts:
+	case len(s.debts) < maxDebts:
 		for _, id := range ids {
-			t.put(keyDebt+id, &wire.ReplicaDebt{Deleted: deleted, Unchecked: t.fixity.debts[id].GetUnchecked()})
+			t.put(keyDebt+id, &wire.ReplicaDebt{Deleted: deleted, Unchecked: s.debts[id].GetUnchecked()})
 		}
 	default:
 		t.depend(keyReplica)
@@ -277,12 +299,12 @@ func (t *Tx) oweReplica(deleted bool, ids ...string) {
 
 // forgetFixity is for a crawl that is erased. One decision may erase several, so
 // it leaves a debt that finds no room to ForgetDeletions.
-func (t *Tx) forgetFixity(id, tenant string) {
-	if t.fixity.verifications[id] != nil {
+func (s *Checks) forgetFixity(t *Tx, id, tenant string) {
+	if s.verifications[id] != nil {
 		t.delete(verificationKey(id, tenant))
 	}
-	if t.fixity.replica != nil && len(t.fixity.debts) < maxDebts {
-		t.oweReplica(true, id)
+	if s.replica != nil && len(s.debts) < maxDebts {
+		s.oweReplica(t, true, id)
 	}
 }
 
@@ -295,15 +317,27 @@ type FixityTotals struct {
 	Lag              time.Duration // likewise
 }
 
-func (s *State) fixityTotals(now time.Time) FixityTotals {
-	f := &s.fixity
-	totals := FixityTotals{Damaged: len(s.DamagedCrawls()), Restored: f.findings.GetRestored(), Mended: f.findings.GetMended()}
+func (s *Checks) setVerification(name string, v *wire.Verification) {
+	id, tenant, _ := strings.Cut(name, "/")
+	setOrDelete(s.verifications, id, v)
+	s.verified.edit(tenant, id, (*sortedSet).remove)
+	s.due.edit(tenant, id, (*sortedSet).remove)
+	if v != nil {
+		s.verified.edit(tenant, id, (*sortedSet).add)
+	}
+	if isDue(v) {
+		s.due.edit(tenant, id, (*sortedSet).add)
+	}
+}
+
+func (s *Checks) fixityTotals(now time.Time) FixityTotals {
+	totals := FixityTotals{Damaged: len(s.DamagedCrawls()), Restored: s.findings.GetRestored(), Mended: s.findings.GetMended()}
 	replica, _ := s.Replica()
 	totals.Filling = replica != nil && !replica.Filled
-	if since := f.replica.GetBehindSince(); since != 0 {
+	if since := s.replica.GetBehindSince(); since != 0 {
 		totals.Lag = now.Sub(time.Unix(0, since))
 	}
-	if p := f.patrol; p != nil {
+	if p := s.patrol; p != nil {
 		totals.Overdue = max(0, now.Sub(time.Unix(0, p.Deadline)))
 	}
 	return totals

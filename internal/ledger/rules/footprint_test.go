@@ -13,13 +13,15 @@ import (
 func TestANearlyFullLedgerRefusesNewCrawlsUntilThereIsRoom(t *testing.T) {
 	b := newBook(t, 1000)
 	b.State = rules.NewState(rules.Config{MaxRunning: 1000, MaxBytes: 1 << 20})
-	b.do(func(t *rules.Tx) { b.check(t.CreateTenant("modest", nil, nil)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Accounts.CreateTenant(t, "modest", nil, nil)) })
 	spec := crawl.DefaultSpec()
 	spec.Seeds = []string{strings.Repeat("x", 50_000)}
 	var ids []string
 	submit := func(tenant string) (err error) {
 		s := rules.Submission{ID: fmt.Sprint("crawl", len(ids)), Tenant: tenant, Spec: spec}
-		b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { _, err = a.Submit(s) }) })
+		b.do(func(state *rules.State, t *rules.Tx) {
+			state.Admit(t, func(a *rules.Admission) { _, err = a.Submit(s) })
+		})
 		if err == nil {
 			ids = append(ids, s.ID)
 		}
@@ -32,8 +34,8 @@ func TestANearlyFullLedgerRefusesNewCrawlsUntilThereIsRoom(t *testing.T) {
 	}
 	b.check(submit("modest"))
 	for _, id := range ids[:4] {
-		b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
-		b.do(func(t *rules.Tx) { t.Retire([]string{id}) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
+		b.do(func(s *rules.State, t *rules.Tx) { s.Catalog.Retire(t, []string{id}) })
 	}
 	b.check(submit("operator"))
 }

@@ -33,8 +33,8 @@ type Hold struct {
 }
 
 // Hold returns false unless the crawl is held.
-func (s *State) Hold(id string, now time.Time) (Hold, bool) {
-	kept := s.catalog.kept[id]
+func (s *Catalog) Hold(id string, now time.Time) (Hold, bool) {
+	kept := s.kept[id]
 	if kept == nil || s.IsPruned(id) {
 		return Hold{}, false
 	}
@@ -48,7 +48,7 @@ func (s *State) Hold(id string, now time.Time) (Hold, bool) {
 		h.Reason = HeldForSchedule
 	case !kept.Thinned && s.mayComeToBeNeeded(kept, now):
 		h.Reason = HeldForRunning
-	case kept.Needed || len(s.ReferencesTo(id))+len(s.Followers(id)) > 0:
+	case kept.Needed || len(s.collections.ReferencesTo(id))+len(s.checks.Followers(id)) > 0:
 		h.Reason = HeldAsNeeded
 	default:
 		h.Reason = HeldUnexamined
@@ -57,8 +57,8 @@ func (s *State) Hold(id string, now time.Time) (Hold, bool) {
 }
 
 // Holds returns up to limit of a tenant's, the newest crawls first.
-func (s *State) Holds(tenant string, now time.Time, limit int) (holds []Hold) {
-	ids := s.catalog.keptOf[tenant]
+func (s *Catalog) Holds(tenant string, now time.Time, limit int) (holds []Hold) {
+	ids := s.keptOf[tenant]
 	for i := len(ids) - 1; i >= max(0, len(ids)-maxHeldSearched) && len(holds) < limit; i-- {
 		if h, held := s.Hold(ids[i], now); held {
 			holds = append(holds, h)
@@ -68,16 +68,16 @@ func (s *State) Holds(tenant string, now time.Time, limit int) (holds []Hold) {
 }
 
 // SetUnreadable notes whether damage hides what others need of a crawl. It does nothing unless the crawl is kept.
-func (t *Tx) SetUnreadable(id string, unreadable bool) {
-	if t.catalog.kept[id].GetUnreadable() != unreadable {
-		t.editKept(id, func(kept *wire.KeptCrawl) { kept.Unreadable = unreadable })
+func (s *Catalog) SetUnreadable(t *Tx, id string, unreadable bool) {
+	if s.kept[id].GetUnreadable() != unreadable {
+		s.editKept(t, id, func(kept *wire.KeptCrawl) { kept.Unreadable = unreadable })
 	}
 }
 
 // WantsDiscard reports whether a deleted crawl should go even if damage hides that an import needs it.
-func (s *State) WantsDiscard(id string) bool { return s.catalog.kept[id].GetDiscard() }
+func (s *Catalog) WantsDiscard(id string) bool { return s.kept[id].GetDiscard() }
 
 // AskToDiscard says so of a crawl that is held already.
-func (t *Tx) AskToDiscard(id string) {
-	t.editKept(id, func(kept *wire.KeptCrawl) { kept.Discard = true })
+func (s *Catalog) AskToDiscard(t *Tx, id string) {
+	s.editKept(t, id, func(kept *wire.KeptCrawl) { kept.Discard = true })
 }

@@ -34,9 +34,9 @@ func (a *Admission) enterNew(s Submission, record *wire.CrawlRecord) error {
 	} else if s.Spec.Import.From != crawl.FromUpload {
 		return a.enter(s.ID, record, head)
 	}
-	err := cmp.Or(a.checkQuota(s.Tenant), a.checkEvents(s.Tenant))
+	err := cmp.Or(a.storage.checkQuota(a.t, s.Tenant), a.webhooks.checkEvents(s.Tenant))
 	if record.State, record.Reason = string(crawl.Paused), crawl.ReasonUpload; err == nil {
-		a.putCrawl(s.ID, record, head)
+		a.crawls.putCrawl(a.t, s.ID, record, head)
 	}
 	return err
 }
@@ -49,9 +49,9 @@ func (a *Admission) enterList(s Submission, record *wire.CrawlRecord, head *wire
 	isRival := func(other crawl.Spec) bool {
 		return other.Collection == s.Spec.Collection && slices.Equal(other.Seeds, s.Spec.Seeds) && other.Import.Overlaps(s.Spec.Import)
 	}
-	if slices.ContainsFunc(slices.Concat(acc.lists, a.listsUnknownTo(s, record.Collection)), isRival) {
+	if slices.ContainsFunc(slices.Concat(acc.lists, a.crawls.listsUnknownTo(s, record.Collection)), isRival) {
 		return ErrListImported
-	} else if a.listImports(s.Tenant)+len(acc.lists) >= crawl.MaxListImports {
+	} else if a.crawls.listImports(s.Tenant)+len(acc.lists) >= crawl.MaxListImports {
 		return fmt.Errorf("%w: the tenant has %d imports of lists that have not ended", ErrRefused, crawl.MaxListImports)
 	}
 	err := a.enter(s.ID, record, head)
@@ -62,13 +62,13 @@ func (a *Admission) enterList(s Submission, record *wire.CrawlRecord, head *wire
 }
 
 // listsUnknownTo returns the specs of a collection's imports of lists whose sound captures a new one would not pass over.
-func (s *State) listsUnknownTo(next Submission, collection string) (specs []crawl.Spec) {
+func (s *Crawls) listsUnknownTo(next Submission, collection string) (specs []crawl.Spec) {
 	for _, id := range s.lists[listKey{next.Tenant, ""}] {
-		c := s.crawls[id]
+		c := s.byID[id]
 		if c.spec.Import.From != crawl.FromWASAPI || c.record.Collection != collection || slices.Contains(next.Spec.Import.After, id) {
 			continue
 		}
-		if spec := c.spec; !c.state().Ended() || c.head.Position.GetSaved() > 0 && !s.HasOwnDamage(id) {
+		if spec := c.spec; !c.state().Ended() || c.head.Position.GetSaved() > 0 && !s.checks.HasOwnDamage(id) {
 			spec.Seeds = c.seeds
 			specs = append(specs, spec)
 		}
@@ -77,10 +77,10 @@ func (s *State) listsUnknownTo(next Submission, collection string) (specs []craw
 }
 
 // listImports counts those of a tenant that have not ended.
-func (s *State) listImports(tenant string) (n int) {
+func (s *Crawls) listImports(tenant string) (n int) {
 	for _, state := range []crawl.State{crawl.Queued, crawl.Running, crawl.Suspended, crawl.Paused} {
 		for _, id := range s.lists[listKey{tenant, state}] {
-			if s.crawls[id].spec.Import.From == crawl.FromWASAPI {
+			if s.byID[id].spec.Import.From == crawl.FromWASAPI {
 				n++
 			}
 		}
@@ -90,26 +90,26 @@ func (s *State) listImports(tenant string) (n int) {
 
 // CompleteUpload admits an import whose file is stored. It returns its id, or that of an earlier one that the same request has made.
 func (a *Admission) CompleteUpload(id, request string, file *wire.ImportFile) (string, error) {
-	if earlier := a.earlierRequest(request); earlier != "" {
+	if earlier := a.requests.earlierRequest(a.t, request); earlier != "" {
 		return earlier, nil
 	}
-	c, err := a.unended(id)
+	c, err := a.crawls.unended(a.t, id)
 	if c != nil && !c.awaitsUpload() {
 		return id, nil // an earlier try has landed
 	} else if err != nil {
 		return "", err
 	}
-	if limits := a.tenant(c.record.Tenant).GetLimits(); limits != nil && limits.MaxBytes != nil && a.stored[c.record.Tenant]+file.Size >= *limits.MaxBytes {
+	if limits := a.accounts.tenant(a.t, c.record.Tenant).GetLimits(); limits != nil && limits.MaxBytes != nil && a.storage.stored[c.record.Tenant]+file.Size >= *limits.MaxBytes {
 		return "", fmt.Errorf("%w: the tenant's max_bytes no longer leaves room for the file; delete some crawls", ErrRefused)
 	}
 	record, head := proto.CloneOf(c.record), copyHead(c.head)
 	head.Position = &wire.Position{Import: &wire.Import{Files: 1, Taken: 1, Open: []*wire.ImportFile{file}, Bytes: file.Size, StoredBytes: file.Size}}
 	if a.moved[id] = true; c.state() == crawl.Suspended {
-		a.putCrawl(id, record, head)
+		a.crawls.putCrawl(a.t, id, record, head)
 	} else if err := a.enter(id, record, head); err != nil {
 		return "", err
 	}
-	a.noteRequest(request, record.Tenant, id)
+	a.requests.noteRequest(a.t, request, record.Tenant, id)
 	return id, nil
 }
 
@@ -117,9 +117,9 @@ func (a *Admission) CompleteUpload(id, request string, file *wire.ImportFile) (s
 const UploadTime = 24 * time.Hour
 
 // AbandonedUploads returns the imports whose coordinator has failed while their file was arriving, or whose repeat has succeeded.
-func (s *State) AbandonedUploads(now time.Time) (ids []string) {
+func (s *Crawls) AbandonedUploads(now time.Time) (ids []string) {
 	for _, id := range slices.Concat(s.lists[listKey{"", crawl.Paused}], s.lists[listKey{"", crawl.Cancelled}]) {
-		if c := s.crawls[id]; c.awaitsUpload() && (now.Sub(time.Unix(0, c.record.Created)) > UploadTime+time.Hour || s.MadeBy(c.record.Request) != "") {
+		if c := s.byID[id]; c.awaitsUpload() && (now.Sub(time.Unix(0, c.record.Created)) > UploadTime+time.Hour || s.requests.MadeBy(c.record.Request) != "") {
 			ids = append(ids, id)
 		}
 	}

@@ -17,7 +17,7 @@ func inventoryPrefix(term int64) string { return fmt.Sprint(term, "/") }
 
 // Inherited returns the inventory of the term just before this one, if that left any.
 // An older one proves nothing, since a term in between has given out hosts too.
-func (s *State) Inherited(term Term) (hosts []uint64, ok bool) {
+func (s *Hosts) Inherited(term Term) (hosts []uint64, ok bool) {
 	for name, part := range s.inventory {
 		if (term.follows || term.IsFirst()) && strings.HasPrefix(name, inventoryPrefix(term.number-1)) {
 			ok = true
@@ -31,13 +31,13 @@ func (s *State) Inherited(term Term) (hosts []uint64, ok bool) {
 
 // SaveInventory adds a part to a term's inventory, in place of all others if it is fresh.
 // Each part has a serial of its own, so a try that lands late can only list too much.
-func (t *Tx) SaveInventory(term Term, serial int, hosts []uint64, fresh bool) {
+func (s *Hosts) SaveInventory(t *Tx, term Term, serial int, hosts []uint64, fresh bool) {
 	name, part := fmt.Sprint(inventoryPrefix(term.number), serial), make([]byte, 0, 8*len(hosts))
 	for _, listing := range hosts {
 		part = binary.LittleEndian.AppendUint64(part, listing)
 	}
 	t.txn.Then = append(t.txn.Then, kv.Write{Key: keyInventory + name, Value: part})
-	for other := range t.inventory {
+	for other := range s.inventory {
 		if fresh && other != name {
 			t.delete(keyInventory + other)
 		}

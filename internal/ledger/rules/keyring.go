@@ -13,7 +13,7 @@ import (
 const OperatorTenant = "operator"
 
 // hasLostItsRoot reports whether a named token is the operator's, whose own has been replaced since it was made.
-func (s *State) hasLostItsRoot(token *wire.TokenRecord) bool {
+func (s *Secrets) hasLostItsRoot(token *wire.TokenRecord) bool {
 	if token.GetTenant() != OperatorTenant {
 		return false
 	} else if s.keyring == nil {
@@ -23,18 +23,18 @@ func (s *State) hasLostItsRoot(token *wire.TokenRecord) bool {
 }
 
 // ReadKeys returns those that sign read tokens, as the ledger keeps them.
-func (s *State) ReadKeys() []string { return s.keyring.GetReadKeys() }
+func (s *Secrets) ReadKeys() []string { return s.keyring.GetReadKeys() }
 
 // RenewKeyring deletes the tokens that have ended with the operator's own, and replaces the keys that sign read tokens.
-func (t *Tx) RenewKeyring(renew func(readKeys []string) []string) {
+func (s *Secrets) RenewKeyring(t *Tx, renew func(readKeys []string) []string) {
 	t.depend(keyKeyring)
-	next := &wire.Keyring{Operator: t.config.Operator, ReadKeys: renew(slices.Clone(t.ReadKeys()))}
-	if t.keyring != nil && bytes.Equal(t.keyring.Operator, next.Operator) && slices.Equal(t.keyring.ReadKeys, next.ReadKeys) {
+	next := &wire.Keyring{Operator: s.config.Operator, ReadKeys: renew(slices.Clone(s.ReadKeys()))}
+	if s.keyring != nil && bytes.Equal(s.keyring.Operator, next.Operator) && slices.Equal(s.keyring.ReadKeys, next.ReadKeys) {
 		return
 	}
-	t.changeTokens(OperatorTenant)
-	for _, id := range t.tokens.ids[OperatorTenant] {
-		if t.hasLostItsRoot(t.tokens.byID[id]) {
+	s.accounts.changeTokens(t, OperatorTenant)
+	for _, id := range s.accounts.tokens.ids[OperatorTenant] {
+		if s.hasLostItsRoot(s.accounts.tokens.byID[id]) {
 			t.delete(keyToken + id)
 		}
 	}

@@ -39,44 +39,34 @@ type Term struct {
 func (t Term) IsFirst() bool { return t.number == 1 }
 
 // Lead makes the coordinator at address the leader, and returns its term's number for Term.
-func (t *Tx) Lead(address string) (number int64) {
+func (s *Workers) Lead(t *Tx, address string) (number int64) {
 	t.depend(keyLeader)
 	t.put(keyLeader, &wire.LeaderRecord{Address: address})
 	return t.stamps[keyLeader].version + 1
 }
 
 // Term returns the term of that number, or ErrDeposed if another has begun.
-func (s *State) Term(number int64) (Term, error) {
-	if s.stamps[keyLeader].version != number {
+func (s *Workers) Term(number int64) (Term, error) {
+	if s.keys.stamps[keyLeader].version != number {
 		return Term{}, ErrDeposed
 	}
 	_, epoch := s.Leader()
-	return Term{Epoch: epoch, number: number, follows: s.stamps[keyPulse].revision > s.loaded}, nil
+	return Term{Epoch: epoch, number: number, follows: s.keys.stamps[keyPulse].revision > s.keys.loaded}, nil
 }
 
 // Leader returns the latest leader, if there has been one.
-func (s *State) Leader() (address string, epoch int64) {
-	return s.leader.GetAddress(), s.globalRevision(s.stamps[keyLeader].revision)
+func (s *Workers) Leader() (address string, epoch int64) {
+	return s.leader.GetAddress(), s.backup.globalRevision(s.keys.stamps[keyLeader].revision)
 }
 
 // ConvenedSince reports whether the coordinators have convened since the term of that epoch began.
-func (s *State) ConvenedSince(epoch int64) bool { return s.fromEarlierEpoch(epoch) }
-
-// Within makes a decision whose writes take effect only while a term lasts.
-func (t *Tx) Within(term Term, decide func(*Tx)) error {
-	if _, epoch := t.Leader(); epoch != term.Epoch {
-		return ErrDeposed
-	}
-	decide(t)
-	if len(t.txn.Then) > 0 {
-		t.depend(keyLeader)
-	}
-	return nil
-}
+func (s *Workers) ConvenedSince(epoch int64) bool { return s.backup.fromEarlierEpoch(epoch) }
 
 // Pulse is a write that changes nothing. It tells the leader that writes get through.
 // It carries a census, by which a coordinator can tell that its disk has lost a key.
-func (t *Tx) Pulse() { t.putBytes(keyPulse, kv.Census{Revision: t.revision, Sum: t.marks}.Encode()) }
+func (s *Workers) Pulse(t *Tx) {
+	t.putBytes(keyPulse, kv.Census{Revision: s.keys.revision, Sum: s.keys.marks}.Encode())
+}
 
 // hear notes a renewal. A worker that is late and yet comes back is probably short of CPU, and to end its lease would
 // add to the work. So it may be silent for three times as long as it lately was, which fades by half in 17 s.
@@ -92,9 +82,9 @@ func (l *leaseState) hear(now time.Time, pulse int64) {
 }
 
 // workersAreBack reports whether half of the workers have renewed since writes got through again, and none has returned for a while.
-func (s *State) workersAreBack(from, to time.Time, while time.Duration) bool {
+func (s *Workers) workersAreBack(from, to time.Time, while time.Duration) bool {
 	back, last := 0, from
-	for _, lease := range s.workers {
+	for _, lease := range s.newest {
 		if to.Sub(lease.heard) < timing.SilentAfter {
 			back++
 		}
@@ -102,12 +92,12 @@ func (s *State) workersAreBack(from, to time.Time, while time.Duration) bool {
 			last = lease.back
 		}
 	}
-	return 2*back >= len(s.workers) && to.Sub(last) > while
+	return 2*back >= len(s.newest) && to.Sub(last) > while
 }
 
 // Overdue returns the short leases that no renewal covers, unless most workers are in that case. They end unless they beat.
 // Its arguments are as for ExpireLeases.
-func (s *State) Overdue(from, to time.Time) (leases []string) {
+func (s *Workers) Overdue(from, to time.Time) (leases []string) {
 	for id, lease := range s.leases {
 		if lease.isOverdue(to) {
 			leases = append(leases, id)
@@ -128,9 +118,9 @@ func (l *leaseState) isOverdue(now time.Time) bool {
 //
 // That is safe because a lease's clock starts when this State sees its renewal, which is
 // after the worker sent it, and because the expiry depends on that renewal being the last.
-func (t *Tx) ExpireLeases(from, to time.Time, unbeating map[string]bool) (workers []string) {
-	othersAreBack := t.workersAreBack(from, to, timing.SilentAfter)
-	for id, lease := range t.leases {
+func (s *Workers) ExpireLeases(t *Tx, from, to time.Time, unbeating map[string]bool) (workers []string) {
+	othersAreBack := s.workersAreBack(from, to, timing.SilentAfter)
+	for id, lease := range s.leases {
 		silent := to.Sub(lease.heard)
 		if !othersAreBack { // Workers need a moment to find a coordinator again after a time in which nobody could write.
 			silent = min(silent, to.Sub(from)-timing.SilentAfter)
@@ -142,7 +132,7 @@ func (t *Tx) ExpireLeases(from, to time.Time, unbeating map[string]bool) (worker
 		over := silent >= max(ttl, lease.patience) && (!lease.isStarved() || silent >= timing.StarvedTTL) || unbeating[id] && lease.isOverdue(to)
 		if over && len(workers) < leasesPerTxn {
 			t.depend(keyRenewal + id)
-			t.endLease(id)
+			s.endLease(t, id)
 			workers = append(workers, lease.Lease.Name)
 		}
 	}
@@ -152,15 +142,15 @@ func (t *Tx) ExpireLeases(from, to time.Time, unbeating map[string]bool) (worker
 // RescueNewCrawls moves partitions that have never committed off silent workers. They have
 // nothing to lose, and should not wait for a lease to expire before they start.
 // Its arguments are as for ExpireLeases.
-func (t *Tx) RescueNewCrawls(from, to time.Time) {
-	for id, lease := range t.leases {
+func (s *Workers) RescueNewCrawls(t *Tx, from, to time.Time) {
+	for id, lease := range s.leases {
 		// They get only one renewal's time after an outage, since a needless move costs a page or two.
 		if to.Sub(from) < timing.RenewEvery || to.Sub(lease.heard) < timing.SilentAfter {
 			continue
 		}
-		for _, c := range t.held(id) {
+		for _, c := range s.held(id) {
 			isNew := c.state() == crawl.Running && c.head.Position.GetSequence() == 0 && c.head.Token <= maxRescues
-			if isNew && (len(t.txn.Then) == HeadsPerTxn || t.Full() || !t.move(c)) {
+			if isNew && (len(t.txn.Then) == HeadsPerTxn || t.Full() || !s.move(t, c)) {
 				return
 			}
 		}
@@ -168,11 +158,11 @@ func (t *Tx) RescueNewCrawls(from, to time.Time) {
 }
 
 // move gives a partition to a responsive worker, and reports whether there is one.
-func (t *Tx) move(c *crawlState) bool {
-	next := t.place(c.head, t.responsive)
+func (s *Workers) move(t *Tx, c *crawlState) bool {
+	next := s.place(t, c.head, func(l *leaseState) bool { return s.responsive(t, l) })
 	if next != nil {
-		head := copyHead(t.crawl(c.id).head)
-		t.handOver(head, next)
+		head := copyHead(s.crawls.crawl(t, c.id).head)
+		s.handOver(t, head, next)
 		t.put(keyHead+c.id, head)
 	}
 	return next != nil
@@ -180,8 +170,8 @@ func (t *Tx) move(c *crawlState) bool {
 
 // ForgetEndedLeases deletes the marks of leases that ended long ago. It notes the age of the others
 // whenever that has grown by a quarter, or a restarted coordinator would have hosts rest as if they had only just ended.
-func (t *Tx) ForgetEndedLeases() {
-	for id, mark := range t.ended {
+func (s *Workers) ForgetEndedLeases(t *Tx) {
+	for id, mark := range s.ended {
 		switch age := t.env.Now.Sub(mark.at).Truncate(time.Second); {
 		case len(t.txn.Then) == leasesPerTxn:
 		case age > endedMemory:
@@ -200,37 +190,34 @@ type Orphan struct {
 }
 
 // Orphans returns all of them, small crawls first.
-func (s *State) Orphans() (orphans []Orphan) {
+func (s *Workers) Orphans() (orphans []Orphan) {
 	for id := range s.orphans {
-		orphans = append(orphans, Orphan{id, pendingURLs(s.crawls[id].head), s.crawls[id].loss})
+		orphans = append(orphans, Orphan{id, pendingURLs(s.crawls.byID[id].head), s.crawls.byID[id].loss})
 	}
 	slices.SortFunc(orphans, func(a, b Orphan) int { return cmp.Compare(a.pending, b.pending) })
 	return orphans
 }
 
 // OrphansChanged returns a channel that is closed when an orphan may have appeared, or a holder for one.
-func (s *State) OrphansChanged() <-chan struct{} { return s.orphansChanged.Next() }
-
-// RoomChanged returns a channel that is closed when a queued crawl may have got room to run.
-func (s *State) RoomChanged() <-chan struct{} { return s.roomChanged.Next() }
+func (s *Workers) OrphansChanged() <-chan struct{} { return s.orphansChanged.Next() }
 
 // Adopt gives an orphan a new holder if it wants one, and otherwise takes it from its old one.
 // verdicts are those of Judge on the orphan's Loss.
-func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
-	if !t.orphans[orphan.id] || t.crawls[orphan.id].loss != orphan.Loss {
+func (s *Workers) Adopt(t *Tx, orphan Orphan, verdicts map[string]*wire.Losses) {
+	if !s.orphans[orphan.id] || s.crawls.byID[orphan.id].loss != orphan.Loss {
 		return // if it has become an orphan again, OrphansChanged has fired
 	}
-	c := t.crawl(orphan.id)
+	c := s.crawls.crawl(t, orphan.id)
 	var next *leaseState
-	if t.mayGetHolder(c) && t.slots > 0 {
-		next = t.placeOrphan(c.head)
+	if s.mayGetHolder(c) && s.slots > 0 {
+		next = s.placeOrphan(t, c.head)
 	}
 	if next == nil && c.head.Holder == "" {
 		return
 	}
 	head := copyHead(c.head)
 	head.Losses = cmp.Or(verdicts[c.id], head.Losses)
-	t.handOver(head, next)
+	s.handOver(t, head, next)
 	if next != nil {
 		startClock(head, t.env.Now)
 		head.Counters = max(0, head.Counters-1)
@@ -239,17 +226,17 @@ func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
 }
 
 // Bar sets whether a lease is barred from holding partitions. Those that it holds become orphans.
-func (t *Tx) Bar(lease string, barred bool) {
-	if l := t.lease(lease); l != nil && l.Barred != barred {
+func (s *Workers) Bar(t *Tx, lease string, barred bool) {
+	if l := s.lease(t, lease); l != nil && l.Barred != barred {
 		t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: barred, Dismissed: l.Dismissed})
 	}
 }
 
 // HasRenderers reports whether crawls should count on a renderer, even if none is live.
-func (s *State) HasRenderers() bool { return s.stamps[keyRenderers].version > 0 }
+func (s *Workers) HasRenderers() bool { return s.keys.stamps[keyRenderers].version > 0 }
 
 // SetHasRenderers sets what HasRenderers reports.
-func (t *Tx) SetHasRenderers(has bool) {
+func (s *Workers) SetHasRenderers(t *Tx, has bool) {
 	if has {
 		t.touch(keyRenderers)
 	} else {
@@ -259,8 +246,8 @@ func (t *Tx) SetHasRenderers(has bool) {
 
 // Dismiss stops a lease from being renewed, so that it expires like any other.
 // Ending it at once would free hosts at which its worker may have requests open.
-func (t *Tx) Dismiss(lease string) {
-	if l := t.lease(lease); l != nil && !l.Dismissed {
+func (s *Workers) Dismiss(t *Tx, lease string) {
+	if l := s.lease(t, lease); l != nil && !l.Dismissed {
 		t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: l.Barred, Dismissed: true})
 	}
 }

@@ -22,16 +22,16 @@ const commitsPerSecond = 4000
 var errDismissed = errors.New("the lease is not renewed, as its worker is out of touch with the leader")
 
 // Renew creates or renews a lease, and records changes to it. It reports whether the lease has ended.
-func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
+func (s *Workers) Renew(t *Tx, request *wire.RenewRequest) (expired bool, err error) {
 	lease := request.Lease
-	known := t.lease(lease.Id)
+	known := s.lease(t, lease.Id)
 	switch {
-	case known == nil && (!request.First || t.hasEnded(lease.Id)):
+	case known == nil && (!request.First || s.hasEnded(t, lease.Id)):
 		return true, nil
 	case known == nil:
-		t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: t.globalRevision(t.revision)})
+		t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: s.backup.globalRevision(s.keys.revision)})
 		if lease.Cell != nil {
-			t.enterCell(lease)
+			s.enterCell(t, lease)
 		}
 	case known.Dismissed && !failpoint.On("renew-dismissed"):
 		return false, errDismissed
@@ -43,20 +43,20 @@ func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
 }
 
 // RenewReply returns the answer to a renewal that has been written.
-func (s *State) RenewReply(request *wire.RenewRequest, expired bool, now time.Time) *wire.RenewReply {
+func (s *Workers) RenewReply(request *wire.RenewRequest, expired bool, now time.Time) *wire.RenewReply {
 	lease := s.leases[request.Lease.Id]
 	reply := &wire.RenewReply{
 		TtlMs: timing.ShortTTL.Milliseconds(), Expired: expired, Replaced: lease != nil && lease.replaced,
-		Generation: s.Generation(), RoundMs: int64(1000 * s.count("", crawl.Running) / commitsPerSecond),
+		Generation: s.storage.Generation(), RoundMs: int64(1000 * s.crawls.count("", crawl.Running) / commitsPerSecond),
 	}
 	// A restore waits only timing.ShortTTL for what the store has not witnessed.
-	reply.Witnessed = lease != nil && s.HasWitnessed(lease.begun)
-	if reply.Witnessed && lease.isStarved() && s.HasWitnessed(lease.starvedAt) {
+	reply.Witnessed = lease != nil && s.backup.HasWitnessed(lease.begun)
+	if reply.Witnessed && lease.isStarved() && s.backup.HasWitnessed(lease.starvedAt) {
 		reply.TtlMs = timing.StarvedTTL.Milliseconds()
-	} else if reply.Witnessed && lease.Lease.Strained%2 == 1 && s.HasWitnessed(lease.strainedAt) {
+	} else if reply.Witnessed && lease.Lease.Strained%2 == 1 && s.backup.HasWitnessed(lease.strainedAt) {
 		reply.TtlMs = timing.LeaseTTL.Milliseconds()
 	}
-	reply.Epoch, reply.FormerEndedMs = s.epoch(), now.Sub(s.reloaded).Milliseconds()
+	reply.Epoch, reply.FormerEndedMs = s.backup.epoch(), now.Sub(s.reloaded).Milliseconds()
 	reply.LeaderAddress, reply.LeaderEpoch = s.Leader()
 	reply.Removed, reply.Newer = s.outdated(request.Lease.Id, request.Held)
 	return reply
@@ -64,7 +64,7 @@ func (s *State) RenewReply(request *wire.RenewRequest, expired bool, now time.Ti
 
 // outdated finds the assignments that a worker follows, and should not. The state must
 // be newer than the worker's request, as it is after the renewal has been written.
-func (s *State) outdated(lease string, followed map[string]*wire.AssignmentVersion) (removed []string, newer map[string]int64) {
+func (s *Workers) outdated(lease string, followed map[string]*wire.AssignmentVersion) (removed []string, newer map[string]int64) {
 	held, newer := s.held(lease), map[string]int64{}
 	for id, known := range followed {
 		if c := held[id]; c == nil || c.head.Token != known.Token {
@@ -77,21 +77,21 @@ func (s *State) outdated(lease string, followed map[string]*wire.AssignmentVersi
 }
 
 // Leave ends a lease, unless it refuses to. The leader finds holders for whatever the lease still held.
-func (t *Tx) Leave(request *wire.LeaveRequest) (refused bool) {
-	known := t.lease(request.Lease)
+func (s *Workers) Leave(t *Tx, request *wire.LeaveRequest) (refused bool) {
+	known := s.lease(t, request.Lease)
 	refused = known != nil && known.Lease.Lending%2 == 1 && (request.UnlessLending || request.UnlessLendingStarved && known.Lease.Starved%2 == 1)
-	if !refused && !t.hasEnded(request.Lease) {
-		t.endLease(request.Lease)
+	if !refused && !s.hasEnded(t, request.Lease) {
+		s.endLease(t, request.Lease)
 	}
 	return refused
 }
 
-func (t *Tx) hasEnded(lease string) bool {
+func (s *Workers) hasEnded(t *Tx, lease string) bool {
 	t.depend(keyEnded + lease)
-	return !t.ended[lease].at.IsZero()
+	return !s.ended[lease].at.IsZero()
 }
 
-func (t *Tx) endLease(id string) {
+func (s *Workers) endLease(t *Tx, id string) {
 	t.delete(keyLease + id)
 	t.delete(keyRenewal + id)
 	t.touch(keyEnded + id)
@@ -103,7 +103,7 @@ type endedLease struct {
 	age time.Duration // what the mark says that it has at least, for a coordinator that did not see it made
 }
 
-func (s *State) setEnded(now time.Time, c *change) {
+func (s *Workers) setEnded(now time.Time, c *change) {
 	known, ok := s.ended[c.name]
 	if c.Version == 0 {
 		delete(s.ended, c.name)
@@ -121,7 +121,7 @@ func (s *State) setEnded(now time.Time, c *change) {
 
 // NoNews returns the answer for a worker whose assignments are as it knows them, and
 // a channel that is closed when they may have changed. It returns nil if there is news.
-func (s *State) NoNews(request *wire.WatchRequest) (*wire.WatchReply, <-chan struct{}) {
+func (s *Workers) NoNews(request *wire.WatchRequest) (*wire.WatchReply, <-chan struct{}) {
 	if news, removed := s.differences(request); len(news)+len(removed) > 0 {
 		return nil, nil
 	}
@@ -129,24 +129,24 @@ func (s *State) NoNews(request *wire.WatchRequest) (*wire.WatchReply, <-chan str
 	if lease := s.leases[request.Lease]; lease != nil {
 		changed = &lease.assigned
 	}
-	return &wire.WatchReply{Revision: s.globalRevision(s.revision)}, changed.Next()
+	return &wire.WatchReply{Revision: s.backup.globalRevision(s.keys.revision)}, changed.Next()
 }
 
 // Assignments returns how a worker's assignments differ from those that it knows. The
 // spec of each changed one is returned apart, so that it can be encoded outside any lock.
-func (s *State) Assignments(request *wire.WatchRequest, now time.Time) (reply *wire.WatchReply, specs []crawl.Spec) {
+func (s *Workers) Assignments(request *wire.WatchRequest, now time.Time) (reply *wire.WatchReply, specs []crawl.Spec) {
 	news, removed := s.differences(request)
-	reply = &wire.WatchReply{Revision: s.globalRevision(s.revision), Removed: removed}
+	reply = &wire.WatchReply{Revision: s.backup.globalRevision(s.keys.revision), Removed: removed}
 	bytes := 0
 	for _, c := range news {
 		if bytes >= kv.BatchBytes {
 			break // the next call brings the rest at once
 		}
 		bytes += proto.Size(c.record) + proto.Size(c.head) + SeedBytes(c.seeds)
-		specs = append(specs, s.boundSpec(c))
+		specs = append(specs, s.crawls.boundSpec(c))
 		reply.Changed = append(reply.Changed, &wire.Assignment{
-			Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running && !c.record.Cancelling && !c.mustYield(), Head: c.head, Owner: s.owner(c), Lists: c.record.Lists,
-			Epoch: s.epoch(), Inherited: s.hasInheritedToken(c.head), StandbyAddress: s.standbyAddress(c.head),
+			Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running && !c.record.Cancelling && !c.mustYield(), Head: c.head, Owner: s.crawls.owner(c), Lists: c.record.Lists,
+			Epoch: s.backup.epoch(), Inherited: s.backup.hasInheritedToken(c.head), StandbyAddress: s.standbyAddress(c.head),
 			TrialMs:      max(trialEnd(c.record.Suspicion).Sub(now), time.Duration(c.head.Losses.GetTrialNs())).Milliseconds(),
 			QuarantineMs: time.Duration(c.head.Losses.GetQuarantineNs()).Milliseconds(),
 		})
@@ -154,7 +154,7 @@ func (s *State) Assignments(request *wire.WatchRequest, now time.Time) (reply *w
 	return reply, specs
 }
 
-func (s *State) differences(request *wire.WatchRequest) (news []*crawlState, removed []string) {
+func (s *Workers) differences(request *wire.WatchRequest) (news []*crawlState, removed []string) {
 	var held map[string]*crawlState
 	if s.leases[request.Lease] != nil {
 		held = s.held(request.Lease)
@@ -174,8 +174,8 @@ func (s *State) differences(request *wire.WatchRequest) (news []*crawlState, rem
 
 // version is that of a crawl's assignment. It includes the tenant's, whose bounds are
 // applied whenever the spec is read, so new bounds reach all its crawls without a write to each.
-func (s *State) version(c *crawlState) int64 {
-	return s.globalRevision(c.record.Version + s.tenants[c.record.Tenant].GetVersion())
+func (s *Workers) version(c *crawlState) int64 {
+	return s.backup.globalRevision(c.record.Version + s.accounts.tenants[c.record.Tenant].GetVersion())
 }
 
 // SeedBytes is about how many bytes seeds take when they are encoded.
@@ -187,7 +187,7 @@ func SeedBytes(seeds []string) (n int) {
 }
 
 // Leases returns all leases, and a channel that is closed when they change.
-func (s *State) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
+func (s *Workers) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
 	for _, lease := range s.leases {
 		leases = append(leases, lease.LeaseRecord)
 	}
@@ -195,30 +195,18 @@ func (s *State) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
 }
 
 // UnwitnessedLeases returns those that the store has yet to hold. A change is one of Leases.
-func (s *State) UnwitnessedLeases() map[string]bool {
+func (s *Workers) UnwitnessedLeases() map[string]bool {
 	unwitnessed := map[string]bool{}
 	for id, lease := range s.leases {
-		if !s.HasWitnessed(lease.begun) {
+		if !s.backup.HasWitnessed(lease.begun) {
 			unwitnessed[id] = true
 		}
 	}
 	return unwitnessed
 }
 
-// Holder says where a crawl's holder listens, and the crawl's token. The address is empty if there is no holder.
-func (s *State) Holder(id string) (address string, token int64) {
-	c := s.crawls[id]
-	if c == nil {
-		return "", 0
-	}
-	if lease := s.leases[c.head.Holder]; lease != nil {
-		address = lease.Lease.Address
-	}
-	return address, c.head.Token
-}
-
 // HeldBySilent counts the partitions of workers that have probably died.
-func (s *State) HeldBySilent(now time.Time) (n int) {
+func (s *Workers) HeldBySilent(now time.Time) (n int) {
 	for id, lease := range s.leases {
 		if now.Sub(lease.heard) >= timing.SilentAfter {
 			n += len(s.held(id))
@@ -229,11 +217,11 @@ func (s *State) HeldBySilent(now time.Time) (n int) {
 
 // LastLeave returns a time no earlier than the end of any lease that is known to
 // have ended, or zero if none has for hours. Just after a restore it lies in the future.
-func (s *State) LastLeave() time.Time { return s.lastLeave }
+func (s *Workers) LastLeave() time.Time { return s.lastLeave }
 
 // Reloaded returns a time by which the earlier epochs had ended, or zero if there were none. Its disks
 // could lack a lease that the store never saw, and still be no older than the store.
-func (s *State) Reloaded() time.Time { return s.reloaded }
+func (s *Workers) Reloaded() time.Time { return s.reloaded }
 
 // MarkLostLeases adds to the values of a ledger that is being restored the end of any lease that they lack.
 // No lease has been renewed for a time. If that is short, the end is yet to come, and the mark's age is negative.
@@ -254,9 +242,9 @@ type Worker struct {
 }
 
 // Cluster describes the live workers.
-func (s *State) Cluster() Cluster {
-	cluster := Cluster{MaxRunning: s.maxRunning(), Running: s.count("", crawl.Running), Queued: s.count("", crawl.Queued)}
-	for _, lease := range s.workers {
+func (s *Workers) Cluster() Cluster {
+	cluster := Cluster{MaxRunning: s.queue.maxRunning(), Running: s.crawls.count("", crawl.Running), Queued: s.crawls.count("", crawl.Queued)}
+	for _, lease := range s.newest {
 		cluster.Workers = append(cluster.Workers, Worker{lease.LeaseRecord, len(s.held(lease.Lease.Id))})
 	}
 	return cluster

@@ -19,25 +19,25 @@ import (
 const MaxReturnedMarks = 4096
 
 // markOf returns nil for a crawl that is not kept.
-func (s *State) markOf(c Crawl) *wire.KeptCrawl {
+func (s *Catalog) markOf(c Crawl) *wire.KeptCrawl {
 	if s.IsKept(c.ID) || s.IsDeleted(c.ID) {
-		return s.catalog.kept[c.ID]
+		return s.kept[c.ID]
 	}
 	return c.Kept
 }
 
 // isFinal reports whether only a deletion can change a run's mark.
-func (s *State) isFinal(id string) bool {
-	kept := s.catalog.kept[id]
-	return s.catalog.settled[id] && kept.Needed && kept.LastOf == "" && kept.Member.GetPruned() && s.IsPruned(id) && !s.catalog.unapplied[id] &&
+func (s *Catalog) isFinal(id string) bool {
+	kept := s.kept[id]
+	return s.settled[id] && kept.Needed && kept.LastOf == "" && kept.Member.GetPruned() && s.IsPruned(id) && !s.unapplied[id] &&
 		s.collections.externals[id] == nil && s.collections.labels[id] == nil && !s.isInUse(id)
 }
 
 // RetirableMarks returns up to limit of the marks that are due, by crawl. The retention counts from the time of pruning.
-func (s *State) RetirableMarks(now time.Time, r Retention, limit int) map[string]*wire.KeptCrawl {
-	due, tooMany := map[string]*wire.KeptCrawl{}, len(s.catalog.settled) > r.Crawls
-	for id := range s.catalog.settled {
-		if kept := s.catalog.kept[id]; (tooMany || kept.At < now.Add(-r.Age).UnixNano()) && s.isFinal(id) {
+func (s *Catalog) RetirableMarks(now time.Time, r Retention, limit int) map[string]*wire.KeptCrawl {
+	due, tooMany := map[string]*wire.KeptCrawl{}, len(s.settled) > r.Crawls
+	for id := range s.settled {
+		if kept := s.kept[id]; (tooMany || kept.At < now.Add(-r.Age).UnixNano()) && s.isFinal(id) {
 			if due[id] = kept; len(due) == limit {
 				break
 			}
@@ -47,21 +47,18 @@ func (s *State) RetirableMarks(now time.Time, r Retention, limit int) map[string
 }
 
 // dropMarks is for those that the catalog has now. A mark stays if it has changed meanwhile, or if its collection has gone.
-func (t *Tx) dropMarks(taken map[string]*wire.KeptCrawl) {
+func (s *Catalog) dropMarks(t *Tx, taken map[string]*wire.KeptCrawl) {
 	for id, mark := range taken {
 		t.depend(keyKept + id)
-		if proto.Equal(mark, t.catalog.kept[id]) && t.isFinal(id) && t.stillHas(t.collections.byID[mark.Collection]) {
+		if proto.Equal(mark, s.kept[id]) && s.isFinal(id) && s.collections.stillHas(t, s.collections.byID[mark.Collection]) {
 			t.delete(keyKept + id)
 		}
 	}
 }
 
-// LastCollectionDeletion changes whenever a collection may have been deleted.
-func (s *State) LastCollectionDeletion() int64 { return max(s.loaded, s.catalog.collectionDeleted) }
-
 // ReturnMark takes the retired mark of a run whose collection has been deleted back into the ledger, if there is room. It needs none in the store.
-func (t *Tx) ReturnMark(id string, mark *wire.KeptCrawl) {
-	if !t.isGone(id) && t.collections.byID[mark.Collection] == nil && len(t.catalog.keptIn[mark.Collection]) < MaxReturnedMarks {
+func (s *Catalog) ReturnMark(t *Tx, id string, mark *wire.KeptCrawl) {
+	if !s.isGone(t, id) && s.collections.byID[mark.Collection] == nil && len(s.keptIn[mark.Collection]) < MaxReturnedMarks {
 		t.put(keyKept+id, mark)
 	}
 }

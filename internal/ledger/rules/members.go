@@ -30,19 +30,19 @@ type indexState struct {
 	changed     int64                            // a revision
 }
 
-func (s *State) editIndex(collection string, edit func(*indexState)) {
-	index := s.collections.indexes[collection]
+func (s *Collections) editIndex(collection string, edit func(*indexState)) {
+	index := s.indexes[collection]
 	if index == nil {
 		index = &indexState{tables: map[string]*wire.CollectionTable{}, memberships: map[string]*wire.Membership{}}
-		s.collections.indexes[collection] = index
+		s.indexes[collection] = index
 	}
-	index.changed = s.revision
-	if edit(index); len(index.tables)+len(index.memberships) == 0 && s.collections.byID[collection] == nil {
-		delete(s.collections.indexes, collection)
+	index.changed = s.keys.revision
+	if edit(index); len(index.tables)+len(index.memberships) == 0 && s.byID[collection] == nil {
+		delete(s.indexes, collection)
 	}
 }
 
-func (s *State) applyToIndex(c *change) {
+func (s *Collections) applyToIndex(c *change) {
 	collection, name, _ := strings.Cut(c.name, "/")
 	s.editIndex(collection, func(index *indexState) {
 		if c.kind == keyTable {
@@ -54,11 +54,13 @@ func (s *State) applyToIndex(c *change) {
 }
 
 // endIsShown is false while users are shown a finished crawl as running.
-func (s *State) endIsShown(id string) bool { return s.crawls[id] == nil || !s.hidesStop(s.crawls[id]) }
+func (s *Collections) endIsShown(id string) bool {
+	return s.crawls.byID[id] == nil || !s.crawls.hidesStop(s.crawls.byID[id])
+}
 
 // memberOf returns what its collection has of an ended crawl, or nil.
-func (s *State) memberOf(c Crawl) *wire.Member {
-	if mark := s.markOf(c); mark != nil || s.IsDeleted(c.ID) {
+func (s *Collections) memberOf(c Crawl) *wire.Member {
+	if mark := s.catalog.markOf(c); mark != nil || s.catalog.IsDeleted(c.ID) {
 		return mark.GetMember()
 	}
 	return ownMember(c)
@@ -79,32 +81,32 @@ func ownMember(c Crawl) *wire.Member {
 }
 
 // membership returns one on which the decision now depends, or nil.
-func (t *Tx) membership(collection, id string) *wire.Membership {
+func (s *Collections) membership(t *Tx, collection, id string) *wire.Membership {
 	t.depend(keyMember + collection + "/" + id)
-	return t.collections.indexes[collection].memberships[id]
+	return s.indexes[collection].memberships[id]
 }
 
 // setMember says that a collection had one thing of a crawl, and now has another. Either may be nil. The
 // crawl's captures are read again from its archive, even if the two are equal.
-func (t *Tx) setMember(collection, id string, was, now *wire.Member) {
-	if t.collections.byID[collection] == nil {
+func (s *Collections) setMember(t *Tx, collection, id string, was, now *wire.Member) {
+	if s.byID[collection] == nil {
 		return
 	}
 	m := &wire.Membership{Now: now, Indexed: was}
-	if old := t.membership(collection, id); old != nil {
+	if old := s.membership(t, collection, id); old != nil {
 		m.Indexed, m.Serial = old.Indexed, old.Serial+1
 	}
 	t.put(keyMember+collection+"/"+id, m)
 }
 
 // noteEnd enters a crawl that ends in its collection, and takes one out whose finish is taken back.
-func (t *Tx) noteEnd(old *crawlState, record *wire.CrawlRecord, head *wire.Head) {
+func (s *Collections) noteEnd(t *Tx, old *crawlState, record *wire.CrawlRecord, head *wire.Head) {
 	if crawl.State(record.State).Ended() && record.State != old.record.State {
 		spec := old.spec
 		spec.Seeds = old.seeds
-		t.setMember(record.Collection, old.id, nil, t.memberOf(Crawl{ID: old.id, Record: record, Spec: spec, Head: head}))
+		s.setMember(t, record.Collection, old.id, nil, s.memberOf(Crawl{ID: old.id, Record: record, Spec: spec, Head: head}))
 	} else if old.state().Ended() && !crawl.State(record.State).Ended() {
-		t.setMember(old.record.Collection, old.id, nil, nil)
+		s.setMember(t, old.record.Collection, old.id, nil, nil)
 	}
 }
 
@@ -116,8 +118,8 @@ type Index struct {
 }
 
 // Index returns that of the collection with an id.
-func (s *State) Index(collection string) (Index, error) {
-	record, index := s.collections.byID[collection], s.collections.indexes[collection]
+func (s *Collections) Index(collection string) (Index, error) {
+	record, index := s.byID[collection], s.indexes[collection]
 	if record == nil {
 		return Index{}, ErrNoCollection
 	}
@@ -128,23 +130,23 @@ func (s *State) Index(collection string) (Index, error) {
 }
 
 // stillHas reports whether a collection has not been deleted. The decision now depends on that.
-func (t *Tx) stillHas(c *wire.CollectionRecord) bool {
-	return t.collection(c.Tenant, c.Name).GetId() == c.Id
+func (s *Collections) stillHas(t *Tx, c *wire.CollectionRecord) bool {
+	return s.collection(t, c.Tenant, c.Name).GetId() == c.Id
 }
 
 // Reindex drops a collection's tables, if a damaged one is among them. The leader then enters all its crawls again.
-func (t *Tx) Reindex(c *wire.CollectionRecord, damaged string) {
-	if t.depend(keyTable + c.Id + "/" + damaged); !t.stillHas(c) || t.collections.indexes[c.Id].tables[damaged] == nil {
+func (s *Collections) Reindex(t *Tx, c *wire.CollectionRecord, damaged string) {
+	if t.depend(keyTable + c.Id + "/" + damaged); !s.stillHas(t, c) || s.indexes[c.Id].tables[damaged] == nil {
 		return
 	}
-	for name := range t.collections.indexes[c.Id].tables {
+	for name := range s.indexes[c.Id].tables {
 		if name == damaged || len(t.txn.Then) < KeysPerTxn { // The crawls of any others are struck as they are entered.
 			t.delete(keyTable + c.Id + "/" + name)
 		}
 	}
-	record := proto.CloneOf(t.collections.byID[c.Id])
-	held := t.describeCollection(record)
+	record := proto.CloneOf(s.byID[c.Id])
+	held := s.describeCollection(record)
 	record.Before = &wire.MemberTotals{Crawls: held.Crawls, Bytes: held.Bytes, First: held.First, Last: held.Last}
 	record.ReindexBelow = aboveAllIDs + damaged // A step of an earlier round must not pass for one of this.
-	t.putCollection(record)
+	s.putCollection(t, record)
 }

@@ -22,26 +22,26 @@ const (
 	yieldRest, prunedPatience = 10 * time.Minute, 6 * time.Hour
 )
 
-func (s *State) indexNeeds(id string, old, head *wire.Head) {
+func (s *Catalog) indexNeeds(id string, old, head *wire.Head) {
 	was, now := old.GetPosition().GetNeeds(), head.GetPosition().GetNeeds()
 	if slices.EqualFunc(was, now, func(a, b *wire.Need) bool { return a.Crawl == b.Crawl }) {
 		return
 	}
 	for _, need := range was {
-		s.catalog.needers.edit(need.Crawl, id, (*sortedSet).remove)
+		s.needers.edit(need.Crawl, id, (*sortedSet).remove)
 	}
 	for _, need := range now {
-		s.catalog.needers.edit(need.Crawl, id, (*sortedSet).add)
+		s.needers.edit(need.Crawl, id, (*sortedSet).add)
 	}
 }
 
 // retiringWith returns a crawl and all in the ledger that must retire no later than it, since it has them as its base or needs them: see bases.go.
 // It leaves out those that are leaving, and returns instead one that may not leave, if there is any.
 // Crawls that have run at the same time can wait for each other.
-func (s *State) retiringWith(id string, leaving, may map[string]bool) (_ []string, stays string) {
+func (s *Catalog) retiringWith(id string, leaving, may map[string]bool) (_ []string, stays string) {
 	group, seen := []string{id}, map[string]bool{id: true}
 	add := func(id string) {
-		if s.crawls[id] != nil && !leaving[id] && !seen[id] {
+		if s.crawls.byID[id] != nil && !leaving[id] && !seen[id] {
 			group, seen[id] = append(group, id), true
 		}
 	}
@@ -49,7 +49,7 @@ func (s *State) retiringWith(id string, leaving, may map[string]bool) (_ []strin
 		if !may[group[i]] {
 			return nil, group[i]
 		}
-		c := s.crawls[group[i]]
+		c := s.crawls.byID[group[i]]
 		add(c.spec.Base())
 		for _, need := range c.head.GetPosition().GetNeeds() {
 			add(need.Crawl)
@@ -59,8 +59,8 @@ func (s *State) retiringWith(id string, leaving, may map[string]bool) (_ []strin
 }
 
 // mayComeToBeNeeded reports whether a crawl is running that may have read the collection before another was deleted.
-func (s *State) mayComeToBeNeeded(kept *wire.KeptCrawl, now time.Time) bool {
-	return slices.ContainsFunc(s.catalog.readers[kept.Tenant], func(id string) bool { return s.crawls[id].mayHaveRead(kept, now) })
+func (s *Catalog) mayComeToBeNeeded(kept *wire.KeptCrawl, now time.Time) bool {
+	return slices.ContainsFunc(s.readers[kept.Tenant], func(id string) bool { return s.crawls.byID[id].mayHaveRead(kept, now) })
 }
 
 // mayHaveRead is false if the crawl's holder has begun later, since a holder begins with only what has been committed.
@@ -71,14 +71,14 @@ func (c *crawlState) mayHaveRead(kept *wire.KeptCrawl, now time.Time) bool {
 }
 
 // blockingReaders returns the crawls that alone keep a deleted one from being examined, and that a new holder would free of that.
-func (s *State) blockingReaders(now time.Time, minds func(*wire.KeptCrawl, *crawlState) bool) map[string]*crawlState {
+func (s *Catalog) blockingReaders(now time.Time, minds func(*wire.KeptCrawl, *crawlState) bool) map[string]*crawlState {
 	readers := map[string]*crawlState{}
-	for id, kept := range s.catalog.doubted {
+	for id, kept := range s.doubted {
 		if now.UnixNano() < kept.At+int64(clockSlack+time.Second) || s.mayHaveRetries(id) || s.awaitsRetirement(id) {
 			continue
 		}
-		for _, reader := range s.catalog.readers[kept.Tenant] {
-			if c := s.crawls[reader]; s.leases[c.head.Holder] != nil && c.mayHaveRead(kept, now) && minds(kept, c) {
+		for _, reader := range s.readers[kept.Tenant] {
+			if c := s.crawls.byID[reader]; s.workers.leases[c.head.Holder] != nil && c.mayHaveRead(kept, now) && minds(kept, c) {
 				readers[reader] = c
 			}
 		}
@@ -88,11 +88,11 @@ func (s *State) blockingReaders(now time.Time, minds func(*wire.KeptCrawl, *craw
 
 // RestartReaders has some of the crawls that alone keep a deleted one begin again from their heads. It is for a store that
 // is full, where they can neither commit what they may need of that, nor end, until it has made room.
-func (t *Tx) RestartReaders() {
-	for id := range t.blockingReaders(t.env.Now, func(*wire.KeptCrawl, *crawlState) bool { return true }) {
+func (s *Catalog) RestartReaders(t *Tx) {
+	for id := range s.blockingReaders(t.env.Now, func(*wire.KeptCrawl, *crawlState) bool { return true }) {
 		if !t.Full() {
-			head := copyHead(t.crawl(id).head)
-			t.handOver(head, t.leases[head.Holder])
+			head := copyHead(s.crawls.crawl(t, id).head)
+			s.workers.handOver(t, head, s.workers.leases[head.Holder])
 			t.put(keyHead+id, head)
 		}
 	}
@@ -100,17 +100,17 @@ func (t *Tx) RestartReaders() {
 
 // AskReadersToYield is RestartReaders for a store that has room. Each holder commits all that it has, and releases its crawl
 // as for a suspension. The crawl stays running, and its next holder knows nothing of the deleted crawl.
-func (t *Tx) AskReadersToYield() {
+func (s *Catalog) AskReadersToYield(t *Tx) {
 	now := t.env.Now
 	minds := func(kept *wire.KeptCrawl, c *crawlState) bool {
-		hasWaited := !t.staysPruned(kept) || now.UnixNano() > kept.At+int64(prunedPatience)
+		hasWaited := !s.staysPruned(kept) || now.UnixNano() > kept.At+int64(prunedPatience)
 		return hasWaited && !kept.Thinned && c.record.Collection == kept.Collection
 	}
-	for id, c := range t.blockingReaders(now, minds) {
+	for id, c := range s.blockingReaders(now, minds) {
 		if !t.Full() && c.state() == crawl.Running && !c.mustYield() && now.UnixNano() > c.record.YieldAsked+int64(yieldRest) {
-			record := proto.CloneOf(t.crawl(id).record)
+			record := proto.CloneOf(s.crawls.crawl(t, id).record)
 			record.YieldToken, record.YieldAsked = c.head.Token, now.UnixNano()
-			t.putCrawl(id, record, c.head)
+			s.crawls.putCrawl(t, id, record, c.head)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
-	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // maxRecoveries bounds the news that nobody has taken.
@@ -27,35 +26,17 @@ type Recovery struct {
 	From, To      time.Time
 }
 
-// noteLoss records that a lease has ended, while its crawls' heads still name it. It
-// begins a recovery for each, unless the crawl has yet to recover from an earlier loss.
-func (s *State) noteLoss(now time.Time, lease *leaseState) {
-	loss := &Loss{heard: lease.heard, cell: lease.cell() != nil, heads: map[string]*wire.Head{}}
-	for id, c := range s.held(lease.Lease.Id) {
-		if c.state() != crawl.Running {
-			continue
-		}
-		c.loss, loss.heads[id] = loss, c.head
-		if c.head.Slow && now.Sub(lease.heard) >= timing.ShortTTL {
-			c.frozenUntil = lease.heard.Add(timing.LeaseTTL)
-		}
-		if c.recovery == nil {
-			c.recovery = &Recovery{Crawl: id, Worker: lease.Lease.Name, From: lease.heard}
-		}
-	}
-}
-
 // FrozenUntil returns until when a slow crawl's last holder should be taken to have had requests open, or zero.
 // A frozen worker closes none, and most freezes are short. So such a crawl gains nothing by the short lease.
-func (s *State) FrozenUntil(id string) time.Time {
-	if c := s.crawls[id]; c != nil {
+func (s *Crawls) FrozenUntil(id string) time.Time {
+	if c := s.byID[id]; c != nil {
 		return c.frozenUntil
 	}
 	return time.Time{}
 }
 
 // noteHead compares a crawl's next head with the one that it has.
-func (s *State) noteHead(now time.Time, c *crawlState, head *wire.Head) {
+func (s *Crawls) noteHead(now time.Time, c *crawlState, head *wire.Head) {
 	if c.head == nil || head == nil {
 		return
 	}
@@ -79,7 +60,7 @@ func (s *State) noteHead(now time.Time, c *crawlState, head *wire.Head) {
 }
 
 // TakeNews returns what has happened since the last call.
-func (s *State) TakeNews() (news News) {
+func (s *Crawls) TakeNews() (news News) {
 	news, s.news = s.news, News{}
 	return news
 }
@@ -92,11 +73,11 @@ type Progress struct {
 }
 
 // Running returns the n newest running crawls, of those that are older than before if that is given.
-func (s *State) Running(n int, before string) []Progress {
+func (s *Crawls) Running(n int, before string) []Progress {
 	ids := s.lists[listKey{"", crawl.Running}].last(n, before)
 	running := make([]Progress, len(ids))
 	for i, id := range ids {
-		c := s.crawls[id]
+		c := s.byID[id]
 		running[i] = Progress{Crawl: id, Position: c.head.GetPosition()}
 		if witnessed := s.witnessedHead(c); witnessed != nil {
 			running[i].Position = witnessed.Position
@@ -119,22 +100,4 @@ type Totals struct {
 	WitnessLag                 time.Duration // for how long changes have waited without the witness making progress
 	Orphans                    int           // partitions that wait for a new holder
 	Fixity                     FixityTotals
-}
-
-// Totals counts what the ledger holds.
-func (s *State) Totals(now time.Time) Totals {
-	totals := Totals{
-		Revision: s.revision, Crawls: map[crawl.State]int{}, Paused: map[string]int{}, Fixity: s.fixityTotals(now),
-		Workers: len(s.workers), Slots: s.slots, MaxRunning: s.maxRunning(), Keys: len(s.stamps), Orphans: len(s.orphans), Unsealed: s.unsealed,
-	}
-	if !s.HasWitnessed(s.witness.lastChange) {
-		totals.WitnessLag = now.Sub(s.witness.since)
-	}
-	for _, id := range s.lists[listKey{"", crawl.Paused}] {
-		totals.Paused[s.crawls[id].record.Reason]++
-	}
-	for _, state := range crawl.States() {
-		totals.Crawls[state] = s.count("", state)
-	}
-	return totals
 }

@@ -17,23 +17,23 @@ import (
 // makes a true file, and only one file can begin at each place. That holds within an
 // epoch: a job from before the coordinators convened may have copied commits that are lost.
 // It reports whether the file is no part of the archive and never can be, so that it may be deleted.
-func (t *Tx) Seal(request *wire.SealRequest) (useless bool, err error) {
+func (s *Storage) Seal(t *Tx, request *wire.SealRequest) (useless bool, err error) {
 	if request.Gap != nil {
-		return false, t.leaveGap(request)
+		return false, s.leaveGap(t, request)
 	}
 	if len(request.Merged) > 0 {
-		t.merge(request)
+		s.merge(t, request)
 		return false, nil
 	}
 	if length := request.File.GetLength(); length <= 0 || request.File.Layout.GetSpans() == nil && int64(len(request.File.Crcs)) != (length+pack.SpanBytes-1)/pack.SpanBytes {
 		return false, fmt.Errorf("%w: a sealed file needs bytes and their checksums", ErrMalformed)
 	}
-	c, file := t.crawl(request.Crawl), request.File
-	if t.fromEarlierEpoch(request.Epoch) {
+	c, file := s.crawls.crawl(t, request.Crawl), request.File
+	if s.backup.fromEarlierEpoch(request.Epoch) {
 		return false, nil // an earlier try may have landed
 	}
 	if c == nil { // it may have been retired since an earlier try landed
-		return t.isDeleted(request.Crawl) && t.HasWitnessed(t.stamps[keyDeleted+request.Crawl].revision), nil
+		return s.catalog.isDeleted(t, request.Crawl) && s.backup.HasWitnessed(t.stamps[keyDeleted+request.Crawl].revision), nil
 	}
 	head := copyHead(c.head)
 	filled := slices.IndexFunc(head.Gaps, func(g *wire.Gap) bool { return g.Start == file.Start && g.Length == file.Length })
@@ -45,7 +45,7 @@ func (t *Tx) Seal(request *wire.SealRequest) (useless bool, err error) {
 		mayBe := func(f *wire.SealedFile) bool {
 			return f.Object == file.Object || f.Parts != nil && f.Start <= file.Start && file.Start < f.Start+f.Length
 		}
-		return !slices.ContainsFunc(t.files[c.id], mayBe) || failpoint.On("delete-own-seal"), nil
+		return !slices.ContainsFunc(s.files[c.id], mayBe) || failpoint.On("delete-own-seal"), nil
 	case file.Start > head.SealedBytes || file.Start+file.Length > head.Position.GetArchiveBytes():
 		return false, fmt.Errorf("%w: the file is not the archive's next", ErrMalformed)
 	default:
@@ -63,16 +63,16 @@ func (t *Tx) Seal(request *wire.SealRequest) (useless bool, err error) {
 
 // merge replaces files by their volume, provided that the store has witnessed them. Users are
 // shown only witnessed files, and could not be shown half a volume.
-func (t *Tx) merge(request *wire.SealRequest) {
+func (s *Storage) merge(t *Tx, request *wire.SealRequest) {
 	id := request.Crawl
-	if t.crawl(id) == nil || t.logged[id] == nil || t.fromEarlierEpoch(request.Epoch) {
+	if s.crawls.crawl(t, id) == nil || s.crawls.logged[id] == nil || s.backup.fromEarlierEpoch(request.Epoch) {
 		return
 	}
 	for _, part := range request.Merged {
 		key := fileKey(id, part.Start)
 		t.depend(key)
-		present := slices.ContainsFunc(t.files[id], func(f *wire.SealedFile) bool { return f.Object == part.Object })
-		if !present || !t.HasWitnessed(t.stamps[key].revision) {
+		present := slices.ContainsFunc(s.files[id], func(f *wire.SealedFile) bool { return f.Object == part.Object })
+		if !present || !s.backup.HasWitnessed(t.stamps[key].revision) {
 			return
 		}
 	}
@@ -84,13 +84,13 @@ func (t *Tx) merge(request *wire.SealRequest) {
 
 // leaveGap lets sealing go on beyond damaged records. It lets go of nothing, so it does
 // no harm if the sealer was wrong: the gap is then sealed at the next try.
-func (t *Tx) leaveGap(request *wire.SealRequest) error {
-	c, gap := t.crawl(request.Crawl), request.Gap
+func (s *Storage) leaveGap(t *Tx, request *wire.SealRequest) error {
+	c, gap := s.crawls.crawl(t, request.Crawl), request.Gap
 	switch {
-	case c == nil || t.fromEarlierEpoch(request.Epoch):
+	case c == nil || s.backup.fromEarlierEpoch(request.Epoch):
 		return nil
 	case gap.Start < c.head.SealedBytes:
-		t.nameGap(c, gap)
+		s.nameGap(t, c, gap)
 		return nil
 	case gap.Start > c.head.SealedBytes || gap.Length <= 0 || gap.Start+gap.Length > c.head.Position.GetArchiveBytes():
 		return fmt.Errorf("%w: the gap is not the archive's next", ErrMalformed)
@@ -104,7 +104,7 @@ func (t *Tx) leaveGap(request *wire.SealRequest) error {
 }
 
 // nameGap notes a damaged object in a gap that is there already, if no gap names one.
-func (t *Tx) nameGap(c *crawlState, gap *wire.Gap) {
+func (s *Storage) nameGap(t *Tx, c *crawlState, gap *wire.Gap) {
 	i := slices.IndexFunc(c.head.Gaps, func(g *wire.Gap) bool { return g.Start == gap.Start && g.Length == gap.Length })
 	if i < 0 || gap.Object == "" || pack.NamedGap(c.head.Gaps) >= 0 {
 		return
@@ -116,11 +116,11 @@ func (t *Tx) nameGap(c *crawlState, gap *wire.Gap) {
 }
 
 // Settle replaces the log of a partition that nobody holds by a copy.
-func (t *Tx) Settle(request *wire.SettleRequest) {
+func (s *Storage) Settle(t *Tx, request *wire.SettleRequest) {
 	generation := pack.Generation(request.Log.GetObject())
 	t.depend(keyGenerations)
-	c := t.crawl(request.Crawl)
-	if t.fromEarlierEpoch(request.Epoch) || c == nil || t.logged[c.id] == nil || c.head.Holder != "" || generation < t.generations.GetFloor() ||
+	c := s.crawls.crawl(t, request.Crawl)
+	if s.backup.fromEarlierEpoch(request.Epoch) || c == nil || s.crawls.logged[c.id] == nil || c.head.Holder != "" || generation < s.generations.GetFloor() ||
 		c.head.Position.Sequence != request.Sequence || c.head.SettledSequence == request.Sequence {
 		return
 	}
@@ -144,18 +144,18 @@ type Root struct {
 }
 
 // Roots returns every root.
-func (s *State) Roots() []Root {
-	roots := make([]Root, 0, len(s.logged))
-	for id, c := range s.logged {
+func (s *Storage) Roots() []Root {
+	roots := make([]Root, 0, len(s.crawls.logged))
+	for id, c := range s.crawls.logged {
 		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor()})
 	}
 	return roots
 }
 
 // DropLog lets go of a crawl's log and frontier, if it has ended, and is wholly sealed and counted, and its collection's backlog has it.
-func (t *Tx) DropLog(id string) {
-	c := t.crawl(id)
-	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) || c.wantsHolder() || c.head.Holder != "" || t.lacksInBacklog(c) {
+func (s *Storage) DropLog(t *Tx, id string) {
+	c := s.crawls.crawl(t, id)
+	if c == nil || s.crawls.logged[id] == nil || !s.crawls.hasEndedForGood(c) || !pack.AllSealed(c.head) || c.wantsHolder() || c.head.Holder != "" || s.collections.lacksInBacklog(c) {
 		return
 	}
 	head := copyHead(c.head)
@@ -165,12 +165,24 @@ func (t *Tx) DropLog(id string) {
 }
 
 // Generation returns the one in which new objects are named.
-func (s *State) Generation() int64 { return max(1, s.generations.GetCurrent()) }
+func (s *Storage) Generation() int64 { return max(1, s.generations.GetCurrent()) }
 
 // BeginGeneration begins a generation unless it has begun, and raises the floor to lag behind it.
-func (t *Tx) BeginGeneration(next, lag int64) {
+func (s *Storage) BeginGeneration(t *Tx, next, lag int64) {
 	t.depend(keyGenerations)
-	if t.Generation() < next {
-		t.put(keyGenerations, &wire.Generations{Current: next, Floor: max(t.generations.GetFloor(), next-lag)})
+	if s.Generation() < next {
+		t.put(keyGenerations, &wire.Generations{Current: next, Floor: max(s.generations.GetFloor(), next-lag)})
 	}
+}
+
+// LeftoverFiles returns the keys of files whose crawls have left the ledger.
+func (s *Storage) LeftoverFiles() (keys []Leftover) {
+	for id, files := range s.files {
+		if s.crawls.byID[id] == nil {
+			for _, file := range files {
+				keys = append(keys, s.keys.leftover(fileKey(id, file.Start)))
+			}
+		}
+	}
+	return keys
 }

@@ -32,7 +32,7 @@ func pendingURLs(head *wire.Head) int64 {
 
 func isGiant(head *wire.Head) bool { return pendingURLs(head) >= giantURLs }
 
-func (t *Tx) responsive(l *leaseState) bool {
+func (s *Workers) responsive(t *Tx, l *leaseState) bool {
 	return l.usable() && t.env.Now.Sub(l.heard) < timing.SilentAfter
 }
 
@@ -40,39 +40,39 @@ func (l *leaseState) isNew() bool { return l.heard.Sub(l.joined) < joinTime }
 
 // placeOrphan gives a worker that has just joined no more than it adds to max_running. Others are probably about to join,
 // and a crawl that waits for them loses less than it does on a swamped worker, from which it is slow to move.
-func (t *Tx) placeOrphan(head *wire.Head) *leaseState {
-	hasRoom := func(l *leaseState) bool { return !l.isNew() || t.heldBy(l) < roomOf(l.Lease) }
-	return t.orStandby(head, t.placeAmong(head, hasRoom))
+func (s *Workers) placeOrphan(t *Tx, head *wire.Head) *leaseState {
+	hasRoom := func(l *leaseState) bool { return !l.isNew() || s.heldBy(t, l) < roomOf(l.Lease) }
+	return s.orStandby(t, head, s.placeAmong(t, head, hasRoom))
 }
 
 // placeAnywhere settles for a silent worker if all are. It returns nil if there
 // is no usable worker with room.
-func (t *Tx) placeAnywhere(head *wire.Head) *leaseState {
-	return t.placeAmong(head, func(*leaseState) bool { return true })
+func (s *Workers) placeAnywhere(t *Tx, head *wire.Head) *leaseState {
+	return s.placeAmong(t, head, func(*leaseState) bool { return true })
 }
 
-func (t *Tx) placeAmong(head *wire.Head, eligible func(*leaseState) bool) *leaseState {
-	if lease := t.place(head, func(l *leaseState) bool { return t.responsive(l) && eligible(l) }); lease != nil {
+func (s *Workers) placeAmong(t *Tx, head *wire.Head, eligible func(*leaseState) bool) *leaseState {
+	if lease := s.place(t, head, func(l *leaseState) bool { return s.responsive(t, l) && eligible(l) }); lease != nil {
 		return lease
 	}
-	return t.place(head, func(l *leaseState) bool { return l.usable() && eligible(l) })
+	return s.place(t, head, func(l *leaseState) bool { return l.usable() && eligible(l) })
 }
 
 // place chooses a partition's holder among the eligible workers, or nil.
 //
 // The decision does not depend on the chosen lease: should that have just ended,
 // the partition is an orphan like the others that it held.
-func (t *Tx) place(head *wire.Head, eligible func(*leaseState) bool) *leaseState {
+func (s *Workers) place(t *Tx, head *wire.Head, eligible func(*leaseState) bool) *leaseState {
 	// Crawls with long delays get no host on a worker that the store has not witnessed, and it may be away for long.
-	if !t.HasWitnessed(t.witness.lastChange) && t.env.Now.Sub(t.witness.since) > timing.SilentAfter {
-		if lease := t.choose(head, func(l *leaseState) bool { return t.HasWitnessed(l.begun) && eligible(l) }); lease != nil {
+	if !s.backup.HasWitnessed(s.backup.lastChange) && t.env.Now.Sub(s.backup.since) > timing.SilentAfter {
+		if lease := s.choose(t, head, func(l *leaseState) bool { return s.backup.HasWitnessed(l.begun) && eligible(l) }); lease != nil {
 			return lease
 		}
 	}
-	return t.choose(head, eligible)
+	return s.choose(t, head, eligible)
 }
 
-func (t *Tx) choose(head *wire.Head, eligible func(*leaseState) bool) *leaseState {
+func (s *Workers) choose(t *Tx, head *wire.Head, eligible func(*leaseState) bool) *leaseState {
 	giant, choices := isGiant(head), smallChoices
 	if giant {
 		choices = giantChoices
@@ -80,40 +80,40 @@ func (t *Tx) choose(head *wire.Head, eligible func(*leaseState) bool) *leaseStat
 	var best *leaseState
 	var bestCost float64
 	consider := func(l *leaseState) {
-		if l == best || !eligible(l) || !t.hasRoom(l) {
+		if l == best || !eligible(l) || !s.hasRoom(t, l) {
 			return
 		}
 		choices--
-		if cost := t.cost(l, giant); best == nil || cost < bestCost {
+		if cost := s.cost(t, l, giant); best == nil || cost < bestCost {
 			best, bestCost = l, cost
 		}
 	}
-	for draws := 2 * choices; draws > 0 && choices > 0 && len(t.workers) > choices; draws-- {
-		consider(t.workers[t.env.Random.IntN(len(t.workers))])
+	for draws := 2 * choices; draws > 0 && choices > 0 && len(s.newest) > choices; draws-- {
+		consider(s.newest[t.env.Random.IntN(len(s.newest))])
 	}
 	if choices > 0 { // few are eligible, so look at all
-		for _, l := range t.workers {
+		for _, l := range s.newest {
 			consider(l)
 		}
 	}
 	if best != nil {
-		t.notePlaced(best, giant, 1)
+		s.notePlaced(t, best, giant, 1)
 	}
 	return best
 }
 
 // hasRoom reports whether a worker may take another partition. To stand in for lost workers it takes more than it adds to
 // max_running, but not whatever comes: the first to join after a restart would get every crawl, and die or starve them.
-func (t *Tx) hasRoom(l *leaseState) bool {
-	held := t.heldBy(l)
+func (s *Workers) hasRoom(t *Tx, l *leaseState) bool {
+	held := s.heldBy(t, l)
 	hasMemory := held < mostHeldBy(l.Lease)
-	hasSlots := t.config.MaxRunning > 0 || held < 2*int(l.Lease.Slots)*crawlsPerSlot // An operator may want more crawls to a slot.
+	hasSlots := s.config.MaxRunning > 0 || held < 2*int(l.Lease.Slots)*crawlsPerSlot // An operator may want more crawls to a slot.
 	return hasMemory && hasSlots
 }
 
-func (t *Tx) heldBy(l *leaseState) int {
+func (s *Workers) heldBy(t *Tx, l *leaseState) int {
 	held := t.placed[l].partitions
-	if h := t.holdings[l.Lease.Id]; h != nil {
+	if h := s.holdings[l.Lease.Id]; h != nil {
 		held += len(h.crawls)
 	}
 	return held
@@ -127,7 +127,7 @@ func mostHeldBy(l *wire.Lease) int {
 	return int(l.MaxCrawls) * 3 / 2
 }
 
-func (t *Tx) notePlaced(l *leaseState, giant bool, n int) {
+func (s *Workers) notePlaced(t *Tx, l *leaseState, giant bool, n int) {
 	if t.placed == nil {
 		t.placed = map[*leaseState]placed{}
 	}
@@ -141,9 +141,9 @@ func (t *Tx) notePlaced(l *leaseState, giant bool, n int) {
 
 // cost is a worker's partitions for each slot that it has the memory for, multiplied by up to four as the worker nears
 // its limits. For a giant, the number of other giants on the worker comes first.
-func (t *Tx) cost(l *leaseState, giant bool) float64 {
+func (s *Workers) cost(t *Tx, l *leaseState, giant bool) float64 {
 	p := t.placed[l]
-	if h := t.holdings[l.Lease.Id]; h != nil {
+	if h := s.holdings[l.Lease.Id]; h != nil {
 		p.partitions += len(h.crawls)
 		p.giants += h.giants
 	}

@@ -13,29 +13,29 @@ import (
 const maxRecalled = 500
 
 // Forgotten returns some of the crawls that cannot be shown for lack of their witnessed heads.
-func (s *State) Forgotten() *wire.Recollections {
-	asked := &wire.Recollections{Group: s.witness.record.GetGroup(), Witnessed: s.witness.revision()}
-	if asked.Witnessed == 0 || s.HasWitnessed(s.loaded) {
+func (s *Crawls) Forgotten() *wire.Recollections {
+	asked := &wire.Recollections{Group: s.backup.record.GetGroup(), Witnessed: s.backup.revision()}
+	if asked.Witnessed == 0 || s.backup.HasWitnessed(s.keys.loaded) {
 		return asked
 	}
-	for id, c := range s.crawls { // in a new order each time
+	for id, c := range s.byID { // in a new order each time
 		if s.witnessedHead(c) == nil && len(asked.Crawls) < maxRecalled {
-			asked.Crawls = append(asked.Crawls, &wire.Recollection{Crawl: id, Changed: s.stamps[keyHead+id].revision})
+			asked.Crawls = append(asked.Crawls, &wire.Recollection{Crawl: id, Changed: s.keys.stamps[keyHead+id].revision})
 		}
 	}
 	return asked
 }
 
 // recalled returns a crawl only if this State has it as the one that asks does.
-func (s *State) recalled(all *wire.Recollections, r *wire.Recollection) *crawlState {
-	if all.Group != s.witness.record.GetGroup() || all.Witnessed != s.witness.revision() || r.Changed != s.stamps[keyHead+r.Crawl].revision {
+func (s *Crawls) recalled(all *wire.Recollections, r *wire.Recollection) *crawlState {
+	if all.Group != s.backup.record.GetGroup() || all.Witnessed != s.backup.revision() || r.Changed != s.keys.stamps[keyHead+r.Crawl].revision {
 		return nil
 	}
-	return s.crawls[r.Crawl]
+	return s.byID[r.Crawl]
 }
 
 // Recall answers another coordinator's Forgotten, as far as it can.
-func (s *State) Recall(asked *wire.Recollections) *wire.Recollections {
+func (s *Crawls) Recall(asked *wire.Recollections) *wire.Recollections {
 	known := &wire.Recollections{Group: asked.Group, Witnessed: asked.Witnessed}
 	for _, r := range asked.Crawls {
 		c := s.recalled(asked, r)
@@ -43,7 +43,7 @@ func (s *State) Recall(asked *wire.Recollections) *wire.Recollections {
 			continue
 		}
 		head := s.witnessedHead(c)
-		r = &wire.Recollection{Crawl: r.Crawl, Changed: r.Changed, Head: head.Head, Last: head.last, Stopped: s.witness.stopping[c.id]}
+		r = &wire.Recollection{Crawl: r.Crawl, Changed: r.Changed, Head: head.Head, Last: head.last, Stopped: s.backup.stopping[c.id]}
 		for _, h := range c.heads {
 			if h.from <= r.Stopped {
 				r.AtStop = h.Head
@@ -55,19 +55,18 @@ func (s *State) Recall(asked *wire.Recollections) *wire.Recollections {
 }
 
 // Learn takes another coordinator's Recall, which holds until the witness moves on. It changes the State.
-func (s *State) Learn(known *wire.Recollections) {
+func (s *Crawls) Learn(known *wire.Recollections) {
 	for _, r := range known.GetCrawls() {
 		c := s.recalled(known, r)
 		if c == nil || s.witnessedHead(c) != nil {
 			continue
 		}
 		learnt := []pastHead{{Head: r.Head, last: r.Last, from: known.Witnessed, until: known.Witnessed + 1}}
-		if delete(s.witness.stopping, c.id); r.Stopped != 0 { // Its own is only when the record was last written.
-			s.witness.stopping[c.id] = r.Stopped
+		if s.backup.setStop(c.id, r.Stopped); r.Stopped != 0 { // Its own is only when the record was last written.
 			learnt = append(learnt, pastHead{Head: r.AtStop, last: r.AtStop, from: r.Stopped, until: r.Stopped})
 		}
 		c.heads = slices.Concat(learnt, c.heads)
 		c.heads = slices.Delete(c.heads, len(learnt), len(learnt)+max(0, len(c.heads)-maxPastHeads))
-		s.roomChanged.Fire()
+		s.queue.wake()
 	}
 }

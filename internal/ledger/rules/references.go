@@ -23,9 +23,9 @@ func (l References) Add(source, referrer string, embeds []int64) {
 	l[source][referrer] = &wire.Need{Embeds: embeds}
 }
 
-func (s *State) indexReferences(id string, g *wire.ExternalSource, edit func(*sortedSet, string)) {
+func (s *Collections) indexReferences(id string, g *wire.ExternalSource, edit func(*sortedSet, string)) {
 	for referrer := range g.Loans {
-		s.collections.sources.edit(referrer, id, edit)
+		s.sources.edit(referrer, id, edit)
 	}
 }
 
@@ -39,14 +39,14 @@ func mayBeReferenced(c Crawl) bool {
 }
 
 // ReferencesTo returns the references of others to a crawl, by their ids.
-func (s *State) ReferencesTo(id string) map[string]*wire.Need {
-	return s.collections.externals[id].GetLoans()
+func (s *Collections) ReferencesTo(id string) map[string]*wire.Need {
+	return s.externals[id].GetLoans()
 }
 
 // ReferencesFrom returns a crawl's references to others, by their ids.
-func (s *State) ReferencesFrom(id string) map[string]*wire.Need {
+func (s *Collections) ReferencesFrom(id string) map[string]*wire.Need {
 	references := map[string]*wire.Need{}
-	for _, source := range s.collections.sources[id] {
+	for _, source := range s.sources[id] {
 		references[source] = s.ReferencesTo(source)[id]
 	}
 	return references
@@ -58,19 +58,19 @@ func IsNarrowed(need, reference *wire.Need) bool {
 }
 
 // isWhollyReferenced is true of a crawl to which an import refers, and of one whose references are not known yet.
-func (s *State) isWhollyReferenced(id string) bool {
+func (s *Collections) isWhollyReferenced(id string) bool {
 	for _, reference := range s.ReferencesTo(id) {
 		if len(reference.Embeds) == 0 {
 			return true
 		}
 	}
-	return len(s.collections.externals[id].GetUnmatched()) > 0
+	return len(s.externals[id].GetUnmatched()) > 0
 }
 
 // Unmatched returns the records of the crawls whose references are not all known.
-func (s *State) Unmatched() map[string]*wire.ExternalSource {
+func (s *Collections) Unmatched() map[string]*wire.ExternalSource {
 	all := map[string]*wire.ExternalSource{}
-	for id, g := range s.collections.externals {
+	for id, g := range s.externals {
 		if len(g.Unmatched) > 0 {
 			all[id] = g
 		}
@@ -79,26 +79,26 @@ func (s *State) Unmatched() map[string]*wire.ExternalSource {
 }
 
 // DueMatch returns a crawl's record if it should be matched now: at once, and again when no running crawl can come to mend it.
-func (s *State) DueMatch(id string) *wire.ExternalSource {
-	if g := s.collections.externals[id]; len(g.GetUnmatched()) > 0 && s.isAtRest(id) && (!g.Matched || g.Left == 0) {
+func (s *Collections) DueMatch(id string) *wire.ExternalSource {
+	if g := s.externals[id]; len(g.GetUnmatched()) > 0 && s.isAtRest(id) && (!g.Matched || g.Left == 0) {
 		return g
 	}
 	return nil
 }
 
 // Menders returns the crawls in the ledger that have taken up what one left undone.
-func (s *State) Menders(id string) []string {
+func (s *Collections) Menders(id string) []string {
 	return slices.DeleteFunc(slices.Clone(s.catalog.needers[id]), func(needer string) bool {
-		return !slices.ContainsFunc(s.crawls[needer].head.Position.Needs, func(need *wire.Need) bool { return need.Crawl == id && need.Mends })
+		return !slices.ContainsFunc(s.crawls.byID[needer].head.Position.Needs, func(need *wire.Need) bool { return need.Crawl == id && need.Mends })
 	})
 }
 
 // NoteReferences adds to those of a crawl.
-func (t *Tx) NoteReferences(source, tenant string, references map[string]*wire.Need) {
-	if t.isDeleted(source) {
+func (s *Collections) NoteReferences(t *Tx, source, tenant string, references map[string]*wire.Need) {
+	if s.catalog.isDeleted(t, source) {
 		return
 	}
-	t.editExternalSource(source, tenant, func(g *wire.ExternalSource) {
+	s.editExternalSource(t, source, tenant, func(g *wire.ExternalSource) {
 		for referrer, reference := range references {
 			g.Loans[referrer] = &wire.Need{Embeds: archive.EmbedsOf(g.Loans[referrer], reference)}
 		}
@@ -107,11 +107,11 @@ func (t *Tx) NoteReferences(source, tenant string, references map[string]*wire.N
 }
 
 // NoteMatched follows NoteReferences for all that a match has found. It does nothing if the crawl may have left another collection since its record was read.
-func (t *Tx) NoteMatched(id string, read *wire.ExternalSource) {
+func (s *Collections) NoteMatched(t *Tx, id string, read *wire.ExternalSource) {
 	if len(read.Unmatched) > 0 {
-		t.SetUnreadable(id, false)
+		s.catalog.SetUnreadable(t, id, false)
 	}
-	t.editExternalSource(id, read.Tenant, func(g *wire.ExternalSource) {
+	s.editExternalSource(t, id, read.Tenant, func(g *wire.ExternalSource) {
 		if g.Left > read.Left || !slices.Equal(g.Unmatched, read.Unmatched) {
 			return
 		} else if g.Matched = read.Left != 0; !g.Matched {

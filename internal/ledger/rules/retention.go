@@ -36,28 +36,28 @@ func (noListener) Deleted(string) {}
 
 // noteLeaving comes before a crawl's record or head is deleted. The two go in one
 // revision, together with the mark of a deletion if that is the cause, in any order.
-func (s *State) noteLeaving(id string) {
-	if c := s.crawls[id]; c != nil && c.record != nil && c.head != nil && s.deleted[id] == nil {
-		retired := Crawl{ID: id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.files[id]}
+func (s *Catalog) noteLeaving(id string) {
+	if c := s.crawls.byID[id]; c != nil && c.record != nil && c.head != nil && s.deleted[id] == nil {
+		retired := Crawl{ID: id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.storage.files[id]}
 		retired.Spec.Seeds = c.seeds
 		s.config.Retirements.Retired(retired)
 	}
 }
 
 // absent describes a crawl that the ledger does not hold.
-func (s *State) absent(id string) (Crawl, error) {
+func (s *Catalog) absent(id string) (Crawl, error) {
 	if s.deleted[id] == nil {
-		return Crawl{ID: id, Label: s.collections.labels[id], Relabelled: s.catalog.root.GetRelabelled(), Kept: s.catalog.kept[id]}, ErrRetired
+		return Crawl{ID: id, Label: s.collections.labels[id], Relabelled: s.root.GetRelabelled(), Kept: s.kept[id]}, ErrRetired
 	}
 	return Crawl{}, ErrNoCrawl
 }
 
 // IsDeleted reports whether a crawl has been deleted so lately that the store may still have its record.
-func (s *State) IsDeleted(id string) bool { return s.deleted[id] != nil }
+func (s *Catalog) IsDeleted(id string) bool { return s.deleted[id] != nil }
 
-func (t *Tx) isDeleted(id string) bool {
+func (s *Catalog) isDeleted(t *Tx, id string) bool {
 	t.depend(keyDeleted + id)
-	return t.deleted[id] != nil
+	return s.deleted[id] != nil
 }
 
 // A Retention says how long ended crawls stay in the ledger. When the first is due, those that soon
@@ -68,12 +68,12 @@ type Retention struct {
 }
 
 // Retirable returns up to about limit of the ended and sealed crawls that are due, each with its base or after it.
-func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.RetiredCrawl) {
+func (s *Catalog) Retirable(now time.Time, r Retention, limit int) (due []*wire.RetiredCrawl) {
 	const early, maxBytes = 8, 32 << 20
 	var ended []*crawlState
-	for _, id := range slices.Concat(s.lists[listKey{"", crawl.Finished}], s.lists[listKey{"", crawl.Cancelled}]) {
-		if s.hasEndedForGood(s.crawls[id]) && s.logged[id] == nil {
-			ended = append(ended, s.crawls[id])
+	for _, id := range slices.Concat(s.crawls.lists[listKey{"", crawl.Finished}], s.crawls.lists[listKey{"", crawl.Cancelled}]) {
+		if s.crawls.hasEndedForGood(s.crawls.byID[id]) && s.crawls.logged[id] == nil {
+			ended = append(ended, s.crawls.byID[id])
 		}
 	}
 	slices.SortFunc(ended, func(a, b *crawlState) int { return cmp.Compare(a.record.Finished, b.record.Finished) })
@@ -82,20 +82,20 @@ func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.Re
 	}
 	taken, may, hurried, bytes := map[string]bool{}, map[string]bool{}, s.tenantsInDoubt(), 0
 	for i, c := range ended {
-		inChain := c.spec.Base() != "" || len(c.head.Position.GetNeeds())+len(s.dependents[c.id])+len(s.catalog.needers[c.id]) > 0 || s.IsKept(c.id)
+		inChain := c.spec.Base() != "" || len(c.head.Position.GetNeeds())+len(s.dependents[c.id])+len(s.needers[c.id]) > 0 || s.IsKept(c.id)
 		if may[c.id] = isDue(i, r) || inChain && hurried[c.record.Tenant]; !may[c.id] {
 			continue
 		}
 		group, stays := s.retiringWith(c.id, taken, may)
-		if _, seen := may[stays]; stays != "" && (seen || !s.hasEndedForGood(s.crawls[stays])) { // Otherwise that may yet take it along.
+		if _, seen := may[stays]; stays != "" && (seen || !s.crawls.hasEndedForGood(s.crawls.byID[stays])) { // Otherwise that may yet take it along.
 			may[c.id] = false
 		}
 		if len(due) == 0 && len(group) > 0 {
 			r = Retention{r.Age - r.Age/early, r.Crawls - r.Crawls/early}
 		}
 		for _, id := range slices.Backward(group) {
-			c := s.crawls[id]
-			taken[id], due = true, append(due, &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.files[id]})
+			c := s.crawls.byID[id]
+			taken[id], due = true, append(due, &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.storage.files[id]})
 			bytes += len(c.record.Spec) + SeedBytes(c.seeds)
 		}
 		if len(due) >= limit || bytes > maxBytes {
@@ -107,7 +107,7 @@ func (s *State) Retirable(now time.Time, r Retention, limit int) (due []*wire.Re
 
 // Retire forgets some of the crawls that Retirable returned, once the catalog has the records of all. It takes along any
 // of the others that they wait for. Nothing but deletion can have changed them since.
-func (t *Tx) Retire(ids []string, others ...string) {
+func (s *Catalog) Retire(t *Tx, ids []string, others ...string) {
 	all := map[string]bool{}
 	for _, id := range slices.Concat(ids, others) {
 		all[id] = true
@@ -115,29 +115,29 @@ func (t *Tx) Retire(ids []string, others ...string) {
 	t.depend(keyRetired)
 	bytes, left := map[string]int64{}, map[string]bool{}
 	for _, id := range ids {
-		if t.crawl(id) == nil || left[id] {
+		if s.crawls.crawl(t, id) == nil || left[id] {
 			continue
 		}
-		group, _ := t.retiringWith(id, left, all)
+		group, _ := s.retiringWith(id, left, all)
 		for _, id := range group {
-			c := t.crawl(id)
+			c := s.crawls.crawl(t, id)
 			bytes[c.record.Tenant] += ChargedBytes(c.head)
 			left[id] = true
-			t.noteRetired(c)
-			t.forget(id)
+			s.noteRetired(t, c)
+			s.forget(t, id)
 		}
 	}
-	newest := slices.Max(slices.AppendSeq(append([]string{t.retired.GetNewest()}, ids...), maps.Keys(left)))
-	t.put(keyRetired, &wire.Retirement{Newest: newest, Reviewed: !t.NeedsReview(), Counted: t.retired == nil || t.retired.Counted})
-	t.oweReplica(false, slices.Sorted(maps.Keys(left))...)
+	newest := slices.Max(slices.AppendSeq(append([]string{s.retired.GetNewest()}, ids...), maps.Keys(left)))
+	t.put(keyRetired, &wire.Retirement{Newest: newest, Reviewed: !s.NeedsReview(), Counted: s.retired == nil || s.retired.Counted})
+	s.checks.oweReplica(t, false, slices.Sorted(maps.Keys(left))...)
 	for tenant, n := range bytes {
-		t.addRetiredBytes(tenant, n)
+		s.storage.addRetiredBytes(t, tenant, n)
 	}
 }
 
 // forget leaves the keys of the crawl's files to LeftoverFiles, as they may be too
 // many for one transaction.
-func (t *Tx) forget(id string) {
+func (s *Catalog) forget(t *Tx, id string) {
 	for _, key := range []string{keyCrawl, keyHead, keySeeds, keySpec} {
 		t.delete(key + id)
 	}
@@ -149,49 +149,11 @@ type Leftover struct {
 	revision int64
 }
 
-func (s *State) leftover(key string) Leftover { return Leftover{key, s.stamps[key].revision} }
-
-// Drop deletes a leftover.
-func (t *Tx) Drop(l Leftover) {
-	if t.stamps[l.key].revision == l.revision {
-		t.depend(l.key)
-		t.delete(l.key)
-	}
-}
-
-// LeftoverFiles returns the keys of files whose crawls have left the ledger.
-func (s *State) LeftoverFiles() (keys []Leftover) {
-	for id, files := range s.files {
-		if s.crawls[id] == nil {
-			for _, file := range files {
-				keys = append(keys, s.leftover(fileKey(id, file.Start)))
-			}
-		}
-	}
-	return keys
-}
-
 // LeftoverMarks returns the keys with which older formats guarded against a leader that stores a record late.
-func (s *State) LeftoverMarks() (keys []Leftover) {
-	for key := range s.stamps {
+func (s *Catalog) LeftoverMarks() (keys []Leftover) {
+	for key := range s.keys.stamps {
 		if kindOf(key) == keyRetiring {
-			keys = append(keys, s.leftover(key))
-		}
-	}
-	return keys
-}
-
-// LeftoverRequests returns the idempotency keys that were first used before a time, unless their crawls are in the ledger.
-func (s *State) LeftoverRequests(before time.Time) (keys []Leftover) {
-	oldest := CrawlIDPrefix(before)
-	for age, digests := range s.requestsByAge { // A day has millions, and every change waits while they are looked at.
-		if age > oldest {
-			continue
-		}
-		for digest := range digests {
-			if id := s.requests[digest].Crawl; id < oldest && s.crawls[id] == nil {
-				keys = append(keys, s.leftover(keyRequest+digest))
-			}
+			keys = append(keys, s.keys.leftover(key))
 		}
 	}
 	return keys
@@ -202,62 +164,64 @@ func ageOf(id string) string { return id[:min(len(id), 6)] }
 
 // Delete forgets a crawl that has ended, in the ledger or retired, and notes that its objects are to be removed.
 // One that another crawl may need is only hidden: see kept.go. It needs no room in the store. For asked, see mayBeNeeded.
-func (t *Tx) Delete(doomed Crawl, asked int64) error { return t.deleteCrawl(doomed, asked, false) }
-
-// Prune is Delete for a run, if its schedule still says that it is too old. Its collection loses nothing until it has been examined.
-func (t *Tx) Prune(run Crawl, asked int64) error {
-	if keep := t.schedule(run.Record.Schedule).Keep(); keep == 0 || t.env.Now.Add(-keep).UnixNano() < run.Record.Finished {
-		return nil
-	}
-	return t.deleteCrawl(run, asked, true)
+func (s *Catalog) Delete(t *Tx, doomed Crawl, asked int64) error {
+	return s.deleteCrawl(t, doomed, asked, false)
 }
 
-func (t *Tx) deleteCrawl(doomed Crawl, asked int64, pruned bool) error {
-	id, record, c := doomed.ID, doomed.Record, t.crawl(doomed.ID)
+// Prune is Delete for a run, if its schedule still says that it is too old. Its collection loses nothing until it has been examined.
+func (s *Catalog) Prune(t *Tx, run Crawl, asked int64) error {
+	if keep := s.schedules.schedule(t, run.Record.Schedule).Keep(); keep == 0 || t.env.Now.Add(-keep).UnixNano() < run.Record.Finished {
+		return nil
+	}
+	return s.deleteCrawl(t, run, asked, true)
+}
+
+func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) error {
+	id, record, c := doomed.ID, doomed.Record, s.crawls.crawl(t, doomed.ID)
 	if c != nil && !c.state().Ended() {
 		return fmt.Errorf("%w: the crawl is %s; cancel it first", ErrConflict, c.state())
 	}
-	if t.isGone(id) {
-		if !pruned && t.IsPruned(id) {
-			t.discard(doomed, t.catalog.kept[id])
+	if s.isGone(t, id) {
+		if !pruned && s.IsPruned(id) {
+			s.discard(t, doomed, s.kept[id])
 		}
 		return nil
 	}
-	current, err := t.current(doomed)
+	current, err := s.collections.current(t, doomed)
 	if err != nil {
 		return err
 	} else if doomed.Kept != nil { // It is a pruned run, whose mark has retired.
 		if !pruned {
-			t.discard(doomed, doomed.Kept)
+			s.discard(t, doomed, doomed.Kept)
 		}
 		return nil
 	}
 	t.depend(keyDependents + record.Tenant)
-	t.noteRunDeleted(doomed)
+	s.schedules.noteRunDeleted(t, doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
 	kept.Secret, kept.Pruned, kept.Discard = current.IsSignedIn(), pruned, doomed.Discard
-	needed := t.mayBeNeeded(doomed, asked) || t.isExternalSource(id) || mayBeReferenced(current) || len(t.ReferencesTo(id)) > 0 || t.isWhollyReferenced(id)
-	if t.collections.byID[kept.Collection] != nil && pruned {
+	needed := s.mayBeNeeded(t, doomed, asked) || s.collections.isExternalSource(t, id) || mayBeReferenced(current) || len(s.collections.ReferencesTo(id)) > 0 || s.collections.isWhollyReferenced(id)
+	if s.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)
 		kept.Member.Deleted, kept.Member.Pruned = true, true
-		t.noteSuccession(current, kept)
+		s.noteSuccession(t, current, kept)
 	} else {
-		t.leaveCollection(current, kept, needed)
+		s.leaveCollection(t, current, kept, needed)
 	}
-	t.setMember(kept.Collection, id, t.memberOf(current), kept.Member)
-	if needed || kept.Member != nil || t.isBase(doomed) || t.mayHaveRetries(id) || t.awaitsBacklog(id) {
+	s.collections.setMember(t, kept.Collection, id, s.collections.memberOf(current), kept.Member)
+	if needed || kept.Member != nil || s.isBase(t, doomed) || s.mayHaveRetries(id) || s.collections.awaitsBacklog(id) {
 		t.put(keyKept+id, kept)
 	} else {
-		t.addRetiredBytes(kept.Tenant, -t.erase(id, kept))
+		s.storage.addRetiredBytes(t, kept.Tenant, -s.erase(t, id, kept))
 	}
 	return nil
 }
 
 // leaveCollection puts in doubt a deleted crawl's sources, and the references to it if it may be needed.
-func (t *Tx) leaveCollection(c Crawl, kept *wire.KeptCrawl, needed bool) {
-	if t.doubtExternalSourcesOf(c); needed {
-		t.editExternalSource(c.ID, kept.Tenant, func(g *wire.ExternalSource) {
-			if t.noteLeft(g, kept.Collection); mayBeReferenced(c) {
+func (s *Catalog) leaveCollection(t *Tx, c Crawl, kept *wire.KeptCrawl, needed bool) {
+	if s.collections.doubtExternalSourcesOf(t, c); needed {
+		s.collections.editExternalSource(t, c.ID, kept.Tenant, func(g *wire.ExternalSource) {
+			if s.collections.noteLeft(t, g, kept.Collection); mayBeReferenced(c) {
 				noteUnmatched(g, kept.Collection)
 			}
 			g.Doubted = true
@@ -266,33 +230,45 @@ func (t *Tx) leaveCollection(c Crawl, kept *wire.KeptCrawl, needed bool) {
 }
 
 // erase deletes a crawl that nothing needs. It returns what must be taken from its tenant's retired bytes.
-func (t *Tx) erase(id string, c *wire.KeptCrawl) (retiredBytes int64) {
-	if t.crawl(id) == nil {
+func (s *Catalog) erase(t *Tx, id string, c *wire.KeptCrawl) (retiredBytes int64) {
+	if s.crawls.crawl(t, id) == nil {
 		retiredBytes = c.Bytes
 	}
-	if t.retries.retired[id] != nil {
+	if s.retries.retired[id] != nil {
 		t.delete(keyRetry + id)
 	}
-	t.forget(id)
+	s.forget(t, id)
 	t.delete(keyDamage + id)
-	t.forgetFixity(id, c.Tenant)
-	if t.collections.labels[id] != nil {
+	s.checks.forgetFixity(t, id, c.Tenant)
+	if s.collections.labels[id] != nil {
 		t.delete(keyLabel + id)
 	}
-	if t.IsReleased(id) {
+	if s.accounts.IsReleased(id) {
 		t.delete(keyReleased + id)
 	}
-	t.put(keyDeleted+id, &wire.Deletion{Tenant: c.Tenant, At: t.env.Now.UnixNano(), Pruned: t.staysPruned(c)})
+	t.put(keyDeleted+id, &wire.Deletion{Tenant: c.Tenant, At: t.env.Now.UnixNano(), Pruned: s.staysPruned(c)})
 	return retiredBytes
 }
 
 // Deletions returns, by crawl, the deletions that have not been forgotten.
-func (s *State) Deletions() map[string]*wire.Deletion { return maps.Clone(s.deleted) }
+func (s *Catalog) Deletions() map[string]*wire.Deletion { return maps.Clone(s.deleted) }
 
 // ForgetDeletions is for crawls of which the store holds nothing any more. The replica gets a last look too.
-func (t *Tx) ForgetDeletions(ids []string) {
+func (s *Catalog) ForgetDeletions(t *Tx, ids []string) {
 	for _, id := range ids {
 		t.delete(keyDeleted + id)
 	}
-	t.oweReplica(true, ids...)
+	s.checks.oweReplica(t, true, ids...)
+}
+
+// setDeletion charges for the mark that a deleted crawl leaves for a while.
+func (s *Catalog) setDeletion(id string, deletion *wire.Deletion) {
+	if old := s.deleted[id]; old != nil {
+		s.footprints.charge(old.Tenant, -bytesPerCrawl)
+	}
+	if deletion != nil {
+		s.footprints.charge(deletion.Tenant, bytesPerCrawl)
+	}
+	setOrDelete(s.deleted, id, deletion)
+	s.indexUnapplied(id)
 }

@@ -21,15 +21,15 @@ func TestTheFirstWorkerToReturnTakesOnlyWhatItHasRoomFor(t *testing.T) {
 	}
 	began := b.env.Now
 	b.env.Now = began.Add(time.Minute)
-	b.do(func(t *rules.Tx) { t.ExpireLeases(began, b.env.Now, nil) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Workers.ExpireLeases(t, began, b.env.Now, nil) })
 	wantWaiting := func(when string, want int) {
-		if b.adoptOrphans(); len(b.Orphans()) != want {
-			t.Errorf("%d crawls wait %s, want %d", len(b.Orphans()), when, want)
+		if b.adoptOrphans(); len(b.Workers.Orphans()) != want {
+			t.Errorf("%d crawls wait %s, want %d", len(b.Workers.Orphans()), when, want)
 		}
 	}
 	b.do(b.renewal("first"))
 	wantWaiting("while others may be about to join", crawls-room)
-	changed := b.OrphansChanged()
+	changed := b.Workers.OrphansChanged()
 	b.env.Now = b.env.Now.Add(10 * time.Second)
 	b.do(b.renewal("first"))
 	if !wait.Closed(changed) {
@@ -42,14 +42,14 @@ func TestTheFirstWorkerToReturnTakesOnlyWhatItHasRoomFor(t *testing.T) {
 
 func TestNoCrawlIsAdmittedThatNoWorkerHasTheMemoryFor(t *testing.T) {
 	b := newBook(t, 1000)
-	b.do(func(t *rules.Tx) {
-		_, err := t.Renew(&wire.RenewRequest{Lease: &wire.Lease{Id: "a", Name: "a", Slots: 8, MaxCrawls: 80}, First: true})
+	b.do(func(s *rules.State, t *rules.Tx) {
+		_, err := s.Workers.Renew(t, &wire.RenewRequest{Lease: &wire.Lease{Id: "a", Name: "a", Slots: 8, MaxCrawls: 80}, First: true})
 		b.check(err)
 	})
 	for range 130 {
 		b.submit("tenant")
 	}
-	if orphans := len(b.Orphans()); orphans > 0 {
+	if orphans := len(b.Workers.Orphans()); orphans > 0 {
 		t.Errorf("%d crawls run without a worker", orphans)
 	}
 }

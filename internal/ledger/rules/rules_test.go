@@ -34,9 +34,9 @@ func newBook(t *testing.T, maxRunning int) *book {
 }
 
 // plan makes a decision, and does not write it.
-func (b *book) plan(decide func(*rules.Tx)) kv.Txn {
-	txn, err := b.Decide(b.env, func(t *rules.Tx) error {
-		decide(t)
+func (b *book) plan(decide func(*rules.State, *rules.Tx)) kv.Txn {
+	txn, err := b.Decide(b.env, func(s *rules.State, t *rules.Tx) error {
+		decide(s, t)
 		return nil
 	})
 	b.check(err)
@@ -71,7 +71,7 @@ func (b *book) write(txn kv.Txn) bool {
 	return true
 }
 
-func (b *book) do(decide func(*rules.Tx)) {
+func (b *book) do(decide func(*rules.State, *rules.Tx)) {
 	b.Helper()
 	if !b.write(b.plan(decide)) {
 		b.Fatal("a decision on the latest state did not hold")
@@ -85,19 +85,19 @@ func (b *book) check(err error) {
 	}
 }
 
-func (b *book) renewal(lease string) func(*rules.Tx) {
-	return func(t *rules.Tx) {
-		_, err := t.Renew(&wire.RenewRequest{Lease: &wire.Lease{Id: lease, Name: lease, Slots: 8}, First: true})
+func (b *book) renewal(lease string) func(*rules.State, *rules.Tx) {
+	return func(s *rules.State, t *rules.Tx) {
+		_, err := s.Workers.Renew(t, &wire.RenewRequest{Lease: &wire.Lease{Id: lease, Name: lease, Slots: 8}, First: true})
 		b.check(err)
 	}
 }
 
 // submission returns the decision to submit a new crawl, and that crawl's id.
-func (b *book) submission(tenant string) (func(*rules.Tx), string) {
+func (b *book) submission(tenant string) (func(*rules.State, *rules.Tx), string) {
 	b.ids++
 	s := rules.Submission{ID: fmt.Sprintf("crawl%04d", b.ids), Tenant: tenant, Spec: crawl.DefaultSpec()}
-	return func(t *rules.Tx) {
-		t.Admit(func(a *rules.Admission) {
+	return func(state *rules.State, t *rules.Tx) {
+		state.Admit(t, func(a *rules.Admission) {
 			_, err := a.Submit(s)
 			b.check(err)
 		})
@@ -112,21 +112,23 @@ func (b *book) submit(tenant string) string {
 
 func (b *book) crawl(id string) rules.Crawl {
 	b.Helper()
-	c, err := b.Crawl(id)
+	c, err := b.Crawls.Get(id)
 	b.check(err)
 	return c
 }
 
 // nextPage returns the decision on a commit of one more page than head has. It fills in result.
-func nextPage(id string, head *wire.Head, result []*wire.CommitResult) func(*rules.Tx) {
+func nextPage(id string, head *wire.Head, result []*wire.CommitResult) func(*rules.State, *rules.Tx) {
 	n := head.Position.Saved + 1
 	commit := &wire.Commit{Crawl: id, Token: head.Token, Generation: 1, Position: &wire.Position{Sequence: n, Saved: n, Discovered: n}}
-	return func(t *rules.Tx) { t.Commit(head.Holder, []*wire.Commit{commit}, result, true) }
+	return func(s *rules.State, t *rules.Tx) {
+		s.Workers.Commit(t, head.Holder, []*wire.Commit{commit}, result, true)
+	}
 }
 
 func (b *book) adoptOrphans() {
-	for _, orphan := range b.Orphans() {
-		b.do(func(t *rules.Tx) { t.Adopt(orphan, nil) })
+	for _, orphan := range b.Workers.Orphans() {
+		b.do(func(s *rules.State, t *rules.Tx) { s.Workers.Adopt(t, orphan, nil) })
 	}
 }
 
@@ -139,7 +141,7 @@ func TestACommitDecidedBeforeItsLeaseExpiredDoesNotHold(t *testing.T) {
 
 	b.env.Now = began.Add(10 * time.Second)
 	b.do(b.renewal("b"))
-	b.do(func(t *rules.Tx) { t.ExpireLeases(began, b.env.Now, nil) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Workers.ExpireLeases(t, began, b.env.Now, nil) })
 	if b.write(late) {
 		t.Fatal("the commit held after its lease had expired")
 	}
@@ -161,7 +163,9 @@ func TestALeaseExpiresOnlyAfterSilenceWhileWritesGotThrough(t *testing.T) {
 		b := newBook(t, 10)
 		b.do(b.renewal("a"))
 		b.env.Now = b.env.Now.Add(c.silent)
-		expiry := b.plan(func(t *rules.Tx) { t.ExpireLeases(b.env.Now.Add(-c.writable), b.env.Now, nil) })
+		expiry := b.plan(func(s *rules.State, t *rules.Tx) {
+			s.Workers.ExpireLeases(t, b.env.Now.Add(-c.writable), b.env.Now, nil)
+		})
 		if expires := len(expiry.Then) > 0; expires != c.expires {
 			t.Errorf("%+v: got %v", c, expires)
 		}
@@ -179,7 +183,7 @@ func TestTwoCoordinatorsConflictOnlyOverTheLastPlaces(t *testing.T) {
 		second, _ := b.submission("b")
 		one, other := b.plan(first), b.plan(second)
 		if !b.write(one) || b.write(other) != bothHold {
-			t.Errorf("with room for %d, %d run", maxRunning, b.Cluster().Running)
+			t.Errorf("with room for %d, %d run", maxRunning, b.Workers.Cluster().Running)
 		}
 	}
 }
@@ -194,8 +198,8 @@ func TestTheQueueTakesOneCrawlOfEachTenantInTurn(t *testing.T) {
 		if position := b.crawl(next).QueuePosition; position != 1 {
 			t.Fatalf("%s is at %d in the queue", next, position)
 		}
-		b.do(func(t *rules.Tx) { b.check(t.Cancel(running)) })
-		b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, running)) })
+		b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, (*rules.Admission).StartQueued) })
 		running = next
 	}
 }
@@ -203,9 +207,9 @@ func TestTheQueueTakesOneCrawlOfEachTenantInTurn(t *testing.T) {
 func TestALateTryOfAChangeUndoesNothing(t *testing.T) {
 	b := newBook(t, 10)
 	id := b.submit("tenant")
-	suspend := func(t *rules.Tx) { b.check(t.Suspend(id, "key")) }
+	suspend := func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Suspend(t, id, "key")) }
 	b.do(suspend)
-	b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { b.check(a.Resume(id, "")) }) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, func(a *rules.Admission) { b.check(a.Resume(id, "")) }) })
 	b.do(suspend)
 	if state := b.crawl(id).Record.State; state != string(crawl.Running) {
 		t.Errorf("the crawl is %s", state)
@@ -215,13 +219,15 @@ func TestALateTryOfAChangeUndoesNothing(t *testing.T) {
 func TestADeposedLeaderWritesNothing(t *testing.T) {
 	b := newBook(t, 10)
 	var number int64
-	b.do(func(t *rules.Tx) { number = t.Lead("a") })
-	term, err := b.Term(number)
+	b.do(func(s *rules.State, t *rules.Tx) { number = s.Workers.Lead(t, "a") })
+	term, err := b.Workers.Term(number)
 	b.check(err)
-	pulse := func(t *rules.Tx) error { return t.Within(term, (*rules.Tx).Pulse) }
+	pulse := func(s *rules.State, t *rules.Tx) error {
+		return s.Within(t, term, func(s *rules.State, t *rules.Tx) { s.Workers.Pulse(t) })
+	}
 	late, err := b.Decide(b.env, pulse)
 	b.check(err)
-	b.do(func(t *rules.Tx) { t.Lead("b") })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Workers.Lead(t, "b") })
 	if _, err := b.Decide(b.env, pulse); !errors.Is(err, rules.ErrDeposed) || b.write(late) {
 		t.Errorf("got %v, or its earlier decision held", err)
 	}
@@ -236,7 +242,7 @@ func TestTheSameChancesPlaceCrawlsAlikeAndEvenly(t *testing.T) {
 		for range 200 {
 			holders = append(holders, b.crawl(b.submit("tenant")).Worker)
 		}
-		for _, w := range b.Cluster().Workers {
+		for _, w := range b.Workers.Cluster().Workers {
 			if w.Partitions < 16 || w.Partitions > 24 {
 				t.Errorf("%s holds %d of 200", w.Lease.Name, w.Partitions)
 			}
@@ -255,7 +261,7 @@ func TestALoadedStateDescribesCrawlsAsOneThatFollowedEveryChange(t *testing.T) {
 		id := b.submit(fmt.Sprint("tenant", i%2))
 		b.do(nextPage(id, b.crawl(id).Head, make([]*wire.CommitResult, 1)))
 		if i%3 == 0 {
-			b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
+			b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
 		}
 	}
 	loaded := rules.NewState(rules.Config{MaxRunning: 3})
@@ -263,7 +269,7 @@ func TestALoadedStateDescribesCrawlsAsOneThatFollowedEveryChange(t *testing.T) {
 	b.check(err)
 	load(b.env.Now)
 	describe := func(s *rules.State) (text string) {
-		page, _, _, err := s.Crawls(rules.Query{Limit: 100})
+		page, _, _, err := s.Crawls.List(rules.Query{Limit: 100})
 		b.check(err)
 		for _, c := range page {
 			text += fmt.Sprintln(c.ID, c.Record, c.Head, c.Worker, c.QueuePosition)

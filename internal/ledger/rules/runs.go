@@ -36,36 +36,36 @@ const (
 	runReady
 )
 
-func (s *State) stageOf(schedule Schedule, now time.Time) runStage {
+func (s *Schedules) stageOf(schedule Schedule, now time.Time) runStage {
 	switch runs := schedule.Runs; {
 	case runs.Name == "":
 		return runUnnamed
-	case !s.HasWitnessed(s.stamps[keyRuns+schedule.ID].revision):
+	case !s.backup.HasWitnessed(s.keys.stamps[keyRuns+schedule.ID].revision):
 		return runNamed
-	case runs.NamedIn == s.epoch() && runs.Name < CrawlIDPrefix(now.Add(-nameLife)): // Nobody can have seen it.
+	case runs.NamedIn == s.backup.epoch() && runs.Name < CrawlIDPrefix(now.Add(-nameLife)): // Nobody can have seen it.
 		return runUnnamed
 	}
 	return runReady
 }
 
-// DueSchedules returns those whose runs one admission should name or make. Tenants take turns, so
+// Due returns those whose runs one admission should name or make. Tenants take turns, so
 // that one with many delays no other. Each run of a tenant with limits must be let through by allow.
-func (s *State) DueSchedules(now time.Time, allow func(tenant string) bool) (due []Schedule) {
+func (s *Schedules) Due(now time.Time, allow func(tenant string) bool) (due []Schedule) {
 	later, bytes, counts := timeKey(now.UnixNano(), ""), 0, map[runStage]int{}
 	for turn, more := 0, true; more; turn++ {
 		more = false
-		for tenant, queue := range s.schedules.queue { // in a new order each time
+		for tenant, queue := range s.queue { // in a new order each time
 			if turn >= len(queue) || queue[turn] >= later || bytes >= kv.BatchBytes {
 				continue
 			}
-			schedule := s.schedules.byID[idInKey(queue[turn])]
+			schedule := s.byID[idInKey(queue[turn])]
 			switch stage := s.stageOf(schedule, now); {
-			case !s.StopIsShown(schedule.Runs.Crawl): // Run would leave it due.
+			case !s.crawls.StopIsShown(schedule.Runs.Crawl): // Run would leave it due.
 				more = true
 			case stage == runNamed || stage == runReady && counts[stage] >= AdmissionBatch:
 				more = true
 				counts[runNamed]++
-			case stage == runReady || counts[stage] < AdmissionBatch && counts[runNamed] < maxNamed && (s.tenants[tenant] == nil || allow(tenant)):
+			case stage == runReady || counts[stage] < AdmissionBatch && counts[runNamed] < maxNamed && (s.accounts.tenants[tenant] == nil || allow(tenant)):
 				due, bytes, more = append(due, schedule), bytes+len(schedule.Record.Spec), true
 				counts[stage]++
 			}
@@ -78,40 +78,36 @@ func (s *State) DueSchedules(now time.Time, allow func(tenant string) bool) (due
 // the given id. A run stays due if it is refused, or while the last has stopped but is still
 // shown as running. Any other is followed by one at next.
 func (a *Admission) Run(due Schedule, id string, next time.Time) {
-	s := a.schedule(due.ID)
-	if s.Runs == nil || s.Record.Paused || s.Next() != due.Next() || s.Runs.Name != due.Runs.Name || !a.StopIsShown(s.Runs.Crawl) {
+	s := a.schedules.schedule(a.t, due.ID)
+	if s.Runs == nil || s.Record.Paused || s.Next() != due.Next() || s.Runs.Name != due.Runs.Name || !a.crawls.StopIsShown(s.Runs.Crawl) {
 		return
 	}
 	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, BaseSaved: s.Runs.BaseSaved, LastDue: s.Runs.Due, Outcome: runSkipped}
-	if last := a.crawls[runs.Crawl]; last != nil && !last.state().Ended() { // Its end writes the key of the runs.
+	if last := a.crawls.byID[runs.Crawl]; last != nil && !last.state().Ended() { // Its end writes the key of the runs.
 		runs.Detail = "the last run was still " + string(last.state())
-	} else if isRevoked(a.tenant(s.Record.Tenant)) {
+	} else if isRevoked(a.accounts.tenant(a.t, s.Record.Tenant)) {
 		runs.Detail = "the tenant's token was revoked"
 	} else if made, err := a.makeRun(s, id); err != nil {
 		runs.Outcome, runs.Detail = runRefused, err.Error()
-		runs.Due, runs.Retry = s.Runs.Due, a.env.Now.Add(time.Minute).Truncate(time.Minute).UnixNano()
+		runs.Due, runs.Retry = s.Runs.Due, a.t.env.Now.Add(time.Minute).Truncate(time.Minute).UnixNano()
 	} else if made != "" {
 		runs.Outcome, runs.Crawl = runMade, made
 	} else {
 		runs = proto.CloneOf(s.Runs)
-		runs.Name, runs.NamedIn = id, a.epoch()
+		runs.Name, runs.NamedIn = id, a.backup.epoch()
 	}
-	a.put(keyRuns+s.ID, runs)
+	a.t.put(keyRuns+s.ID, runs)
 }
 
 // makeRun returns the id of the crawl that it has made. It returns "" if the run would be admitted, but must first be named.
 func (a *Admission) makeRun(s Schedule, id string) (made string, err error) {
 	switch {
-	case a.stageOf(s, a.env.Now) == runReady:
+	case a.schedules.stageOf(s, a.t.env.Now) == runReady:
 		return s.Runs.Name, a.submitRun(s, s.Runs.Name)
-	case a.HasWitnessed(a.revision + 1): // There is no witness to wait for.
+	case a.backup.HasWitnessed(a.keys.revision + 1): // There is no witness to wait for.
 		return id, a.submitRun(s, id)
 	}
-	_, err = a.Decide(a.env, func(trial *Tx) (err error) {
-		trial.Admit(func(a *Admission) { err = a.submitRun(s, id) })
-		return err
-	})
-	return "", err
+	return "", a.dryRun(func(a *Admission) error { return a.submitRun(s, id) })
 }
 
 // submitRun makes the crawl within the tenant's present bounds.
@@ -124,8 +120,8 @@ func (a *Admission) submitRun(s Schedule, id string) error {
 	run := Submission{
 		ID: id, Tenant: tenant, CreatedBy: s.Record.CreatedBy, Spec: withinBounds(spec, a.account(tenant).limits), SeedList: s.Record.SeedList, schedule: s.ID, due: s.Runs.Due,
 	}
-	if id == s.Runs.Name && s.Runs.NamedIn != a.epoch() { // It may have had holders.
-		run.token = firstToken(a.epoch())
+	if id == s.Runs.Name && s.Runs.NamedIn != a.backup.epoch() { // It may have had holders.
+		run.token = firstToken(a.backup.epoch())
 	}
 	_, err = a.Submit(run)
 	return err

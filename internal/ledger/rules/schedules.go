@@ -14,6 +14,69 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// Schedules has the crawls that repeat. A run is a crawl that a schedule has made, and its base is the crawl
+// against which it is deduplicated. The indexes have a schedule only while both its record and its runs are there.
+type Schedules struct {
+	byID  map[string]Schedule
+	ids   sortedSets[string] // by tenant, and all under ""
+	queue sortedSets[string] // by tenant: timeKeys of their next runs
+	bases sortedSets[string] // by the base of their next runs
+	bytes map[string]int     // by tenant
+
+	// What it needs.
+	backup     *Backup
+	footprints *footprints
+	keys       *keyIndex
+	requests   *Requests
+	accounts   *Accounts
+	crawls     *Crawls
+	seedLists  *SeedLists
+	catalog    interface {
+		checkBase(t *Tx, submission Submission) error
+		isGone(t *Tx, id string) bool
+	}
+	collections interface {
+		collectionID(t *Tx, tenant, name string) (string, error)
+	}
+}
+
+func (s *Schedules) init(all *State) {
+	*s = Schedules{
+		byID:  map[string]Schedule{},
+		ids:   sortedSets[string]{},
+		queue: sortedSets[string]{},
+		bases: sortedSets[string]{},
+		bytes: map[string]int{},
+
+		backup: all.Backup, footprints: all.footprints, keys: all.keys, requests: all.Requests, accounts: all.Accounts,
+		catalog: all.Catalog, collections: all.Collections, crawls: all.Crawls, seedLists: all.SeedLists,
+	}
+}
+
+// The keys that Schedules owns, or what they begin with, and their values.
+const (
+	// Whatever writes a schedule's record also writes its runs.
+	keySchedule = "schedule/" // + schedule: wire.ScheduleRecord
+	keyRuns     = "runs/"     // + schedule: wire.ScheduleRuns
+)
+
+var scheduleKinds = []kind{
+	{
+		prefix: keySchedule, awaited: true, value: message[wire.ScheduleRecord],
+		apply: func(s *State, c *change) { s.Schedules.apply(c) },
+		alters: func(s *State, w write) Shown {
+			if w.Delete {
+				return shownOf(s.Schedules.byID[w.name].Record.GetTenant(), Subject{TopicSchedules, w.name})
+			}
+			return shownOf(written(w, new(wire.ScheduleRecord)).Tenant, Subject{TopicSchedules, w.name})
+		},
+	},
+	{
+		prefix: keyRuns, value: message[wire.ScheduleRuns],
+		apply: func(s *State, c *change) { s.Schedules.apply(c) },
+	},
+}
+
 // maxScheduleBytes holds about 20,000 small schedules. It also bounds what a tenant's runs write in a minute.
 const maxScheduleBytes = 32 << 20
 
@@ -59,22 +122,14 @@ func (s Schedule) Keep() time.Duration {
 	return time.Duration(math.Ceil(s.Record.GetKeepDays() * float64(24*time.Hour)))
 }
 
-// PruningSchedules returns those whose runs are deleted at some age, in no certain order.
-func (s *State) PruningSchedules() (all []Schedule) {
-	for _, schedule := range s.schedules.byID {
-		if schedule.Keep() > 0 && !isRevoked(s.tenants[schedule.Record.Tenant]) {
+// Pruning returns those whose runs are deleted at some age, in no certain order.
+func (s *Schedules) Pruning() (all []Schedule) {
+	for _, schedule := range s.byID {
+		if schedule.Keep() > 0 && !isRevoked(s.accounts.tenants[schedule.Record.Tenant]) {
 			all = append(all, schedule)
 		}
 	}
 	return all
-}
-
-type scheduleState struct {
-	byID  map[string]Schedule
-	ids   sortedSets[string] // by tenant, and all under ""
-	queue sortedSets[string] // by tenant: timeKeys of their next runs
-	bases sortedSets[string] // by the base of their next runs
-	bytes map[string]int     // by tenant
 }
 
 // timeKey sorts by a time. idInKey is its inverse.
@@ -82,7 +137,7 @@ func timeKey(at int64, id string) string { return fmt.Sprintf("%016x%s", at, id)
 func idInKey(key string) string          { return key[16:] }
 
 // apply takes a change to either of a schedule's two keys, which come and go in one revision.
-func (s *scheduleState) apply(c *change) {
+func (s *Schedules) apply(c *change) {
 	schedule := s.byID[c.name]
 	s.index(schedule, (*sortedSet).remove, -1)
 	schedule.ID = c.name
@@ -98,7 +153,7 @@ func (s *scheduleState) apply(c *change) {
 	}
 }
 
-func (s *scheduleState) index(schedule Schedule, edit func(*sortedSet, string), sign int) {
+func (s *Schedules) index(schedule Schedule, edit func(*sortedSet, string), sign int) {
 	if record := schedule.Record; record != nil && schedule.Runs != nil {
 		s.ids.edit("", schedule.ID, edit)
 		s.ids.edit(record.Tenant, schedule.ID, edit)
@@ -110,111 +165,111 @@ func (s *scheduleState) index(schedule Schedule, edit func(*sortedSet, string), 
 	}
 }
 
-// Schedule describes a schedule of any tenant.
-func (s *State) Schedule(id string) (Schedule, error) {
-	if schedule, ok := s.schedules.byID[id]; ok {
-		schedule.Listed = s.seedLists[schedule.Record.GetSeedList()].GetSeeds()
-		schedule.limits = s.tenants[schedule.Record.GetTenant()].GetLimits()
+// Get describes a schedule of any tenant.
+func (s *Schedules) Get(id string) (Schedule, error) {
+	if schedule, ok := s.byID[id]; ok {
+		schedule.Listed = s.seedLists.byID[schedule.Record.GetSeedList()].GetSeeds()
+		schedule.limits = s.accounts.tenants[schedule.Record.GetTenant()].GetLimits()
 		return schedule, nil
 	}
 	return Schedule{}, ErrNoSchedule
 }
 
-// Schedules returns the newest that match, whatever the query's state, and one more than its limit if there is one.
-func (s *State) Schedules(query Query) (page []Schedule) {
-	ids := s.schedules.ids[query.Tenant].last(query.Limit+1, query.Before)
+// List returns the newest that match, whatever the query's state, and one more than its limit if there is one.
+func (s *Schedules) List(query Query) (page []Schedule) {
+	ids := s.ids[query.Tenant].last(query.Limit+1, query.Before)
 	for i := range ids {
-		schedule, _ := s.Schedule(ids[len(ids)-1-i])
+		schedule, _ := s.Get(ids[len(ids)-1-i])
 		page = append(page, schedule)
 	}
 	return page
 }
 
 // schedule returns a schedule on which the decision now depends, or the zero one.
-func (t *Tx) schedule(id string) Schedule {
+func (s *Schedules) schedule(t *Tx, id string) Schedule {
 	t.depend(keyRuns + id)
-	return t.schedules.byID[id]
+	return s.byID[id]
 }
 
-// CreateSchedule makes a schedule of the crawl that s describes, under its id. It completes a copy of the record.
+// Create makes a schedule of the crawl that s describes, under its id. It completes a copy of the record.
 // It fails as Submit does, and like it returns an earlier id if the idempotency key has been used.
-func (t *Tx) CreateSchedule(s Submission, record *wire.ScheduleRecord, first time.Time) (id string, err error) {
-	if t.schedule(s.ID).Record != nil {
-		return s.ID, nil // an earlier try has landed
+func (s *Schedules) Create(t *Tx, submission Submission, record *wire.ScheduleRecord, first time.Time) (id string, err error) {
+	if s.schedule(t, submission.ID).Record != nil {
+		return submission.ID, nil // an earlier try has landed
 	}
-	if earlier := t.earlierRequest(s.Request); earlier != "" {
+	if earlier := s.requests.earlierRequest(t, submission.Request); earlier != "" {
 		return earlier, nil
 	}
 	record = proto.CloneOf(record)
-	record.Tenant, record.Created = s.Tenant, t.env.Now.UnixNano()
+	record.Tenant, record.Created = submission.Tenant, t.env.Now.UnixNano()
 	runs := &wire.ScheduleRuns{Due: first.UnixNano()}
-	if err := checkBounds(s.Spec, t.tenant(s.Tenant).GetLimits()); err != nil {
+	if err := checkBounds(submission.Spec, s.accounts.tenant(t, submission.Tenant).GetLimits()); err != nil {
 		return "", err
 	}
-	if err := t.setCrawl(record, runs, s); err != nil {
+	if err := s.setCrawl(t, record, runs, submission); err != nil {
 		return "", err
 	}
-	t.put(keySchedule+s.ID, record)
-	t.put(keyRuns+s.ID, runs)
-	t.noteRequest(s.Request, s.Tenant, s.ID)
-	return s.ID, nil
+	t.put(keySchedule+submission.ID, record)
+	t.put(keyRuns+submission.ID, runs)
+	s.requests.noteRequest(t, submission.Request, submission.Tenant, submission.ID)
+	return submission.ID, nil
 }
 
 // setCrawl checks the crawl that a schedule is to make from now on, apart from its bounds, and puts it there.
-func (t *Tx) setCrawl(record *wire.ScheduleRecord, runs *wire.ScheduleRuns, s Submission) error {
-	tenant := t.tenant(s.Tenant)
-	if _, err := t.collectionID(s.Tenant, s.Spec.Collection); err != nil {
+func (s *Schedules) setCrawl(t *Tx, record *wire.ScheduleRecord, runs *wire.ScheduleRuns, submission Submission) error {
+	tenant := s.accounts.tenant(t, submission.Tenant)
+	if _, err := s.collections.collectionID(t, submission.Tenant, submission.Spec.Collection); err != nil {
 		return err
 	}
-	if runs.Base == "" || s.Spec.Base() != runs.Base { // The one that it has is kept for it, even if it has been deleted.
-		if err := t.checkBase(s); err != nil {
+	if runs.Base == "" || submission.Spec.Base() != runs.Base { // The one that it has is kept for it, even if it has been deleted.
+		if err := s.catalog.checkBase(t, submission); err != nil {
 			return err
 		}
-		runs.Base, runs.BaseSaved = s.Spec.Base(), 0
+		runs.Base, runs.BaseSaved = submission.Spec.Base(), 0
 	}
-	t.touch(keyDependents + s.Tenant)
-	if s.SeedList != "" && s.SeedList != record.SeedList {
-		if _, err := t.attach(&wire.CrawlRecord{Tenant: s.Tenant}, s.SeedList, 0); err != nil {
+	t.touch(keyDependents + submission.Tenant)
+	if submission.SeedList != "" && submission.SeedList != record.SeedList {
+		if _, err := s.seedLists.attach(t, &wire.CrawlRecord{Tenant: submission.Tenant}, submission.SeedList, 0); err != nil {
 			return err
 		}
 	}
-	if s.SeedList != "" {
-		s.Spec.Seeds = []string{t.seedLists[s.SeedList].GetFirst()}
+	if submission.SeedList != "" {
+		submission.Spec.Seeds = []string{s.seedLists.byID[submission.SeedList].GetFirst()}
 	}
 	before := len(record.Spec)
-	if record.SeedList, record.Spec = s.SeedList, compactJSON(s.Spec); len(record.Spec) <= before {
+	if record.SeedList, record.Spec = submission.SeedList, compactJSON(submission.Spec); len(record.Spec) <= before {
 		return nil
 	}
-	if tenant != nil && t.schedules.bytes[s.Tenant] >= maxScheduleBytes { // Writes in flight may pass it by a little.
+	if tenant != nil && s.bytes[submission.Tenant] >= maxScheduleBytes { // Writes in flight may pass it by a little.
 		return fmt.Errorf("%w: the tenant's schedules take all of their %d MiB; delete some", ErrRefused, maxScheduleBytes>>20)
 	}
-	return t.checkFootprint(s.Tenant)
+	return s.footprints.check(submission.Tenant)
 }
 
 // A ScheduleEdit changes a copy of a schedule's record, apart from its crawl. It returns that crawl
 // if it is to be another, and the first time at which the record's cron line is due.
 type ScheduleEdit func(*wire.ScheduleRecord, crawl.Spec) (_ *Submission, first time.Time, _ error)
 
-// EditSchedule changes the runs that are yet to be made, unless the request, a digest of an idempotency key, has been made before.
+// Edit changes the runs that are yet to be made, unless the request, a digest of an idempotency key, has been made before.
 // No run makes up for those that were due during a pause.
-func (t *Tx) EditSchedule(id, request string, edit ScheduleEdit) error {
-	old := t.schedule(id)
+func (s *Schedules) Edit(t *Tx, id, request string, edit ScheduleEdit) error {
+	old := s.schedule(t, id)
 	if old.Record == nil {
 		return ErrNoSchedule
 	}
 	spec, err := old.Spec()
-	if err != nil || t.earlierRequest(request) != "" {
+	if err != nil || s.requests.earlierRequest(t, request) != "" {
 		return err
 	}
 	record, runs := proto.CloneOf(old.Record), proto.CloneOf(old.Runs)
-	s, first, err := edit(record, spec)
-	if err == nil && s != nil {
-		s.Tenant = record.Tenant
-		if rest := s.Spec.Politeness.EmbedDelayMS; rest != nil { // The user may have seen a delay that the limits had raised.
-			s.Spec.Politeness.DelayMS = max(s.Spec.Politeness.DelayMS, *rest)
+	submission, first, err := edit(record, spec)
+	if err == nil && submission != nil {
+		submission.Tenant = record.Tenant
+		if rest := submission.Spec.Politeness.EmbedDelayMS; rest != nil { // The user may have seen a delay that the limits had raised.
+			submission.Spec.Politeness.DelayMS = max(submission.Spec.Politeness.DelayMS, *rest)
 		}
-		if err = checkEditBounds(old, edit, t.tenant(s.Tenant).GetLimits()); err == nil {
-			err = t.setCrawl(record, runs, *s)
+		if err = checkEditBounds(old, edit, s.accounts.tenant(t, submission.Tenant).GetLimits()); err == nil {
+			err = s.setCrawl(t, record, runs, *submission)
 		}
 	}
 	if err != nil {
@@ -226,7 +281,7 @@ func (t *Tx) EditSchedule(id, request string, edit ScheduleEdit) error {
 	runs.Name = "" // It may be older than the new crawl's collection.
 	t.put(keySchedule+id, record)
 	t.put(keyRuns+id, runs)
-	t.noteRequest(request, record.Tenant, CrawlIDPrefix(t.env.Now))
+	s.requests.noteRequest(t, request, record.Tenant, CrawlIDPrefix(t.env.Now))
 	return nil
 }
 
@@ -245,36 +300,39 @@ func checkEditBounds(old Schedule, edit ScheduleEdit, limits *wire.TenantLimits)
 	return checkBounds(s.Spec, limits)
 }
 
-// DeleteSchedule leaves the crawls that a schedule has made as they are.
-func (t *Tx) DeleteSchedule(id string) {
+// Delete leaves the crawls that a schedule has made as they are.
+func (s *Schedules) Delete(t *Tx, id string) {
 	t.delete(keySchedule + id)
 	t.delete(keyRuns + id)
 }
 
 // noteRunEnded makes a run that went well the base of the next. By then it may have left the ledger. One that has
 // saved far less than the base has probably met a maintenance page. If the site has shrunk, its runs come to count in the end.
-func (t *Tx) noteRunEnded(id string, record *wire.CrawlRecord, end *wire.Position) {
-	if s := t.schedule(record.Schedule); s.Runs != nil {
-		runs := proto.CloneOf(s.Runs)
-		if s.Record.Dedup && t.crawls[id].spec.DedupAgainst != crawl.DedupCollection && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
+func (s *Schedules) noteRunEnded(t *Tx, id string, record *wire.CrawlRecord, end *wire.Position) {
+	if schedule := s.schedule(t, record.Schedule); schedule.Runs != nil {
+		runs := proto.CloneOf(schedule.Runs)
+		if schedule.Record.Dedup && s.crawls.byID[id].spec.DedupAgainst != crawl.DedupCollection && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
 			if runs.BaseSaved = runs.BaseSaved * 15 / 16; 2*end.GetSaved() >= runs.BaseSaved {
 				runs.Base, runs.BaseSaved = id, end.GetSaved()
 			}
 		} else if runs.Base == id { // Its finish has been taken back.
-			runs.Base = t.crawls[id].spec.Base()
+			runs.Base = s.crawls.byID[id].spec.Base()
 		}
-		t.put(keyRuns+s.ID, runs)
+		t.put(keyRuns+schedule.ID, runs)
 	}
 }
 
 // noteRunDeleted goes back to a deleted run's own base, if users still have that.
-func (t *Tx) noteRunDeleted(doomed Crawl) {
-	if s := t.schedule(doomed.Record.Schedule); s.Runs.GetBase() == doomed.ID {
-		runs := proto.CloneOf(s.Runs)
-		if runs.Base = doomed.Spec.Base(); t.isGone(runs.Base) {
+func (s *Schedules) noteRunDeleted(t *Tx, doomed Crawl) {
+	if schedule := s.schedule(t, doomed.Record.Schedule); schedule.Runs.GetBase() == doomed.ID {
+		runs := proto.CloneOf(schedule.Runs)
+		if runs.Base = doomed.Spec.Base(); s.catalog.isGone(t, runs.Base) {
 			runs.Base = ""
 		}
-		t.put(keyRuns+s.ID, runs)
-		t.touch(keyDependents + s.Record.Tenant)
+		t.put(keyRuns+schedule.ID, runs)
+		t.touch(keyDependents + schedule.Record.Tenant)
 	}
 }
+
+// Current returns a schedule on which the decision now depends, or the zero one.
+func (s *Schedules) Current(t *Tx, id string) Schedule { return s.schedule(t, id) }

@@ -15,7 +15,9 @@ import (
 func (b *book) trySchedule(s rules.Submission) (id string, err error) {
 	b.ids++
 	s.ID = fmt.Sprintf("schedule%04d", b.ids)
-	b.do(func(t *rules.Tx) { id, err = t.CreateSchedule(s, &wire.ScheduleRecord{Dedup: true}, b.env.Now) })
+	b.do(func(state *rules.State, t *rules.Tx) {
+		id, err = state.Schedules.Create(t, s, &wire.ScheduleRecord{Dedup: true}, b.env.Now)
+	})
 	return id, err
 }
 
@@ -29,11 +31,11 @@ func (b *book) schedule(tenant string) string {
 func unpaced(string) bool { return true }
 
 // dueRuns lets time pass, and returns the decision on the runs that are then due. The next are an hour later.
-func (b *book) dueRuns(after time.Duration) func(*rules.Tx) {
+func (b *book) dueRuns(after time.Duration) func(*rules.State, *rules.Tx) {
 	b.env.Now = b.env.Now.Add(after)
-	due := b.DueSchedules(b.env.Now, unpaced)
-	return func(t *rules.Tx) {
-		t.Admit(func(a *rules.Admission) {
+	due := b.Schedules.Due(b.env.Now, unpaced)
+	return func(state *rules.State, t *rules.Tx) {
+		state.Admit(t, func(a *rules.Admission) {
 			for _, s := range due {
 				b.ids++
 				a.Run(s, fmt.Sprintf("crawl%04d", b.ids), b.env.Now.Add(time.Hour))
@@ -46,7 +48,7 @@ func (b *book) dueRuns(after time.Duration) func(*rules.Tx) {
 func (b *book) wantRun(id string, after time.Duration, outcome, detail string) string {
 	b.Helper()
 	b.do(b.dueRuns(after))
-	s, err := b.Schedule(id)
+	s, err := b.Schedules.Get(id)
 	b.check(err)
 	if s.Runs.Outcome != outcome || !strings.Contains(s.Runs.Detail, detail) {
 		b.Fatalf("the run is %v, want %s: %s", s.Runs, outcome, detail)
@@ -60,8 +62,8 @@ func (b *book) finish(id string, seedSaved bool) {
 		Crawl: id, Token: c.Head.Token, Version: c.Version, Generation: 1, Ending: wire.Ending_FINISH,
 		Position: &wire.Position{Sequence: 1, Saved: 1, NoSeedSaved: !seedSaved},
 	}
-	b.do(func(t *rules.Tx) {
-		t.Commit(c.Head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true)
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Workers.Commit(t, c.Head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true)
 	})
 }
 
@@ -88,12 +90,12 @@ func TestARunIsSkippedWhileTheLastHasNotEndedAndWaitsWhileItIsRefused(t *testing
 	b.wantRun(id, 2*time.Hour, "refused", "queue")
 	b.finish(other, true)
 	b.wantRun(id, 0, "refused", "queue")
-	b.do(func(t *rules.Tx) { // Bounds that came after the schedule refuse nothing.
-		b.check(t.SetLimits("library", func(*wire.TenantLimits) *wire.TenantLimits { return &wire.TenantLimits{MinDelayMs: new(int64(5000))} }))
+	b.do(func(s *rules.State, t *rules.Tx) { // Bounds that came after the schedule refuse nothing.
+		b.check(s.Accounts.SetLimits(t, "library", func(*wire.TenantLimits) *wire.TenantLimits { return &wire.TenantLimits{MinDelayMs: new(int64(5000))} }))
 	})
 	b.finish(b.wantRun(id, time.Minute, "made", ""), true)
 
-	b.do(func(t *rules.Tx) { b.check(t.SetToken("library", nil)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Accounts.SetToken(t, "library", nil)) })
 	b.wantRun(id, 2*time.Hour, "skipped", "revoked")
 }
 
@@ -110,15 +112,17 @@ func TestEachRunIsDeduplicatedAgainstTheLastGoodOne(t *testing.T) {
 	}
 	first := run("")
 	b.finish(first, true)
-	b.do(func(t *rules.Tx) { t.Retire([]string{first}) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Catalog.Retire(t, []string{first}) })
 	b.finish(run(first), false)
 	cancelled := run(first)
-	b.do(func(t *rules.Tx) { b.check(t.Cancel(cancelled)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, cancelled)) })
 	second := run(first)
 	b.finish(second, true)
 	third := run(second)
 	b.finish(third, true)
-	b.do(func(t *rules.Tx) { b.check(t.Delete(b.crawl(third), b.LastRetirement())) })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		b.check(s.Catalog.Delete(t, b.crawl(third), b.Catalog.LastRetirement()))
+	})
 	run(second)
 }
 
@@ -131,7 +135,7 @@ func TestASchedulesBaseIsKeptForIt(t *testing.T) {
 	spec := crawl.DefaultSpec()
 	spec.DedupAgainst = base
 	var refusal error
-	deletion := func(t *rules.Tx) { refusal = t.Delete(doomed, b.LastRetirement()) }
+	deletion := func(s *rules.State, t *rules.Tx) { refusal = s.Catalog.Delete(t, doomed, b.Catalog.LastRetirement()) }
 
 	racing := b.plan(deletion)
 	id, err := b.trySchedule(rules.Submission{Tenant: "library", Spec: spec})
@@ -141,8 +145,8 @@ func TestASchedulesBaseIsKeptForIt(t *testing.T) {
 	}
 	b.do(deletion)
 	b.check(refusal)
-	b.do(func(t *rules.Tx) { t.EraseKept([]string{base}) })
-	if !b.IsKept(base) {
+	b.do(func(s *rules.State, t *rules.Tx) { s.Catalog.EraseKept(t, []string{base}) })
+	if !b.Catalog.IsKept(base) {
 		t.Fatal("the schedule's base is gone")
 	}
 	if made := b.wantRun(id, 2*time.Hour, "made", ""); b.crawl(made).Spec.DedupAgainst != base {
@@ -170,26 +174,26 @@ func TestATenantWithManySchedulesDelaysNoOtherAndIsBounded(t *testing.T) {
 
 func TestAScheduleKeepsItsSeedList(t *testing.T) {
 	b := newBookOfTenants(t, 10, nil)
-	b.do(func(t *rules.Tx) { b.check(t.BeginSeedList("list", "library", b.env.Now)) })
-	b.do(func(t *rules.Tx) {
-		b.check(t.CompleteSeedList("list", &wire.SeedListRecord{Tenant: "library", Expires: 1, Seeds: 5, First: "http://a.test/"}))
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.SeedLists.Begin(t, "list", "library", b.env.Now)) })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		b.check(s.SeedLists.Complete(t, "list", &wire.SeedListRecord{Tenant: "library", Expires: 1, Seeds: 5, First: "http://a.test/"}))
 	})
 	if _, err := b.trySchedule(rules.Submission{Tenant: "stranger", Spec: crawl.DefaultSpec(), SeedList: "list"}); err == nil {
 		t.Error("another tenant could name the list")
 	}
 	id, err := b.trySchedule(rules.Submission{Tenant: "library", Spec: crawl.DefaultSpec(), SeedList: "list"})
 	b.check(err)
-	b.do(func(t *rules.Tx) { t.CloseSeedList("list") })
-	if len(b.LeftoverSeedLists()) > 0 {
+	b.do(func(s *rules.State, t *rules.Tx) { s.SeedLists.Close(t, "list") })
+	if len(b.SeedLists.Leftovers()) > 0 {
 		t.Error("the list would be deleted")
 	}
 	made := b.wantRun(id, time.Second, "made", "")
 	if n := b.crawl(made).SeedCount(); n != 5 {
 		t.Errorf("the run has %d seeds", n)
 	}
-	b.do(func(t *rules.Tx) { t.DeleteSchedule(id) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Schedules.Delete(t, id) })
 	b.finish(made, true)
-	if len(b.LeftoverSeedLists()) != 1 || len(b.DueSchedules(b.env.Now.AddDate(1, 0, 0), unpaced)) > 0 {
+	if len(b.SeedLists.Leftovers()) != 1 || len(b.Schedules.Due(b.env.Now.AddDate(1, 0, 0), unpaced)) > 0 {
 		t.Error("the list, or the schedule, would stay")
 	}
 }
@@ -197,8 +201,8 @@ func TestAScheduleKeepsItsSeedList(t *testing.T) {
 func TestACollectionIsNotDeletedWhileAScheduleComesToNameIt(t *testing.T) {
 	b, spec := newBookOfTenants(t, 10, nil), crawl.DefaultSpec()
 	news := &wire.CollectionRecord{Id: "news", Tenant: "library", Name: "news"}
-	b.do(func(t *rules.Tx) { b.check(t.CreateCollection(news, "")) })
-	deletion := b.plan(func(t *rules.Tx) { b.check(t.DeleteCollection(news)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Collections.Create(t, news, "")) })
+	deletion := b.plan(func(s *rules.State, t *rules.Tx) { b.check(s.Collections.Delete(t, news)) })
 	spec.Collection = news.Name
 	_, err := b.trySchedule(rules.Submission{Tenant: "library", Spec: spec})
 	if b.check(err); b.write(deletion) {

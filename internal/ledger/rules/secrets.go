@@ -4,7 +4,6 @@ package rules
 
 import (
 	"bytes"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +11,40 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/wire"
 )
+
+// Secrets finds what the other parts keep encrypted, and encrypts it again when the cluster's secret changes.
+// It owns the keyring, which has the keys that sign read tokens, and a digest of the operator's token.
+type Secrets struct {
+	keyring *wire.Keyring
+
+	// What it needs.
+	config    Config
+	accounts  *Accounts
+	crawls    *Crawls
+	schedules *Schedules
+	webhooks  *Webhooks
+}
+
+func (s *Secrets) init(all *State) {
+	*s = Secrets{
+
+		config: all.config, accounts: all.Accounts, crawls: all.Crawls, schedules: all.Schedules, webhooks: all.Webhooks,
+	}
+}
+
+// The keys that Secrets owns, or what they begin with, and their values.
+const (
+	keyKeyring     = "keyring/" // wire.Keyring
+	ReencryptedKey = kv.WipeKey // after secrets were encrypted anew
+)
+
+var secretKinds = []kind{
+	{
+		prefix: keyKeyring, value: message[wire.Keyring],
+		apply: func(s *State, c *change) { s.Secrets.keyring = as[wire.Keyring](c) },
+	},
+	{prefix: ReencryptedKey},
+}
 
 // An Encrypter is a ledger.Cipher.
 type Encrypter interface {
@@ -25,8 +58,8 @@ type Secret struct {
 	Kept       string // as the ledger has it; empty for headers in the clear
 }
 
-// Secrets returns all of them.
-func (s *State) Secrets() (all []Secret) {
+// List returns all of them.
+func (s *Secrets) List() (all []Secret) {
 	for id, schedule := range s.schedules.byID {
 		if !bytes.Contains(schedule.Record.Spec, []byte(`"headers":`)) && !bytes.Contains(schedule.Record.Spec, []byte(`"session":`)) { // Every change waits while specs are decoded.
 			continue
@@ -35,7 +68,7 @@ func (s *State) Secrets() (all []Secret) {
 			all = append(all, Secret{keySchedule, id, spec.Encrypted})
 		}
 	}
-	for id, c := range s.crawls {
+	for id, c := range s.crawls.byID {
 		if c.spec.HasSecrets() {
 			all = append(all, Secret{keyCrawl, id, c.spec.Encrypted})
 		}
@@ -47,7 +80,7 @@ func (s *State) Secrets() (all []Secret) {
 }
 
 // Reencrypt encrypts a secret anew, and the others that have the same key in the ledger.
-func (t *Tx) Reencrypt(secret Secret, e Encrypter) {
+func (s *Secrets) Reencrypt(t *Tx, secret Secret, e Encrypter) {
 	if t.writes(secret.kind + secret.name) {
 		return
 	}
@@ -56,14 +89,14 @@ func (t *Tx) Reencrypt(secret Secret, e Encrypter) {
 	}
 	switch secret.kind {
 	case keyCrawl:
-		if c := t.crawl(secret.name); c != nil { // Its version stays, since nothing changes for its holder.
-			t.putRecord(c.id, WithSpec(c.record, e.EncryptSpec(c.spec)))
+		if c := s.crawls.crawl(t, secret.name); c != nil { // Its version stays, since nothing changes for its holder.
+			s.crawls.putRecord(t, c.id, WithSpec(c.record, e.EncryptSpec(c.spec)))
 			t.put(keyHead+c.id, c.head)
 		}
 	case keySchedule:
-		t.reencryptSchedule(t.schedule(secret.name), e)
+		s.reencryptSchedule(t, s.schedules.schedule(t, secret.name), e)
 	case keyWebhooks:
-		all := proto.CloneOf(&wire.Webhooks{Webhooks: t.webhooksOf(secret.name)})
+		all := proto.CloneOf(&wire.Webhooks{Webhooks: s.webhooks.webhooksOf(t, secret.name)})
 		for _, hook := range all.Webhooks {
 			hook.Url, hook.Secret = e.Reencrypt(hook.Url), e.Reencrypt(hook.Secret)
 		}
@@ -71,19 +104,15 @@ func (t *Tx) Reencrypt(secret Secret, e Encrypter) {
 	}
 }
 
-func (t *Tx) writes(key string) bool {
-	return slices.ContainsFunc(t.txn.Then, func(w kv.Write) bool { return w.Key == key })
-}
-
-func (t *Tx) reencryptSchedule(s Schedule, e Encrypter) {
-	if s.Record == nil {
+func (s *Secrets) reencryptSchedule(t *Tx, schedule Schedule, e Encrypter) {
+	if schedule.Record == nil {
 		return
 	}
-	spec, _ := s.Spec() // Secrets has decoded it.
-	record := proto.CloneOf(s.Record)
+	spec, _ := schedule.Spec() // Secrets has decoded it.
+	record := proto.CloneOf(schedule.Record)
 	record.Spec = compactJSON(e.EncryptSpec(spec))
-	t.put(keySchedule+s.ID, record)
-	t.put(keyRuns+s.ID, s.Runs)
+	t.put(keySchedule+schedule.ID, record)
+	t.put(keyRuns+schedule.ID, schedule.Runs)
 }
 
 // WithSpec returns a copy of a crawl's record that has another spec.
@@ -92,6 +121,3 @@ func WithSpec(record *wire.CrawlRecord, spec crawl.Spec) *wire.CrawlRecord {
 	record.Spec = encodeSpec(spec)
 	return record
 }
-
-// NoteReencrypted has the old values removed from the coordinators' disks, and from the witness's objects.
-func (t *Tx) NoteReencrypted() { t.touch(ReencryptedKey) }

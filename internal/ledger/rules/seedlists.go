@@ -22,6 +22,55 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// SeedLists has the records of the lists of seeds that lie in the store.
+// A list keeps its record while a crawl or a schedule needs it, so objects without a record are garbage.
+type SeedLists struct {
+	byID map[string]*wire.SeedListRecord
+
+	// What it needs.
+	footprints *footprints
+	keys       *keyIndex
+	requests   *Requests
+	crawls     *Crawls
+	schedules  *Schedules
+	accounts   interface {
+		tenant(t *Tx, name string) *wire.TenantRecord
+	}
+	storage interface {
+		addStored(tenant string, bytes int64)
+		checkRoom(t *Tx, tenant string, more int64) error
+	}
+}
+
+func (s *SeedLists) init(all *State) {
+	*s = SeedLists{
+		byID: map[string]*wire.SeedListRecord{},
+
+		footprints: all.footprints, keys: all.keys, requests: all.Requests, accounts: all.Accounts, crawls: all.Crawls,
+		schedules: all.Schedules, storage: all.Storage,
+	}
+}
+
+// The keys that SeedLists owns, or what they begin with, and their values.
+const (
+	keySeedList     = "list/"  // + list: wire.SeedListRecord
+	keyListsChanged = "lists/" // + tenant: by each seed list that is completed
+)
+
+var seedListKinds = []kind{
+	{
+		prefix: keySeedList, value: message[wire.SeedListRecord],
+		apply: func(s *State, c *change) { s.SeedLists.setSeedList(c.name, as[wire.SeedListRecord](c)) },
+		alters: func(s *State, w write) Shown {
+			if w.Delete {
+				return shownOf(s.SeedLists.byID[w.name].GetTenant(), Subject{TopicSeedLists, ""})
+			}
+			return shownOf(written(w, new(wire.SeedListRecord)).Tenant, Subject{TopicSeedLists, ""})
+		},
+	},
+	{prefix: keyListsChanged, local: true},
+}
+
 // What one tenant may have of lists, closed ones included.
 const (
 	maxSeedLists     = 1000
@@ -31,20 +80,20 @@ const (
 // ErrNoSeedList is the ErrNotFound of seed lists.
 var ErrNoSeedList = fmt.Errorf("seed list %w", ErrNotFound)
 
-func (s *State) setSeedList(id string, record *wire.SeedListRecord) {
-	if old := s.seedLists[id]; old != nil {
-		s.addStored(old.Tenant, -old.Bytes)
+func (s *SeedLists) setSeedList(id string, record *wire.SeedListRecord) {
+	if old := s.byID[id]; old != nil {
+		s.storage.addStored(old.Tenant, -old.Bytes)
 	}
 	if record != nil {
-		s.addStored(record.Tenant, record.Bytes)
+		s.storage.addStored(record.Tenant, record.Bytes)
 	}
-	setOrDelete(s.seedLists, id, record)
+	setOrDelete(s.byID, id, record)
 }
 
-// SeedLists returns a tenant's lists that crawls can name, by id.
-func (s *State) SeedLists(tenant string) map[string]*wire.SeedListRecord {
+// List returns a tenant's lists that crawls can name, by id.
+func (s *SeedLists) List(tenant string) map[string]*wire.SeedListRecord {
 	lists := map[string]*wire.SeedListRecord{}
-	for id, list := range s.seedLists {
+	for id, list := range s.byID {
 		if usable(list, tenant) {
 			lists[id] = list
 		}
@@ -56,75 +105,75 @@ func usable(list *wire.SeedListRecord, tenant string) bool {
 	return list.GetExpires() != 0 && list.Seeds > 0 && list.Tenant == tenant
 }
 
-// HasSeedList reports whether the objects of a list must be kept.
-func (s *State) HasSeedList(id string) bool { return s.seedLists[id] != nil }
+// Has reports whether the objects of a list must be kept.
+func (s *SeedLists) Has(id string) bool { return s.byID[id] != nil }
 
 // seedList returns a list on which the decision now depends, or nil.
-func (t *Tx) seedList(id string) *wire.SeedListRecord {
+func (s *SeedLists) seedList(t *Tx, id string) *wire.SeedListRecord {
 	t.depend(keySeedList + id)
-	return t.seedLists[id]
+	return s.byID[id]
 }
 
-// BeginSeedList makes the record of a list that is about to be stored, or fails with ErrRefused.
-func (t *Tx) BeginSeedList(id, tenant string, expires time.Time) error {
-	if t.seedList(id) != nil {
+// Begin makes the record of a list that is about to be stored, or fails with ErrRefused.
+func (s *SeedLists) Begin(t *Tx, id, tenant string, expires time.Time) error {
+	if s.seedList(t, id) != nil {
 		return nil // an earlier try has landed
 	}
 	t.put(keySeedList+id, &wire.SeedListRecord{Tenant: tenant, Expires: expires.UnixNano()})
-	return t.CheckSeedList(id, tenant, 0)
+	return s.Check(t, id, tenant, 0)
 }
 
-// CheckSeedList fails with ErrRefused unless a tenant has room for a list of so many bytes, beside its others.
-func (t *Tx) CheckSeedList(id, tenant string, size int64) error {
+// Check fails with ErrRefused unless a tenant has room for a list of so many bytes, beside its others.
+func (s *SeedLists) Check(t *Tx, id, tenant string, size int64) error {
 	var lists, bytes int64
-	for other, list := range t.seedLists {
+	for other, list := range s.byID {
 		if list.Tenant == tenant && other != id {
 			lists, bytes = lists+1, bytes+list.Bytes
 		}
 	}
-	if t.tenant(tenant) != nil && (t.seedLists[id] == nil && lists >= maxSeedLists || bytes+size >= maxSeedListBytes) {
+	if s.accounts.tenant(t, tenant) != nil && (s.byID[id] == nil && lists >= maxSeedLists || bytes+size >= maxSeedListBytes) {
 		return fmt.Errorf("%w: the tenant has %d seed lists of %d bytes, and may have %d of %d; delete some, or wait until its crawls have read them",
 			ErrRefused, lists, bytes, maxSeedLists, maxSeedListBytes)
 	}
-	return t.checkRoom(tenant, size)
+	return s.storage.checkRoom(t, tenant, size)
 }
 
-// CompleteSeedList replaces a list's record once all its objects are stored.
-func (t *Tx) CompleteSeedList(id string, record *wire.SeedListRecord) error {
-	if t.seedList(id).GetExpires() == 0 {
+// Complete replaces a list's record once all its objects are stored.
+func (s *SeedLists) Complete(t *Tx, id string, record *wire.SeedListRecord) error {
+	if s.seedList(t, id).GetExpires() == 0 {
 		return fmt.Errorf("%w: the seed list was given up while it was being stored; send it again", ErrRefused)
 	}
-	if t.seedLists[id].Bytes > 0 {
+	if s.byID[id].Bytes > 0 {
 		return nil // an earlier try has landed
 	}
 	t.depend(keyListsChanged + record.Tenant) // or lists that are completed together would each find room
 	t.touch(keyListsChanged + record.Tenant)
 	t.put(keySeedList+id, record)
-	return t.CheckSeedList(id, record.Tenant, record.Bytes)
+	return s.Check(t, id, record.Tenant, record.Bytes)
 }
 
-// FirstSeedList closes a list if the same request has made another. It returns the first, which may be closed or gone.
-func (t *Tx) FirstSeedList(tenant, id, request string) (string, *wire.SeedListRecord) {
-	if first := t.earlierRequest(request); first != id && first != "" {
-		t.CloseSeedList(id)
-		return first, t.seedList(first)
+// First closes a list if the same request has made another. It returns the first, which may be closed or gone.
+func (s *SeedLists) First(t *Tx, tenant, id, request string) (string, *wire.SeedListRecord) {
+	if first := s.requests.earlierRequest(t, request); first != id && first != "" {
+		s.Close(t, id)
+		return first, s.seedList(t, first)
 	}
-	t.noteRequest(request, tenant, id)
-	return id, t.seedLists[id]
+	s.requests.noteRequest(t, request, tenant, id)
+	return id, s.byID[id]
 }
 
-// CloseSeedList keeps further crawls from naming a list.
-func (t *Tx) CloseSeedList(id string) {
-	if list := t.seedList(id); list.GetExpires() != 0 {
+// Close keeps further crawls from naming a list.
+func (s *SeedLists) Close(t *Tx, id string) {
+	if list := s.seedList(t, id); list.GetExpires() != 0 {
 		closed := proto.CloneOf(list)
 		closed.Expires = 0
 		t.put(keySeedList+id, closed)
 	}
 }
 
-// ExpiredSeedLists returns those that are due to be closed.
-func (s *State) ExpiredSeedLists(now time.Time) (ids []string) {
-	for id, list := range s.seedLists {
+// Expired returns those that are due to be closed.
+func (s *SeedLists) Expired(now time.Time) (ids []string) {
+	for id, list := range s.byID {
 		if list.Expires != 0 && list.Expires < now.UnixNano() {
 			ids = append(ids, id)
 		}
@@ -132,10 +181,10 @@ func (s *State) ExpiredSeedLists(now time.Time) (ids []string) {
 	return ids
 }
 
-// LeftoverSeedLists returns the records of closed lists that no crawl has yet to read, and no schedule names.
-func (s *State) LeftoverSeedLists() (keys []Leftover) {
+// Leftovers returns the records of closed lists that no crawl has yet to read, and no schedule names.
+func (s *SeedLists) Leftovers() (keys []Leftover) {
 	closed := map[string]bool{}
-	for id, list := range s.seedLists {
+	for id, list := range s.byID {
 		if list.Expires == 0 {
 			closed[id] = true
 		}
@@ -143,8 +192,8 @@ func (s *State) LeftoverSeedLists() (keys []Leftover) {
 	if len(closed) == 0 {
 		return nil
 	}
-	for _, c := range s.crawls {
-		if !s.hasEndedForGood(c) {
+	for _, c := range s.crawls.byID {
+		if !s.crawls.hasEndedForGood(c) {
 			for _, ref := range c.unreadLists() {
 				delete(closed, ref.Id)
 			}
@@ -154,7 +203,7 @@ func (s *State) LeftoverSeedLists() (keys []Leftover) {
 		delete(closed, schedule.Record.SeedList)
 	}
 	for id := range closed {
-		keys = append(keys, s.leftover(keySeedList+id))
+		keys = append(keys, s.keys.leftover(keySeedList+id))
 	}
 	return keys
 }
@@ -173,9 +222,9 @@ func seedCount(record *wire.CrawlRecord, inline []string) int64 {
 }
 
 // attach adds a list to a crawl's record, and gives its seeds the numbers from first on.
-func (t *Tx) attach(record *wire.CrawlRecord, id string, first int64) (*wire.SeedListRecord, error) {
-	list := t.seedList(id)
-	kept := list != nil && t.schedules.byID[record.Schedule].Record.GetSeedList() == id
+func (s *SeedLists) attach(t *Tx, record *wire.CrawlRecord, id string, first int64) (*wire.SeedListRecord, error) {
+	list := s.seedList(t, id)
+	kept := list != nil && s.schedules.byID[record.Schedule].Record.GetSeedList() == id
 	switch {
 	case !usable(list, record.Tenant) && !kept:
 		return nil, &BoundError{"seed_list", "the crawl's tenant has no such list; it may have expired"}
@@ -190,14 +239,14 @@ func (t *Tx) attach(record *wire.CrawlRecord, id string, first int64) (*wire.See
 
 // AddSeeds adds a list to a crawl that has not ended. That raises the crawl's version, so a
 // holder that has just found nothing left to do cannot finish it.
-func (t *Tx) AddSeeds(id, key, list string, signedIn []string) error {
-	c, err := t.unended(id)
+func (s *SeedLists) AddSeeds(t *Tx, id, key, list string, signedIn []string) error {
+	c, err := s.crawls.unended(t, id)
 	if c == nil {
 		return err
 	} else if c.spec.IsImport() {
 		return ErrImport
 	}
-	record, refusal := t.recordForChange(c, key, true)
+	record, refusal := s.crawls.recordForChange(t, c, key, true)
 	if record == nil && refusal == nil {
 		return nil // An earlier try has landed, and the crawl may have ended since.
 	}
@@ -205,7 +254,7 @@ func (t *Tx) AddSeeds(id, key, list string, signedIn []string) error {
 		return err
 	}
 	record.Lists = c.unreadLists()
-	if _, err := t.attach(record, list, seedCount(c.record, c.seeds)); err != nil {
+	if _, err := s.attach(t, record, list, seedCount(c.record, c.seeds)); err != nil {
 		return err
 	}
 	if len(signedIn) > 0 {
@@ -219,6 +268,6 @@ func (t *Tx) AddSeeds(id, key, list string, signedIn []string) error {
 		}
 		record.Spec = encodeSpec(spec)
 	}
-	t.putCrawl(id, record, c.head)
-	return t.checkFootprint(record.Tenant)
+	s.crawls.putCrawl(t, id, record, c.head)
+	return s.footprints.check(record.Tenant)
 }

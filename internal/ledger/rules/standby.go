@@ -13,8 +13,8 @@ const standbyDraws = 24
 
 // nameStandby takes the one that is asked for, or keeps the head's, or chooses one at random, in another rack than the holder if it can.
 // A passing trouble replaces no standby: whichever worker was spared would get them all, and then all the crawls of a lost holder.
-func (t *Tx) nameStandby(head *wire.Head, asked string) {
-	holder := t.leases[head.Holder]
+func (s *Workers) nameStandby(t *Tx, head *wire.Head, asked string) {
+	holder := s.leases[head.Holder]
 	if holder == nil {
 		return
 	}
@@ -28,13 +28,13 @@ func (t *Tx) nameStandby(head *wire.Head, asked string) {
 		}
 		return otherRack
 	}
-	if fitness(t.leases[asked]) > unfit {
+	if fitness(s.leases[asked]) > unfit {
 		head.Standby = asked
 		return
 	}
-	best := t.leases[head.Standby]
-	for draws := standbyDraws; draws > 0 && fitness(best) < otherRack && len(t.workers) > 0; draws-- {
-		if l := t.workers[t.env.Random.IntN(len(t.workers))]; fitness(l) > fitness(best) && t.responsive(l) {
+	best := s.leases[head.Standby]
+	for draws := standbyDraws; draws > 0 && fitness(best) < otherRack && len(s.newest) > 0; draws-- {
+		if l := s.newest[t.env.Random.IntN(len(s.newest))]; fitness(l) > fitness(best) && s.responsive(t, l) {
 			best = l
 		}
 	}
@@ -46,21 +46,21 @@ func (t *Tx) nameStandby(head *wire.Head, asked string) {
 // orStandby returns the head's standby in place of the worker that was chosen without regard
 // to it, unless that one is a much better home. A failing store does not speak against the standby: in an
 // outage only idle workers look well, and a standby that alone is cut off soon gives the crawl up.
-func (t *Tx) orStandby(head *wire.Head, chosen *leaseState) *leaseState {
-	standby := t.leases[head.Standby]
-	if chosen == nil || standby == nil || standby == chosen || !t.responsive(standby) {
+func (s *Workers) orStandby(t *Tx, head *wire.Head, chosen *leaseState) *leaseState {
+	standby := s.leases[head.Standby]
+	if chosen == nil || standby == nil || standby == chosen || !s.responsive(t, standby) {
 		return chosen
 	}
-	t.notePlaced(chosen, isGiant(head), -1)
-	if t.hasRoom(standby) && (t.env.Loads[head.Standby] == math.MaxFloat64 || t.cost(standby, false) <= 2*t.cost(chosen, false)+1) {
+	s.notePlaced(t, chosen, isGiant(head), -1)
+	if s.hasRoom(t, standby) && (t.env.Loads[head.Standby] == math.MaxFloat64 || s.cost(t, standby, false) <= 2*s.cost(t, chosen, false)+1) {
 		chosen = standby
 	}
-	t.notePlaced(chosen, isGiant(head), 1)
+	s.notePlaced(t, chosen, isGiant(head), 1)
 	return chosen
 }
 
 // standbyAddress is empty if the head has none.
-func (s *State) standbyAddress(head *wire.Head) string {
+func (s *Workers) standbyAddress(head *wire.Head) string {
 	if l := s.leases[head.Standby]; l != nil {
 		return l.Lease.Address
 	}

@@ -15,8 +15,8 @@ func withStandbys(t *testing.T, workers, crawls int) (b *book, ids []string, rac
 	for i := range workers {
 		name := fmt.Sprint("w", i)
 		rackOf[name] = fmt.Sprint("rack", i%3)
-		b.do(func(t *rules.Tx) {
-			_, err := t.Renew(&wire.RenewRequest{Lease: &wire.Lease{Id: name, Name: name, Address: name, Rack: rackOf[name], Slots: 64}, First: true})
+		b.do(func(s *rules.State, t *rules.Tx) {
+			_, err := s.Workers.Renew(t, &wire.RenewRequest{Lease: &wire.Lease{Id: name, Name: name, Address: name, Rack: rackOf[name], Slots: 64}, First: true})
 			b.check(err)
 		})
 	}
@@ -33,12 +33,14 @@ func withStandbys(t *testing.T, workers, crawls int) (b *book, ids []string, rac
 func (b *book) askForStandby(id, successor string) (address string) {
 	head, result := b.crawl(id).Head, make([]*wire.CommitResult, 1)
 	commit := &wire.Commit{Crawl: id, Token: head.Token, WantsStandby: true, Successor: successor}
-	b.do(func(t *rules.Tx) { t.Commit(head.Holder, []*wire.Commit{commit}, result, true) })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Workers.Commit(t, head.Holder, []*wire.Commit{commit}, result, true)
+	})
 	return result[0].StandbyAddress
 }
 
 func (b *book) leave(lease string) {
-	b.do(func(t *rules.Tx) { t.Leave(&wire.LeaveRequest{Lease: lease}) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Workers.Leave(t, &wire.LeaveRequest{Lease: lease}) })
 }
 
 func TestALostRacksCrawlsGoToTheirStandbysAndGetNewOnes(t *testing.T) {

@@ -33,42 +33,42 @@ func trialEnd(s *wire.Suspicion) time.Time {
 
 // Accuse gives a strike to each crawl that the evidence of a death points at. Only the death
 // of its cell, reported by a worker that outlived it, pauses a crawl. It reports false if it has left some to another decision.
-func (t *Tx) Accuse(request *wire.AccuseRequest) (done bool) {
+func (s *Workers) Accuse(t *Tx, request *wire.AccuseRequest) (done bool) {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Crawls))) { // etcd refuses to write a key twice
 		if t.Full() {
 			return false
 		}
-		if c := t.crawl(id); c != nil && !c.state().Ended() && c.record.Suspicion.GetDeath() != request.Death {
-			t.strike(c, request)
+		if c := s.crawls.crawl(t, id); c != nil && !c.state().Ended() && c.record.Suspicion.GetDeath() != request.Death {
+			s.strike(t, c, request)
 		}
 	}
 	return true
 }
 
-func (t *Tx) strike(c *crawlState, request *wire.AccuseRequest) {
+func (s *Workers) strike(t *Tx, c *crawlState, request *wire.AccuseRequest) {
 	record, head := proto.CloneOf(c.record), copyHead(c.head)
-	s := &wire.Suspicion{Strikes: 1, At: t.env.Now.UnixNano(), Death: request.Death}
+	suspicion := &wire.Suspicion{Strikes: 1, At: t.env.Now.UnixNano(), Death: request.Death}
 	if old := record.Suspicion; t.env.Now.Sub(trialEnd(old)) <= strikeMemory {
-		s.Strikes, s.CellsKilled = old.Strikes+1, old.CellsKilled
+		suspicion.Strikes, suspicion.CellsKilled = old.Strikes+1, old.CellsKilled
 	}
 	if request.Alone {
-		s.Strikes, head.Losses = max(s.Strikes, trialStrikes), nil
+		suspicion.Strikes, head.Losses = max(suspicion.Strikes, trialStrikes), nil
 	}
 	if request.Unexplained {
-		s.CellsKilled++
+		suspicion.CellsKilled++
 	}
-	record.Suspicion = s
+	record.Suspicion = suspicion
 	switch {
 	case request.Alone && c.state() == crawl.Running:
 		head.Holder = ""
-		t.fence(head)
-		if !request.Unexplained || s.CellsKilled >= killedCells {
+		s.backup.fence(head)
+		if !request.Unexplained || suspicion.CellsKilled >= killedCells {
 			record.State, record.Reason = string(crawl.Paused), crawl.ReasonCrashed
 		}
-	case s.Strikes >= trialStrikes && t.leases[head.Holder].cell() == nil:
-		t.fence(head) // its holder starts afresh, which ends its loans too
+	case suspicion.Strikes >= trialStrikes && s.leases[head.Holder].cell() == nil:
+		s.backup.fence(head) // its holder starts afresh, which ends its loans too
 	}
-	t.putCrawl(c.id, record, head)
+	s.crawls.putCrawl(t, c.id, record, head)
 }
 
 // cell returns nil for a worker's own lease, and for none.
@@ -80,11 +80,11 @@ func (l *leaseState) cell() *wire.Cell {
 }
 
 // enterCell moves a partition to the new lease of the cell that its holder started.
-func (t *Tx) enterCell(lease *wire.Lease) {
-	if c := t.crawl(lease.Cell.Crawl); c != nil && c.head.Holder != "" && c.head.Token == lease.Cell.Token {
+func (s *Workers) enterCell(t *Tx, lease *wire.Lease) {
+	if c := s.crawls.crawl(t, lease.Cell.Crawl); c != nil && c.head.Holder != "" && c.head.Token == lease.Cell.Token {
 		head := copyHead(c.head)
 		head.Holder = lease.Id
-		t.fence(head)
+		s.backup.fence(head)
 		t.put(keyHead+c.id, head)
 	}
 }

@@ -13,18 +13,18 @@ import (
 )
 
 // ChangedIndexes returns the collections whose indexes may have changed after a revision, and the revision for the next call.
-func (s *State) ChangedIndexes(after int64) (changed []*wire.CollectionRecord, upTo int64) {
-	for id, index := range s.collections.indexes {
-		if c := s.collections.byID[id]; c != nil && index.changed > after {
+func (s *Collections) ChangedIndexes(after int64) (changed []*wire.CollectionRecord, upTo int64) {
+	for id, index := range s.indexes {
+		if c := s.byID[id]; c != nil && index.changed > after {
 			changed = append(changed, c)
 		}
 	}
-	return changed, min(s.revision, s.witness.revision()) // A finish is shown only once it is witnessed.
+	return changed, min(s.keys.revision, s.backup.revision()) // A finish is shown only once it is witnessed.
 }
 
 // HasTable reports whether the collection with an id has a table, or a backlog that is stored under such a name.
-func (s *State) HasTable(collection, name string) bool {
-	return s.stamps[keyTable+collection+"/"+name].version > 0 || slices.Contains(backlogObjects(s.collections.byID[collection]), BacklogObject(name))
+func (s *Collections) HasTable(collection, name string) bool {
+	return s.keys.stamps[keyTable+collection+"/"+name].version > 0 || slices.Contains(backlogObjects(s.byID[collection]), BacklogObject(name))
 }
 
 // An IndexChange replaces some of a collection's tables.
@@ -36,8 +36,8 @@ type IndexChange struct {
 }
 
 // ChangeIndex does nothing if the tables are no longer those from before, as when an earlier try has landed.
-func (t *Tx) ChangeIndex(c IndexChange) {
-	if !t.stillHas(c.Collection) {
+func (s *Collections) ChangeIndex(t *Tx, c IndexChange) {
+	if !s.stillHas(t, c.Collection) {
 		return
 	}
 	prefix, expected, next := c.Collection.Id+"/", map[string]*wire.CollectionTable{}, map[string]*wire.CollectionTable{}
@@ -48,12 +48,12 @@ func (t *Tx) ChangeIndex(c IndexChange) {
 		expected[table.Name] = table
 	}
 	for name, table := range expected {
-		if t.depend(keyTable + prefix + name); !proto.Equal(t.collections.indexes[c.Collection.Id].tables[name], table) {
+		if t.depend(keyTable + prefix + name); !proto.Equal(s.indexes[c.Collection.Id].tables[name], table) {
 			return
 		}
 	}
 	for id := range c.Merged {
-		if m := t.membership(c.Collection.Id, id); m == nil || m.Indexed != nil { // Another merge has taken it.
+		if m := s.membership(t, c.Collection.Id, id); m == nil || m.Indexed != nil { // Another merge has taken it.
 			return
 		}
 	}
@@ -65,7 +65,7 @@ func (t *Tx) ChangeIndex(c IndexChange) {
 		}
 	}
 	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(c.Merged)), maps.Keys(c.Struck)) {
-		m, merged := t.membership(c.Collection.Id, id), c.Merged[id]
+		m, merged := s.membership(t, c.Collection.Id, id), c.Merged[id]
 		if merged == nil && !proto.Equal(m.GetIndexed(), c.Struck[id].Indexed) {
 			continue // A merge has taken it meanwhile.
 		} else if merged != nil && proto.Equal(m, merged) || merged == nil && m.GetNow() == nil {
@@ -77,9 +77,9 @@ func (t *Tx) ChangeIndex(c IndexChange) {
 }
 
 // EndedIn returns the ended crawls of a collection that are in the ledger, or have labels there, and its external sources.
-func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
-	for _, id := range slices.Concat(s.lists[listKey{c.Tenant, crawl.Finished}], s.lists[listKey{c.Tenant, crawl.Cancelled}]) {
-		if s.crawls[id].record.Collection == c.Id {
+func (s *Collections) EndedIn(c *wire.CollectionRecord) (ids []string) {
+	for _, id := range slices.Concat(s.crawls.lists[listKey{c.Tenant, crawl.Finished}], s.crawls.lists[listKey{c.Tenant, crawl.Cancelled}]) {
+		if s.crawls.byID[id].record.Collection == c.Id {
 			ids = append(ids, id)
 		}
 	}
@@ -88,7 +88,7 @@ func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
 			ids = append(ids, id)
 		}
 	}
-	for id, external := range s.collections.externals {
+	for id, external := range s.externals {
 		if external.Members[c.Id] != nil {
 			ids = append(ids, id)
 		}
@@ -98,57 +98,57 @@ func (s *State) EndedIn(c *wire.CollectionRecord) (ids []string) {
 
 // Reenter is a step of making an index again, which goes on below an id, or ends if that is empty. A crawl that
 // has changed since it was read has a membership, provided that the leader has deleted none meanwhile.
-func (t *Tx) Reenter(c *wire.CollectionRecord, ended []Crawl, below string) {
-	if !t.stillHas(c) || t.collections.byID[c.Id].ReindexBelow != c.ReindexBelow {
+func (s *Collections) Reenter(t *Tx, c *wire.CollectionRecord, ended []Crawl, below string) {
+	if !s.stillHas(t, c) || s.byID[c.Id].ReindexBelow != c.ReindexBelow {
 		return
 	}
 	for _, found := range ended {
-		m := t.external(found.ID).GetMembers()[c.Id]
+		m := s.external(t, found.ID).GetMembers()[c.Id]
 		if m == nil && found.Record == nil {
-			m = t.unreadMember(c, found.ID)
+			m = s.unreadMember(t, c, found.ID)
 		} else if m == nil && found.Record.Collection == c.Id {
-			m = t.memberOf(found)
+			m = s.memberOf(found)
 		}
 		// A merge may have taken it since the tables were dropped.
-		if t.membership(c.Id, found.ID) == nil && m != nil {
-			t.setMember(c.Id, found.ID, m, m)
+		if s.membership(t, c.Id, found.ID) == nil && m != nil {
+			s.setMember(t, c.Id, found.ID, m, m)
 		}
 	}
-	record := proto.CloneOf(t.collections.byID[c.Id])
+	record := proto.CloneOf(s.byID[c.Id])
 	if record.ReindexBelow = below; below == "" {
 		record.Before = nil
 	}
-	t.putCollection(record)
+	s.putCollection(t, record)
 }
 
 // unreadMember keeps the place of a crawl whose record is damaged, since that may be restored. The public is shown nothing of it.
-func (t *Tx) unreadMember(c *wire.CollectionRecord, id string) *wire.Member {
-	if label := t.collections.labels[id]; label != nil && label.Collection != c.Id || t.IsKept(id) && t.catalog.kept[id].Collection != c.Id {
+func (s *Collections) unreadMember(t *Tx, c *wire.CollectionRecord, id string) *wire.Member {
+	if label := s.labels[id]; label != nil && label.Collection != c.Id || s.catalog.IsKept(id) && s.catalog.kept[id].Collection != c.Id {
 		return nil
-	} else if t.IsKept(id) || t.IsDeleted(id) {
-		return t.catalog.kept[id].GetMember()
+	} else if s.catalog.IsKept(id) || s.catalog.IsDeleted(id) {
+		return s.catalog.kept[id].GetMember()
 	}
 	return &wire.Member{Crawl: id, Secret: true, Unread: true}
 }
 
 // Reread puts a crawl in the place that was kept for it.
-func (t *Tx) Reread(c *wire.CollectionRecord, found Crawl) {
-	if t.stillHas(c) && t.membership(c.Id, found.ID).GetNow().GetUnread() {
-		t.setMember(c.Id, found.ID, nil, t.memberOf(found))
+func (s *Collections) Reread(t *Tx, c *wire.CollectionRecord, found Crawl) {
+	if s.stillHas(t, c) && s.membership(t, c.Id, found.ID).GetNow().GetUnread() {
+		s.setMember(t, c.Id, found.ID, nil, s.memberOf(found))
 	}
 }
 
 // LeftoverIndexes returns the keys of the indexes of deleted collections, and their tables.
-func (s *State) LeftoverIndexes() (keys []Leftover, tables []*wire.CollectionTable) {
-	for id, index := range s.collections.indexes {
-		if s.collections.byID[id] != nil {
+func (s *Collections) LeftoverIndexes() (keys []Leftover, tables []*wire.CollectionTable) {
+	for id, index := range s.indexes {
+		if s.byID[id] != nil {
 			continue
 		}
 		for name, table := range index.tables {
-			keys, tables = append(keys, s.leftover(keyTable+id+"/"+name)), append(tables, table)
+			keys, tables = append(keys, s.keys.leftover(keyTable+id+"/"+name)), append(tables, table)
 		}
 		for crawl := range index.memberships {
-			keys = append(keys, s.leftover(keyMember+id+"/"+crawl))
+			keys = append(keys, s.keys.leftover(keyMember+id+"/"+crawl))
 		}
 	}
 	return keys, tables

@@ -22,14 +22,14 @@ type Tenant struct {
 
 var errNoTenant = fmt.Errorf("tenant %w", ErrNotFound)
 
-func (s *State) describeTenant(name string) Tenant {
-	return Tenant{name, s.tenants[name], s.count(name, crawl.Running), s.count(name, crawl.Queued), s.stored[name]}
+func (s *Accounts) describeTenant(name string) Tenant {
+	return Tenant{name, s.tenants[name], s.crawls.count(name, crawl.Running), s.crawls.count(name, crawl.Queued), s.storage.stored[name]}
 }
 
 func isRevoked(tenant *wire.TenantRecord) bool { return tenant != nil && len(tenant.TokenSha256) == 0 }
 
 // Tenant describes one tenant.
-func (s *State) Tenant(name string) (Tenant, error) {
+func (s *Accounts) Tenant(name string) (Tenant, error) {
 	if s.tenants[name] == nil {
 		return Tenant{}, errNoTenant
 	}
@@ -37,7 +37,7 @@ func (s *State) Tenant(name string) (Tenant, error) {
 }
 
 // Tenants describes all of them, by name.
-func (s *State) Tenants() (tenants []Tenant) {
+func (s *Accounts) Tenants() (tenants []Tenant) {
 	for _, name := range slices.Sorted(maps.Keys(s.tenants)) {
 		tenants = append(tenants, s.describeTenant(name))
 	}
@@ -45,8 +45,8 @@ func (s *State) Tenants() (tenants []Tenant) {
 }
 
 // CreateTenant makes a tenant whose token has this hash.
-func (t *Tx) CreateTenant(name string, hash []byte, limits *wire.TenantLimits) error {
-	existing := t.tenant(name)
+func (s *Accounts) CreateTenant(t *Tx, name string, hash []byte, limits *wire.TenantLimits) error {
+	existing := s.tenant(t, name)
 	if existing == nil {
 		t.put(keyTenant+name, &wire.TenantRecord{TokenSha256: hash, Limits: limits, Created: t.env.Now.UnixNano()})
 	} else if !bytes.Equal(existing.TokenSha256, hash) {
@@ -55,8 +55,8 @@ func (t *Tx) CreateTenant(name string, hash []byte, limits *wire.TenantLimits) e
 	return nil
 }
 
-func (t *Tx) editTenant(name string, edit func(*wire.TenantRecord)) error {
-	record := t.tenant(name)
+func (s *Accounts) editTenant(t *Tx, name string, edit func(*wire.TenantRecord)) error {
+	record := s.tenant(t, name)
 	if record == nil {
 		return errNoTenant
 	}
@@ -68,8 +68,8 @@ func (t *Tx) editTenant(name string, edit func(*wire.TenantRecord)) error {
 
 // SetLimits replaces a tenant's limits with what edit makes of them. Bounds on weight and
 // politeness reach running crawls too, but a lower max_running stops none.
-func (t *Tx) SetLimits(name string, edit func(*wire.TenantLimits) *wire.TenantLimits) error {
-	return t.editTenant(name, func(record *wire.TenantRecord) {
+func (s *Accounts) SetLimits(t *Tx, name string, edit func(*wire.TenantLimits) *wire.TenantLimits) error {
+	return s.editTenant(t, name, func(record *wire.TenantRecord) {
 		record.Limits = edit(record.Limits)
 		record.Version++
 	})
@@ -82,23 +82,6 @@ type BoundError struct {
 }
 
 func (e *BoundError) Error() string { return e.Field + ": " + e.Detail }
-
-// boundSpec returns a crawl's whole spec as its tenant's bounds now allow it, or did when it ended.
-func (s *State) boundSpec(c *crawlState) crawl.Spec {
-	spec := c.spec
-	if !c.state().Ended() {
-		spec = withinBounds(spec, s.tenants[c.record.Tenant].GetLimits())
-	}
-	spec.Seeds = c.seeds
-	return spec
-}
-
-// keepBounds writes into the record of a crawl that ends how its tenant's bounds have changed its spec, if they have.
-func (t *Tx) keepBounds(id string, record *wire.CrawlRecord) {
-	if c := t.crawls[id]; c != nil && checkBounds(c.spec, t.tenants[record.Tenant].GetLimits()) != nil {
-		record.Spec = encodeSpec(t.boundSpec(c))
-	}
-}
 
 // Bound returns a spec as the tenant's bounds allow it.
 func (t Tenant) Bound(spec crawl.Spec) crawl.Spec { return withinBounds(spec, t.Record.GetLimits()) }
@@ -155,21 +138,20 @@ func checkBounds(spec crawl.Spec, limits *wire.TenantLimits) error {
 	return nil
 }
 
-// owner returns the tenant that pays for a crawl, or nil if it is the operator's.
-func (s *State) owner(c *crawlState) *wire.Owner {
-	record := s.tenants[c.record.Tenant]
-	if record == nil {
-		return nil
+func (s *Accounts) setTenant(name string, record *wire.TenantRecord) {
+	old, oldToken := s.tenants[name], s.ownToken(name)
+	setOrDelete(s.tenants, name, record)
+	s.tokens.replace(oldToken, s.ownToken(name))
+	if old.GetVersion() != record.GetVersion() {
+		for _, id := range s.crawls.lists[listKey{name, crawl.Running}] {
+			s.workers.wakeHolder(s.crawls.byID[id].head.GetHolder())
+		}
+		s.queue.wake()
 	}
-	return &wire.Owner{Tenant: c.record.Tenant, TotalWeight: int32(record.Limits.GetTotalWeight())}
 }
 
-// TenantOf returns a crawl's tenant and its limit on connections. A crawl that is no longer known gets the lowest limit.
-func (s *State) TenantOf(id string) (tenant string, maxConnections int) {
-	c := s.crawls[id]
-	if c == nil {
-		return "", 1
-	}
-	tenant = c.record.GetTenant()
-	return tenant, int(s.tenants[tenant].GetLimits().GetMaxConnections())
+// tenant returns a tenant on which the decision now depends, or nil.
+func (s *Accounts) tenant(t *Tx, name string) *wire.TenantRecord {
+	t.depend(keyTenant + name)
+	return s.tenants[name]
 }

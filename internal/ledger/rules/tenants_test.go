@@ -15,7 +15,7 @@ func newBookOfTenants(t *testing.T, maxRunning int, limits map[string]*wire.Tena
 	b := newBook(t, maxRunning)
 	b.do(b.renewal("a"))
 	for name, l := range limits {
-		b.do(func(t *rules.Tx) { b.check(t.CreateTenant(name, []byte(name), l)) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Accounts.CreateTenant(t, name, []byte(name), l)) })
 	}
 	return b
 }
@@ -24,7 +24,9 @@ func newBookOfTenants(t *testing.T, maxRunning int, limits map[string]*wire.Tena
 func (b *book) store(id string, bytes int64) {
 	head := b.crawl(id).Head
 	commit := &wire.Commit{Crawl: id, Token: head.Token, Generation: 1, Position: &wire.Position{Sequence: 1, ArchiveBytes: bytes}}
-	b.do(func(t *rules.Tx) { t.Commit(head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true) })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Workers.Commit(t, head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true)
+	})
 }
 
 func (b *book) wantState(id string, state crawl.State, reason string) {
@@ -35,12 +37,12 @@ func (b *book) wantState(id string, state crawl.State, reason string) {
 }
 
 func (b *book) resume(id string) (err error) {
-	b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { err = a.Resume(id, "") }) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, func(a *rules.Admission) { err = a.Resume(id, "") }) })
 	return err
 }
 
 func (b *book) tenant(name string) rules.Tenant {
-	tenant, err := b.Tenant(name)
+	tenant, err := b.Accounts.Tenant(name)
 	b.check(err)
 	return tenant
 }
@@ -49,18 +51,18 @@ func TestATenantPaysForItsArchivesUntilItDeletesThem(t *testing.T) {
 	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"hoarder": {MaxBytes: new(int64(100)), MaxRunning: new(int64(1))}, "other": {}})
 	old := b.submit("hoarder")
 	b.store(old, 70)
-	b.do(func(t *rules.Tx) { b.check(t.Cancel(old)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, old)) })
 	retired := b.crawl(old)
 	for range 2 { // as when the outcome of the first try is unknown
-		b.do(func(t *rules.Tx) { t.Retire([]string{old}) })
+		b.do(func(s *rules.State, t *rules.Tx) { s.Catalog.Retire(t, []string{old}) })
 	}
 	running, queued, other := b.submit("hoarder"), b.submit("hoarder"), b.submit("other")
 	b.store(other, 1000)
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(running, crawl.Running, "")
 
 	b.store(running, 30)
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(running, crawl.Paused, crawl.ReasonQuota)
 	b.wantState(queued, crawl.Paused, crawl.ReasonQuota)
 	b.wantState(other, crawl.Running, "")
@@ -69,7 +71,7 @@ func TestATenantPaysForItsArchivesUntilItDeletesThem(t *testing.T) {
 	}
 
 	for range 2 {
-		b.do(func(t *rules.Tx) { b.check(t.Delete(retired, t.LastRetirement())) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Catalog.Delete(t, retired, s.Catalog.LastRetirement())) })
 	}
 	if err := b.resume(running); err != nil || b.tenant("hoarder").Bytes != 30 {
 		t.Errorf("with %d bytes, resuming got %v", b.tenant("hoarder").Bytes, err)
@@ -83,17 +85,17 @@ func TestANearlyFullStorePausesOnlyTenantsWithMoreThanAnEqualPart(t *testing.T) 
 	b.store(large, 1001)
 	b.store(small, 500)
 	b.store(operators, 1199)
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(large, crawl.Running, "")
 
 	b.store(b.submit("small"), 1)
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(large, crawl.Paused, crawl.ReasonQuota)
 	b.wantState(small, crawl.Running, "")
 	b.wantState(operators, crawl.Running, "")
 
 	b.env.StoreCapacity = 1
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(small, crawl.Running, "")
 }
 
@@ -111,7 +113,7 @@ func TestTenantsTogetherStoreLittleMoreThanACapacityThatIsGiven(t *testing.T) {
 			first := b.submit(tenant)
 			for own := int64(0); all < 3*capacity; all, own = all+step, own+step {
 				b.store(b.submit(tenant), step)
-				if b.do((*rules.Tx).PauseOverQuota); b.crawl(first).Record.Reason == crawl.ReasonQuota {
+				if b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) }); b.crawl(first).Record.Reason == crawl.ReasonQuota {
 					if all += step; own+step <= capacity/10/int64(n) {
 						t.Errorf("one of %d tenants is paused at %d bytes", n, own+step)
 					}
@@ -129,10 +131,12 @@ func TestSeedListsThatAreCompletedTogetherShareTheirTenantsRoom(t *testing.T) {
 	for size, limits := range map[int64]*wire.TenantLimits{600: {MaxBytes: new(int64(1000))}, 3 << 29: {}} {
 		b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"library": limits})
 		var err error
-		complete := func(id string) func(*rules.Tx) {
-			b.do(func(t *rules.Tx) { b.check(t.BeginSeedList(id, "library", b.env.Now.Add(time.Hour))) })
-			return func(t *rules.Tx) {
-				err = t.CompleteSeedList(id, &wire.SeedListRecord{Tenant: "library", Expires: 1, Seeds: 1, Bytes: size})
+		complete := func(id string) func(*rules.State, *rules.Tx) {
+			b.do(func(s *rules.State, t *rules.Tx) {
+				b.check(s.SeedLists.Begin(t, id, "library", b.env.Now.Add(time.Hour)))
+			})
+			return func(s *rules.State, t *rules.Tx) {
+				err = s.SeedLists.Complete(t, id, &wire.SeedListRecord{Tenant: "library", Expires: 1, Seeds: 1, Bytes: size})
 			}
 		}
 		first, second := complete("first"), complete("second")
@@ -156,7 +160,7 @@ func TestATenantThatFillsTheClusterGivesWayToOthers(t *testing.T) {
 	}
 	first, second, third := b.submit("other"), b.submit("other"), b.submit("other")
 	for range 3 {
-		b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
+		b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, (*rules.Admission).StartQueued) })
 	}
 	b.wantState(first, crawl.Running, "")
 	b.wantState(second, crawl.Running, "")
@@ -170,19 +174,21 @@ func TestAFloodOfIdempotencyKeysExpiresNoneEarlyAndIsRefused(t *testing.T) {
 	b := newBook(t, 100)
 	b.State = rules.NewState(rules.Config{MaxRunning: 100, MaxBytes: 8 << 10})
 	for _, tenant := range []string{"flooder", "other"} {
-		b.do(func(t *rules.Tx) { b.check(t.CreateTenant(tenant, nil, nil)) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Accounts.CreateTenant(t, tenant, nil, nil)) })
 	}
 	submit := func(tenant, id, key string) (got string, err error) {
 		s := rules.Submission{ID: rules.CrawlIDPrefix(b.env.Now) + id, Tenant: tenant, Spec: crawl.DefaultSpec(), Request: key}
-		b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { got, err = a.Submit(s) }) })
+		b.do(func(state *rules.State, t *rules.Tx) {
+			state.Admit(t, func(a *rules.Admission) { got, err = a.Submit(s) })
+		})
 		if err == nil {
-			b.do(func(t *rules.Tx) { t.Retire([]string{got}) })
+			b.do(func(s *rules.State, t *rules.Tx) { s.Catalog.Retire(t, []string{got}) })
 		}
 		return got, err
 	}
 	expire := func(before time.Time) {
-		for _, key := range b.LeftoverRequests(before) {
-			b.do(func(t *rules.Tx) { t.Drop(key) })
+		for _, key := range b.Requests.Leftovers(before) {
+			b.do(func(s *rules.State, t *rules.Tx) { t.Drop(key) })
 		}
 	}
 	first, err := submit("flooder", "first", "0")
@@ -208,17 +214,17 @@ func TestATenantPaysForItsFrontiersAndForIndexesThatOutgrowTheirRecords(t *testi
 	id := b.submit("hoarder")
 	head := b.crawl(id).Head
 	position := &wire.Position{Sequence: 1, ArchiveBytes: 10, EntryBytes: 30, FrontierBytes: 70}
-	b.do(func(t *rules.Tx) {
-		t.Commit(head.Holder, []*wire.Commit{{Crawl: id, Token: head.Token, Generation: 1, Position: position}}, make([]*wire.CommitResult, 1), true)
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Workers.Commit(t, head.Holder, []*wire.Commit{{Crawl: id, Token: head.Token, Generation: 1, Position: position}}, make([]*wire.CommitResult, 1), true)
 	})
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(id, crawl.Paused, crawl.ReasonQuota)
 
-	b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
 	retired := b.crawl(id)
-	b.do(func(t *rules.Tx) { t.Retire([]string{id}) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Catalog.Retire(t, []string{id}) })
 	held := b.tenant("hoarder").Bytes
-	b.do(func(t *rules.Tx) { b.check(t.Delete(retired, t.LastRetirement())) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Catalog.Delete(t, retired, s.Catalog.LastRetirement())) })
 	if left := b.tenant("hoarder").Bytes; held != 100 || left != 0 {
 		t.Errorf("it had %d bytes, and %d after deleting the crawl", held, left)
 	}
@@ -229,10 +235,10 @@ func TestAFastTenantStopsAtItsQuota(t *testing.T) {
 	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"fast": {MaxBytes: new(int64(100))}})
 	fast, idle := b.submit("fast"), b.submit("fast")
 	b.store(fast, 99)
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(fast, crawl.Running, "")
 	b.store(idle, 1000)
-	b.do((*rules.Tx).PauseOverQuota)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.PauseOverQuota(t) })
 	b.wantState(fast, crawl.Paused, crawl.ReasonQuota)
 	b.wantState(idle, crawl.Paused, crawl.ReasonQuota)
 	if bytes, err := b.tenant("fast").Bytes, b.resume(fast); bytes != 1099 || !errors.Is(err, rules.ErrRefused) {

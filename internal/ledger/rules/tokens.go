@@ -41,7 +41,7 @@ func (s *tokenState) setNamed(id string, token *wire.TokenRecord) {
 }
 
 // ownToken has no id and no role, and no hash if the tenant has no token.
-func (s *State) ownToken(tenant string) *wire.TokenRecord {
+func (s *Accounts) ownToken(tenant string) *wire.TokenRecord {
 	return &wire.TokenRecord{Tenant: tenant, Name: tenant, Sha256: s.tenants[tenant].GetTokenSha256()}
 }
 
@@ -49,27 +49,27 @@ func isValid(token *wire.TokenRecord, now time.Time) bool {
 	return token != nil && (token.ExpiresUnixMs == 0 || now.UnixMilli() < token.ExpiresUnixMs)
 }
 
-func (s *State) validToken(token *wire.TokenRecord, now time.Time) (*wire.TokenRecord, error) {
-	if !isValid(token, now) || s.hasLostItsRoot(token) {
+func (s *Accounts) validToken(token *wire.TokenRecord, now time.Time) (*wire.TokenRecord, error) {
+	if !isValid(token, now) || s.secrets.hasLostItsRoot(token) {
 		return nil, ErrNoToken
 	}
 	return token, nil
 }
 
 // Authenticate returns the token that has this hash, unless it has expired.
-func (s *State) Authenticate(hash []byte, now time.Time) (*wire.TokenRecord, error) {
+func (s *Accounts) Authenticate(hash []byte, now time.Time) (*wire.TokenRecord, error) {
 	return s.validToken(s.tokens.byHash[string(hash)], now)
 }
 
 // Token returns one of a tenant's named tokens, unless it has expired. Without an id it returns the tenant's own.
-func (s *State) Token(tenant, id string, now time.Time) (*wire.TokenRecord, error) {
+func (s *Accounts) Token(tenant, id string, now time.Time) (*wire.TokenRecord, error) {
 	if id == "" {
 		return s.ownToken(tenant), nil
 	}
 	return s.validToken(s.namedToken(tenant, id), now)
 }
 
-func (s *State) namedToken(tenant, id string) *wire.TokenRecord {
+func (s *Accounts) namedToken(tenant, id string) *wire.TokenRecord {
 	if token := s.tokens.byID[id]; token.GetTenant() == tenant {
 		return token
 	}
@@ -77,7 +77,7 @@ func (s *State) namedToken(tenant, id string) *wire.TokenRecord {
 }
 
 // Tokens returns a tenant's named tokens, oldest first.
-func (s *State) Tokens(tenant string) (tokens []*wire.TokenRecord) {
+func (s *Accounts) Tokens(tenant string) (tokens []*wire.TokenRecord) {
 	for _, id := range s.tokens.ids[tenant] {
 		tokens = append(tokens, s.tokens.byID[id])
 	}
@@ -85,7 +85,7 @@ func (s *State) Tokens(tenant string) (tokens []*wire.TokenRecord) {
 }
 
 // changeTokens orders the decision with all others that change the tenant's tokens.
-func (t *Tx) changeTokens(tenant string) {
+func (s *Accounts) changeTokens(t *Tx, tenant string) {
 	t.depend(keyTokensChanged + tenant)
 	t.touch(keyTokensChanged + tenant)
 }
@@ -93,26 +93,26 @@ func (t *Tx) changeTokens(tenant string) {
 // CreateToken adds a named token, if need be in place of one that has expired. Its maker, unless that is nil, must still
 // be valid. So a call that was under way leaves no token that whoever has revoked its maker could not see.
 // If the idempotency key has been used, it only returns the id of that token.
-func (t *Tx) CreateToken(token, maker *wire.TokenRecord, request string) (earlier string, err error) {
-	if earlier = t.earlierRequest(request); earlier != "" {
+func (s *Accounts) CreateToken(t *Tx, token, maker *wire.TokenRecord, request string) (earlier string, err error) {
+	if earlier = s.requests.earlierRequest(t, request); earlier != "" {
 		return earlier, nil
 	}
-	t.noteRequest(request, token.Tenant, token.Id)
-	return "", t.addToken(token, maker)
+	s.requests.noteRequest(t, request, token.Tenant, token.Id)
+	return "", s.addToken(t, token, maker)
 }
 
-func (t *Tx) addToken(token, maker *wire.TokenRecord) error {
-	t.changeTokens(token.Tenant)
-	if t.tokens.byID[token.Id] != nil {
+func (s *Accounts) addToken(t *Tx, token, maker *wire.TokenRecord) error {
+	s.changeTokens(t, token.Tenant)
+	if s.tokens.byID[token.Id] != nil {
 		return nil // an earlier try has landed
 	}
-	if _, err := t.Authenticate(maker.GetSha256(), t.env.Now); maker != nil && err != nil {
+	if _, err := s.Authenticate(maker.GetSha256(), t.env.Now); maker != nil && err != nil {
 		return err
 	}
-	if err := t.checkFootprint(token.Tenant); err != nil {
+	if err := s.footprints.check(token.Tenant); err != nil {
 		return err
 	}
-	if all := t.Tokens(token.Tenant); len(all) >= MaxTokens {
+	if all := s.Tokens(token.Tenant); len(all) >= MaxTokens {
 		expired := slices.IndexFunc(all, func(old *wire.TokenRecord) bool { return !isValid(old, t.env.Now) })
 		if expired < 0 {
 			return fmt.Errorf("%w: a tenant may have %d tokens; delete some", ErrRefused, MaxTokens)
@@ -124,18 +124,30 @@ func (t *Tx) addToken(token, maker *wire.TokenRecord) error {
 }
 
 // DeleteToken ends one of a tenant's named tokens.
-func (t *Tx) DeleteToken(tenant, id string) {
-	if t.changeTokens(tenant); t.namedToken(tenant, id) != nil {
+func (s *Accounts) DeleteToken(t *Tx, tenant, id string) {
+	if s.changeTokens(t, tenant); s.namedToken(tenant, id) != nil {
 		t.delete(keyToken + id)
 	}
 }
 
 // SetToken replaces the hash of a tenant's own token; nil leaves it without one. That
 // ends its named tokens too, since whoever had the old one may have made any of them.
-func (t *Tx) SetToken(tenant string, hash []byte) error {
-	t.changeTokens(tenant)
-	for _, id := range t.tokens.ids[tenant] {
+func (s *Accounts) SetToken(t *Tx, tenant string, hash []byte) error {
+	s.changeTokens(t, tenant)
+	for _, id := range s.tokens.ids[tenant] {
 		t.delete(keyToken + id)
 	}
-	return t.editTenant(tenant, func(record *wire.TenantRecord) { record.TokenSha256 = hash })
+	return s.editTenant(t, tenant, func(record *wire.TenantRecord) { record.TokenSha256 = hash })
+}
+
+// CheckCaller lets the decision stand only while a token is valid. The operator's own is nil, and never ends.
+func (s *Accounts) CheckCaller(t *Tx, token *wire.TokenRecord) error {
+	if token == nil {
+		return nil
+	}
+	t.depend(keyTokensChanged + token.Tenant)
+	if _, err := s.Authenticate(token.Sha256, t.env.Now); err != nil {
+		return ErrCallerEnded
+	}
+	return nil
 }

@@ -51,7 +51,7 @@ func (t *trail) note(crawl string, old, head *wire.Head) {
 	c.Unnamed = c.Unnamed || to.Added == nil || to.Sequence != from.GetSequence()+1
 }
 
-func (s *State) dropStaleTrail() {
+func (s *Storage) dropStaleTrail() {
 	if s.trail != nil && s.Generation() > s.trail.taken+trailGenerations {
 		s.trail = nil
 	}
@@ -67,21 +67,24 @@ type Trail struct {
 }
 
 // TakeTrail returns what has changed since the same reader last took it. It changes the State.
-func (s *State) TakeTrail(reader any) Trail {
+func (s *Storage) TakeTrail(reader any) Trail {
 	taken := Trail{Afresh: s.trail == nil || s.trail.reader != reader, Generation: s.Generation(), Floor: s.generations.GetFloor(), Heads: map[string]*wire.Head{}}
 	if taken.Afresh {
-		taken.Crawls = make(map[string]*HeadChanges, len(s.logged))
-		for id := range s.logged {
+		taken.Crawls = make(map[string]*HeadChanges, len(s.crawls.logged))
+		for id := range s.crawls.logged {
 			taken.Crawls[id] = &HeadChanges{Unnamed: true}
 		}
 	} else {
 		taken.Crawls = s.trail.changes
 	}
 	for id := range taken.Crawls {
-		if c := s.logged[id]; c != nil {
+		if c := s.crawls.logged[id]; c != nil {
 			taken.Heads[id] = c.head
 		}
 	}
 	s.trail = &trail{reader, s.Generation(), map[string]*HeadChanges{}}
 	return taken
 }
+
+// noteTrail follows a change of a crawl's head.
+func (s *Storage) noteTrail(id string, old, head *wire.Head) { s.trail.note(id, old, head) }

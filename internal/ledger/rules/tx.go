@@ -1,24 +1,19 @@
 package rules
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // KeysPerTxn and HeadsPerTxn bound a transaction, and so the work that one conflict repeats.
 const KeysPerTxn, HeadsPerTxn = 1024, 128
-
-// maxInlineSpecBytes is far above a spec without patterns or headers.
-const maxInlineSpecBytes = 4 << 10
 
 // Env is what a decision takes from outside the ledger.
 type Env struct {
@@ -35,11 +30,12 @@ type Env struct {
 	Contended bool
 }
 
-// A Tx is a decision in the making. It reads a State, and collects what the decision depends
-// on and what it writes. It does not see its own writes. A decision whose outcome is
+// A Tx is a decision in the making. It collects the keys that the decision depends on, and
+// what it writes. The parts of a State make the decisions, and each takes the Tx as its first argument.
+// A Tx does not see its own writes. A decision whose outcome is
 // unknown is made again, so each one copes with finding its own work done.
 type Tx struct {
-	*State
+	stamps map[string]stamp // of the State that it decides on
 	env    Env
 	txn    kv.Txn
 	placed map[*leaseState]placed // partitions that this decision has given out
@@ -51,9 +47,9 @@ type Tx struct {
 
 // Decide calls decide with a new Tx, and returns the transaction that it has built. If decide fails
 // the writes must be dropped, but the error stands only if the conditions hold.
-func (s *State) Decide(env Env, decide func(*Tx) error) (kv.Txn, error) {
-	t := &Tx{State: s, env: env}
-	err := decide(t)
+func (s *State) Decide(env Env, decide func(*State, *Tx) error) (kv.Txn, error) {
+	t := &Tx{stamps: s.keys.stamps, env: env}
+	err := decide(s, t)
 	return t.txn, errors.Join(err, t.err)
 }
 
@@ -85,110 +81,47 @@ func (t *Tx) putBytes(key string, data []byte) {
 func (t *Tx) touch(key string)  { t.txn.Then = append(t.txn.Then, kv.Write{Key: key}) }
 func (t *Tx) delete(key string) { t.txn.Then = append(t.txn.Then, kv.Write{Key: key, Delete: true}) }
 
-// crawl returns a crawl on which the decision now depends, or nil.
-func (t *Tx) crawl(id string) *crawlState {
-	t.depend(keyHead + id)
-	return t.crawls[id]
+// Repeats returns a revision that has the change, if the decision has found it made under its idempotency key, and else zero.
+func (t *Tx) Repeats(decide func()) int64 {
+	t.repeats = 0
+	decide()
+	return t.repeats
 }
 
-// lease returns a lease on which the decision now depends, or nil.
-func (t *Tx) lease(id string) *leaseState {
-	t.depend(keyLease + id)
-	return t.leases[id]
-}
-
-// tenant returns a tenant on which the decision now depends, or nil.
-func (t *Tx) tenant(name string) *wire.TenantRecord {
-	t.depend(keyTenant + name)
-	return t.tenants[name]
-}
-
-// putCrawl writes a crawl's record, under a new version, its head, and whatever follows from a new state. The record must be a copy.
-func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
-	record.Version++
-	if crawl.State(record.State).Ended() {
-		t.keepBounds(id, record)
-	}
-	head = unconcluded(record, head)
-	t.putRecord(id, record)
-	t.put(keyHead+id, head)
-	old := t.crawls[id]
-	var known crawl.State
-	if old != nil {
-		known = old.state()
-		t.noteEnd(old, record, head)
-	}
-	if known == crawl.Finished && record.State != string(known) {
-		known = t.takeFinishBack(old, record)
-	}
-	if record.State != string(known) {
-		t.putEvent(id, record)
-	}
-	if old != nil && len(old.record.Orders) > 0 && old.record.Orders[0] != record.Orders[0] {
-		t.noteRequest(olderChange(id, old.record.Orders[0]), record.Tenant, CrawlIDPrefix(t.env.Now))
-	}
-	if record.Schedule != "" && crawl.State(record.State).Ended() {
-		t.noteRunEnded(id, record, head.Position)
+// replace writes a key, or deletes it if value is nil. It depends on the key, because
+// a try that lands late could otherwise undo a later write.
+func (t *Tx) replace(key string, value proto.Message) {
+	t.depend(key)
+	if value.ProtoReflect().IsValid() {
+		t.put(key, value)
+	} else {
+		t.delete(key)
 	}
 }
 
-// putRecord keeps a spec that is or was large under a key of its own, which a change of state does not write.
-func (t *Tx) putRecord(id string, record *wire.CrawlRecord) {
-	if apart := t.stamps[keySpec+id].version > 0; apart || len(record.Spec) > maxInlineSpecBytes {
-		if !apart || !bytes.Equal(record.Spec, t.crawls[id].specApart) {
-			t.putBytes(keySpec+id, record.Spec)
-		}
-		defer func(spec []byte) { record.Spec = spec }(record.Spec)
-		record.Spec = nil
-	}
-	t.put(keyCrawl+id, record)
-}
-
-// earlierRequest returns the id of what was made with an idempotency key, if there is one and it has been used.
-func (t *Tx) earlierRequest(digest string) string {
-	if digest != "" {
-		t.depend(keyRequest + digest)
-		t.repeats = max(t.repeats, t.stamps[keyRequest+digest].revision)
-	}
-	return t.MadeBy(digest)
-}
-
-// MadeBy returns the id of what a request has made, or "".
-func (s *State) MadeBy(digest string) string { return s.requests[digest].GetCrawl() }
-
-func (t *Tx) noteRequest(digest, tenant, id string) {
-	if digest != "" {
-		t.put(keyRequest+digest, &wire.RequestRecord{Crawl: id, Tenant: tenant})
+// Drop deletes a leftover.
+func (t *Tx) Drop(l Leftover) {
+	if t.stamps[l.key].revision == l.revision {
+		t.depend(l.key)
+		t.delete(l.key)
 	}
 }
 
-// AdoptRequest has a request that has made nothing stand for a crawl.
-func (t *Tx) AdoptRequest(digest, tenant, id string) {
-	if t.earlierRequest(digest) == "" {
-		t.noteRequest(digest, tenant, id)
-	}
+func (t *Tx) writes(key string) bool {
+	return slices.ContainsFunc(t.txn.Then, func(w kv.Write) bool { return w.Key == key })
 }
 
-// copyHead returns a head that may be changed. It shares its position, losses and gaps.
-func copyHead(h *wire.Head) *wire.Head {
-	head := &wire.Head{
-		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
-		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps, Slow: h.Slow,
-		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince, Unconcluded: h.Unconcluded, Counters: h.Counters, BacklogMark: h.BacklogMark,
-	}
-	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
-	return head
-}
+// NoteReencrypted has the old values removed from the coordinators' disks, and from the witness's objects.
+func (t *Tx) NoteReencrypted() { t.touch(ReencryptedKey) }
 
-// handOver gives a partition to a lease under a new token, or to nobody.
-func (t *Tx) handOver(head *wire.Head, to *leaseState) {
-	if to == nil {
-		head.Holder, head.Standby = "", ""
-		return
+// Within makes a decision that stands only during a term, or fails with ErrDeposed.
+func (s *State) Within(t *Tx, term Term, decide func(*State, *Tx)) error {
+	if _, epoch := s.Workers.Leader(); epoch != term.Epoch {
+		return ErrDeposed
 	}
-	head.Holder, head.HeldSince = to.Lease.Id, t.env.Now.Unix()
-	t.fence(head)
-	if head.Standby != "" { // The store may be away, and then no commit would ask for one.
-		t.nameStandby(head, "")
+	decide(s, t)
+	if len(t.txn.Then) > 0 {
+		t.depend(keyLeader)
 	}
+	return nil
 }

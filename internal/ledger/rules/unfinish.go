@@ -11,15 +11,15 @@ import (
 )
 
 // hasEndedForGood is false while a crawl could yet need its log or its seeds.
-func (s *State) hasEndedForGood(c *crawlState) bool {
-	return c.state().Ended() && s.HasWitnessed(s.witness.stopping[c.id])
+func (s *Crawls) hasEndedForGood(c *crawlState) bool {
+	return c.state().Ended() && s.backup.HasWitnessed(s.backup.stopping[c.id])
 }
 
 // unfinished returns a finished crawl as if it were running, or nil if any coordinator may have shown the finish.
 // One that has not seen it happen cannot know, since the record may have been written again.
-func (t *Tx) unfinished(c *crawlState) *crawlState {
-	finished := t.witness.stopping[c.id]
-	if c.state() != crawl.Finished || finished <= t.loaded || t.HasWitnessed(finished) {
+func (s *Crawls) unfinished(t *Tx, c *crawlState) *crawlState {
+	finished := s.backup.stopping[c.id]
+	if c.state() != crawl.Finished || finished <= s.keys.loaded || s.backup.HasWitnessed(finished) {
 		return nil
 	}
 	t.depend(WitnessKey)
@@ -41,19 +41,19 @@ func unconcluded(record *wire.CrawlRecord, head *wire.Head) *wire.Head {
 }
 
 // takeFinishBack undoes what followed from a crawl's finish, and returns the state that users know.
-func (t *Tx) takeFinishBack(c *crawlState, next *wire.CrawlRecord) crawl.State {
-	for _, name := range t.webhooks.ofCrawl[c.id] {
-		if crawl.State(t.webhooks.events[name].State) == crawl.Finished {
+func (s *Crawls) takeFinishBack(t *Tx, c *crawlState, next *wire.CrawlRecord) crawl.State {
+	for _, name := range s.webhooks.ofCrawl[c.id] {
+		if crawl.State(s.webhooks.events[name].State) == crawl.Finished {
 			t.delete(keyEvent + name)
 		}
 	}
 	if !crawl.State(next.State).Ended() && next.Schedule != "" { // An end is noted anyway.
-		t.noteRunEnded(c.id, next, nil)
+		s.schedules.noteRunEnded(t, c.id, next, nil)
 	}
 	return crawl.Running
 }
 
 // IsWithdrawn reports whether an event is no longer to be sent.
-func (s *State) IsWithdrawn(event *wire.Event) bool {
+func (s *Crawls) IsWithdrawn(event *wire.Event) bool {
 	return s.webhooks.events[eventName(event)] == nil
 }

@@ -17,16 +17,16 @@ import (
 func (c *crawlState) isRun() bool { return c.record.Schedule != "" }
 
 // queuedRuns returns the end of a tenant's queue.
-func (s *State) queuedRuns(tenant string) []string {
+func (s *Queue) queuedRuns(tenant string) []string {
 	queue := s.queues[tenant]
 	return queue[sort.Search(len(queue), func(i int) bool { return s.crawlInQueue(queue[i]).isRun() }):]
 }
 
 // runsLast returns some crawls in their order, but for the runs among them, and says how many those are.
-func (s *State) runsLast(ids []string) (sorted []string, runs int) {
+func (s *Queue) runsLast(ids []string) (sorted []string, runs int) {
 	var last []string
 	for _, id := range ids {
-		if s.crawls[id].isRun() {
+		if s.crawls.byID[id].isRun() {
 			last = append(last, id)
 		} else {
 			sorted = append(sorted, id)
@@ -38,7 +38,7 @@ func (s *State) runsLast(ids []string) (sorted []string, runs int) {
 // displaceRun makes room for a crawl that could start if its tenant had no runs, and reports whether it has.
 func (a *Admission) displaceRun(tenant string) bool {
 	acc := a.account(tenant)
-	running, runs := a.runsLast(slices.DeleteFunc(slices.Clone(a.lists[listKey{tenant, crawl.Running}]), func(id string) bool { return a.moved[id] }))
+	running, runs := a.queue.runsLast(slices.DeleteFunc(slices.Clone(a.crawls.lists[listKey{tenant, crawl.Running}]), func(id string) bool { return a.moved[id] }))
 	if runs == 0 || min(acc.room, a.room)+runs <= acc.waiting {
 		return false
 	}
@@ -47,9 +47,9 @@ func (a *Admission) displaceRun(tenant string) bool {
 }
 
 // runsOfBusiest returns the running runs of the tenant that runs most crawls, among those that have any, and how many it runs.
-func (s *State) runsOfBusiest() (runs []string, most int) {
-	for tenant := range s.tenants {
-		if ids := s.lists[listKey{tenant, crawl.Running}]; len(ids) > most {
+func (s *Queue) runsOfBusiest() (runs []string, most int) {
+	for tenant := range s.accounts.tenants {
+		if ids := s.crawls.lists[listKey{tenant, crawl.Running}]; len(ids) > most {
 			if ids, n := s.runsLast(ids); n > 0 {
 				runs, most = ids[len(ids)-n:], len(ids)
 			}
@@ -60,11 +60,11 @@ func (s *State) runsOfBusiest() (runs []string, most int) {
 
 // firstBehindRuns returns the queue key of the first person's crawl that may take the place of one of those, if there is any.
 // Its tenant must not then run more than the other.
-func (s *State) firstBehindRuns(hidden map[string]int) (keys []string) {
+func (s *Queue) firstBehindRuns(hidden map[string]int) (keys []string) {
 	_, most := s.runsOfBusiest()
 	for tenant, queue := range s.queues {
 		if tenant != "" && len(queue) > 0 && !s.crawlInQueue(queue[0]).isRun() &&
-			min(s.tenantRoom(tenant), most-1-s.count(tenant, crawl.Running)) > hidden[tenant] {
+			min(s.tenantRoom(tenant), most-1-s.crawls.count(tenant, crawl.Running)) > hidden[tenant] {
 			keys = append(keys, queue[0])
 		}
 	}
@@ -75,7 +75,7 @@ func (s *State) firstBehindRuns(hidden map[string]int) (keys []string) {
 // overtakeRun sends a tenant's first queued run to the end of the queue. It returns that as it was, or nil.
 func (a *Admission) overtakeRun(acc *account) *crawlState {
 	for ; len(acc.runs) > 0; acc.runs = acc.runs[1:] {
-		if run := a.crawlInQueue(acc.runs[0]); run.isRun() && !a.moved[run.id] {
+		if run := a.queue.crawlInQueue(acc.runs[0]); run.isRun() && !a.moved[run.id] {
 			a.sendBack(run.id)
 			return run
 		}
@@ -85,7 +85,7 @@ func (a *Admission) overtakeRun(acc *account) *crawlState {
 
 // sendBack puts a crawl that is running or queued at the end of the queue, but a person's before its tenant's runs.
 func (a *Admission) sendBack(id string) {
-	c := a.crawl(id)
+	c := a.crawls.crawl(a.t, id)
 	acc := a.account(c.record.Tenant)
 	if c.state() == crawl.Running {
 		a.room++
@@ -99,5 +99,5 @@ func (a *Admission) sendBack(id string) {
 		acc.waiting++
 		overtaken = a.overtakeRun(acc)
 	}
-	a.queue(id, proto.CloneOf(c.record), c.head, overtaken)
+	a.enqueue(id, proto.CloneOf(c.record), c.head, overtaken)
 }

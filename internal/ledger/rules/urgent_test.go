@@ -34,8 +34,8 @@ func TestRunsKeepNoPersonsCrawlQueued(t *testing.T) {
 		b := newBookOfTenants(t, room.cluster, map[string]*wire.TenantLimits{"library": {MaxRunning: new(int64(room.tenant)), MaxQueued: new(int64(100))}})
 		runs, urgent := b.fillWithRuns(200), []string{}
 		for range 21 { // in batches, of which the last finds no run to displace
-			b.do(func(t *rules.Tx) {
-				t.Admit(func(a *rules.Admission) {
+			b.do(func(s *rules.State, t *rules.Tx) {
+				s.Admit(t, func(a *rules.Admission) {
 					for range 5 {
 						id, err := a.Submit(rules.Submission{ID: fmt.Sprintf("urgent%03d", len(urgent)), Tenant: "library", Spec: crawl.DefaultSpec()})
 						b.check(err)
@@ -53,8 +53,8 @@ func TestRunsKeepNoPersonsCrawlQueued(t *testing.T) {
 			}
 		}
 		for _, id := range urgent {
-			b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
-			b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
+			b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
+			b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, (*rules.Admission).StartQueued) })
 		}
 		if b.countIn(crawl.Running, runs) != 100 || b.countIn(crawl.Queued, runs) != 100 {
 			t.Errorf("afterwards %d runs are running", b.countIn(crawl.Running, runs))
@@ -79,8 +79,8 @@ func TestAPausedScheduleMakesNoRunAndNoneIsMadeUpFor(t *testing.T) {
 	b := newBookOfTenants(t, 10, nil)
 	id := b.schedule("library")
 	pause := func(paused bool) {
-		b.do(func(t *rules.Tx) {
-			b.check(t.EditSchedule(id, "", func(record *wire.ScheduleRecord, _ crawl.Spec) (*rules.Submission, time.Time, error) {
+		b.do(func(s *rules.State, t *rules.Tx) {
+			b.check(s.Schedules.Edit(t, id, "", func(record *wire.ScheduleRecord, _ crawl.Spec) (*rules.Submission, time.Time, error) {
 				record.Paused = paused
 				return nil, b.env.Now.Add(time.Hour), nil
 			}))
@@ -103,8 +103,8 @@ func TestARunThatSavedAlmostNothingIsNoBaseUnlessTheSiteStaysSmall(t *testing.T)
 	run := func(saved int64) rules.Crawl {
 		c := b.crawl(b.wantRun(id, 2*time.Hour, "made", ""))
 		commit := &wire.Commit{Crawl: c.ID, Token: c.Head.Token, Version: c.Version, Generation: 1, Ending: wire.Ending_FINISH, Position: &wire.Position{Sequence: 1, Saved: saved}}
-		b.do(func(t *rules.Tx) {
-			t.Commit(c.Head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true)
+		b.do(func(s *rules.State, t *rules.Tx) {
+			s.Workers.Commit(t, c.Head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true)
 		})
 		return c
 	}
@@ -123,7 +123,7 @@ func TestACrawlThatGivesWayToAnotherTenantWaitsBeforeItsOwnTenantsRuns(t *testin
 		newest = b.submit("library")
 	}
 	runs, other := b.fillWithRuns(3), b.submit("museum")
-	b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, (*rules.Admission).StartQueued) })
 	b.wantState(other, crawl.Running, "")
 	b.wantState(newest, crawl.Queued, "")
 	for _, run := range runs {
@@ -142,8 +142,8 @@ func TestManyTenantsRunsKeepNoOtherTenantOutOfAFullCluster(t *testing.T) {
 	for range 10 {
 		own = append(own, b.submit("museum"))
 	}
-	for i := 0; len(b.NextQueued()) > 0; i++ {
-		if b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) }); i == 20 {
+	for i := 0; len(b.Queue.Next()) > 0; i++ {
+		if b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, (*rules.Admission).StartQueued) }); i == 20 {
 			t.Fatal("the queue does not come to rest")
 		}
 	}
@@ -158,8 +158,8 @@ func TestManyTenantsRunsKeepNoOtherTenantsRunOutOfAFullCluster(t *testing.T) {
 		b.wantRun(b.schedule(string(rune('a'+i%3))), time.Second, "made", "")
 	}
 	run := b.wantRun(b.schedule("museum"), time.Second, "made", "")
-	for i := 0; len(b.NextQueued()) > 0; i++ {
-		if b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) }); i == 20 {
+	for i := 0; len(b.Queue.Next()) > 0; i++ {
+		if b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, (*rules.Admission).StartQueued) }); i == 20 {
 			t.Fatal("the queue does not come to rest")
 		}
 	}

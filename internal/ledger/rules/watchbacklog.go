@@ -45,8 +45,8 @@ func backlogObjects(c *wire.CollectionRecord) (objects []string) {
 }
 
 // BacklogObjects returns those of all collections, in order.
-func (s *State) BacklogObjects() (objects []string) {
-	for _, c := range s.collections.byID {
+func (s *Collections) BacklogObjects() (objects []string) {
+	for _, c := range s.byID {
 		objects = append(objects, backlogObjects(c)...)
 	}
 	slices.Sort(objects)
@@ -54,22 +54,24 @@ func (s *State) BacklogObjects() (objects []string) {
 }
 
 // hasBacklog reports whether a crawl's unsaved URLs go into a backlog when it ends.
-func (s *State) hasBacklog(c *crawlState) bool {
-	return s.logged[c.id] != nil && c.record != nil && s.collections.byID[c.record.Collection] != nil && !c.spec.IsImport()
+func (s *Collections) hasBacklog(c *crawlState) bool {
+	return s.crawls.logged[c.id] != nil && c.record != nil && s.byID[c.record.Collection] != nil && !c.spec.IsImport()
 }
 
 // lacksInBacklog reports whether that is yet to happen. The crawl's log must stay until then.
-func (s *State) lacksInBacklog(c *crawlState) bool {
+func (s *Collections) lacksInBacklog(c *crawlState) bool {
 	return s.hasBacklog(c) && c.head.BacklogMark == ""
 }
 
 // awaitsBacklog is lacksInBacklog for a crawl that is being deleted. A full store witnesses no end, and deleting must still make room in it.
-func (s *State) awaitsBacklog(id string) bool {
-	c := s.logged[id]
-	return c != nil && s.lacksInBacklog(c) && s.hasEndedForGood(c)
+func (s *Collections) awaitsBacklog(id string) bool {
+	c := s.crawls.logged[id]
+	return c != nil && s.lacksInBacklog(c) && s.crawls.hasEndedForGood(c)
 }
 
-func (s *State) isSignedIn(c *crawlState) bool { return c.spec.IsSignedIn() || s.WasSignedIn(c.id) }
+func (s *Collections) isSignedIn(c *crawlState) bool {
+	return c.spec.IsSignedIn() || s.catalog.WasSignedIn(c.id)
+}
 
 // A DueBacklog is a backlog, and the ended crawls that it lacks, the earliest first.
 type DueBacklog struct {
@@ -81,10 +83,10 @@ type DueBacklog struct {
 
 // DueBacklogs returns the backlogs that lack crawls, the one that has waited longest first.
 // A cancelled crawl waits until its links are counted, unless it has been deleted.
-func (s *State) DueBacklogs() (due []DueBacklog) {
+func (s *Collections) DueBacklogs() (due []DueBacklog) {
 	var ended []*crawlState
-	for id, c := range s.logged {
-		if s.awaitsBacklog(id) && (c.head.Holder == "" && !c.wantsHolder() || s.IsKept(id)) {
+	for id, c := range s.crawls.logged {
+		if s.awaitsBacklog(id) && (c.head.Holder == "" && !c.wantsHolder() || s.catalog.IsKept(id)) {
 			ended = append(ended, c)
 		}
 	}
@@ -99,10 +101,10 @@ func (s *State) DueBacklogs() (due []DueBacklog) {
 	for _, c := range ended {
 		of := kind{c.record.Collection, s.isSignedIn(c)}
 		if _, known := places[of]; !known {
-			record := s.collections.byID[of.collection]
+			record := s.byID[of.collection]
 			places[of], due = len(due), append(due, DueBacklog{Collection: record, SignedIn: of.signedIn, Backlog: backlogOf(record, of.signedIn)})
 		}
-		found := Crawl{ID: c.id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.files[c.id]}
+		found := Crawl{ID: c.id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.storage.files[c.id]}
 		found.Spec.Seeds = c.seeds
 		due[places[of]].Crawls = append(due[places[of]].Crawls, found)
 	}
@@ -110,17 +112,17 @@ func (s *State) DueBacklogs() (due []DueBacklog) {
 }
 
 // LocateBacklog returns the backlog that a running crawl takes up.
-func (s *State) LocateBacklog(id string) (*wire.CollectionManifest, error) {
-	reader := s.crawls[id]
-	if reader == nil || s.collections.byID[reader.record.GetCollection()] == nil {
+func (s *Collections) LocateBacklog(id string) (*wire.CollectionManifest, error) {
+	reader := s.crawls.byID[id]
+	if reader == nil || s.byID[reader.record.GetCollection()] == nil {
 		return nil, ErrNoCollection
 	}
-	record, signedIn := s.collections.byID[reader.record.Collection], s.isSignedIn(reader)
+	record, signedIn := s.byID[reader.record.Collection], s.isSignedIn(reader)
 	b := backlogOf(record, signedIn)
 	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b)}
-	for id, c := range s.logged {
+	for id, c := range s.crawls.logged {
 		if s.hasBacklog(c) && c.record.Collection == record.Id && c.state().Ended() && s.isSignedIn(c) == signedIn {
-			if shown := s.witnessedHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only witnessed heads.
+			if shown := s.crawls.witnessedHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only witnessed heads.
 				m.BacklogDue = append(m.BacklogDue, id)
 			}
 		}
@@ -138,20 +140,20 @@ type BacklogChange struct {
 
 // ChangeBacklog does nothing if the backlog is no longer the one from before, as when an earlier try has landed.
 // A crawl that has been moved meanwhile gets this backlog's mark, so its new collection takes it for unlisted.
-func (t *Tx) ChangeBacklog(c BacklogChange) {
-	if !t.stillHas(c.Collection) || !proto.Equal(backlogOf(t.collections.byID[c.Collection.Id], c.SignedIn), c.Backlog) {
+func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
+	if !s.stillHas(t, c.Collection) || !proto.Equal(backlogOf(s.byID[c.Collection.Id], c.SignedIn), c.Backlog) {
 		return
 	}
-	if record := proto.CloneOf(t.collections.byID[c.Collection.Id]); !proto.Equal(c.After, c.Backlog) {
+	if record := proto.CloneOf(s.byID[c.Collection.Id]); !proto.Equal(c.After, c.Backlog) {
 		if c.SignedIn {
 			record.SignedInBacklog = c.After
 		} else {
 			record.Backlog = c.After
 		}
-		t.putCollection(record)
+		s.putCollection(t, record)
 	}
 	for _, ended := range c.Crawls {
-		now := t.crawl(ended.ID)
+		now := s.crawls.crawl(t, ended.ID)
 		if now == nil || now.head.BacklogMark != "" {
 			continue
 		}

@@ -10,6 +10,27 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// Clock knows how much time the cluster has seen pass. A gap is a time that no leader has seen, and it does not count towards an age.
+type Clock struct {
+	watched *wire.Watched
+}
+
+func (s *Clock) init(*State) {
+	*s = Clock{}
+}
+
+// The keys that Clock owns, or what they begin with, and their values.
+const (
+	keyWatched = "watched/" // wire.Watched
+)
+
+var clockKinds = []kind{
+	{
+		prefix: keyWatched, value: message[wire.Watched],
+		apply: func(s *State, c *change) { s.Clock.watched = as[wire.Watched](c) },
+	},
+}
+
 const (
 	// The leader notes the time this often. Over leastGap between two notes is not counted.
 	noteTimeEvery, leastGap = 10 * time.Minute, time.Hour
@@ -18,15 +39,15 @@ const (
 )
 
 // NoteTime notes that a leader runs at that time, unless one has lately done so.
-func (t *Tx) NoteTime(now time.Time) {
-	if now.Sub(time.Unix(t.watched.GetUntilUnix(), 0)).Abs() >= noteTimeEvery {
+func (s *Clock) NoteTime(t *Tx, now time.Time) {
+	if now.Sub(time.Unix(s.watched.GetUntilUnix(), 0)).Abs() >= noteTimeEvery {
 		t.depend(keyWatched)
-		t.put(keyWatched, &wire.Watched{UntilUnix: now.Unix(), Gaps: t.gapsAt(now)})
+		t.put(keyWatched, &wire.Watched{UntilUnix: now.Unix(), Gaps: s.gapsAt(now)})
 	}
 }
 
 // gapsAt includes the gap that has yet to be noted, and none that a clock has since gone back over.
-func (s *State) gapsAt(now time.Time) (gaps []*wire.Watched_Gap) {
+func (s *Clock) gapsAt(now time.Time) (gaps []*wire.Watched_Gap) {
 	for _, gap := range s.watched.GetGaps() {
 		if undone := max(0, gap.EndUnix-now.Unix()); undone < gap.Seconds {
 			gaps = append(gaps, &wire.Watched_Gap{EndUnix: gap.EndUnix - undone, Seconds: gap.Seconds - undone})
@@ -43,7 +64,7 @@ func (s *State) gapsAt(now time.Time) (gaps []*wire.Watched_Gap) {
 }
 
 // Ago returns the latest time since which the cluster has seen so much pass.
-func (s *State) Ago(now time.Time, age time.Duration) time.Time {
+func (s *Clock) Ago(now time.Time, age time.Duration) time.Time {
 	then := now.Add(-age)
 	for _, gap := range slices.Backward(s.gapsAt(now)) {
 		if then.Unix() <= gap.EndUnix {

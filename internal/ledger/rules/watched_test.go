@@ -26,7 +26,7 @@ func TestAnAgeCountsOnlyTheTimeThatALeaderHasSeenPass(t *testing.T) {
 			now = now.Add(step)
 			stamps = append(stamps, now)
 			for range 2 { // before and after the note
-				then := b.Ago(now, steps*step)
+				then := b.Clock.Ago(now, steps*step)
 				for _, young := range stamps[max(0, i-steps+1):] {
 					if young.Before(then) {
 						t.Fatalf("seed %d, step %d: %v counts as a day before %v", seed, i, young, now)
@@ -35,7 +35,7 @@ func TestAnAgeCountsOnlyTheTimeThatALeaderHasSeenPass(t *testing.T) {
 				if !backwards && i >= 4*steps && !stamps[i-4*steps].Before(then) {
 					t.Fatalf("seed %d, step %d: four days do not count as one", seed, i)
 				}
-				b.do(func(t *rules.Tx) { t.NoteTime(now) })
+				b.do(func(s *rules.State, t *rules.Tx) { s.Clock.NoteTime(t, now) })
 			}
 		}
 	}

@@ -15,6 +15,73 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// Webhooks has the tenants' webhooks, and the events that wait for them. An event is a change of a crawl's state.
+// It is written in the same transaction as that change, and stays until no webhook waits for it.
+type Webhooks struct {
+	byTenant map[string]*wire.Webhooks
+	byID     map[string]Webhook // without their status and their events
+	statuses map[string]*wire.WebhookStatus
+	events   map[string]*wire.Event     // by name, which sorts by time
+	waiting  sortedSets[string]         // the names of events, by webhook
+	owed     sortedSets[string]         // likewise, by tenant
+	ofCrawl  sortedSets[string]         // and by crawl
+	awaited  map[string]map[string]bool // the keys of waiting, by tenant
+	backlog  sortedSets[string]         // the first event of each batch, by webhook
+	batches  map[string]*wire.EventBatch
+
+	// What it needs.
+	footprints *footprints
+	requests   *Requests
+	accounts   *Accounts
+	crawls     interface{ StopIsShown(id string) bool }
+	queue      interface{ wake() }
+}
+
+func (s *Webhooks) init(all *State) {
+	*s = Webhooks{
+		byTenant: map[string]*wire.Webhooks{},
+		byID:     map[string]Webhook{},
+		statuses: map[string]*wire.WebhookStatus{},
+		events:   map[string]*wire.Event{},
+		waiting:  sortedSets[string]{},
+		owed:     sortedSets[string]{},
+		ofCrawl:  sortedSets[string]{},
+		awaited:  map[string]map[string]bool{},
+		backlog:  sortedSets[string]{},
+		batches:  map[string]*wire.EventBatch{},
+
+		footprints: all.footprints, requests: all.Requests, accounts: all.Accounts, crawls: all.Crawls, queue: all.Queue,
+	}
+}
+
+// The keys that Webhooks owns, or what they begin with, and their values.
+const (
+	keyWebhooks      = "webhooks/"       // + tenant: wire.Webhooks
+	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
+	keyEvent         = "event/"          // + time, crawl and version: wire.Event
+	keyBacklog       = "backlog/"        // + webhook/the name of its first event: wire.EventBatch
+)
+
+var webhookKinds = []kind{
+	{
+		prefix: keyWebhooks, awaited: true, value: message[wire.Webhooks],
+		apply:  func(s *State, c *change) { s.Webhooks.setWebhooks(c.name, as[wire.Webhooks](c)) },
+		alters: func(s *State, w write) Shown { return shownOf(w.name, Subject{TopicWebhooks, ""}) },
+	},
+	{
+		prefix: keyWebhookStatus, value: message[wire.WebhookStatus],
+		apply: func(s *State, c *change) { setOrDelete(s.Webhooks.statuses, c.name, as[wire.WebhookStatus](c)) },
+	},
+	{
+		prefix: keyEvent, value: message[wire.Event],
+		apply: func(s *State, c *change) { s.Webhooks.applyEvent(c.name, as[wire.Event](c)) },
+	},
+	{
+		prefix: keyBacklog, value: message[wire.EventBatch],
+		apply: func(s *State, c *change) { s.Webhooks.setBatch(c.name, as[wire.EventBatch](c)) },
+	},
+}
+
 // What one tenant may have. An event takes about 500 bytes of memory, and none is given up.
 const (
 	maxWebhooks   = 10
@@ -37,28 +104,7 @@ type Webhook struct {
 	Pending int // events
 }
 
-type webhookState struct {
-	byTenant map[string]*wire.Webhooks
-	byID     map[string]Webhook // without their status and their events
-	statuses map[string]*wire.WebhookStatus
-	events   map[string]*wire.Event     // by name, which sorts by time
-	waiting  sortedSets[string]         // the names of events, by webhook
-	owed     sortedSets[string]         // likewise, by tenant
-	ofCrawl  sortedSets[string]         // and by crawl
-	awaited  map[string]map[string]bool // the keys of waiting, by tenant
-	backlog  sortedSets[string]         // the first event of each batch, by webhook
-	batches  map[string]*wire.EventBatch
-}
-
-func newWebhookState() webhookState {
-	return webhookState{
-		byTenant: map[string]*wire.Webhooks{}, byID: map[string]Webhook{}, statuses: map[string]*wire.WebhookStatus{},
-		events: map[string]*wire.Event{}, waiting: sortedSets[string]{}, owed: sortedSets[string]{}, ofCrawl: sortedSets[string]{},
-		awaited: map[string]map[string]bool{}, backlog: sortedSets[string]{}, batches: map[string]*wire.EventBatch{},
-	}
-}
-
-func (s *webhookState) setWebhooks(tenant string, all *wire.Webhooks) {
+func (s *Webhooks) setWebhooks(tenant string, all *wire.Webhooks) {
 	for _, hook := range s.byTenant[tenant].GetWebhooks() {
 		delete(s.byID, hook.Id)
 	}
@@ -69,7 +115,7 @@ func (s *webhookState) setWebhooks(tenant string, all *wire.Webhooks) {
 }
 
 // setEvent leaves the event in the sets in which it stays. It is usually their first, and putting it back would move all the others.
-func (s *webhookState) setEvent(name string, event *wire.Event) {
+func (s *Webhooks) setEvent(name string, event *wire.Event) {
 	old := s.events[name]
 	for _, id := range old.GetWaiting() {
 		if !slices.Contains(event.GetWaiting(), id) {
@@ -98,42 +144,42 @@ func (s *webhookState) setEvent(name string, event *wire.Event) {
 }
 
 // applyEvent tells the leader when a tenant's queued crawls need wait no longer.
-func (s *State) applyEvent(name string, event *wire.Event) {
-	tenant := s.webhooks.events[name].GetTenant()
+func (s *Webhooks) applyEvent(name string, event *wire.Event) {
+	tenant := s.events[name].GetTenant()
 	waited := s.waitsForWebhooks(tenant)
-	if s.webhooks.setEvent(name, event); waited && !s.waitsForWebhooks(tenant) {
-		s.roomChanged.Fire()
+	if s.setEvent(name, event); waited && !s.waitsForWebhooks(tenant) {
+		s.queue.wake()
 	}
 }
 
-func (s *State) waitsForWebhooks(tenant string) bool {
-	return len(s.webhooks.owed[tenant]) > maxEventsToStart
+func (s *Webhooks) waitsForWebhooks(tenant string) bool {
+	return len(s.owed[tenant]) > maxEventsToStart
 }
 
 // checkEvents refuses a tenant whose webhooks are too far behind, or whose events take more than its part of a ledger
 // that is filling up. Writes in flight may pass the bound by a little.
-func (s *State) checkEvents(tenant string) error {
-	if n := len(s.webhooks.owed[tenant]); n > maxEvents || s.exceedsPart(int64(n)*bytesPerEvent) {
+func (s *Webhooks) checkEvents(tenant string) error {
+	if n := len(s.owed[tenant]); n > maxEvents || s.footprints.exceedsPart(int64(n)*bytesPerEvent) {
 		return fmt.Errorf("%w: %d events wait for the tenant's webhooks, and the ledger has no room for more; "+
 			"mend the receiver of each webhook that has many pending, or delete that webhook", ErrRefused, n)
 	}
 	return nil
 }
 
-// Webhook describes a webhook of any tenant.
-func (s *State) Webhook(id string) (Webhook, error) {
-	hook, ok := s.webhooks.byID[id]
+// Get describes a webhook of any tenant.
+func (s *Webhooks) Get(id string) (Webhook, error) {
+	hook, ok := s.byID[id]
 	if !ok {
 		return hook, ErrNoWebhook
 	}
-	hook.Status, hook.Pending = s.webhooks.statuses[id], len(s.webhooks.waiting[id])+batchEvents*len(s.webhooks.backlog[id])
+	hook.Status, hook.Pending = s.statuses[id], len(s.waiting[id])+batchEvents*len(s.backlog[id])
 	return hook, nil
 }
 
-// Webhooks returns those of a tenant, or of all, oldest first.
-func (s *State) Webhooks(tenant string) (hooks []Webhook) {
-	for _, id := range slices.Sorted(maps.Keys(s.webhooks.byID)) {
-		if hook, _ := s.Webhook(id); tenant == "" || hook.Tenant == tenant {
+// List returns those of a tenant, or of all, oldest first.
+func (s *Webhooks) List(tenant string) (hooks []Webhook) {
+	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
+		if hook, _ := s.Get(id); tenant == "" || hook.Tenant == tenant {
 			hooks = append(hooks, hook)
 		}
 	}
@@ -141,47 +187,47 @@ func (s *State) Webhooks(tenant string) (hooks []Webhook) {
 }
 
 // webhooksOf returns a tenant's webhooks, on which the decision now depends.
-func (t *Tx) webhooksOf(tenant string) []*wire.Webhook {
+func (s *Webhooks) webhooksOf(t *Tx, tenant string) []*wire.Webhook {
 	t.depend(keyWebhooks + tenant)
-	return t.webhooks.byTenant[tenant].GetWebhooks()
+	return s.byTenant[tenant].GetWebhooks()
 }
 
-// CreateWebhook fails with ErrRefused if the tenant has too many. It returns the
+// Create fails with ErrRefused if the tenant has too many. It returns the
 // webhook's id, which is that of an earlier one if the idempotency key has been used.
-func (t *Tx) CreateWebhook(tenant string, hook *wire.Webhook, request string) (string, error) {
-	hooks := t.webhooksOf(tenant)
-	if earlier := cmp.Or(t.webhooks.byID[hook.Id].GetId(), t.earlierRequest(request)); earlier != "" {
+func (s *Webhooks) Create(t *Tx, tenant string, hook *wire.Webhook, request string) (string, error) {
+	hooks := s.webhooksOf(t, tenant)
+	if earlier := cmp.Or(s.byID[hook.Id].GetId(), s.requests.earlierRequest(t, request)); earlier != "" {
 		return earlier, nil
 	}
 	if len(hooks) >= maxWebhooks {
 		return "", fmt.Errorf("%w: the tenant has %d webhooks; delete one", ErrRefused, len(hooks))
 	}
-	if err := t.checkFootprint(tenant); err != nil {
+	if err := s.footprints.check(tenant); err != nil {
 		return "", err
 	}
 	t.put(keyWebhooks+tenant, &wire.Webhooks{Webhooks: append(slices.Clone(hooks), hook)})
-	t.noteRequest(request, tenant, hook.Id)
+	s.requests.noteRequest(t, request, tenant, hook.Id)
 	return hook.Id, nil
 }
 
-// DeleteWebhook leaves the webhook's events to DropEvents.
-func (t *Tx) DeleteWebhook(tenant, id string) {
-	others := slices.DeleteFunc(slices.Clone(t.webhooksOf(tenant)), func(hook *wire.Webhook) bool { return hook.Id == id })
+// Delete leaves the webhook's events to DropEvents.
+func (s *Webhooks) Delete(t *Tx, tenant, id string) {
+	others := slices.DeleteFunc(slices.Clone(s.webhooksOf(t, tenant)), func(hook *wire.Webhook) bool { return hook.Id == id })
 	t.put(keyWebhooks+tenant, &wire.Webhooks{Webhooks: others})
 	t.delete(keyWebhookStatus + id)
 }
 
 // putEvent writes the event of a crawl's new state, if any webhook wants it.
-func (t *Tx) putEvent(id string, record *wire.CrawlRecord) {
+func (s *Webhooks) putEvent(t *Tx, id string, record *wire.CrawlRecord) {
 	event := &wire.Event{
 		Tenant: record.Tenant, Crawl: id, Version: record.Version, At: t.env.Now.UnixNano(),
 		State: record.State, Reason: record.Reason, Schedule: record.Schedule,
 	}
-	for _, name := range t.webhooks.ofCrawl[id].last(1, "") { // Another coordinator's clock may be ahead.
-		event.At = max(event.At, t.webhooks.events[name].At)
+	for _, name := range s.ofCrawl[id].last(1, "") { // Another coordinator's clock may be ahead.
+		event.At = max(event.At, s.events[name].At)
 	}
 	wanted := func(name string) bool { return strings.TrimPrefix(name, "crawl.") == event.State }
-	for _, hook := range t.webhooksOf(record.Tenant) {
+	for _, hook := range s.webhooksOf(t, record.Tenant) {
 		if len(hook.Events) == 0 || slices.ContainsFunc(hook.Events, wanted) {
 			event.Waiting = append(event.Waiting, hook.Id)
 		}
@@ -195,11 +241,11 @@ func eventName(e *wire.Event) string {
 	return timeKey(e.At, fmt.Sprintf("%s-%08x", e.Crawl, e.Version))
 }
 
-// BusyWebhooks returns the ids of those that have events to receive. While a tenant's token is revoked, its events wait.
-func (s *State) BusyWebhooks() map[string]bool {
+// Busy returns the ids of those that have events to receive. While a tenant's token is revoked, its events wait.
+func (s *Webhooks) Busy() map[string]bool {
 	busy := map[string]bool{}
-	for id := range s.webhooks.waiting {
-		if hook, ok := s.webhooks.byID[id]; ok && !isRevoked(s.tenants[hook.Tenant]) {
+	for id := range s.waiting {
+		if hook, ok := s.byID[id]; ok && !isRevoked(s.accounts.tenants[hook.Tenant]) {
 			busy[id] = true
 		}
 	}
@@ -207,22 +253,22 @@ func (s *State) BusyWebhooks() map[string]bool {
 }
 
 // Events returns the oldest that wait for a webhook, and no more than one decision can take.
-func (s *State) Events(hook string) []*wire.Event {
+func (s *Webhooks) Events(hook string) []*wire.Event {
 	events, _ := s.EventsExcept(hook, nil)
 	return events
 }
 
 // EventsExcept is Events without those of some crawls. It says how many it has passed over.
-func (s *State) EventsExcept(hook string, crawls []string) (events []*wire.Event, passed int) {
+func (s *Webhooks) EventsExcept(hook string, crawls []string) (events []*wire.Event, passed int) {
 	except := make(map[string]bool, len(crawls))
 	for _, crawl := range crawls {
 		except[crawl] = true
 	}
-	for _, name := range s.webhooks.front(hook) {
+	for _, name := range s.front(hook) {
 		if len(events) == KeysPerTxn/2 {
 			break
 		}
-		if event := s.webhooks.events[name]; except[event.Crawl] {
+		if event := s.events[name]; except[event.Crawl] {
 			passed++
 		} else {
 			events = append(events, event)
@@ -232,20 +278,20 @@ func (s *State) EventsExcept(hook string, crawls []string) (events []*wire.Event
 }
 
 // NoteDelivery records that a webhook has received some events, and why it did not receive the next, if it was tried.
-func (t *Tx) NoteDelivery(id string, received []*wire.Event, failure string) {
+func (s *Webhooks) NoteDelivery(t *Tx, id string, received []*wire.Event, failure string) {
 	for _, event := range received {
-		t.release(eventName(event), func(waiting string) bool { return waiting == id })
+		s.release(t, eventName(event), func(waiting string) bool { return waiting == id })
 	}
-	t.editStatus(id, func(status *wire.WebhookStatus) { status.Error = failure })
+	s.editStatus(t, id, func(status *wire.WebhookStatus) { status.Error = failure })
 }
 
 // release takes some webhooks from those that an event waits for.
-func (t *Tx) release(name string, released func(hook string) bool) {
+func (s *Webhooks) release(t *Tx, name string, released func(hook string) bool) {
 	t.depend(keyEvent + name)
-	if t.webhooks.events[name] == nil {
+	if s.events[name] == nil {
 		return
 	}
-	event := proto.CloneOf(t.webhooks.events[name])
+	event := proto.CloneOf(s.events[name])
 	if event.Waiting = slices.DeleteFunc(event.Waiting, released); len(event.Waiting) > 0 {
 		t.put(keyEvent+name, event)
 	} else {
@@ -254,8 +300,8 @@ func (t *Tx) release(name string, released func(hook string) bool) {
 }
 
 // editStatus writes only a change, so that a receiver which stays dead costs the ledger nothing.
-func (t *Tx) editStatus(id string, edit func(*wire.WebhookStatus)) {
-	hook, err := t.Webhook(id)
+func (s *Webhooks) editStatus(t *Tx, id string, edit func(*wire.WebhookStatus)) {
+	hook, err := s.Get(id)
 	if err != nil {
 		return
 	}
@@ -270,11 +316,11 @@ func (t *Tx) editStatus(id string, edit func(*wire.WebhookStatus)) {
 
 // DropEvents forgets some of a deleted webhook's events. A tenant may be refused until they are gone,
 // so each tenant has a like chance, however many webhooks it has deleted.
-func (t *Tx) DropEvents() {
-	t.dropBacklogs()
-	deleted := func(id string) bool { return t.webhooks.byID[id].Webhook == nil }
+func (s *Webhooks) DropEvents(t *Tx) {
+	s.dropBacklogs(t)
+	deleted := func(id string) bool { return s.byID[id].Webhook == nil }
 	oneOfEach := map[string]bool{}
-	for _, ids := range t.webhooks.awaited {
+	for _, ids := range s.awaited {
 		for id := range ids {
 			if deleted(id) {
 				oneOfEach[id] = true
@@ -283,8 +329,8 @@ func (t *Tx) DropEvents() {
 		}
 	}
 	for id := range oneOfEach { // in a new order each time
-		for _, event := range t.Events(id) {
-			t.release(eventName(event), deleted)
+		for _, event := range s.Events(id) {
+			s.release(t, eventName(event), deleted)
 		}
 		return
 	}

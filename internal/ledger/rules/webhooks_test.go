@@ -17,14 +17,16 @@ import (
 )
 
 func (b *book) addWebhook(tenant, id string, events ...string) (err error) {
-	b.do(func(t *rules.Tx) { _, err = t.CreateWebhook(tenant, &wire.Webhook{Id: id, Events: events}, "") })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		_, err = s.Webhooks.Create(t, tenant, &wire.Webhook{Id: id, Events: events}, "")
+	})
 	return err
 }
 
 func (b *book) wantEvents(hook, want string) {
 	b.Helper()
 	var states []string
-	for _, event := range b.Events(hook) {
+	for _, event := range b.Webhooks.Events(hook) {
 		states = append(states, event.State)
 	}
 	if got := fmt.Sprint(states); got != want {
@@ -36,7 +38,7 @@ func TestEventsOutlastTheirCrawlAndWaitForEachWebhookThatWantsThem(t *testing.T)
 	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"library": nil})
 	b.check(errors.Join(b.addWebhook("library", "all"), b.addWebhook("stranger", "foreign")))
 	id := b.submit("library")
-	cancel := func(t *rules.Tx) { b.check(t.Cancel(id)) }
+	cancel := func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) }
 	unaware := b.plan(cancel)
 	b.check(b.addWebhook("library", "ends", "finished", "crawl.cancelled"))
 	if b.write(unaware) {
@@ -44,22 +46,24 @@ func TestEventsOutlastTheirCrawlAndWaitForEachWebhookThatWantsThem(t *testing.T)
 	}
 	for range 2 { // The second changes the record, but not the state.
 		b.ids++
-		b.do(func(t *rules.Tx) { b.check(t.Suspend(id, fmt.Sprint(b.ids))) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Suspend(t, id, fmt.Sprint(b.ids))) })
 	}
 	b.do(cancel)
-	b.do(func(t *rules.Tx) { b.check(t.Delete(b.crawl(id), b.LastRetirement())) })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		b.check(s.Catalog.Delete(t, b.crawl(id), b.Catalog.LastRetirement()))
+	})
 	b.wantEvents("all", "[running suspended cancelled]")
 	b.wantEvents("foreign", "[]")
 
-	b.do(func(t *rules.Tx) { t.NoteDelivery("all", b.Events("all"), "") })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.NoteDelivery(t, "all", b.Webhooks.Events("all"), "") })
 	b.wantEvents("all", "[]")
 	b.wantEvents("ends", "[cancelled]")
-	b.do(func(t *rules.Tx) { b.check(t.SetToken("library", nil)) })
-	if busy := b.BusyWebhooks(); len(busy) > 0 {
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Accounts.SetToken(t, "library", nil)) })
+	if busy := b.Webhooks.Busy(); len(busy) > 0 {
 		t.Errorf("without a token, the tenant is still served: %v", busy)
 	}
-	b.do(func(t *rules.Tx) { t.DeleteWebhook("library", "ends") })
-	b.do((*rules.Tx).DropEvents)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.Delete(t, "library", "ends") })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.DropEvents(t) })
 	b.wantEvents("ends", "[]")
 }
 
@@ -77,8 +81,8 @@ func (b *book) addBacklog(tenant, hook string, events int) {
 // pending is how many events wait for a webhook, of which none may have been dropped.
 func (b *book) pending(id string) int {
 	b.Helper()
-	b.do((*rules.Tx).DropEvents)
-	hook, err := b.Webhook(id)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.DropEvents(t) })
+	hook, err := b.Webhooks.Get(id)
 	if err != nil || hook.Status.GetDropped() > 0 {
 		b.Fatalf("the status of %s is %v: %v", id, hook.Status, err)
 	}
@@ -101,10 +105,10 @@ func TestATenantsWebhooksAndEventsAreBounded(t *testing.T) {
 	b.wantEvents("1", "[running]")
 
 	// The tenant can stop what it has, and start nothing. Others can.
-	b.do(func(t *rules.Tx) { b.check(t.Suspend(id, "")) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Suspend(t, id, "")) })
 	var refusal error
-	b.do(func(t *rules.Tx) {
-		t.Admit(func(a *rules.Admission) {
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Admit(t, func(a *rules.Admission) {
 			_, refusal = a.Submit(rules.Submission{ID: "refused", Tenant: "library", Spec: crawl.DefaultSpec()})
 		})
 	})
@@ -119,8 +123,8 @@ func TestATenantsWebhooksAndEventsAreBounded(t *testing.T) {
 	}
 	b.wantEvents("1", "[running suspended]")
 
-	b.do(func(t *rules.Tx) { t.DeleteWebhook("library", "0") })
-	b.do((*rules.Tx).DropEvents)
+	b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.Delete(t, "library", "0") })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.DropEvents(t) })
 	b.check(b.resume(id))
 	b.wantEvents("1", "[running suspended running]")
 }
@@ -130,10 +134,10 @@ func TestQueuedCrawlsWaitWhileTheirTenantHasFarTooManyEvents(t *testing.T) {
 	b := newBookOfTenants(t, 1, nil)
 	b.check(b.addWebhook("library", "dead"))
 	first, queued := b.submit("museum"), b.submit("library")
-	b.do(func(t *rules.Tx) { b.check(t.Cancel(first)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, first)) })
 	wantNext := func(want ...string) {
 		t.Helper()
-		if next := b.NextQueued(); !slices.Equal(next, want) {
+		if next := b.Queue.Next(); !slices.Equal(next, want) {
 			t.Fatalf("with %d events, %v would start", b.pending("dead"), next)
 		}
 	}
@@ -143,10 +147,12 @@ func TestQueuedCrawlsWaitWhileTheirTenantHasFarTooManyEvents(t *testing.T) {
 	wantNext()
 	other := b.submit("museum")
 	b.wantState(other, crawl.Running, "")
-	b.do(func(t *rules.Tx) { b.check(t.Cancel(other)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, other)) })
 
-	woken := b.RoomChanged()
-	b.do(func(t *rules.Tx) { t.NoteDelivery("dead", b.Events("dead")[:1], "") })
+	woken := b.Queue.RoomChanged()
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Webhooks.NoteDelivery(t, "dead", b.Webhooks.Events("dead")[:1], "")
+	})
 	select {
 	case <-woken:
 		wantNext(queued)
@@ -174,7 +180,7 @@ func TestDeletingItsWebhooksFreesATenantWhateverOthersDelete(t *testing.T) {
 	}
 	b.write(backlog)
 	for range 400 { // Each is the library's turn with a chance of at least one in eight.
-		if b.do((*rules.Tx).DropEvents); len(b.Events("deleted")) == 0 || len(b.Events("deleted too")) == 0 {
+		if b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.DropEvents(t) }); len(b.Webhooks.Events("deleted")) == 0 || len(b.Webhooks.Events("deleted too")) == 0 {
 			break
 		}
 	}
@@ -190,22 +196,24 @@ func TestEventsCannotFillTheLedgerForOtherTenants(t *testing.T) {
 	b := newBook(t, 10)
 	b.State = rules.NewState(rules.Config{MaxRunning: 10, MaxBytes: 64 << 10})
 	for _, tenant := range []string{"library", "museum"} {
-		b.do(func(t *rules.Tx) { b.check(t.CreateTenant(tenant, []byte(tenant), nil)) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Accounts.CreateTenant(t, tenant, []byte(tenant), nil)) })
 		b.check(b.addWebhook(tenant, tenant))
 	}
 	other, id := b.submit("museum"), b.submit("library")
 	var err error
 	for i := 0; err == nil && i < 1000; i++ {
-		b.do(func(t *rules.Tx) { b.check(t.Suspend(id, "")) })
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Suspend(t, id, "")) })
 		err = b.resume(id)
 	}
 	if !errors.Is(err, rules.ErrRefused) || !strings.Contains(err.Error(), "webhook") || b.pending("library") < 100 {
 		t.Errorf("with %d events: %v", b.pending("library"), err)
 	}
-	b.do(func(t *rules.Tx) { b.check(t.Suspend(other, "")) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Suspend(t, other, "")) })
 	b.check(b.resume(other))
 	b.submit("museum")
-	b.do(func(t *rules.Tx) { t.NoteDelivery("library", b.Events("library"), "") })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Webhooks.NoteDelivery(t, "library", b.Webhooks.Events("library"), "")
+	})
 	b.check(b.resume(id))
 }
 
@@ -214,9 +222,9 @@ func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) 
 	b.check(b.addWebhook("library", "all"))
 	id := b.submit("library")
 	b.env.Now = b.env.Now.Add(-time.Second)
-	b.do(func(t *rules.Tx) { b.check(t.Suspend(id, "")) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Suspend(t, id, "")) })
 	b.env.Now = b.env.Now.Add(-time.Second)
-	b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
+	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
 	b.wantEvents("all", "[running suspended cancelled]")
 }
 
@@ -224,12 +232,12 @@ func TestADeadReceiverKeepsNoCrawlFromStarting(t *testing.T) {
 	b := newBookOfTenants(t, 10, nil)
 	b.check(b.addWebhook("library", "dead"))
 	b.addBacklog("library", "dead", 100_001)
-	for due := b.DueBatches(b.env.Now); len(due) > 0; due = b.DueBatches(b.env.Now) { // as the leader does
-		b.do(func(t *rules.Tx) { t.Shelve(due["dead"]) })
+	for due := b.Webhooks.DueBatches(b.env.Now); len(due) > 0; due = b.Webhooks.DueBatches(b.env.Now) { // as the leader does
+		b.do(func(s *rules.State, t *rules.Tx) { s.Webhooks.Shelve(t, due["dead"]) })
 	}
 	var refusal error
-	b.do(func(t *rules.Tx) {
-		t.Admit(func(a *rules.Admission) {
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Admit(t, func(a *rules.Admission) {
 			_, refusal = a.Submit(rules.Submission{ID: "new", Tenant: "library", Spec: crawl.DefaultSpec()})
 		})
 	})

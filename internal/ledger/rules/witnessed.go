@@ -17,10 +17,54 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
+
+// Backup knows how far the ledger's copy in the store is behind the ledger.
+// A revision is backed up once the store has it, and all earlier revisions too.
+// An epoch is the life of one raft group. Revisions of different epochs cannot be compared.
+type Backup struct {
+	record      *wire.WitnessRecord
+	lastChange  int64            // the revision of the latest change that must be witnessed
+	since       time.Time        // when the witness last made progress, or got something to do
+	stopping    map[string]int64 // crawls whose finish or pause is not witnessed, and its revision
+	changeNotes changeNotes
+
+	// What it needs.
+	keys *keyIndex
+}
+
+func (s *Backup) init(all *State) {
+	*s = Backup{
+		stopping:    map[string]int64{},
+		changeNotes: changeNotes{},
+
+		keys: all.keys,
+	}
+}
+
+// The keys that Backup owns, or what they begin with, and their values.
+const (
+	WitnessKey     = "witness/"     // wire.WitnessRecord; package witness writes it
+	keyUnconfirmed = "unconfirmed/" // + tenant, a zero byte, and a key that a user has changed: Shown, as JSON
+)
+
+var backupKinds = []kind{
+	{
+		prefix: WitnessKey, local: true, value: message[wire.WitnessRecord],
+		apply: func(s *State, c *change) {
+			if len(s.Backup.stopping) > 0 {
+				s.Queue.wakeIfWaiting()
+			}
+			s.Workers.followBackup(func() { s.Backup.advance(c.now, as[wire.WitnessRecord](c)) })
+		},
+	},
+	{
+		prefix: keyUnconfirmed, local: true,
+		apply: func(s *State, c *change) { s.Backup.changeNotes.apply(c) },
+	},
+}
 
 const (
 	// maxPastHeads bounds the memory of a crawl that commits while the witness is stuck.
@@ -32,87 +76,37 @@ const (
 // errUnwitnessed happens on a coordinator that was restarted while the store is away.
 var errUnwitnessed = fmt.Errorf("%w: the crawl's progress has yet to reach the store", kv.ErrUnavailable)
 
-// witnessState is how far the store is behind the ledger.
-type witnessState struct {
-	record     *wire.WitnessRecord
-	lastChange int64            // the revision of the latest change that must be witnessed
-	since      time.Time        // when the witness last made progress, or got something to do
-	stopping   map[string]int64 // crawls whose finish or pause is not witnessed, and its revision
-}
-
 // revision returns the last that the store holds. Only the tests of single
 // packages run a ledger without a witness, and there everything counts as held.
-func (w *witnessState) revision() int64 {
-	if w.record == nil {
+func (s *Backup) revision() int64 {
+	if s.record == nil {
 		return math.MaxInt64 - 1
 	}
-	return w.record.Witnessed
+	return s.record.Witnessed
 }
 
-func (w *witnessState) noteChange(now time.Time, revision int64) {
-	if w.lastChange <= w.revision() {
-		w.since = now
+func (s *Backup) noteChange(now time.Time, revision int64) {
+	if s.lastChange <= s.revision() {
+		s.since = now
 	}
-	w.lastChange = max(w.lastChange, revision)
+	s.lastChange = max(s.lastChange, revision)
 }
 
 // noteRecord looks for the states into which a commit puts a crawl.
-func (w *witnessState) noteRecord(id string, before crawl.State, record *wire.CrawlRecord, revision int64) {
+func (s *Backup) noteRecord(id string, before crawl.State, record *wire.CrawlRecord, revision int64) {
 	after := crawl.State(record.GetState())
 	if after == before {
 		return
 	}
-	delete(w.stopping, id)
+	delete(s.stopping, id)
 	if after == crawl.Finished || after == crawl.Paused {
-		w.stopping[id] = revision
+		s.stopping[id] = revision
 	}
 }
 
-func (w *witnessState) advance(now time.Time, record *wire.WitnessRecord) {
-	w.record, w.since = record, now
-	maps.DeleteFunc(w.stopping, func(_ string, revision int64) bool { return revision <= w.revision() })
-}
-
-// hidesStop reports whether a crawl that has finished or paused is still shown as running. A pause
-// waits only for the commits before it, since crawls are also paused for a full store, which can witness nothing.
-func (s *State) hidesStop(c *crawlState) bool {
-	stopped := s.witness.stopping[c.id]
-	if s.HasWitnessed(stopped) {
-		return false
-	}
-	// Without a witnessed head readers must wait, as an earlier epoch may have shown the state.
-	head := s.witnessedHead(c)
-	return head != nil && (c.state() == crawl.Finished || slices.ContainsFunc(c.heads, func(h pastHead) bool {
-		return h.from <= stopped && h.GetPosition().GetSequence() > head.GetPosition().GetSequence()
-	}))
-}
-
-// othersMayHideStop reports whether a stopped crawl may be shown as running, now or once the witness moves on,
-// by a head that this coordinator has missed, as it does in a restart.
-func (s *State) othersMayHideStop(c *crawlState) bool {
-	stopped := s.witness.stopping[c.id]
-	if s.HasWitnessed(stopped) || s.witnessedHead(c) != nil {
-		return false
-	}
-	// Until an epoch has been witnessed, its record is the one that opened it. Its first snapshot
-	// will have every stop before that, and nothing of those crawls is shown until then.
-	return s.witness.revision() > 0 || stopped > s.stamps[WitnessKey].revision
-}
-
-// hiddenStops counts the stopped crawls that any coordinator may show as running: by tenant, and all under "". They
-// keep their places, or users would be shown more running crawls than a limit allows.
-func (s *State) hiddenStops() map[string]int {
-	if s.witness.record == nil {
-		return nil
-	}
-	counts := map[string]int{}
-	for id := range s.witness.stopping {
-		if !s.StopIsShown(id) {
-			counts[s.crawls[id].record.Tenant]++
-			counts[""]++
-		}
-	}
-	return counts
+func (s *Backup) advance(now time.Time, record *wire.WitnessRecord) {
+	s.record, s.since = record, now
+	maps.DeleteFunc(s.stopping, func(_ string, revision int64) bool { return revision <= s.revision() })
 }
 
 // A pastHead was a crawl's head from one revision until just before another.
@@ -140,16 +134,6 @@ func (c *crawlState) rememberHead(head *wire.Head, revision, witnessed int64) {
 	}
 }
 
-// witnessedHead returns nil if this State never saw the witnessed head, or has dropped it.
-func (s *State) witnessedHead(c *crawlState) *pastHead {
-	witnessed := s.witness.revision()
-	i := slices.IndexFunc(c.heads, func(h pastHead) bool { return h.from <= witnessed && witnessed < h.until })
-	if i < 0 {
-		return nil
-	}
-	return &c.heads[i]
-}
-
 // shownHead returns a crawl's witnessed head, with its present holder.
 func shownHead(c *crawlState, witnessed *pastHead) *wire.Head {
 	if witnessed.Head == c.head || failpoint.On("show-unwitnessed") {
@@ -160,60 +144,6 @@ func shownHead(c *crawlState, witnessed *pastHead) *wire.Head {
 	return head
 }
 
-// shownRecord says that a crawl is running until the commit that finished or paused it is witnessed.
-func (s *State) shownRecord(c *crawlState) *wire.CrawlRecord {
-	if !s.hidesStop(c) {
-		return c.record
-	}
-	record := proto.CloneOf(c.record)
-	record.State, record.Reason, record.Finished = string(crawl.Running), "", 0
-	return record
-}
-
-// shownFiles returns the files that a shown head counts as sealed.
-func (s *State) shownFiles(id string, head *wire.Head) []*wire.SealedFile {
-	files := s.files[id]
-	unsealed := func(file *wire.SealedFile) bool { return !pack.IsSealed(head, file.Start) }
-	if slices.ContainsFunc(files, unsealed) {
-		return slices.DeleteFunc(slices.Clone(files), unsealed)
-	}
-	return files
-}
-
-// shownList returns the ids of the newest crawls whose shown records match, one more than a page.
-func (s *State) shownList(query Query) sortedSet {
-	ids := slices.Clone(s.lists[listKey{query.Tenant, query.State}].last(query.Limit+1+len(s.witness.stopping), query.Before))
-	for id := range s.witness.stopping {
-		c := s.crawls[id]
-		hidden := s.hidesStop(c)
-		switch {
-		case hidden && query.State == c.state():
-			ids.remove(id)
-		case query.State != crawl.Running || query.Tenant != "" && query.Tenant != c.record.Tenant:
-		case hidden || s.othersMayHideStop(c): // In the second case, reading it makes the list wait.
-			ids.add(id)
-		}
-	}
-	return ids.last(query.Limit+1, query.Before)
-}
-
-// Showable reports whether a crawl can be described without waiting for the witness. One
-// that was just cancelled is worth the wait, because users take its counts for final.
-func (s *State) Showable(id string) bool {
-	c := s.crawls[id]
-	if c == nil {
-		return true
-	}
-	head := s.witnessedHead(c)
-	return head != nil && (c.state() != crawl.Cancelled || samePosition(head.Position, c.head.Position))
-}
-
-// StopIsShown is false while a crawl that has finished or paused may still be shown as running.
-func (s *State) StopIsShown(id string) bool {
-	c := s.crawls[id]
-	return c == nil || !s.hidesStop(c) && !s.othersMayHideStop(c)
-}
-
 // A Mark is a revision of one raft group's ledger.
 type Mark struct {
 	Group    uint64
@@ -221,51 +151,51 @@ type Mark struct {
 }
 
 // LastChange returns the latest change that the store must witness, and since when the witness has made no progress towards it.
-func (s *State) LastChange() (change Mark, since time.Time) {
-	return Mark{s.witness.record.GetGroup(), s.witness.lastChange}, s.witness.since
+func (s *Backup) LastChange() (change Mark, since time.Time) {
+	return Mark{s.record.GetGroup(), s.lastChange}, s.since
 }
 
 // LastChangeOf returns the latest change of a crawl's record. The revision is zero if that is not in the ledger.
-func (s *State) LastChangeOf(id string) Mark {
-	return Mark{s.witness.record.GetGroup(), s.stamps[keyCrawl+id].revision}
+func (s *Backup) LastChangeOf(id string) Mark {
+	return Mark{s.record.GetGroup(), s.keys.stamps[keyCrawl+id].revision}
 }
 
 // LastCreation is LastChange for the records of those assigned crawls that have yet to commit. The revision is zero if there are none.
-func (s *State) LastCreation(assignments []*wire.Assignment) (change Mark, since time.Time) {
-	change.Group = s.witness.record.GetGroup()
+func (s *Backup) LastCreation(assignments []*wire.Assignment) (change Mark, since time.Time) {
+	change.Group = s.record.GetGroup()
 	for _, a := range assignments {
 		if a.Run && a.Head.Position.GetSequence() == 0 {
-			change.Revision = max(change.Revision, s.stamps[keyCrawl+a.Crawl].revision)
+			change.Revision = max(change.Revision, s.keys.stamps[keyCrawl+a.Crawl].revision)
 		}
 	}
-	return change, s.witness.since
+	return change, s.since
 }
 
 // HasWitnessedMark is false for any mark of an earlier group, since its revisions say nothing of this one's.
-func (s *State) HasWitnessedMark(m Mark) bool {
-	return m.Group == s.witness.record.GetGroup() && s.HasWitnessed(m.Revision)
+func (s *Backup) HasWitnessedMark(m Mark) bool {
+	return m.Group == s.record.GetGroup() && s.HasWitnessed(m.Revision)
 }
 
 // IsFirm reports whether a ledger that is restored would have a change, even if the store's latest changes had to be given up.
-func (s *State) IsFirm(m Mark) bool {
-	record := s.witness.record
+func (s *Backup) IsFirm(m Mark) bool {
+	record := s.record
 	return record == nil || m.Group == record.Group && m.Revision <= record.Firm || failpoint.On("collect-unwitnessed")
 }
 
 // HasWitnessed reports whether the store holds a revision of this epoch.
-func (s *State) HasWitnessed(revision int64) bool { return revision <= s.witness.revision() }
+func (s *Backup) HasWitnessed(revision int64) bool { return revision <= s.revision() }
 
 // globalRevision turns a revision into a number that rises from one epoch to the next too.
 // Revisions alone fall when the coordinators return on old disks, and workers compare them.
-func (s *State) globalRevision(revision int64) int64 {
+func (s *Backup) globalRevision(revision int64) int64 {
 	if failpoint.On("falling-revisions") {
 		return revision
 	}
-	return s.witness.record.GetEpoch()*revisionsPerEpoch + revision
+	return s.record.GetEpoch()*revisionsPerEpoch + revision
 }
 
 // fromEarlierEpoch takes a number from globalRevision.
-func (s *State) fromEarlierEpoch(global int64) bool { return global < s.globalRevision(0) }
+func (s *Backup) fromEarlierEpoch(global int64) bool { return global < s.globalRevision(0) }
 
 // Lacks reports whether a ledger's entries, by key, cannot have followed from a revision at which a key was as the change
 // says. In doubt it says no. If the change is recent, the ledger has not heard that it was witnessed, and so has not retired its crawl.
@@ -282,8 +212,12 @@ func Lacks(entries map[string]kv.Entry, change *wire.LedgerChange, revision int6
 		return true
 	}
 	// It has been written since. Some things in it only grow.
-	own, stored := newMessage(kind), newMessage(kind)
-	if own == nil || proto.Unmarshal(e.Value, own) != nil || proto.Unmarshal(change.Value, stored) != nil {
+	value := kinds[kind].value
+	if value == nil {
+		return false
+	}
+	own, stored := value(), value()
+	if proto.Unmarshal(e.Value, own) != nil || proto.Unmarshal(change.Value, stored) != nil {
 		return false
 	}
 	switch stored := stored.(type) {
@@ -295,4 +229,11 @@ func Lacks(entries map[string]kv.Entry, change *wire.LedgerChange, revision int6
 		return own.(*wire.CrawlRecord).Version <= stored.Version
 	}
 	return false
+}
+
+// setStop says at which revision a crawl finished or paused. Zero means that the store has that.
+func (s *Backup) setStop(id string, revision int64) {
+	if delete(s.stopping, id); revision != 0 {
+		s.stopping[id] = revision
+	}
 }

@@ -1,0 +1,117 @@
+package rules
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// hidesStop reports whether a crawl that has finished or paused is still shown as running. A pause
+// waits only for the commits before it, since crawls are also paused for a full store, which can witness nothing.
+func (s *Crawls) hidesStop(c *crawlState) bool {
+	stopped := s.backup.stopping[c.id]
+	if s.backup.HasWitnessed(stopped) {
+		return false
+	}
+	// Without a witnessed head readers must wait, as an earlier epoch may have shown the state.
+	head := s.witnessedHead(c)
+	return head != nil && (c.state() == crawl.Finished || slices.ContainsFunc(c.heads, func(h pastHead) bool {
+		return h.from <= stopped && h.GetPosition().GetSequence() > head.GetPosition().GetSequence()
+	}))
+}
+
+// othersMayHideStop reports whether a stopped crawl may be shown as running, now or once the witness moves on,
+// by a head that this coordinator has missed, as it does in a restart.
+func (s *Crawls) othersMayHideStop(c *crawlState) bool {
+	stopped := s.backup.stopping[c.id]
+	if s.backup.HasWitnessed(stopped) || s.witnessedHead(c) != nil {
+		return false
+	}
+	// Until an epoch has been witnessed, its record is the one that opened it. Its first snapshot
+	// will have every stop before that, and nothing of those crawls is shown until then.
+	return s.backup.revision() > 0 || stopped > s.keys.stamps[WitnessKey].revision
+}
+
+// hiddenStops counts the stopped crawls that any coordinator may show as running: by tenant, and all under "". They
+// keep their places, or users would be shown more running crawls than a limit allows.
+func (s *Crawls) hiddenStops() map[string]int {
+	if s.backup.record == nil {
+		return nil
+	}
+	counts := map[string]int{}
+	for id := range s.backup.stopping {
+		if !s.StopIsShown(id) {
+			counts[s.byID[id].record.Tenant]++
+			counts[""]++
+		}
+	}
+	return counts
+}
+
+// witnessedHead returns nil if this State never saw the witnessed head, or has dropped it.
+func (s *Crawls) witnessedHead(c *crawlState) *pastHead {
+	witnessed := s.backup.revision()
+	i := slices.IndexFunc(c.heads, func(h pastHead) bool { return h.from <= witnessed && witnessed < h.until })
+	if i < 0 {
+		return nil
+	}
+	return &c.heads[i]
+}
+
+// shownRecord says that a crawl is running until the commit that finished or paused it is witnessed.
+func (s *Crawls) shownRecord(c *crawlState) *wire.CrawlRecord {
+	if !s.hidesStop(c) {
+		return c.record
+	}
+	record := proto.CloneOf(c.record)
+	record.State, record.Reason, record.Finished = string(crawl.Running), "", 0
+	return record
+}
+
+// shownFiles returns the files that a shown head counts as sealed.
+func (s *Crawls) shownFiles(id string, head *wire.Head) []*wire.SealedFile {
+	files := s.storage.files[id]
+	unsealed := func(file *wire.SealedFile) bool { return !pack.IsSealed(head, file.Start) }
+	if slices.ContainsFunc(files, unsealed) {
+		return slices.DeleteFunc(slices.Clone(files), unsealed)
+	}
+	return files
+}
+
+// shownList returns the ids of the newest crawls whose shown records match, one more than a page.
+func (s *Crawls) shownList(query Query) sortedSet {
+	ids := slices.Clone(s.lists[listKey{query.Tenant, query.State}].last(query.Limit+1+len(s.backup.stopping), query.Before))
+	for id := range s.backup.stopping {
+		c := s.byID[id]
+		hidden := s.hidesStop(c)
+		switch {
+		case hidden && query.State == c.state():
+			ids.remove(id)
+		case query.State != crawl.Running || query.Tenant != "" && query.Tenant != c.record.Tenant:
+		case hidden || s.othersMayHideStop(c): // In the second case, reading it makes the list wait.
+			ids.add(id)
+		}
+	}
+	return ids.last(query.Limit+1, query.Before)
+}
+
+// Showable reports whether a crawl can be described without waiting for the witness. One
+// that was just cancelled is worth the wait, because users take its counts for final.
+func (s *Crawls) Showable(id string) bool {
+	c := s.byID[id]
+	if c == nil {
+		return true
+	}
+	head := s.witnessedHead(c)
+	return head != nil && (c.state() != crawl.Cancelled || samePosition(head.Position, c.head.Position))
+}
+
+// StopIsShown is false while a crawl that has finished or paused may still be shown as running.
+func (s *Crawls) StopIsShown(id string) bool {
+	c := s.byID[id]
+	return c == nil || !s.hidesStop(c) && !s.othersMayHideStop(c)
+}
