@@ -120,7 +120,7 @@ func newFiniteSite(seed uint64) *finiteSite {
 func (n *newsroom) replays(o *outlet, path string) bool {
 	answer := n.ask(&n.public, "GET /library/news/2id_/"+o.url(path), "")
 	for hops := 0; answer.Code == http.StatusFound && hops < 5; hops++ {
-		answer = n.ask(&n.public, "GET "+answer.Header().Get("Location"), "")
+		answer = n.followRedirect(answer)
 	}
 	if answer.Code != http.StatusNotFound && (answer.Code != http.StatusOK || answer.Body.String() != o.special[path][1]) {
 		n.Errorf("%s replays as %d %.200q", path, answer.Code, answer.Body)

@@ -390,7 +390,7 @@ func (n *newsroom) replay(o *outlet, timestamp, path string) {
 	n.Helper()
 	answer := n.ask(&n.public, "GET /library/"+n.shown+"/"+timestamp+"id_/"+o.url(path), "")
 	if answer.Code == http.StatusFound {
-		answer = n.ask(&n.public, "GET "+answer.Header().Get("Location"), "")
+		answer = n.followRedirect(answer)
 	}
 	var contentType, want string
 	n.edit(func() { contentType, want = o.page(path) })
@@ -428,4 +428,9 @@ func (n *newsroom) storedBytes(prefix string) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// followRedirect asks for the target of a public redirect. This cluster has no public URL, so the target's scheme and host are empty.
+func (n *newsroom) followRedirect(redirect *httptest.ResponseRecorder) *httptest.ResponseRecorder {
+	return n.ask(&n.public, "GET "+strings.TrimPrefix(redirect.Header().Get("Location"), "://"), "")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"syscall"
 	"time"
 )
@@ -17,6 +18,9 @@ const (
 	long mode = "long" // with the costly tests, and all seeds
 	race mode = "race" // short, under the race detector
 )
+
+// A progressLine says nothing about a failure. Tests run with -v only so that a skip can be told from a pass.
+var progressLine = regexp.MustCompile(`(?m)^(=== (RUN|PAUSE|CONT) | *--- PASS: ).*\n`)
 
 // A test is one top-level function of a compiled package.
 type test struct {
@@ -80,7 +84,7 @@ func (t test) run(ctx context.Context) result {
 	}
 	r.skipped = bytes.Contains(said.Bytes(), []byte("\n--- SKIP: "+t.name+" "))
 	if r.err != nil {
-		r.output = said.Bytes()
+		r.output = progressLine.ReplaceAll(said.Bytes(), nil)
 	}
 	return r
 }
